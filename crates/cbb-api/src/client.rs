@@ -1,0 +1,348 @@
+//! The HTTP client and its failover between nodes.
+//!
+//! A paused node accepts connections and never answers, and a slow query looks
+//! the same. So while a request is outstanding the client sends health checks
+//! to its node, and when one is late it also sends the request to the next
+//! node. The first response wins. Every route is idempotent for this reason.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use reqwest::{Method, Url};
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::error::describe_root_cause;
+use crate::{ApiError, ClientConfig, ConfigError, ErrorBody, ErrorCode, Response};
+
+/// Delay before each health check of a node that has an outstanding request.
+const HEALTH_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A health check slower than this starts the request on the next node too.
+const HEDGE_TIMEOUT: Duration = Duration::from_millis(250);
+/// A health check slower than this abandons the request on that node.
+pub(crate) const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long nodes that answer `unavailable` are retried; covers a leader election.
+const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// A request that can be sent to several nodes.
+#[derive(Clone, Debug)]
+pub struct Request {
+    method: Method,
+    path: String,
+    query: Vec<(String, String)>,
+    body: Option<(&'static str, Bytes)>,
+}
+
+impl Request {
+    /// Creates a request without a body. `path` starts with `/v1/` and holds no
+    /// user input; that goes in query parameters or the body.
+    pub fn new(method: Method, path: impl Into<String>) -> Self {
+        Self {
+            method,
+            path: path.into(),
+            query: Vec::new(),
+            body: None,
+        }
+    }
+
+    /// Creates a `GET` request.
+    pub fn get(path: impl Into<String>) -> Self {
+        Self::new(Method::GET, path)
+    }
+
+    /// Creates a `POST` request with a JSON body.
+    pub fn post(path: impl Into<String>, body: &impl Serialize) -> Self {
+        let json = serde_json::to_vec(body).expect("request types have only string map keys");
+        Self::new(Method::POST, path).with_body("application/json", json.into())
+    }
+
+    /// Sets the body.
+    pub fn with_body(mut self, content_type: &'static str, body: Bytes) -> Self {
+        self.body = Some((content_type, body));
+        self
+    }
+
+    /// Adds a query parameter if `value` is present.
+    pub fn with_parameter(mut self, name: &str, value: Option<impl ToString>) -> Self {
+        self.query
+            .extend(value.map(|value| (name.to_owned(), value.to_string())));
+        self
+    }
+}
+
+/// One node's HTTP listener.
+#[derive(Clone)]
+pub(crate) struct Endpoint {
+    pub(crate) base_url: Arc<Url>,
+    http: reqwest::Client,
+}
+
+impl Endpoint {
+    fn build_url(&self, path: &str) -> Url {
+        let mut url = Url::clone(&self.base_url);
+        url.set_path(path);
+        url
+    }
+
+    /// Returns once a health check has taken longer than `health_timeout`.
+    ///
+    /// A refused connection does not count: a node that is shutting down
+    /// closes its listener and still finishes its requests.
+    pub(crate) async fn wait_until_unresponsive(&self, health_timeout: Duration) {
+        loop {
+            sleep(HEALTH_CHECK_INTERVAL).await;
+            let health_check = self.http.get(self.build_url("/health")).send();
+            if timeout(health_timeout, health_check).await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
+/// A client of one cluster. Clones share connections.
+#[derive(Clone)]
+pub struct Client {
+    endpoints: Arc<[Endpoint]>,
+    authorization: Option<HeaderValue>,
+    /// The endpoint that is tried first: the last one that answered.
+    preferred_index: Arc<AtomicUsize>,
+    retry_timeout: Duration,
+}
+
+impl Client {
+    /// Validates `config` and creates a client. It does not connect yet.
+    pub fn new(config: &ClientConfig) -> Result<Self, ConfigError> {
+        let invalid = |key, message: String| ConfigError::Value { key, message };
+        let http = reqwest::Client::builder()
+            .use_preconfigured_tls(build_tls_config(&config.ca_certificate)?)
+            .no_proxy()
+            .redirect(reqwest::redirect::Policy::none())
+            .tcp_nodelay(true)
+            .build()
+            .map_err(|error| invalid("ca_certificate", describe_root_cause(&error)))?;
+        if config.endpoints.is_empty() {
+            return Err(invalid("endpoints", "list at least one node".into()));
+        }
+        let endpoints = config.endpoints.iter().map(|text| {
+            Ok(Endpoint {
+                base_url: Arc::new(parse_endpoint(text)?),
+                http: http.clone(),
+            })
+        });
+        let authorization = config.token.as_ref().map(|token| {
+            let mut value = HeaderValue::try_from(format!("Bearer {}", token.expose_text().trim()))
+                .map_err(|_| invalid("token", "contains a control character".into()))?;
+            value.set_sensitive(true);
+            Ok(value)
+        });
+        Ok(Self {
+            endpoints: endpoints.collect::<Result<_, ConfigError>>()?,
+            authorization: authorization.transpose()?,
+            preferred_index: Arc::default(),
+            retry_timeout: DEFAULT_RETRY_TIMEOUT,
+        })
+    }
+
+    /// Returns the number of configured nodes.
+    pub fn endpoint_count(&self) -> usize {
+        self.endpoints.len()
+    }
+
+    /// Returns a client that tries node `index` (modulo the count) first, to spread load.
+    pub fn with_preferred_endpoint(&self, index: usize) -> Self {
+        Self {
+            preferred_index: Arc::new(AtomicUsize::new(index % self.endpoints.len())),
+            ..self.clone()
+        }
+    }
+
+    /// Returns a client of node `index` (modulo the count) alone, which does not retry.
+    pub fn with_single_endpoint(&self, index: usize) -> Self {
+        Self {
+            endpoints: [self.endpoints[index % self.endpoints.len()].clone()].into(),
+            authorization: self.authorization.clone(),
+            preferred_index: Arc::default(),
+            retry_timeout: Duration::ZERO,
+        }
+    }
+
+    /// Sends `GET path` and parses the JSON response.
+    pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
+        self.fetch_json(&Request::get(path)).await
+    }
+
+    /// Sends `body` as JSON with `POST path` and parses the JSON response.
+    pub async fn post_json<T: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<T, ApiError> {
+        self.fetch_json(&Request::post(path, body)).await
+    }
+
+    /// Like [`Self::fetch_bytes`], and parses the body as JSON.
+    pub async fn fetch_json<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ApiError> {
+        let body = self.fetch_bytes(request).await?;
+        serde_json::from_slice(&body).map_err(|error| ApiError::InvalidResponse {
+            endpoint: request.path.clone(),
+            cause: error.to_string(),
+        })
+    }
+
+    /// Returns the whole response body. If it is interrupted, repeats the request on another node.
+    pub async fn fetch_bytes(&self, request: &Request) -> Result<Bytes, ApiError> {
+        let mut remaining_attempts = self.endpoints.len();
+        loop {
+            remaining_attempts -= 1;
+            match self.send_request(request).await?.read_to_end().await {
+                Err(ApiError::Interrupted { .. }) if remaining_attempts > 0 => {
+                    self.preferred_index.fetch_add(1, Ordering::Relaxed);
+                }
+                result => return result,
+            }
+        }
+    }
+
+    /// Returns the first successful response, whose body is then streamed.
+    pub async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
+        let deadline = Instant::now() + self.retry_timeout;
+        loop {
+            match self.try_each_endpoint(request).await {
+                Err(error) if is_unavailable(&error) && Instant::now() < deadline => {
+                    sleep(RETRY_INTERVAL).await;
+                }
+                result => return result,
+            }
+        }
+    }
+
+    async fn try_each_endpoint(&self, request: &Request) -> Result<Response, ApiError> {
+        let endpoint_count = self.endpoints.len();
+        let first_index = self.preferred_index.load(Ordering::Relaxed);
+        let mut indexes = (0..endpoint_count).map(|offset| (first_index + offset) % endpoint_count);
+        let mut attempts = FuturesUnordered::new();
+        let mut failures = Vec::new();
+        let mut unavailable_error = None;
+        loop {
+            let started_index = indexes.next();
+            if let Some(index) = started_index {
+                attempts.push(async move { (index, self.try_endpoint(index, request).await) });
+            }
+            let hedge_trigger = async {
+                match started_index {
+                    Some(index) => {
+                        let endpoint = &self.endpoints[index];
+                        endpoint.wait_until_unresponsive(HEDGE_TIMEOUT).await;
+                    }
+                    None => std::future::pending().await,
+                }
+            };
+            let finished = tokio::select! {
+                finished = attempts.next() => finished,
+                () = hedge_trigger => continue,
+            };
+            match finished {
+                None => return Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })),
+                Some((_, Err(ApiError::Unreachable { failures: causes }))) => {
+                    failures.extend(causes);
+                }
+                Some((_, Err(error))) if is_unavailable(&error) => unavailable_error = Some(error),
+                Some((index, result)) => {
+                    self.preferred_index.store(index, Ordering::Relaxed);
+                    return result;
+                }
+            }
+        }
+    }
+
+    async fn try_endpoint(&self, index: usize, request: &Request) -> Result<Response, ApiError> {
+        let endpoint = self.endpoints[index].clone();
+        let unreachable = |cause: String| ApiError::Unreachable {
+            failures: vec![format!("{}: {cause}", endpoint.base_url)],
+        };
+        let mut builder = endpoint
+            .http
+            .request(request.method.clone(), endpoint.build_url(&request.path))
+            .query(&request.query);
+        if let Some(authorization) = &self.authorization {
+            builder = builder.header(AUTHORIZATION, authorization);
+        }
+        if let Some((content_type, body)) = &request.body {
+            builder = builder
+                .header(CONTENT_TYPE, *content_type)
+                .body(body.clone());
+        }
+        let inner = tokio::select! {
+            sent = builder.send() => sent.map_err(|error| unreachable(describe_root_cause(&error)))?,
+            () = endpoint.wait_until_unresponsive(UNRESPONSIVE_TIMEOUT) => {
+                return Err(unreachable(format!("no answer within {UNRESPONSIVE_TIMEOUT:?}")));
+            }
+        };
+        let status = inner.status();
+        let mut response = Response {
+            inner,
+            endpoint: endpoint.clone(),
+        };
+        if status.is_success() {
+            return Ok(response);
+        }
+        let body = response.read_to_end().await;
+        let body = body.map_err(|error| unreachable(error.to_string()))?;
+        match serde_json::from_slice::<ErrorBody>(&body) {
+            Ok(error_body) => Err(ApiError::Refused(error_body)),
+            Err(_) => Err(unreachable(format!(
+                "HTTP status {status} without an error body"
+            ))),
+        }
+    }
+}
+
+fn is_unavailable(error: &ApiError) -> bool {
+    error.get_code() == Some(ErrorCode::Unavailable)
+}
+
+/// Accepts `https` URLs, and `http` URLs of loopback addresses, where the token stays on the machine.
+fn parse_endpoint(text: &str) -> Result<Url, ConfigError> {
+    let is_loopback = |url: &Url| {
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        host.parse::<std::net::IpAddr>()
+            .is_ok_and(|address| address.is_loopback())
+    };
+    match Url::parse(text) {
+        Ok(url) if url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)) => {
+            Ok(url)
+        }
+        _ => Err(ConfigError::Value {
+            key: "endpoints",
+            message: format!("{text:?} is not of the form https://HOST:PORT"),
+        }),
+    }
+}
+
+fn build_tls_config(ca_certificate: &str) -> Result<rustls::ClientConfig, ConfigError> {
+    let invalid = |cause: String| ConfigError::Value {
+        key: "ca_certificate",
+        message: format!("expected the cluster's PEM certificate: {cause}"),
+    };
+    let certificate = CertificateDer::from_pem_slice(ca_certificate.as_bytes())
+        .map_err(|error| invalid(error.to_string()))?;
+    let mut roots = rustls::RootCertStore::empty();
+    roots
+        .add(certificate)
+        .map_err(|error| invalid(error.to_string()))?;
+    let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
+    Ok(rustls::ClientConfig::builder_with_provider(provider)
+        .with_protocol_versions(&[&rustls::version::TLS13])
+        .map_err(|error| invalid(error.to_string()))?
+        .with_root_certificates(roots)
+        .with_no_client_auth())
+}

@@ -1,0 +1,32 @@
+//! The options that all commands share.
+
+use std::path::{Path, PathBuf};
+
+use cbb_api::{Client, ClientConfig, ConfigError};
+
+/// Gives a command its cluster, from `--config` or `CBB_CONFIG`.
+pub struct Context {
+    config_path: Option<PathBuf>,
+}
+
+impl Context {
+    /// Creates a context. The file is read only by commands that need it.
+    pub fn new(config_path: Option<PathBuf>) -> Self {
+        Self { config_path }
+    }
+
+    /// Returns the path of `client.toml`.
+    pub fn get_config_path(&self) -> Result<&Path, ConfigError> {
+        self.config_path.as_deref().ok_or(ConfigError::Unspecified)
+    }
+
+    /// Reads `client.toml`.
+    pub fn load_config(&self) -> Result<ClientConfig, ConfigError> {
+        ClientConfig::load(self.get_config_path()?)
+    }
+
+    /// Returns a client of the configured cluster.
+    pub fn create_client(&self) -> Result<Client, ConfigError> {
+        Client::new(&self.load_config()?)
+    }
+}

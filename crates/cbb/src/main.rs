@@ -1,0 +1,53 @@
+//! The `cbb` command: a replicated, verifying flight recorder for robot fleets.
+
+mod commands;
+mod context;
+mod exit;
+mod logging;
+mod output;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::Parser;
+
+use crate::commands::Command;
+use crate::context::Context;
+
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
+const HELP_FOOTER: &str = "\
+Examples:
+  cbb demo
+  cbb cluster start --data-dir /tmp/cbb && export CBB_CONFIG=/tmp/cbb/client.toml
+  cbb site create plant --time-zone Europe/Berlin
+  cbb robot enroll cart-1 --site plant --robot-dir /tmp/cart-1
+  echo '{\"type\": \"brake\"}' | cbb agent --robot-dir /tmp/cart-1 --stdio
+  cbb query --site plant --date 2027-01-08 --from 14:02:10 --to 14:02:40
+
+Exit status: 0 success, 1 failure, 2 wrong usage or bad input, 3 incomplete.
+Set CBB_LOG=debug for diagnostics on stderr.";
+
+/// A replicated, verifying flight recorder for robot fleets.
+#[derive(Parser)]
+#[command(name = "cbb", version, after_help = HELP_FOOTER)]
+struct Arguments {
+    /// The cluster's client.toml
+    #[arg(
+        long,
+        global = true,
+        env = "CBB_CONFIG",
+        value_name = "FILE",
+        display_order = 900
+    )]
+    config: Option<PathBuf>,
+    #[command(subcommand)]
+    command: Command,
+}
+
+fn main() -> ExitCode {
+    let arguments = Arguments::parse();
+    let context = Context::new(arguments.config);
+    exit::report_result(commands::run_command(arguments.command, &context))
+}
