@@ -1,0 +1,24 @@
+//! The formats of the transparency log, without I/O.
+//!
+//! Saved ranges ([`RangeLeaf`]) are the leaves of a shard tree. The root of each shard tree
+//! ([`ShardRoot`]) is an entry of the log. The log's [`Checkpoint`]s are signed notes that
+//! witnesses cosign. [`LogProofs`] connects ranges to checkpoints inside a bundle, and
+//! [`LogProofs::verify`] checks that connection against a [`LogPolicy`].
+//! `docs/transparency.md` specifies the bytes.
+
+mod checkpoint;
+mod entry;
+pub mod merkle;
+mod note;
+mod policy;
+mod proofs;
+
+pub use checkpoint::Checkpoint;
+pub use entry::{LogEntry, RangeLeaf, RosterCommitment, ShardRoot, hash_roster};
+pub use merkle::Hash;
+pub use note::{KeyKind, Note, NoteError, NoteSignature, NoteSigner, VerifierKey};
+pub use policy::{LogPolicy, PolicyError, VerifiedCheckpoint, WitnessTime};
+pub use proofs::{
+    Attestation, CheckpointProofs, LeafProof, LogProofs, LoggedRange, LoggedRoster, ProofError,
+    RosterProof, ShardProof, VerifiedLog,
+};

@@ -1,0 +1,5 @@
+//! Checks the log formats against Cloudflare's `tlog_tiles` and `signed_note` and the C2SP examples.
+
+mod merkle;
+mod notes;
+mod proofs;
