@@ -30,8 +30,9 @@ fn build_proofs(witness_seeds: &[u8]) -> (LogProofs, LogPolicy) {
         witness_threshold: 2,
     };
     (
-        LogProofs::build_single_entry_log(
+        LogProofs::build_example(
             &leaves,
+            Some((4, b"roster".to_vec())),
             &log,
             &witnesses.iter().collect::<Vec<_>>(),
             100,
