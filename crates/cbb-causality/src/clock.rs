@@ -1,0 +1,390 @@
+//! Derives an interval of true time for every entry of a chain.
+
+use std::ops::Range;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChainEntry, EntryKind, EntryTime, Interval, TimeBasis};
+
+const PARTS_PER_MILLION: u64 = 1_000_000;
+
+/// The assumptions about robot clocks under which estimated bounds hold.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ClockPolicy {
+    /// Bound on the rate error of a monotonic clock, in parts per million.
+    pub drift_ppm: u32,
+    /// Bound on the error of a wall clock, in nanoseconds.
+    pub wall_error_ns: i64,
+    /// A wall clock that reads earlier than this is wrong. It is the robot's enrolment time.
+    pub earliest_plausible_time: i64,
+}
+
+impl ClockPolicy {
+    /// The drift bound of an ordinary quartz oscillator, with margin.
+    pub const DEFAULT_DRIFT_PPM: u32 = 200;
+
+    /// Creates a policy with the default drift bound for a robot enrolled at `enrolled_at`.
+    pub fn new(wall_error_ns: i64, enrolled_at: i64) -> Self {
+        Self {
+            drift_ppm: Self::DEFAULT_DRIFT_PPM,
+            wall_error_ns,
+            earliest_plausible_time: enrolled_at,
+        }
+    }
+
+    /// Returns the bound on the error of a monotonic clock that advanced by `elapsed_ns`.
+    ///
+    /// A clock that is slow by `d` needs a correction of `d / (1 - d)`; one more part per million
+    /// covers the difference for any `drift_ppm` up to 999.
+    fn get_drift_bound(&self, elapsed_ns: i64) -> i64 {
+        let milliseconds = elapsed_ns.unsigned_abs().div_ceil(PARTS_PER_MILLION);
+        let bound = milliseconds.saturating_mul(u64::from(self.drift_ppm) + 1);
+        i64::try_from(bound).unwrap_or(i64::MAX)
+    }
+
+    /// Returns the bounds at monotonic time `to`, given `interval` at monotonic time `from`.
+    pub fn carry(&self, interval: Interval, from: i64, to: i64) -> Interval {
+        let elapsed = to.saturating_sub(from);
+        let drift = self.get_drift_bound(elapsed);
+        let mut carried = interval;
+        if interval.earliest != i64::MIN {
+            carried.earliest = interval
+                .earliest
+                .saturating_add(elapsed)
+                .saturating_sub(drift);
+        }
+        if interval.latest != i64::MAX {
+            carried.latest = interval
+                .latest
+                .saturating_add(elapsed)
+                .saturating_add(drift);
+        }
+        carried
+    }
+}
+
+/// Bounds on the true time at which the robot's monotonic clock had a given reading.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Anchor {
+    /// Index of the entry that the anchor belongs to. The anchor applies to that entry's boot.
+    pub index: usize,
+    /// The monotonic clock reading.
+    pub monotonic_time: i64,
+    /// The bounds. Either side may be unbounded.
+    pub interval: Interval,
+    /// Whether `interval` bounds the entry at `index` whatever the robot's clocks read.
+    pub is_proven: bool,
+}
+
+impl Anchor {
+    /// The entry at `index` holds a beacon that did not exist before `earliest`.
+    pub fn from_beacon(index: usize, monotonic_time: i64, earliest: i64) -> Self {
+        Self {
+            index,
+            monotonic_time,
+            interval: Interval::new(earliest, i64::MAX),
+            is_proven: true,
+        }
+    }
+
+    /// The recorder received the entry at `index` no later than `latest`.
+    pub fn from_receipt(index: usize, monotonic_time: i64, latest: i64) -> Self {
+        Self {
+            index,
+            monotonic_time,
+            interval: Interval::new(i64::MIN, latest),
+            is_proven: true,
+        }
+    }
+
+    /// The robot measured `interval` at `monotonic_time`, in the boot of the entry at `index`.
+    pub fn from_measurement(index: usize, monotonic_time: i64, interval: Interval) -> Self {
+        Self {
+            index,
+            monotonic_time,
+            interval,
+            is_proven: false,
+        }
+    }
+}
+
+/// Why the estimated bounds of a boot were discarded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AnomalyCause {
+    /// The monotonic clock decreased, or left the drift bound between two anchors.
+    MonotonicClock,
+    /// The boot has no anchor, and its wall clock jumped or contradicts other bounds.
+    WallClock,
+    /// A beacon is later than the receipt of an entry that follows it.
+    RecorderClock,
+}
+
+/// A boot whose clock readings contradict each other.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct ClockAnomaly {
+    /// Indexes of the boot's entries.
+    pub indexes: Range<usize>,
+    /// The contradiction.
+    pub cause: AnomalyCause,
+}
+
+/// The result of [`estimate_times`].
+#[derive(Clone, Debug, Default)]
+pub struct Timeline {
+    /// One element per entry. Both bounds of `interval` are non-decreasing.
+    pub times: Vec<EntryTime>,
+    /// The boots that were widened to their proven bounds, in ascending order.
+    pub anomalies: Vec<ClockAnomaly>,
+}
+
+/// Returns the bounds on the true time of each of `entries`.
+///
+/// `anchors` must be sorted by `index`, and each `index` must be within `entries`.
+pub fn estimate_times(
+    entries: &[ChainEntry],
+    anchors: &[Anchor],
+    policy: &ClockPolicy,
+) -> Timeline {
+    let mut timeline = Timeline {
+        times: get_proven_times(entries.len(), anchors),
+        anomalies: Vec::new(),
+    };
+    let mut boots = Vec::new();
+    let mut start = 0;
+    for boot_entries in entries.chunk_by(|left, right| left.boot == right.boot) {
+        let indexes = start..start + boot_entries.len();
+        let first_anchor = anchors.partition_point(|anchor| anchor.index < indexes.start);
+        let anchor_end = anchors.partition_point(|anchor| anchor.index < indexes.end);
+        let boot = Boot {
+            start,
+            entries: boot_entries,
+            anchors: &anchors[first_anchor..anchor_end],
+            policy,
+        };
+        if let Err(cause) = boot.estimate(&mut timeline.times[indexes.clone()]) {
+            timeline.widen(indexes.clone(), cause);
+        }
+        start = indexes.end;
+        boots.push(indexes);
+    }
+    // A wall clock is the weaker evidence, so it is discarded first when two boots conflict.
+    timeline.widen_conflicting_boots(&boots, TimeBasis::WallClock, AnomalyCause::WallClock);
+    timeline.widen_conflicting_boots(&boots, TimeBasis::Estimated, AnomalyCause::MonotonicClock);
+    timeline.tighten_along_chain();
+    timeline
+        .anomalies
+        .sort_by_key(|anomaly| anomaly.indexes.start);
+    timeline
+}
+
+/// Propagates beacons forwards and receipts backwards. The intervals may be empty.
+fn get_proven_times(entry_count: usize, anchors: &[Anchor]) -> Vec<EntryTime> {
+    let unbounded = EntryTime {
+        interval: Interval::UNBOUNDED,
+        proven: Interval::UNBOUNDED,
+        basis: TimeBasis::Proven,
+    };
+    let mut times = vec![unbounded; entry_count];
+    for anchor in anchors.iter().filter(|anchor| anchor.is_proven) {
+        let proven = &mut times[anchor.index].proven;
+        *proven = proven.intersect(anchor.interval);
+    }
+    let mut earliest = i64::MIN;
+    for time in &mut times {
+        earliest = earliest.max(time.proven.earliest);
+        time.proven.earliest = earliest;
+    }
+    let mut latest = i64::MAX;
+    for time in times.iter_mut().rev() {
+        latest = latest.min(time.proven.latest);
+        time.proven.latest = latest;
+        time.interval = time.proven;
+    }
+    times
+}
+
+/// The consecutive entries of one boot, with their anchors.
+struct Boot<'a> {
+    start: usize,
+    entries: &'a [ChainEntry],
+    anchors: &'a [Anchor],
+    policy: &'a ClockPolicy,
+}
+
+impl Boot<'_> {
+    fn estimate(&self, times: &mut [EntryTime]) -> Result<(), AnomalyCause> {
+        if times.iter().any(|time| time.proven.is_empty()) {
+            return Err(AnomalyCause::RecorderClock);
+        }
+        if !self.entries.is_sorted_by_key(|entry| entry.monotonic_time) {
+            return Err(AnomalyCause::MonotonicClock);
+        }
+        let indexes = 0..self.entries.len();
+        self.carry_anchors(indexes.clone(), self.anchors.iter(), times);
+        self.carry_anchors(indexes.rev(), self.anchors.iter().rev(), times);
+        if times.iter().any(|time| time.interval.is_empty()) {
+            return Err(AnomalyCause::MonotonicClock);
+        }
+        let has_lower_anchor = self
+            .anchors
+            .iter()
+            .any(|anchor| anchor.interval.earliest != i64::MIN);
+        if has_lower_anchor {
+            Ok(())
+        } else {
+            self.apply_wall_clock(times)
+        }
+    }
+
+    /// Carries the tightest lower and upper anchor seen so far in the direction of `indexes`.
+    fn carry_anchors<'a>(
+        &self,
+        indexes: impl Iterator<Item = usize>,
+        anchors: impl Iterator<Item = &'a Anchor>,
+        times: &mut [EntryTime],
+    ) {
+        let mut anchors = anchors.peekable();
+        let mut lower: Option<&Anchor> = None;
+        let mut upper: Option<&Anchor> = None;
+        for index in indexes {
+            let monotonic_time = self.entries[index].monotonic_time;
+            let carry = |anchor: &Anchor| {
+                self.policy
+                    .carry(anchor.interval, anchor.monotonic_time, monotonic_time)
+            };
+            let mut bounds = Interval::new(
+                lower.map_or(i64::MIN, |anchor| carry(anchor).earliest),
+                upper.map_or(i64::MAX, |anchor| carry(anchor).latest),
+            );
+            while let Some(anchor) = anchors.next_if(|anchor| anchor.index == self.start + index) {
+                let carried = carry(anchor);
+                if carried.earliest > bounds.earliest {
+                    lower = Some(anchor);
+                }
+                if carried.latest < bounds.latest {
+                    upper = Some(anchor);
+                }
+                bounds = bounds.intersect(carried);
+            }
+            times[index].interval = times[index].interval.intersect(bounds);
+            times[index].basis = TimeBasis::Estimated;
+        }
+    }
+
+    /// Bounds a boot without an anchor by its wall clock.
+    ///
+    /// The bounds use the extremes of the offset between the wall clock and the monotonic clock, so
+    /// they hold if any one reading of the boot is within the error bound and the drift is small.
+    fn apply_wall_clock(&self, times: &mut [EntryTime]) -> Result<(), AnomalyCause> {
+        let error = self.policy.wall_error_ns;
+        let (mut minimum_offset, mut maximum_offset) = (i64::MAX, i64::MIN);
+        for entry in self.entries {
+            let offset = entry.wall_time.saturating_sub(entry.monotonic_time);
+            minimum_offset = minimum_offset.min(offset);
+            maximum_offset = maximum_offset.max(offset);
+            // A genesis entry precedes the enrolment that registers it.
+            let is_implausible =
+                entry.wall_time.saturating_add(error) < self.policy.earliest_plausible_time;
+            if is_implausible && entry.kind != EntryKind::Genesis {
+                return Err(AnomalyCause::WallClock);
+            }
+        }
+        let duration = self.entries[self.entries.len() - 1]
+            .monotonic_time
+            .saturating_sub(self.entries[0].monotonic_time);
+        let allowed_spread = error
+            .saturating_mul(2)
+            .saturating_add(self.policy.get_drift_bound(duration));
+        if maximum_offset.saturating_sub(minimum_offset) > allowed_spread {
+            return Err(AnomalyCause::WallClock);
+        }
+        for (entry, time) in self.entries.iter().zip(times) {
+            let bounds = Interval::new(
+                entry
+                    .monotonic_time
+                    .saturating_add(minimum_offset)
+                    .saturating_sub(error),
+                entry
+                    .monotonic_time
+                    .saturating_add(maximum_offset)
+                    .saturating_add(error),
+            );
+            time.interval = time.interval.intersect(bounds);
+            time.basis = TimeBasis::WallClock;
+            if time.interval.is_empty() {
+                return Err(AnomalyCause::WallClock);
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Timeline {
+    /// Replaces the bounds at `indexes` with the proven bounds and records the anomaly.
+    fn widen(&mut self, indexes: Range<usize>, cause: AnomalyCause) {
+        for time in &mut self.times[indexes.clone()] {
+            if time.proven.is_empty() {
+                time.proven = Interval::new(time.proven.latest, time.proven.earliest);
+            }
+            time.interval = time.proven;
+            time.basis = TimeBasis::Proven;
+        }
+        self.anomalies.push(ClockAnomaly { indexes, cause });
+    }
+
+    /// Widens each boot with the given `basis` that is out of order with another boot.
+    fn widen_conflicting_boots(
+        &mut self,
+        boots: &[Range<usize>],
+        basis: TimeBasis,
+        cause: AnomalyCause,
+    ) {
+        let ends: Vec<Interval> = boots
+            .iter()
+            .map(|boot| {
+                Interval::new(
+                    self.times[boot.end - 1].interval.earliest,
+                    self.times[boot.start].interval.latest,
+                )
+            })
+            .collect();
+        let mut is_conflicting = vec![false; boots.len()];
+        let mut earliest = i64::MIN;
+        for (index, end) in ends.iter().enumerate() {
+            is_conflicting[index] |= earliest > end.latest;
+            earliest = earliest.max(end.earliest);
+        }
+        let mut latest = i64::MAX;
+        for (index, end) in ends.iter().enumerate().rev() {
+            is_conflicting[index] |= end.earliest > latest;
+            latest = latest.min(end.latest);
+        }
+        for (boot, is_conflicting) in boots.iter().zip(is_conflicting) {
+            if is_conflicting && self.times[boot.start].basis == basis {
+                self.widen(boot.clone(), cause);
+            }
+        }
+    }
+
+    /// Applies chain order: no entry is earlier than its predecessor.
+    fn tighten_along_chain(&mut self) {
+        for index in 1..self.times.len() {
+            let previous = self.times[index - 1];
+            let time = &mut self.times[index];
+            if previous.interval.earliest > time.interval.earliest {
+                time.interval.earliest = previous.interval.earliest;
+                time.interval.latest = time.interval.latest.max(time.interval.earliest);
+                time.basis = time.basis.max(previous.basis);
+            }
+        }
+        for index in (1..self.times.len()).rev() {
+            let next = self.times[index];
+            let time = &mut self.times[index - 1];
+            if next.interval.latest < time.interval.latest {
+                time.interval.latest = next.interval.latest;
+                time.basis = time.basis.max(next.basis);
+            }
+        }
+    }
+}

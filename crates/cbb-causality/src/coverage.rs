@@ -1,0 +1,209 @@
+//! Finds the spans of a window in which a chain can have entries that the evidence lacks.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use crate::{ChainEntry, EntryKind, EntryTime, Interval, Window};
+
+/// Why a robot is incomplete.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reason {
+    /// No sealed entry is certainly after the window.
+    NotSealed,
+    /// Entries before a saved entry have not been uploaded yet.
+    BacklogPending,
+    /// The robot does not have entries that it recorded.
+    Gap,
+    /// The robot's key signed conflicting entries.
+    Fork,
+    /// The spool was full and refused events.
+    Overflow,
+    /// A boot did not end with a shutdown entry, so its last events may be lost.
+    UncleanRestart,
+    /// No up-to-date quorum of replicas answered.
+    ReplicasUnavailable,
+    /// The recorder lost every copy of saved entries.
+    RecorderLoss,
+    /// Retention deleted the entries.
+    Expired,
+}
+
+impl Reason {
+    /// Returns the name used in JSON output.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::NotSealed => "not_sealed",
+            Self::BacklogPending => "backlog_pending",
+            Self::Gap => "gap",
+            Self::Fork => "fork",
+            Self::Overflow => "overflow",
+            Self::UncleanRestart => "unclean_restart",
+            Self::ReplicasUnavailable => "replicas_unavailable",
+            Self::RecorderLoss => "recorder_loss",
+            Self::Expired => "expired",
+        }
+    }
+
+    /// Returns a short explanation for readers who do not know the names.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::NotSealed => "the recorder has no signed entry from after this span",
+            Self::BacklogPending => "the robot has not uploaded these entries yet",
+            Self::Gap => "the robot did not deliver these entries",
+            Self::Fork => "the robot's key signed two conflicting histories",
+            Self::Overflow => "the robot's spool was full and refused events",
+            Self::UncleanRestart => "the robot restarted without a shutdown, so events may be lost",
+            Self::ReplicasUnavailable => "too few replicas answered",
+            Self::RecorderLoss => "the recorder lost these entries",
+            Self::Expired => "the retention policy deleted these entries",
+        }
+    }
+}
+
+/// A known cause that affects a range of a chain: a finding, or a deletion by retention.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Defect {
+    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`.
+    pub reason: Reason,
+    /// The affected entries. A fork affects every entry from the start of the range.
+    pub sequences: RangeInclusive<u64>,
+}
+
+/// What the recorder states about a chain, beyond its entries.
+#[derive(Clone, Debug)]
+pub struct ChainStatus {
+    /// The chain has no entry before this time. Used only when no entry at all is known.
+    pub started_at: i64,
+    /// When a later chain of the same robot replaced this one.
+    pub superseded_at: Option<i64>,
+    /// Whether an up-to-date quorum of replicas answered.
+    pub is_available: bool,
+    /// Known forks and causes of holes.
+    pub defects: Vec<Defect>,
+}
+
+/// A part of the window in which entries may be missing.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct MissingSpan {
+    /// The cause.
+    pub reason: Reason,
+    /// The span, clamped to the window.
+    pub span: Window,
+    /// Index of the last known entry before the span.
+    pub previous_index: Option<usize>,
+}
+
+/// Returns every span of `window` in which the chain is incomplete; none if it is covered.
+///
+/// `entries` are the sealed entries of one branch, and `times` their bounds.
+pub fn find_missing_spans(
+    entries: &[ChainEntry],
+    times: &[EntryTime],
+    status: &ChainStatus,
+    window: Window,
+) -> Vec<MissingSpan> {
+    let mut spans = Vec::new();
+    let mut add_span = |reason, previous_index: Option<usize>, latest| {
+        let default_start = if entries.is_empty() {
+            status.started_at
+        } else {
+            i64::MIN
+        };
+        let earliest = previous_index.map_or(default_start, |index| times[index].interval.earliest);
+        let interval = Interval::new(earliest, latest);
+        if !interval.is_empty() && interval.overlaps(window) {
+            let span = Window {
+                from: earliest.max(window.from),
+                to: latest.min(window.to),
+            };
+            spans.push(MissingSpan {
+                reason,
+                span,
+                previous_index,
+            });
+        }
+    };
+    let get_next_sequence =
+        |index: Option<usize>| index.map_or(0, |index| entries[index].sequence.saturating_add(1));
+
+    for (index, entry) in entries.iter().enumerate() {
+        let previous_index = index.checked_sub(1);
+        let reason = match previous_index {
+            Some(previous) if entry.is_linked => find_discontinuity(&entries[previous], entry),
+            None if entry.kind == EntryKind::Genesis => None,
+            _ => {
+                let hole = get_next_sequence(previous_index)..=entry.sequence.saturating_sub(1);
+                Some(status.explain_absence(hole, Reason::BacklogPending))
+            }
+        };
+        if let Some(reason) = reason {
+            add_span(reason, previous_index, times[index].interval.latest);
+        }
+    }
+
+    let last_index = entries.len().checked_sub(1);
+    // A chain that continued after its replacement has a second writer, so its end stays open.
+    let last_earliest = last_index.map_or(i64::MIN, |index| times[index].interval.earliest);
+    let end = status
+        .superseded_at
+        .filter(|&time| time >= last_earliest)
+        .unwrap_or(i64::MAX);
+    let tail_reason =
+        status.explain_absence(get_next_sequence(last_index)..=u64::MAX, Reason::NotSealed);
+    add_span(tail_reason, last_index, end);
+
+    let forks = status
+        .defects
+        .iter()
+        .filter(|defect| defect.reason == Reason::Fork);
+    if let Some(fork_sequence) = forks.map(|defect| *defect.sequences.start()).min() {
+        let common_count = entries.partition_point(|entry| entry.sequence < fork_sequence);
+        add_span(Reason::Fork, common_count.checked_sub(1), end);
+    }
+
+    // The open end of a forked chain is a consequence of the fork, not a second cause.
+    if let Some(fork) = spans
+        .iter()
+        .copied()
+        .find(|span| span.reason == Reason::Fork)
+    {
+        spans.retain(|span| span.reason != Reason::NotSealed || span.span.from < fork.span.from);
+    }
+    spans.sort_by_key(|span| (span.span.from, span.reason));
+    spans
+}
+
+/// Returns why events can be missing between two adjacent entries.
+fn find_discontinuity(previous: &ChainEntry, entry: &ChainEntry) -> Option<Reason> {
+    if entry.boot != previous.boot {
+        let has_ended_cleanly = matches!(previous.kind, EntryKind::Shutdown | EntryKind::Genesis);
+        // A skipped boot number is a boot of which no entry reached the flash.
+        if !has_ended_cleanly || Some(entry.boot) != previous.boot.checked_add(1) {
+            return Some(Reason::UncleanRestart);
+        }
+    }
+    (entry.kind == EntryKind::Overflow).then_some(Reason::Overflow)
+}
+
+impl ChainStatus {
+    /// Returns the reason for the absence of `sequences`, or `default` if no cause is known.
+    fn explain_absence(&self, sequences: RangeInclusive<u64>, default: Reason) -> Reason {
+        if !self.is_available {
+            return Reason::ReplicasUnavailable;
+        }
+        let is_affected = |reason| {
+            self.defects.iter().any(|defect| {
+                defect.reason == reason
+                    && defect.sequences.start() <= sequences.end()
+                    && sequences.start() <= defect.sequences.end()
+            })
+        };
+        // The recorder's own causes come first, so that a robot is never blamed for them.
+        [Reason::RecorderLoss, Reason::Expired, Reason::Gap]
+            .into_iter()
+            .find(|&reason| is_affected(reason))
+            .unwrap_or(default)
+    }
+}

@@ -1,0 +1,35 @@
+//! The fields of an entry that time, order and coverage depend on.
+
+/// The system entries that affect coverage.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum EntryKind {
+    /// Any entry that is not listed below.
+    #[default]
+    Ordinary,
+    /// The first entry of a chain.
+    Genesis,
+    /// The last entry of a boot that ended cleanly.
+    Shutdown,
+    /// The first entry after the spool refused events.
+    Overflow,
+}
+
+/// One entry in a list of entries of one chain, in ascending sequence. The list may skip entries.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ChainEntry {
+    /// Position in the chain.
+    pub sequence: u64,
+    /// Boot counter of the robot.
+    pub boot: u32,
+    /// Monotonic clock reading; comparable only within one boot.
+    pub monotonic_time: i64,
+    /// Wall clock reading.
+    pub wall_time: i64,
+    /// Hybrid logical clock.
+    pub hlc: u64,
+    /// The role of the entry in coverage.
+    pub kind: EntryKind,
+    /// Whether this entry's hash covers the preceding entry of the list, with nothing missing
+    /// between the two.
+    pub is_linked: bool,
+}

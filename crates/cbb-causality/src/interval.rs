@@ -1,0 +1,109 @@
+//! Intervals of true time and query windows. All times are nanoseconds since the Unix epoch.
+
+use serde::{Deserialize, Serialize};
+
+/// A closed interval that contains a true time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Interval {
+    /// Lower bound; `i64::MIN` when there is none.
+    pub earliest: i64,
+    /// Upper bound; `i64::MAX` when there is none.
+    pub latest: i64,
+}
+
+impl Interval {
+    /// The interval that contains every time.
+    pub const UNBOUNDED: Self = Self::new(i64::MIN, i64::MAX);
+
+    /// Creates the interval from `earliest` to `latest`, both inclusive.
+    pub const fn new(earliest: i64, latest: i64) -> Self {
+        Self { earliest, latest }
+    }
+
+    /// Returns the times that are in both intervals. The result may be empty.
+    #[must_use]
+    pub fn intersect(self, other: Self) -> Self {
+        Self::new(
+            self.earliest.max(other.earliest),
+            self.latest.min(other.latest),
+        )
+    }
+
+    /// Returns whether the bounds contradict each other.
+    pub fn is_empty(self) -> bool {
+        self.earliest > self.latest
+    }
+
+    /// Returns whether `time` is within the bounds.
+    pub fn contains(self, time: i64) -> bool {
+        self.earliest <= time && time <= self.latest
+    }
+
+    /// Returns whether the true time is certainly before `window`.
+    pub fn is_before(self, window: Window) -> bool {
+        self.latest < window.from
+    }
+
+    /// Returns whether the true time is certainly after `window`.
+    pub fn is_after(self, window: Window) -> bool {
+        self.earliest > window.to
+    }
+
+    /// Returns whether the true time can be inside `window`.
+    pub fn overlaps(self, window: Window) -> bool {
+        !self.is_before(window) && !self.is_after(window)
+    }
+}
+
+/// The time range of a query. Both ends are inclusive.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Window {
+    /// First instant of the window.
+    pub from: i64,
+    /// Last instant of the window.
+    pub to: i64,
+}
+
+/// What a bound depends on, ordered from the strongest basis to the weakest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TimeBasis {
+    /// Beacons and receipts only; no robot clock.
+    Proven,
+    /// Anchors carried along the robot's monotonic clock, within the drift bound.
+    Estimated,
+    /// The robot's wall clock, within the site's error bound.
+    WallClock,
+}
+
+impl TimeBasis {
+    /// Returns the name used in JSON output.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Proven => "proven",
+            Self::Estimated => "estimated",
+            Self::WallClock => "wall_clock",
+        }
+    }
+}
+
+/// The bounds on the true time of one entry.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct EntryTime {
+    /// The tightest bounds; always inside `proven`.
+    pub interval: Interval,
+    /// The bounds that depend on no robot clock.
+    pub proven: Interval,
+    /// What `interval` depends on.
+    pub basis: TimeBasis,
+}
+
+impl EntryTime {
+    /// Returns the tightest bounds that do not depend on a wall clock.
+    pub fn without_wall_clock(&self) -> Interval {
+        match self.basis {
+            TimeBasis::WallClock => self.proven,
+            TimeBasis::Proven | TimeBasis::Estimated => self.interval,
+        }
+    }
+}

@@ -1,0 +1,22 @@
+//! Time intervals, causal order, presence and coverage of recorded chains.
+//!
+//! Every function here is pure and deterministic. The server and the offline verifier call the
+//! same functions, so they give the same answer for the same entries.
+
+mod clock;
+mod coverage;
+mod entry;
+mod graph;
+mod interval;
+mod order;
+mod presence;
+mod relation;
+
+pub use clock::{Anchor, AnomalyCause, ClockAnomaly, ClockPolicy, Timeline, estimate_times};
+pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
+pub use entry::{ChainEntry, EntryKind};
+pub use graph::{Dependency, DependencySource, Lane, NodeId};
+pub use interval::{EntryTime, Interval, TimeBasis, Window};
+pub use order::{CausalOrder, sort_causally};
+pub use presence::{Area, Bounds, Circle, Stay, find_presence_range, proves_absence};
+pub use relation::{EdgeKind, PathStep, Relation, RelationKind, list_ancestors, relate};

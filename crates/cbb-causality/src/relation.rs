@@ -1,0 +1,250 @@
+//! The relation between two loaded entries, and the ancestors of one.
+
+use std::collections::{BinaryHeap, VecDeque};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Dependency, DependencySource, Lane, NodeId, TimeBasis};
+
+/// How a first entry relates to a second.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum RelationKind {
+    /// A path of chain and citation edges leads from the first entry to the second.
+    HappenedBefore,
+    /// Such a path leads from the second entry to the first.
+    HappenedAfter,
+    /// No path is loaded, and the first entry's interval ends before the second's starts.
+    EarlierByTime,
+    /// No path is loaded, and the second entry's interval ends before the first's starts.
+    LaterByTime,
+    /// No path is loaded, and the intervals overlap.
+    Unknown,
+}
+
+/// How a step of a path follows from the step before it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum EdgeKind {
+    /// The step is the start of the path.
+    Start,
+    /// The step is later in the same chain, and every entry between the two is loaded.
+    Chain,
+    /// The step is later in the same chain, and entries between the two are not loaded.
+    ChainWithOmissions,
+    /// The step cites the step before it.
+    Citation,
+}
+
+/// One entry on a path. Entries between two steps of one chain are not listed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PathStep {
+    /// The entry.
+    pub node: NodeId,
+    /// The edge that leads to it.
+    pub edge: EdgeKind,
+}
+
+/// The result of [`relate`].
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Relation {
+    /// The relation of the first entry to the second.
+    pub kind: RelationKind,
+    /// From the earlier entry to the later, with the fewest citations. Empty without a path.
+    pub path: Vec<PathStep>,
+    /// For a relation by time, what the comparison depends on.
+    pub time_basis: Option<TimeBasis>,
+}
+
+/// Returns the relation of `first` to `second`. An entry's relation to itself is `Unknown`.
+pub fn relate(lanes: &[Lane<'_>], first: NodeId, second: NodeId) -> Relation {
+    let directions = [
+        (
+            first,
+            second,
+            RelationKind::HappenedBefore,
+            RelationKind::EarlierByTime,
+        ),
+        (
+            second,
+            first,
+            RelationKind::HappenedAfter,
+            RelationKind::LaterByTime,
+        ),
+    ];
+    for (earlier, later, kind, _) in directions {
+        if let Some(path) = find_path(lanes, earlier, later) {
+            return Relation {
+                kind,
+                path,
+                time_basis: None,
+            };
+        }
+    }
+    for (earlier, later, _, kind) in directions {
+        let [earlier, later] =
+            [earlier, later].map(|node| lanes[node.lane as usize].times[node.index as usize]);
+        if earlier.interval.latest < later.interval.earliest {
+            let is_proven = earlier.proven.latest < later.proven.earliest;
+            let basis = if is_proven {
+                TimeBasis::Proven
+            } else {
+                earlier.basis.max(later.basis)
+            };
+            return Relation {
+                kind,
+                path: Vec::new(),
+                time_basis: Some(basis),
+            };
+        }
+    }
+    Relation {
+        kind: RelationKind::Unknown,
+        path: Vec::new(),
+        time_basis: None,
+    }
+}
+
+/// Returns up to `limit` ancestors of `node` for which `is_listed` is true, the latest first.
+pub fn list_ancestors(
+    lanes: &[Lane<'_>],
+    node: NodeId,
+    limit: usize,
+    is_listed: impl Fn(NodeId) -> bool,
+) -> Vec<NodeId> {
+    let get_key = |node: NodeId| {
+        (
+            lanes[node.lane as usize].times[node.index as usize].interval,
+            node,
+        )
+    };
+    let mut visited = std::collections::BTreeSet::from([node]);
+    let mut frontier = BinaryHeap::from([get_key(node)]);
+    let mut ancestors = Vec::new();
+    while let Some((_, current)) = frontier.pop() {
+        if ancestors.len() == limit {
+            break;
+        }
+        if current != node && is_listed(current) {
+            ancestors.push(current);
+        }
+        let predecessor = current
+            .index
+            .checked_sub(1)
+            .map(|index| NodeId { index, ..current });
+        let dependencies =
+            get_dependencies(&lanes[current.lane as usize], current.index, current.index);
+        for parent in dependencies
+            .iter()
+            .filter_map(|dependency| get_edge(dependency).map(|edge| edge.0))
+            .chain(predecessor)
+        {
+            if visited.insert(parent) {
+                frontier.push(get_key(parent));
+            }
+        }
+    }
+    ancestors
+}
+
+/// An entry that the backward search reached through an edge between lanes.
+struct Visit {
+    node: NodeId,
+    /// The edge's kind and dependent entry, and the index of the visit that the edge was found from.
+    successor: Option<(EdgeKind, NodeId, usize)>,
+}
+
+/// Searches backwards from `later`, breadth first. Each dependency is followed at most once.
+fn find_path(lanes: &[Lane<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<PathStep>> {
+    if earlier == later {
+        return None;
+    }
+    let mut searched_counts = vec![0; lanes.len()];
+    let mut visits = vec![Visit {
+        node: later,
+        successor: None,
+    }];
+    let mut queue = VecDeque::from([0]);
+    while let Some(visit_index) = queue.pop_front() {
+        let node = visits[visit_index].node;
+        if node.lane == earlier.lane && node.index >= earlier.index {
+            return Some(build_path(lanes, &visits, visit_index, earlier));
+        }
+        let searched_count = &mut searched_counts[node.lane as usize];
+        if node.index < *searched_count {
+            continue;
+        }
+        for dependency in get_dependencies(&lanes[node.lane as usize], *searched_count, node.index)
+        {
+            if let Some((source, edge)) = get_edge(dependency) {
+                let dependent = NodeId {
+                    index: dependency.index,
+                    ..node
+                };
+                queue.push_back(visits.len());
+                visits.push(Visit {
+                    node: source,
+                    successor: Some((edge, dependent, visit_index)),
+                });
+            }
+        }
+        *searched_count = node.index + 1;
+    }
+    None
+}
+
+fn build_path(
+    lanes: &[Lane<'_>],
+    visits: &[Visit],
+    mut visit_index: usize,
+    earlier: NodeId,
+) -> Vec<PathStep> {
+    let mut path = vec![PathStep {
+        node: earlier,
+        edge: EdgeKind::Start,
+    }];
+    let mut current = earlier;
+    loop {
+        let visit = &visits[visit_index];
+        if visit.node != current {
+            let entries = &lanes[current.lane as usize].entries
+                [current.index as usize + 1..=visit.node.index as usize];
+            let is_linked = entries.iter().all(|entry| entry.is_linked);
+            path.push(PathStep {
+                node: visit.node,
+                edge: if is_linked {
+                    EdgeKind::Chain
+                } else {
+                    EdgeKind::ChainWithOmissions
+                },
+            });
+        }
+        let Some((edge, dependent, next_index)) = visit.successor else {
+            return path;
+        };
+        path.push(PathStep {
+            node: dependent,
+            edge,
+        });
+        (current, visit_index) = (dependent, next_index);
+    }
+}
+
+/// Returns the dependencies of the entries from `first_index` to `last_index`, inclusive.
+fn get_dependencies<'a>(lane: &Lane<'a>, first_index: u32, last_index: u32) -> &'a [Dependency] {
+    let start = lane
+        .dependencies
+        .partition_point(|dependency| dependency.index < first_index);
+    let end = lane
+        .dependencies
+        .partition_point(|dependency| dependency.index <= last_index);
+    &lane.dependencies[start..end]
+}
+
+fn get_edge(dependency: &Dependency) -> Option<(NodeId, EdgeKind)> {
+    match dependency.source {
+        DependencySource::Citation(node) => Some((node, EdgeKind::Citation)),
+        DependencySource::Predecessor(node) => Some((node, EdgeKind::Chain)),
+        DependencySource::Omitted { .. } => None,
+    }
+}
