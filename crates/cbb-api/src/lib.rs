@@ -8,6 +8,8 @@ mod response;
 mod secret;
 
 pub mod access;
+pub mod query;
+pub mod window;
 
 pub use client::{Client, Request};
 pub use config::{ClientConfig, ConfigError};

@@ -1,0 +1,247 @@
+//! Queries, exports, explanations and searches.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::window::{WindowError, format_time, parse_window};
+
+/// `POST` a [`QueryRequest`].
+pub const QUERY_PATH: &str = "/v1/query";
+/// `POST` an [`ExportRequest`].
+pub const EXPORT_PATH: &str = "/v1/export";
+/// `POST` an [`ExplainRequest`].
+pub const EXPLAIN_PATH: &str = "/v1/explain";
+/// `POST` a [`SearchRequest`].
+pub const SEARCH_PATH: &str = "/v1/search";
+
+/// Response header of a query or an export: the number of events in the answer.
+pub const EVENT_COUNT_HEADER: &str = "cbb-event-count";
+/// Response header of a query or an export: the number of covered robots.
+pub const COVERED_COUNT_HEADER: &str = "cbb-covered-count";
+/// Response header of a query or an export: the number of incomplete robots.
+pub const INCOMPLETE_COUNT_HEADER: &str = "cbb-incomplete-count";
+
+/// A circle in the site's map coordinates.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Circle {
+    /// The centre's x coordinate.
+    pub x: f64,
+    /// The centre's y coordinate.
+    pub y: f64,
+    /// The radius.
+    pub radius: f64,
+}
+
+/// A site, a time window, and optional filters.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SelectionRequest {
+    /// The site's name.
+    pub site: String,
+    /// The window's start: RFC 3339, or a time in the site's time zone.
+    pub from: String,
+    /// The window's end, inclusive.
+    pub to: String,
+    /// The date (`YYYY-MM-DD`) of `from` and `to` when they are times of day.
+    #[serde(default)]
+    pub date: Option<String>,
+    /// Selects the robots that were in any of these zones during the window.
+    #[serde(default)]
+    pub zones: Vec<String>,
+    /// Selects the robots that were inside this circle during the window.
+    #[serde(default)]
+    pub near: Option<Circle>,
+    /// Restricts the selection to these robots.
+    #[serde(default)]
+    pub robots: Vec<String>,
+    /// Restricts the result to these event types.
+    #[serde(default)]
+    pub types: Vec<String>,
+    /// Also lists the recorder's own `cbb.*` entries.
+    #[serde(default)]
+    pub include_system: bool,
+}
+
+impl SelectionRequest {
+    /// Selects all of `site` between two times in nanoseconds since the Unix epoch.
+    pub fn new(site: impl Into<String>, from_ns: i64, to_ns: i64) -> Self {
+        Self {
+            site: site.into(),
+            from: format_time(from_ns),
+            to: format_time(to_ns),
+            ..Self::default()
+        }
+    }
+
+    /// Returns the window in nanoseconds, reading local times in `time_zone`.
+    pub fn resolve_window(&self, time_zone: &str) -> Result<(i64, i64), WindowError> {
+        parse_window(&self.from, &self.to, self.date.as_deref(), time_zone)
+    }
+}
+
+/// The encoding of a query's response.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryFormat {
+    /// One document: the fields of the summary, and `events`.
+    #[default]
+    Json,
+    /// A line `{"summary": ...}`, then one line per event.
+    Jsonl,
+}
+
+/// Asks for the causally ordered events of a selection.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QueryRequest {
+    /// What to return.
+    pub selection: SelectionRequest,
+    /// The encoding of the response.
+    #[serde(default)]
+    pub format: QueryFormat,
+}
+
+/// Asks for the evidence bundle of a selection.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportRequest {
+    /// What to export.
+    pub selection: SelectionRequest,
+}
+
+impl ExportRequest {
+    /// Exports `selection` with every payload.
+    pub fn new(selection: SelectionRequest) -> Self {
+        Self { selection }
+    }
+}
+
+/// Asks what led to one event, or how two events are ordered.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExplainRequest {
+    /// The event, as `ROBOT:SEQUENCE` or `ROBOT:SEQUENCE@HASH`.
+    pub event: String,
+    /// The event to compare it with.
+    #[serde(default)]
+    pub other_event: Option<String>,
+    /// For one event: the largest number of ancestors to list.
+    #[serde(default)]
+    pub limit: Option<usize>,
+}
+
+/// Asks for the events of a time range that match every given condition.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct SearchRequest {
+    /// The range. Here `zones` and `near` apply to each event, not to its robot.
+    pub selection: SelectionRequest,
+    /// Text that the payload must contain.
+    #[serde(default)]
+    pub text: Option<String>,
+    /// Conditions on a JSON payload, such as `motor.current>12` or `state=fault`.
+    #[serde(default)]
+    pub fields: Vec<String>,
+    /// Matches only events that are flagged as urgent.
+    #[serde(default)]
+    pub urgent: bool,
+    /// Returns the latest matches in place of the earliest.
+    #[serde(default)]
+    pub newest_first: bool,
+    /// The largest number of events to return.
+    #[serde(default)]
+    pub limit: Option<usize>,
+}
+
+/// One event of a result. Times are RFC 3339 and hashes are hex.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct EventRow {
+    /// The robot's name.
+    pub robot: String,
+    /// The chain's id.
+    pub chain: String,
+    /// The boot counter.
+    pub boot: u64,
+    /// The position in the chain.
+    pub sequence: u64,
+    /// The entry's hash.
+    pub hash: String,
+    /// The event type.
+    #[serde(rename = "type")]
+    pub event_type: String,
+    /// The zone that the robot was in.
+    pub zone: Option<String>,
+    /// Whether two replicas hold the entry.
+    pub saved: bool,
+    /// Whether the entry is outside the selection, and listed because the result depends on it.
+    pub context: bool,
+    /// Whether the entry was salvaged without a seal.
+    #[serde(default)]
+    pub unsealed: bool,
+    /// Whether the entry was sealed with a revoked key.
+    #[serde(default)]
+    pub after_revocation: bool,
+    /// The lower bound of the true time.
+    pub earliest: String,
+    /// The upper bound of the true time.
+    pub latest: String,
+    /// The robot's own clock, which proves nothing.
+    pub wall_time: String,
+    /// The payload; absent when it is redacted.
+    #[serde(default)]
+    pub payload_base64: Option<String>,
+    /// The entries that this one cites.
+    #[serde(default)]
+    pub citations: Vec<CitationRow>,
+}
+
+/// A citation in an [`EventRow`].
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct CitationRow {
+    /// The cited robot; absent when the chain is not registered.
+    pub robot: Option<String>,
+    /// The cited position.
+    pub sequence: u64,
+    /// The cited hash.
+    pub hash: String,
+    /// `resolved`, `pending`, `lost_tail` or `mismatch`.
+    pub status: String,
+}
+
+/// One span that is missing from a robot's record.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct IncompleteRow {
+    /// The robot's name.
+    pub robot: String,
+    /// Why the span is missing.
+    pub reason: String,
+    /// The span's start.
+    pub from: String,
+    /// The span's end.
+    pub to: String,
+    /// The last zone that the robot is known to have been in.
+    pub last_zone: Option<String>,
+}
+
+/// The coverage of a result.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct ResultSummary {
+    /// The robots whose record is unbroken across the window.
+    pub covered: Vec<String>,
+    /// The missing spans of all other robots.
+    pub incomplete: Vec<IncompleteRow>,
+    /// The findings that concern the result.
+    #[schema(value_type = Vec<Object>)]
+    pub findings: Vec<serde_json::Value>,
+}
+
+/// The response to a [`QueryRequest`] in the `json` format.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct QueryResponse {
+    /// The coverage.
+    #[serde(flatten)]
+    pub summary: ResultSummary,
+    /// The events in causal order.
+    pub events: Vec<EventRow>,
+}
