@@ -1,1 +1,93 @@
-//! The environment of a node or robot.
+//! The environment of a node or robot: clock, randomness, files, sockets and thread pools.
+//!
+//! Protocol code takes all of these from a [`Platform`], so that tests can run it unchanged on a
+//! simulated clock, disk and network.
+
+mod clock;
+mod executor;
+mod file_system;
+mod memory_file_system;
+mod network;
+mod system_file_system;
+mod task_group;
+
+use std::sync::Arc;
+
+use parking_lot::Mutex;
+use rand::rngs::StdRng;
+use rand::{Rng, SeedableRng};
+
+pub use clock::{Clock, SystemClock, TokioClock};
+pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};
+pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
+pub use memory_file_system::{DiskFaults, MemoryFileSystem};
+pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
+pub use system_file_system::SystemFileSystem;
+pub use task_group::TaskGroup;
+
+/// Everything nondeterministic that protocol code may use. Clones share all parts; replace a
+/// public field to inject another implementation.
+#[derive(Clone)]
+pub struct Platform {
+    pub clock: Arc<dyn Clock>,
+    pub file_system: Arc<dyn FileSystem>,
+    pub network: Arc<dyn Network>,
+    pub executor: Arc<dyn Executor>,
+    /// `None` selects the thread's generator, which the operating system seeds.
+    seeded_random: Option<Arc<Mutex<StdRng>>>,
+}
+
+impl Platform {
+    /// Returns the real machine.
+    pub fn system() -> Self {
+        Self {
+            clock: Arc::new(SystemClock),
+            file_system: Arc::new(SystemFileSystem),
+            network: Arc::new(TcpNetwork),
+            executor: Arc::new(ThreadPoolExecutor),
+            seeded_random: None,
+        }
+    }
+
+    /// Makes all random values a function of `seed`. They are then not secret.
+    pub fn with_seed(self, seed: u64) -> Self {
+        Self {
+            seeded_random: Some(Arc::new(Mutex::new(StdRng::seed_from_u64(seed)))),
+            ..self
+        }
+    }
+
+    /// Returns a random value, such as a `u64`, an `f64` in `[0, 1)` or a `[u8; 32]`.
+    pub fn generate_random<T>(&self) -> T
+    where
+        rand::distr::StandardUniform: rand::distr::Distribution<T>,
+    {
+        match &self.seeded_random {
+            Some(generator) => generator.lock().random(),
+            None => rand::random(),
+        }
+    }
+
+    /// Starts `job` at once on the pool of `class`, and returns a future of its result. The job
+    /// runs to completion even if the future is dropped. It must not wait for another job.
+    pub fn run_blocking<T, F>(
+        &self,
+        class: WorkClass,
+        job: F,
+    ) -> impl Future<Output = T> + Send + use<T, F>
+    where
+        T: Send + 'static,
+        F: FnOnce() -> T + Send + 'static,
+    {
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        self.executor
+            .submit(class, Box::new(move || drop(sender.send(job()))));
+        async move { receiver.await.expect("a blocking job panicked") }
+    }
+}
+
+impl std::fmt::Debug for Platform {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("Platform").finish_non_exhaustive()
+    }
+}

@@ -1,0 +1,264 @@
+//! One event, and the bytes that its hash covers.
+
+use std::cell::RefCell;
+
+use bytes::BufMut;
+use cbb_crypto::sha256;
+use serde::{Deserialize, Serialize};
+
+use crate::codec::WriteExt;
+use crate::limits::{MAX_CITATIONS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_SUBJECTS};
+use crate::{Citation, FormatError, Hash, Name, Timestamp};
+
+const ENTRY_DOMAIN: u8 = 0x10;
+const PAYLOAD_DOMAIN: u8 = 0x11;
+const SALT_DOMAIN: u8 = 0x12;
+const SEED_DOMAIN: u8 = 0x13;
+const SHA256_BLOCK_BYTES: usize = 64;
+
+/// The number of consecutive sequence numbers that share one [`SaltSeed`].
+pub const SALT_RUN_LENGTH: u64 = 256;
+
+/// Random bytes that keep a redacted payload from being guessed from its digest.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Salt(pub [u8; 16]);
+
+/// Yields the salts of one run of entries.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SaltSeed(pub [u8; 16]);
+
+fn derive_bytes(domain: u8, secret: &[u8], counter: u64) -> [u8; 16] {
+    *sha256(&[&[domain], secret, &counter.to_le_bytes()])
+        .0
+        .first_chunk()
+        .expect("a digest has 32 bytes")
+}
+
+impl SaltSeed {
+    /// Derives the seed of the run that contains `sequence`. `boot_secret` never leaves the robot.
+    pub fn derive(boot_secret: &[u8; 32], sequence: u64) -> Self {
+        Self(derive_bytes(
+            SEED_DOMAIN,
+            boot_secret,
+            sequence / SALT_RUN_LENGTH,
+        ))
+    }
+
+    /// Derives the salt of the entry at `sequence`.
+    pub fn derive_salt(&self, sequence: u64) -> Salt {
+        Salt(derive_bytes(SALT_DOMAIN, &self.0, sequence))
+    }
+}
+
+/// An entry's payload, in one of three degrees of disclosure that all give the same entry hash.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Payload<'a> {
+    /// As the robot records it. The seed discloses the salts of the whole run.
+    Seeded { seed: SaltSeed, bytes: &'a [u8] },
+    /// With its own salt only, for a run in which other payloads are redacted.
+    Salted { salt: Salt, bytes: &'a [u8] },
+    /// The salted digest only.
+    Redacted { digest: Hash },
+}
+
+impl<'a> Payload<'a> {
+    /// Returns the payload, unless it is redacted.
+    #[inline]
+    pub fn get_bytes(&self) -> Option<&'a [u8]> {
+        match *self {
+            Self::Seeded { bytes, .. } | Self::Salted { bytes, .. } => Some(bytes),
+            Self::Redacted { .. } => None,
+        }
+    }
+
+    /// Returns the equivalent payload that does not disclose the run's seed.
+    pub fn conceal_seed(self, sequence: u64) -> Self {
+        match self {
+            Self::Seeded { seed, bytes } => Self::Salted {
+                salt: seed.derive_salt(sequence),
+                bytes,
+            },
+            other => other,
+        }
+    }
+
+    /// Returns the salted digest of the payload of the entry at `sequence`.
+    pub fn compute_digest(&self, sequence: u64) -> Hash {
+        let (salt, bytes) = match *self {
+            Self::Seeded { seed, bytes } => (seed.derive_salt(sequence), bytes),
+            Self::Salted { salt, bytes } => (salt, bytes),
+            Self::Redacted { digest } => return digest,
+        };
+        sha256(&[&[PAYLOAD_DOMAIN], &salt.0, bytes])
+    }
+}
+
+/// A position and orientation in the site's coordinates.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pose {
+    pub x_mm: i32,
+    pub y_mm: i32,
+    /// In units of 0.0001 radians.
+    pub heading: i32,
+}
+
+impl Pose {
+    const UNITS_PER_METRE: f64 = 1e3;
+    const UNITS_PER_RADIAN: f64 = 1e4;
+
+    /// Rounds metres and radians to the stored resolution.
+    pub fn from_metres(x: f64, y: f64, heading: f64) -> Result<Self, FormatError> {
+        let round = |name: &str, value: f64, scale: f64| {
+            let limit = f64::from(i32::MAX) / scale;
+            if value.abs() <= limit {
+                Ok((value * scale).round() as i32)
+            } else {
+                Err(FormatError::malformed(
+                    "pose",
+                    format!("{name}={value} is outside ±{limit:.0}"),
+                ))
+            }
+        };
+        Ok(Self {
+            x_mm: round("x", x, Self::UNITS_PER_METRE)?,
+            y_mm: round("y", y, Self::UNITS_PER_METRE)?,
+            heading: round("heading", heading, Self::UNITS_PER_RADIAN)?,
+        })
+    }
+
+    /// Returns x and y in metres and the heading in radians.
+    pub fn to_metres(self) -> (f64, f64, f64) {
+        (
+            f64::from(self.x_mm) / Self::UNITS_PER_METRE,
+            f64::from(self.y_mm) / Self::UNITS_PER_METRE,
+            f64::from(self.heading) / Self::UNITS_PER_RADIAN,
+        )
+    }
+}
+
+/// The flags that the recording program sets.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct EntryFlags {
+    /// Sealed and sent at once.
+    pub urgent: bool,
+    /// A schema, map or software version that stays in force.
+    pub retained: bool,
+    /// A bridge observed the event and matched its citations; the subject signed neither.
+    pub observed: bool,
+}
+
+/// The fixed-size fields of an entry.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Header {
+    /// Dense, from 0 at the genesis entry.
+    pub sequence: u64,
+    pub boot: u32,
+    /// Nanoseconds on a clock that counts suspend. Comparable only within one boot.
+    pub monotonic_time: u64,
+    /// The robot's wall clock, which is evidence and decides nothing by itself.
+    pub wall_time: Timestamp,
+    /// A lower bound on true time that increases along the chain and along merged citations.
+    pub hlc: u64,
+    /// The number of the chain's entries that were durable when this one was recorded.
+    pub durable_count: u64,
+    pub flags: EntryFlags,
+    pub pose: Option<Pose>,
+}
+
+/// One event. An empty `zone` or `source` means that there is none.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct Entry<'a> {
+    pub header: Header,
+    pub event_type: &'a str,
+    pub zone: &'a str,
+    /// The process on the robot that recorded the event.
+    pub source: &'a str,
+    pub subjects: &'a [Name],
+    pub citations: &'a [Citation],
+    pub payload: Payload<'a>,
+}
+
+impl Entry<'_> {
+    /// Checks the size limits. Hashing and encoding require a valid entry.
+    pub fn validate(&self) -> Result<(), FormatError> {
+        if self.event_type.is_empty() {
+            return Err(FormatError::malformed("type", "it is empty"));
+        }
+        FormatError::check_limit(
+            "type length in bytes",
+            self.event_type.len(),
+            MAX_NAME_BYTES,
+        )?;
+        FormatError::check_limit("zone length in bytes", self.zone.len(), MAX_NAME_BYTES)?;
+        FormatError::check_limit("source length in bytes", self.source.len(), MAX_NAME_BYTES)?;
+        FormatError::check_limit("subject count", self.subjects.len(), MAX_SUBJECTS)?;
+        for subject in self.subjects {
+            FormatError::check_limit("subject length in bytes", subject.len(), MAX_NAME_BYTES)?;
+        }
+        FormatError::check_limit("citation count", self.citations.len(), MAX_CITATIONS)?;
+        let payload_length = self.payload.get_bytes().map_or(0, <[u8]>::len);
+        FormatError::check_limit("payload length in bytes", payload_length, MAX_PAYLOAD_BYTES)
+    }
+
+    /// Appends the hashed bytes that precede the previous hash, zero-padded to whole SHA-256
+    /// blocks. They do not depend on other entries, so many can be compressed in parallel.
+    pub(crate) fn write_hash_prefix(&self, payload_digest: &Hash, output: &mut Vec<u8>) {
+        let start = output.len();
+        let Header { flags, pose, .. } = self.header;
+        let bits = [
+            flags.urgent,
+            flags.retained,
+            flags.observed,
+            pose.is_some(),
+            !self.subjects.is_empty(),
+            !self.citations.is_empty(),
+        ];
+        output.put_u8(ENTRY_DOMAIN);
+        output.put_u8(
+            bits.iter()
+                .rev()
+                .fold(0, |byte, &bit| byte << 1 | u8::from(bit)),
+        );
+        output.put_u64_le(self.header.sequence);
+        output.put_u32_le(self.header.boot);
+        output.put_u64_le(self.header.monotonic_time);
+        output.put_i64_le(self.header.wall_time);
+        output.put_u64_le(self.header.hlc);
+        output.put_u64_le(self.header.durable_count);
+        output.put_slice(&payload_digest.0);
+        output.put_name(self.event_type);
+        output.put_name(self.zone);
+        output.put_name(self.source);
+        if let Some(pose) = pose {
+            output.put_i32_le(pose.x_mm);
+            output.put_i32_le(pose.y_mm);
+            output.put_i32_le(pose.heading);
+        }
+        if !self.subjects.is_empty() {
+            output.put_u16_le(self.subjects.len() as u16);
+            self.subjects
+                .iter()
+                .for_each(|subject| output.put_name(subject));
+        }
+        if !self.citations.is_empty() {
+            output.put_u16_le(self.citations.len() as u16);
+            self.citations
+                .iter()
+                .for_each(|citation| citation.write(output));
+        }
+        output.resize(
+            start + (output.len() - start).next_multiple_of(SHA256_BLOCK_BYTES),
+            0,
+        );
+    }
+
+    /// Returns the entry's hash. `previous_hash` is [`Hash::ZERO`] for a genesis entry.
+    pub fn compute_hash(&self, previous_hash: &Hash) -> Hash {
+        thread_local!(static PREFIX: RefCell<Vec<u8>> = const { RefCell::new(Vec::new()) });
+        PREFIX.with_borrow_mut(|prefix| {
+            prefix.clear();
+            self.write_hash_prefix(&self.payload.compute_digest(self.header.sequence), prefix);
+            sha256(&[prefix, &previous_hash.0])
+        })
+    }
+}

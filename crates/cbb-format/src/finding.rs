@@ -1,0 +1,115 @@
+//! Durable reports of defects.
+
+use bytes::Bytes;
+use cbb_crypto::sha256;
+use serde::{Deserialize, Serialize};
+
+use crate::{ChainId, NodeId, RobotId, SequenceRange, Timestamp};
+
+cbb_crypto::define_byte_array!(
+    /// Equal for all reports of one defect, whichever node makes them.
+    FindingId,
+    16
+);
+
+/// The kind of defect.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum FindingKind {
+    /// Valid signatures on conflicting entries.
+    Fork,
+    /// A range that the robot does not hold or does not serve, and that was never acknowledged.
+    Gap,
+    /// A bad hash, link, order or signature.
+    InvalidSegment,
+    /// A second genesis entry for a robot.
+    ChainRestart,
+    /// A segment sealed with a revoked key.
+    AfterRevocation,
+    /// A connection or seal with a key that the registry does not have.
+    UnknownKey,
+    /// A citation that does not match its target.
+    Mismatch,
+    /// A citation of an entry that its robot lost in a power cut.
+    LostTail,
+    /// A robot's clock contradicts the proven time bounds.
+    ClockAnomaly,
+    /// No replica has a range that was acknowledged.
+    RecorderLoss,
+    /// A node found damaged data on its own disk or in the archive.
+    StorageDamage,
+    /// A witness refused a checkpoint.
+    WitnessRefusal,
+}
+
+/// A report of a defect, with the bytes that show it.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Finding {
+    pub kind: FindingKind,
+    /// The robot that the finding concerns. That alone is no accusation; see `blames_robot`.
+    pub robot: Option<RobotId>,
+    pub chain: Option<ChainId>,
+    pub sequences: Option<SequenceRange>,
+    /// The cited robot of a `Mismatch` or `LostTail`.
+    pub other_robot: Option<RobotId>,
+    /// True only if `evidence` holds the robot's own valid signatures over the defect.
+    pub blames_robot: bool,
+    /// Distinguishes defects that agree in all fields above, such as two unknown keys.
+    pub discriminator: u64,
+    /// The cause, in one sentence.
+    pub detail: String,
+    /// Who delivered the evidence: a robot's connection, a user or a node.
+    pub submitted_by: String,
+    pub reported_by: NodeId,
+    pub reported_at: Timestamp,
+    /// At most [`Finding::MAX_EVIDENCE_BYTES`].
+    pub evidence: Bytes,
+}
+
+impl Finding {
+    /// The limit on `evidence`.
+    pub const MAX_EVIDENCE_BYTES: usize = 4096;
+
+    /// Creates a finding that concerns no robot and has no evidence; set other fields as needed.
+    pub fn new(
+        kind: FindingKind,
+        reported_by: NodeId,
+        reported_at: Timestamp,
+        detail: String,
+    ) -> Self {
+        Self {
+            kind,
+            robot: None,
+            chain: None,
+            sequences: None,
+            other_robot: None,
+            blames_robot: false,
+            discriminator: 0,
+            detail,
+            submitted_by: format!("node {reported_by}"),
+            reported_by,
+            reported_at,
+            evidence: Bytes::new(),
+        }
+    }
+
+    /// Returns the id by which reports are deduplicated.
+    pub fn get_id(&self) -> FindingId {
+        let identity = (
+            self.kind,
+            self.robot,
+            self.chain,
+            self.sequences,
+            self.other_robot,
+            self.blames_robot,
+            self.discriminator,
+        );
+        let bytes = postcard::to_stdvec(&identity).expect("serialization to a Vec cannot fail");
+        FindingId(
+            *sha256(&[b"cbb finding v1\0", &bytes])
+                .0
+                .first_chunk()
+                .expect("a digest has 32 bytes"),
+        )
+    }
+}

@@ -1,0 +1,30 @@
+//! The record: entries, tokens, seals and segments, and the form in which nodes store them.
+//! `docs/record-format.md` specifies the bytes. This crate performs no I/O.
+
+pub mod codec;
+mod entry;
+mod error;
+mod finding;
+mod id;
+pub mod limits;
+mod range;
+mod seal;
+mod segment;
+mod stored_record;
+mod summary;
+pub mod system;
+mod time;
+mod token;
+
+pub use cbb_crypto::{Hash, KeyId, PublicKey, Signature, SigningKey};
+pub use entry::{Entry, EntryFlags, Header, Payload, Pose, SALT_RUN_LENGTH, Salt, SaltSeed};
+pub use error::FormatError;
+pub use finding::{Finding, FindingId, FindingKind};
+pub use id::{ChainId, FleetId, Name, NodeId, RobotId, ShardId, SiteId};
+pub use range::{ChainRange, SequenceRange, SequenceSet, StreamClass, StreamKey};
+pub use seal::{BoundingBox, Seal, SealBody};
+pub use segment::{Compression, DecodedSegment, Segment, SegmentBuilder, decode_batch};
+pub use stored_record::{CitationDigest, RecordMetadata, StoredRecord};
+pub use summary::{AnchorSummary, ClockReading, NameHash, Summary, SummaryFlags};
+pub use time::{Beacon, NANOSECONDS_PER_SECOND, TimeInterval, Timestamp};
+pub use token::{Citation, Token, TokenSignature};

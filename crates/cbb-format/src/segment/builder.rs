@@ -1,0 +1,249 @@
+//! Encodes entries into a segment.
+
+use std::collections::HashMap;
+
+use bytes::{BufMut, Bytes};
+
+use super::envelope::{ALGORITHM_SUITE, SEGMENT_VERSION};
+use super::row_flags;
+use super::section::{Compression, Section};
+use crate::codec::{WriteExt, write_option};
+use crate::limits::{
+    MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS,
+};
+use crate::{ChainId, Entry, Hash, Header, Name, Payload, Pose, SaltSeed, Seal, TokenSignature};
+
+/// Header sections shorter than this are mostly hashes and are not worth a decompression call.
+const MIN_COMPRESSED_HEADER_BYTES: usize = 2048;
+/// An upper bound on the encoded size of one valid entry's header.
+const MAX_ROW_BYTES: usize = 512 << 10;
+
+/// Assigns indexes to values in order of first use.
+#[derive(Debug, Clone, Default)]
+struct Dictionary<T>(HashMap<T, u32, xxhash_rust::xxh3::Xxh3DefaultBuilder>);
+
+impl<T: std::hash::Hash + Eq> Dictionary<T> {
+    /// Writes the index of `value`. Returns true if it is new, so that its literal must follow.
+    fn write_index(&mut self, value: T, output: &mut Vec<u8>) -> bool {
+        let next_index = self.0.len() as u32;
+        let index = *self.0.entry(value).or_insert(next_index);
+        output.put_varint(index.into());
+        index == next_index
+    }
+}
+
+/// Accumulates consecutive entries and their seals. It computes no hash.
+#[derive(Debug, Clone, Default)]
+pub struct SegmentBuilder {
+    chain: ChainId,
+    first_sequence: u64,
+    previous_hash: Hash,
+    entry_count: usize,
+    seal_count: usize,
+    seals: Vec<u8>,
+    headers: Vec<u8>,
+    payloads: Vec<u8>,
+    names: Dictionary<Name>,
+    chains: Dictionary<ChainId>,
+    previous: RowState,
+}
+
+/// The values that a row repeats or encodes as differences.
+#[derive(Debug, Clone, Default)]
+struct RowState {
+    header: Header,
+    pose: Pose,
+    zone: Name,
+    source: Name,
+    seed: Option<SaltSeed>,
+}
+
+impl SegmentBuilder {
+    /// Starts a segment whose first entry has `first_sequence` and follows `previous_hash`.
+    pub fn new(chain: ChainId, first_sequence: u64, previous_hash: Hash) -> Self {
+        Self {
+            chain,
+            first_sequence,
+            previous_hash,
+            ..Self::default()
+        }
+    }
+
+    /// Starts another segment in the same buffers.
+    pub fn reset(&mut self, chain: ChainId, first_sequence: u64, previous_hash: Hash) {
+        (self.chain, self.first_sequence, self.previous_hash) =
+            (chain, first_sequence, previous_hash);
+        (self.entry_count, self.seal_count) = (0, 0);
+        self.seals.clear();
+        self.headers.clear();
+        self.payloads.clear();
+        self.names.0.clear();
+        self.chains.0.clear();
+        self.previous = RowState::default();
+    }
+
+    /// Returns the number of entries pushed.
+    pub fn get_entry_count(&self) -> usize {
+        self.entry_count
+    }
+
+    /// Returns the size of both sections before compression.
+    pub fn get_uncompressed_length(&self) -> usize {
+        self.headers.len() + self.payloads.len()
+    }
+
+    /// Whether one more entry with `payload_length` bytes, and a seal, stay within the limits.
+    /// An empty builder has capacity for every valid entry.
+    pub fn has_capacity(&self, payload_length: usize) -> bool {
+        self.entry_count < MAX_SEGMENT_ENTRIES
+            && self.seal_count < MAX_SEGMENT_SEALS
+            && self.headers.len() + MAX_ROW_BYTES <= MAX_HEADER_SECTION_BYTES
+            && self.payloads.len() + payload_length <= MAX_PAYLOAD_SECTION_BYTES
+    }
+
+    /// Appends a valid entry. Its sequence number is implied by its position.
+    pub fn push_entry(&mut self, entry: &Entry<'_>) {
+        let (header, previous) = (&entry.header, &mut self.previous);
+        let has_new_seed =
+            matches!(entry.payload, Payload::Seeded { seed, .. } if Some(seed) != previous.seed);
+        let flags = [
+            (header.pose.is_some(), row_flags::POSE),
+            (!entry.citations.is_empty(), row_flags::CITATIONS),
+            (entry.zone != previous.zone, row_flags::NEW_ZONE),
+            (
+                header.durable_count != previous.header.durable_count,
+                row_flags::NEW_DURABLE_COUNT,
+            ),
+            (has_new_seed, row_flags::NEW_SEED),
+            (entry.source != previous.source, row_flags::NEW_SOURCE),
+            (!entry.subjects.is_empty(), row_flags::SUBJECTS),
+            (header.boot != previous.header.boot, row_flags::NEW_BOOT),
+            (header.flags.urgent, row_flags::URGENT),
+            (header.flags.retained, row_flags::RETAINED),
+            (header.flags.observed, row_flags::OBSERVED),
+            (
+                matches!(entry.payload, Payload::Salted { .. }),
+                row_flags::SALTED,
+            ),
+            (
+                matches!(entry.payload, Payload::Redacted { .. }),
+                row_flags::REDACTED,
+            ),
+        ]
+        .into_iter()
+        .fold(
+            0,
+            |flags, (is_set, bit)| if is_set { flags | bit } else { flags },
+        );
+
+        let output = &mut self.headers;
+        let mut write_name = |name: &str, output: &mut Vec<u8>| {
+            if self.names.write_index(name.into(), output) {
+                output.put_name(name);
+            }
+        };
+        output.put_varint(flags);
+        write_name(entry.event_type, output);
+        let elapsed = header
+            .monotonic_time
+            .wrapping_sub(previous.header.monotonic_time) as i64;
+        output.put_zigzag(elapsed);
+        output.put_zigzag(
+            header
+                .wall_time
+                .wrapping_sub(previous.header.wall_time)
+                .wrapping_sub(elapsed),
+        );
+        output.put_zigzag(
+            (header.hlc.wrapping_sub(previous.header.hlc) as i64).wrapping_sub(elapsed),
+        );
+        if flags & row_flags::NEW_BOOT != 0 {
+            output.put_varint(header.boot.into());
+        }
+        if flags & row_flags::NEW_DURABLE_COUNT != 0 {
+            output.put_zigzag(header.sequence.wrapping_sub(header.durable_count) as i64);
+        }
+        if flags & row_flags::NEW_ZONE != 0 {
+            write_name(entry.zone, output);
+            previous.zone = entry.zone.into();
+        }
+        if flags & row_flags::NEW_SOURCE != 0 {
+            write_name(entry.source, output);
+            previous.source = entry.source.into();
+        }
+        if let Some(pose) = header.pose {
+            output.put_zigzag(pose.x_mm.wrapping_sub(previous.pose.x_mm).into());
+            output.put_zigzag(pose.y_mm.wrapping_sub(previous.pose.y_mm).into());
+            output.put_zigzag(pose.heading.wrapping_sub(previous.pose.heading).into());
+            previous.pose = pose;
+        }
+        if !entry.subjects.is_empty() {
+            output.put_varint(entry.subjects.len() as u64);
+            entry
+                .subjects
+                .iter()
+                .for_each(|subject| write_name(subject, output));
+        }
+        if !entry.citations.is_empty() {
+            output.put_varint(entry.citations.len() as u64);
+        }
+        for citation in entry.citations {
+            let token = &citation.token;
+            if self.chains.write_index(token.chain, output) {
+                output.put_slice(&token.chain.0);
+            }
+            output.put_varint(token.sequence);
+            output.put_varint(token.boot.into());
+            output.put_zigzag(header.hlc.wrapping_sub(token.hlc) as i64);
+            output.put_zigzag(token.sequence.wrapping_sub(token.durable_count) as i64);
+            output.put_slice(&token.hash.0);
+            write_option(output, citation.signature, TokenSignature::write);
+        }
+        match entry.payload {
+            Payload::Seeded { seed, .. } if has_new_seed => {
+                output.put_slice(&seed.0);
+                previous.seed = Some(seed);
+            }
+            Payload::Seeded { .. } => {}
+            Payload::Salted { salt, .. } => output.put_slice(&salt.0),
+            Payload::Redacted { digest } => output.put_slice(&digest.0),
+        }
+        if let Some(bytes) = entry.payload.get_bytes() {
+            output.put_varint(bytes.len() as u64);
+            self.payloads.put_slice(bytes);
+        }
+        previous.header = *header;
+        self.entry_count += 1;
+    }
+
+    /// Appends the seal of an entry of this segment. Seals must be pushed in ascending order.
+    pub fn push_seal(&mut self, seal: &Seal) {
+        seal.write(&mut self.seals);
+        self.seal_count += 1;
+    }
+
+    /// Returns the encoded segment.
+    pub fn finish(&self, compression: Compression) -> Bytes {
+        let mut output = Vec::with_capacity(128 + self.seals.len() + self.headers.len());
+        output.put_u8(SEGMENT_VERSION);
+        output.put_u8(ALGORITHM_SUITE);
+        output.put_slice(&self.chain.0);
+        output.put_varint(self.first_sequence);
+        output.put_varint(self.entry_count as u64);
+        output.put_slice(&self.previous_hash.0);
+        output.put_varint(self.seal_count as u64);
+        output.put_slice(&self.seals);
+        let is_header_short = self.headers.len() < MIN_COMPRESSED_HEADER_BYTES;
+        Section::write(
+            &self.headers,
+            if is_header_short {
+                Compression::None
+            } else {
+                compression
+            },
+            &mut output,
+        );
+        Section::write(&self.payloads, compression, &mut output);
+        output.into()
+    }
+}

@@ -1,0 +1,133 @@
+//! The uncompressed outer structure of a segment.
+
+use bytes::Bytes;
+use smallvec::SmallVec;
+
+use super::section::Section;
+use crate::codec::Reader;
+use crate::limits::{
+    MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES,
+    MAX_SEGMENT_SEALS, MAX_SEQUENCE,
+};
+use crate::{ChainId, ChainRange, FormatError, Hash, Seal, SequenceRange};
+
+pub(super) const SEGMENT_VERSION: u8 = 1;
+/// SHA-256 and Ed25519.
+pub(super) const ALGORITHM_SUITE: u8 = 1;
+
+/// An encoded segment whose envelope has been parsed. Nothing in it has been verified.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct Segment {
+    bytes: Bytes,
+    pub chain: ChainId,
+    pub sequences: SequenceRange,
+    /// The hash of the entry before the first, or [`Hash::ZERO`] before a genesis entry.
+    pub previous_hash: Hash,
+    /// In ascending order of sequence number.
+    pub seals: SmallVec<[Seal; 1]>,
+    pub(super) header_section: Section,
+    pub(super) payload_section: Section,
+}
+
+impl Segment {
+    /// Parses the envelope of a whole segment, without decompressing anything.
+    pub fn parse(bytes: Bytes) -> Result<Self, FormatError> {
+        let segment = Self::parse_prefix(bytes)?;
+        let (expected, actual) = (segment.payload_section.stored.end, segment.bytes.len());
+        if expected != actual {
+            return Err(FormatError::malformed(
+                "segment",
+                format!("it has {actual} bytes, not the declared {expected}"),
+            ));
+        }
+        Ok(segment)
+    }
+
+    /// Parses at least the first [`Segment::get_prefix_length`] bytes of a segment, which are
+    /// enough for [`DecodedSegment::decode_headers`](crate::DecodedSegment::decode_headers).
+    pub fn parse_prefix(bytes: Bytes) -> Result<Self, FormatError> {
+        FormatError::check_limit("segment length in bytes", bytes.len(), MAX_SEGMENT_BYTES)?;
+        let mut reader = Reader::new("segment", &bytes);
+        reader.read_version("segment version", SEGMENT_VERSION)?;
+        reader.read_version("algorithm suite", ALGORITHM_SUITE)?;
+        let chain = ChainId(reader.read_array()?);
+        let first = reader.read_varint()?;
+        let entry_count = reader.read_count("entry count", MAX_SEGMENT_ENTRIES)? as u64;
+        if entry_count == 0 || first > MAX_SEQUENCE - (entry_count - 1) {
+            return Err(FormatError::malformed(
+                "segment",
+                format!("first_sequence={first}, entry_count={entry_count}"),
+            ));
+        }
+        let sequences = SequenceRange::new(first, first + entry_count - 1);
+        let previous_hash = Hash(reader.read_array()?);
+        let mut seals = SmallVec::new();
+        let mut unsealed = sequences;
+        for _ in 0..reader.read_count("seal count", MAX_SEGMENT_SEALS)? {
+            let seal = Seal::read(chain, &mut reader)?;
+            let sequence = seal.body.sequence;
+            if !unsealed.contains(sequence) {
+                return Err(FormatError::BadSeal {
+                    sequence,
+                    reason: "it is outside the segment or out of order",
+                });
+            }
+            unsealed.first = sequence + 1;
+            seals.push(seal);
+        }
+        let header_section = Section::read_descriptor(
+            &mut reader,
+            bytes.len(),
+            "header section length",
+            MAX_HEADER_SECTION_BYTES,
+        )?;
+        reader.read_bytes(header_section.stored.len())?;
+        let payload_section = Section::read_descriptor(
+            &mut reader,
+            bytes.len(),
+            "payload section length",
+            MAX_PAYLOAD_SECTION_BYTES,
+        )?;
+        Ok(Self {
+            bytes,
+            chain,
+            sequences,
+            previous_hash,
+            seals,
+            header_section,
+            payload_section,
+        })
+    }
+
+    /// Returns the encoded segment.
+    pub fn get_bytes(&self) -> &Bytes {
+        &self.bytes
+    }
+
+    /// Returns the number of bytes before the stored payloads.
+    pub fn get_prefix_length(&self) -> usize {
+        self.payload_section.stored.start
+    }
+
+    /// Returns the size of both sections after decompression.
+    pub fn get_uncompressed_length(&self) -> usize {
+        self.header_section.raw_length + self.payload_section.raw_length
+    }
+
+    /// Returns the seal of the last entry, if it has one.
+    pub fn get_final_seal(&self) -> Option<&Seal> {
+        self.seals
+            .last()
+            .filter(|seal| seal.body.sequence == self.sequences.last)
+    }
+
+    /// Returns the range that the final seal claims.
+    pub fn get_sealed_range(&self) -> Option<ChainRange> {
+        let last_hash = self.get_final_seal()?.body.hash;
+        Some(ChainRange {
+            sequences: self.sequences,
+            previous_hash: self.previous_hash,
+            last_hash,
+        })
+    }
+}

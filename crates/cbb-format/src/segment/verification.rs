@@ -1,0 +1,174 @@
+//! Recomputes a segment's hashes and checks that its entries and seals are consistent.
+
+use super::{DecodedSegment, Segment};
+use crate::system::{self, SystemEvent};
+use crate::{BoundingBox, FormatError, Hash, SealBody};
+
+/// Performs [`DecodedSegment::decode`] on each of `segments`, into the element of `outputs` with
+/// the same index, and returns each result.
+pub fn decode_batch(
+    segments: &[&Segment],
+    outputs: &mut [DecodedSegment],
+) -> Vec<Result<(), FormatError>> {
+    assert!(
+        outputs.len() >= segments.len(),
+        "outputs must have an element for each segment"
+    );
+    segments
+        .iter()
+        .zip(outputs)
+        .map(|(segment, decoded)| {
+            decoded.decode_unverified(segment)?;
+            decoded.compute_hashes();
+            decoded.check_seal_hashes(segment)?;
+            decoded.decode_system_events()?;
+            decoded.check_order()?;
+            decoded.check_seal_claims(segment)
+        })
+        .collect()
+}
+
+impl DecodedSegment {
+    fn compute_hashes(&mut self) {
+        let mut hash = self.previous_hash;
+        for index in 0..self.rows.len() {
+            hash = self.get_entry(index).compute_hash(&hash);
+            self.hashes.push(hash);
+        }
+    }
+
+    fn check_seal_hashes(&self, segment: &Segment) -> Result<(), FormatError> {
+        let first = segment.sequences.first;
+        let genesis_claim = (first == 0).then_some((0, Hash(segment.chain.0)));
+        let seal_claims = segment
+            .seals
+            .iter()
+            .map(|seal| (seal.body.sequence, seal.body.hash));
+        for (sequence, expected) in seal_claims.chain(genesis_claim) {
+            let actual = self.hashes[(sequence - first) as usize];
+            if actual != expected {
+                return Err(FormatError::BadHash {
+                    sequence,
+                    expected,
+                    actual,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn decode_system_events(&mut self) -> Result<(), FormatError> {
+        if self.list_types().any(str::is_empty) {
+            return Err(FormatError::malformed("type", "it is empty"));
+        }
+        for index in 0..self.rows.len() {
+            if !system::is_system_type(&self.names[self.rows[index].event_type as usize]) {
+                continue;
+            }
+            let entry = self.get_entry(index);
+            let payload = entry
+                .payload
+                .get_bytes()
+                .ok_or_else(|| FormatError::malformed("system entry payload", "it is redacted"))?;
+            if let Some(event) = SystemEvent::decode(entry.event_type, payload)? {
+                self.system_events.push((index, event));
+            }
+        }
+        Ok(())
+    }
+
+    fn check_order(&self) -> Result<(), FormatError> {
+        let fail = |index: usize, reason| {
+            Err(FormatError::BadOrder {
+                sequence: self.rows[index].header.sequence,
+                reason,
+            })
+        };
+        let get_type = |index: usize| self.names[self.rows[index].event_type as usize].as_str();
+        if self.rows[0].header.sequence == 0
+            && (get_type(0) != system::GENESIS || self.previous_hash != Hash::ZERO)
+        {
+            return fail(0, "the chain does not start with a genesis entry");
+        }
+        for (index, event) in &self.system_events {
+            let header = &self.rows[*index].header;
+            match event {
+                SystemEvent::Genesis(_) if header.sequence != 0 => {
+                    return fail(*index, "a genesis entry is inside the chain");
+                }
+                SystemEvent::Boot { .. }
+                    if *index > 0 && self.rows[index - 1].header.boot == header.boot =>
+                {
+                    return fail(*index, "a boot entry does not increase boot");
+                }
+                _ => {}
+            }
+        }
+        for index in 1..self.rows.len() {
+            let (previous, header) = (&self.rows[index - 1].header, &self.rows[index].header);
+            if header.hlc <= previous.hlc {
+                return fail(index, "hlc does not increase");
+            }
+            if header.boot == previous.boot {
+                if header.monotonic_time < previous.monotonic_time {
+                    return fail(index, "monotonic_time decreases within a boot");
+                }
+            } else if header.boot < previous.boot || get_type(index) != system::BOOT {
+                return fail(index, "boot decreases, or changes without a boot entry");
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks each seal's statement about its stay against the entries that this segment holds.
+    fn check_seal_claims(&self, segment: &Segment) -> Result<(), FormatError> {
+        let mut seals = segment.seals.iter().map(|seal| &seal.body).peekable();
+        let (mut stay_index, mut bounds) = (0, None);
+        for (index, row) in self.rows.iter().enumerate() {
+            let stay = &self.rows[stay_index];
+            let is_same_zone = row.zone == stay.zone
+                || self.names[row.zone as usize] == self.names[stay.zone as usize];
+            if !is_same_zone || row.header.boot != stay.header.boot {
+                (stay_index, bounds) = (index, None);
+            }
+            bounds = BoundingBox::union(bounds, row.header.pose.map(BoundingBox::from));
+            if let Some(seal) = seals.next_if(|seal| seal.sequence == row.header.sequence)
+                && let Some(reason) = self.find_false_claim(seal, index, stay_index, bounds)
+            {
+                return Err(FormatError::BadSeal {
+                    sequence: seal.sequence,
+                    reason,
+                });
+            }
+        }
+        Ok(())
+    }
+
+    fn find_false_claim(
+        &self,
+        seal: &SealBody,
+        index: usize,
+        stay_index: usize,
+        bounds: Option<BoundingBox>,
+    ) -> Option<&'static str> {
+        let (row, stay) = (&self.rows[index], &self.rows[stay_index].header);
+        let is_stay_start_valid = if seal.zone_since_sequence == stay.sequence {
+            seal.zone_since_monotonic_time == stay.monotonic_time
+        } else {
+            stay_index == 0
+                && seal.zone_since_sequence < stay.sequence
+                && seal.zone_since_monotonic_time <= stay.monotonic_time
+        };
+        if (seal.boot, seal.monotonic_time) != (row.header.boot, row.header.monotonic_time) {
+            Some("boot or monotonic_time differs from the head entry")
+        } else if seal.zone != self.names[row.zone as usize] {
+            Some("zone differs from the head entry")
+        } else if !is_stay_start_valid {
+            Some("zone_since does not name the first entry of the stay")
+        } else if BoundingBox::union(seal.bounds, bounds) != seal.bounds {
+            Some("bounds exclude a pose of the stay")
+        } else {
+            None
+        }
+    }
+}

@@ -1,0 +1,252 @@
+//! What the indexes know of a segment, or of a block of consecutive segments.
+
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+use crate::system::{Anchor, SystemEvent};
+use crate::{
+    BoundingBox, ChainRange, DecodedSegment, Header, Name, Segment, StreamKey, TimeInterval,
+    Timestamp,
+};
+
+/// A 32-bit digest of a name. Equal digests only make a block a candidate.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NameHash(pub [u8; 4]);
+
+impl NameHash {
+    /// Hashes `name`.
+    pub fn new(name: &str) -> Self {
+        Self((xxhash_rust::xxh3::xxh3_64(name.as_bytes()) as u32).to_le_bytes())
+    }
+}
+
+/// Sorted and without duplicates.
+type NameHashSet = SmallVec<[NameHash; 8]>;
+
+fn insert_names(set: &mut NameHashSet, hashes: impl Iterator<Item = NameHash>) {
+    set.extend(hashes);
+    set.sort_unstable();
+    set.dedup();
+}
+
+/// The clocks of one entry.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ClockReading {
+    pub boot: u32,
+    pub monotonic_time: u64,
+    pub wall_time: Timestamp,
+    pub hlc: u64,
+}
+
+impl From<&Header> for ClockReading {
+    fn from(
+        &Header {
+            boot,
+            monotonic_time,
+            wall_time,
+            hlc,
+            ..
+        }: &Header,
+    ) -> Self {
+        Self {
+            boot,
+            monotonic_time,
+            wall_time,
+            hlc,
+        }
+    }
+}
+
+/// An anchor entry whose beacon the coordinator has verified, without the signature.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AnchorSummary {
+    pub sequence: u64,
+    pub boot: u32,
+    /// The beacon's lower bound on this entry and all later ones.
+    pub proven_earliest: Timestamp,
+    pub request_monotonic_time: u64,
+    pub reply_monotonic_time: u64,
+    pub node_time: TimeInterval,
+}
+
+impl AnchorSummary {
+    /// Summarizes the anchor entry that has `header`.
+    pub fn new(header: &Header, anchor: &Anchor) -> Self {
+        Self {
+            sequence: header.sequence,
+            boot: header.boot,
+            proven_earliest: anchor.beacon.issued.earliest,
+            request_monotonic_time: anchor.request_monotonic_time,
+            reply_monotonic_time: anchor.reply_monotonic_time,
+            node_time: anchor.node_time,
+        }
+    }
+}
+
+/// Which rare kinds of entry a range contains.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SummaryFlags(pub u16);
+
+impl SummaryFlags {
+    pub const URGENT: Self = Self(1 << 0);
+    pub const RETAINED: Self = Self(1 << 1);
+    /// `hlc` does not increase along a citation, or from one merged summary to the next.
+    pub const UNMERGED: Self = Self(1 << 2);
+    pub const OVERFLOW: Self = Self(1 << 3);
+    pub const BOOT: Self = Self(1 << 4);
+    pub const SHUTDOWN: Self = Self(1 << 5);
+    pub const KEY: Self = Self(1 << 6);
+
+    /// Whether any flag of `other` is set.
+    pub fn intersects(self, other: Self) -> bool {
+        self.0 & other.0 != 0
+    }
+
+    /// Sets the flags of `other` if `condition` holds.
+    #[inline]
+    pub fn insert_if(&mut self, condition: bool, other: Self) {
+        self.0 |= other.0 * u16::from(condition);
+    }
+}
+
+/// Index data for hash-linked consecutive entries of one stream.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Summary {
+    pub stream: StreamKey,
+    pub range: ChainRange,
+    pub first: ClockReading,
+    pub last: ClockReading,
+    /// A proven upper bound on the time of every entry, or `i64::MAX` if the coordinator's clock
+    /// was unconfirmed.
+    pub received_at: Timestamp,
+    /// The final seal's estimate of the time of the last entry.
+    pub time_estimate: Option<TimeInterval>,
+    /// Every anchor with a valid beacon, in order.
+    pub anchors: Vec<AnchorSummary>,
+    pub flags: SummaryFlags,
+    pub citation_count: u64,
+    /// The highest `hlc` among unmerged citations, or 0.
+    pub max_unmerged_hlc: u64,
+    pub payload_bytes: u64,
+    pub types: NameHashSet,
+    pub zones: NameHashSet,
+    pub subjects: NameHashSet,
+    pub last_zone: Name,
+    /// Contains every pose of the entries.
+    pub bounds: Option<BoundingBox>,
+}
+
+impl Summary {
+    /// Summarizes a segment that `decoded` has verified. It omits anchors for which
+    /// `is_anchor_valid` returns false.
+    pub fn extract(
+        stream: StreamKey,
+        segment: &Segment,
+        decoded: &DecodedSegment,
+        received_at: Timestamp,
+        mut is_anchor_valid: impl FnMut(&Anchor) -> bool,
+    ) -> Self {
+        let last_entry = decoded.get_entry(decoded.get_entry_count() - 1);
+        let mut summary = Self {
+            stream,
+            range: decoded.get_range(),
+            first: decoded.get_header(0).into(),
+            last: (&last_entry.header).into(),
+            received_at,
+            time_estimate: segment
+                .get_final_seal()
+                .and_then(|seal| seal.body.time_estimate),
+            anchors: Vec::new(),
+            flags: SummaryFlags::default(),
+            citation_count: decoded.get_citations().len() as u64,
+            max_unmerged_hlc: 0,
+            payload_bytes: decoded.get_payload_length() as u64,
+            types: SmallVec::new(),
+            zones: SmallVec::new(),
+            subjects: SmallVec::new(),
+            last_zone: last_entry.zone.into(),
+            bounds: None,
+        };
+        insert_names(&mut summary.types, decoded.list_types().map(NameHash::new));
+        insert_names(&mut summary.zones, decoded.list_zones().map(NameHash::new));
+        insert_names(
+            &mut summary.subjects,
+            decoded
+                .get_subjects()
+                .iter()
+                .map(|name| NameHash::new(name)),
+        );
+        for entry in decoded.iter_entries() {
+            let header = &entry.header;
+            summary
+                .flags
+                .insert_if(header.flags.urgent, SummaryFlags::URGENT);
+            summary
+                .flags
+                .insert_if(header.flags.retained, SummaryFlags::RETAINED);
+            summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));
+            for citation in entry
+                .citations
+                .iter()
+                .filter(|citation| citation.token.hlc >= header.hlc)
+            {
+                summary.note_unmerged_edge(citation.token.hlc);
+            }
+        }
+        for (index, event) in decoded.get_system_events() {
+            let flag = match event {
+                SystemEvent::Anchor(anchor) if is_anchor_valid(anchor) => {
+                    summary
+                        .anchors
+                        .push(AnchorSummary::new(decoded.get_header(*index), anchor));
+                    continue;
+                }
+                SystemEvent::Boot { .. } => SummaryFlags::BOOT,
+                SystemEvent::Shutdown => SummaryFlags::SHUTDOWN,
+                SystemEvent::Overflow { .. } => SummaryFlags::OVERFLOW,
+                SystemEvent::Key { .. } => SummaryFlags::KEY,
+                _ => continue,
+            };
+            summary.flags.insert_if(true, flag);
+        }
+        summary
+    }
+
+    /// Records an edge into this range from an entry whose `source_hlc` is not below its successor's.
+    pub fn note_unmerged_edge(&mut self, source_hlc: u64) {
+        self.flags.insert_if(true, SummaryFlags::UNMERGED);
+        self.max_unmerged_hlc = self.max_unmerged_hlc.max(source_hlc);
+    }
+
+    /// Extends this summary over `next`, which must continue its range.
+    pub fn merge(&mut self, next: &Self) {
+        assert!(
+            self.stream == next.stream && self.range.is_continued_by(&next.range),
+            "summaries must be consecutive"
+        );
+        if next.first.hlc <= self.last.hlc {
+            self.note_unmerged_edge(self.last.hlc);
+        }
+        self.range.sequences.last = next.range.sequences.last;
+        self.range.last_hash = next.range.last_hash;
+        self.last = next.last;
+        self.received_at = next.received_at;
+        self.time_estimate = next.time_estimate;
+        self.anchors.extend_from_slice(&next.anchors);
+        self.flags.insert_if(true, next.flags);
+        self.citation_count += next.citation_count;
+        self.max_unmerged_hlc = self.max_unmerged_hlc.max(next.max_unmerged_hlc);
+        self.payload_bytes += next.payload_bytes;
+        for (set, other) in [
+            (&mut self.types, &next.types),
+            (&mut self.zones, &next.zones),
+            (&mut self.subjects, &next.subjects),
+        ] {
+            if !other.iter().all(|hash| set.binary_search(hash).is_ok()) {
+                insert_names(set, other.iter().copied());
+            }
+        }
+        self.last_zone.clone_from(&next.last_zone);
+        self.bounds = BoundingBox::union(self.bounds, next.bounds);
+    }
+}

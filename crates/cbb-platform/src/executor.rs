@@ -1,0 +1,98 @@
+//! Thread pools for blocking and CPU-bound work.
+
+use std::sync::OnceLock;
+
+use tokio::runtime::{Builder, Runtime};
+
+/// A unit of blocking work.
+pub type Job = Box<dyn FnOnce() + Send>;
+
+/// Selects a pool. Each has its own threads and scheduling weight, so a busy class slows the ones
+/// after it without starving them, and barely affects the ones before it.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum WorkClass {
+    /// Disk reads, writes and syncs that mostly wait.
+    Disk,
+    /// Verification of live segments.
+    Live,
+    /// Restoring copies, and backlog that an investigation waits for.
+    Repair,
+    Query,
+    Backlog,
+    /// Compaction, stitching, archiving and scrubbing.
+    Background,
+}
+
+/// Runs blocking jobs.
+pub trait Executor: Send + Sync {
+    /// Arranges for `job` to run once. The caller bounds the number of outstanding jobs.
+    fn submit(&self, class: WorkClass, job: Job);
+
+    /// Returns the number of CPU-bound jobs of one class that can run at the same time.
+    fn get_parallelism(&self) -> usize;
+}
+
+/// The process-wide pools. Threads start on demand and end when idle.
+#[derive(Debug, Clone, Copy)]
+pub struct ThreadPoolExecutor;
+
+const DISK_THREAD_COUNT: usize = 64;
+
+impl ThreadPoolExecutor {
+    fn create_pool(&self, class: WorkClass) -> Runtime {
+        let (name, nice_increment) = match class {
+            WorkClass::Disk => ("cbb-disk", 0),
+            WorkClass::Live => ("cbb-live", 0),
+            WorkClass::Repair => ("cbb-repair", 3),
+            WorkClass::Query => ("cbb-query", 3),
+            WorkClass::Backlog => ("cbb-backlog", 10),
+            WorkClass::Background => ("cbb-background", 10),
+        };
+        let thread_count = if class == WorkClass::Disk {
+            DISK_THREAD_COUNT
+        } else {
+            self.get_parallelism()
+        };
+        // Linux applies the nice value to the calling thread alone.
+        let process = Some(rustix::process::getpid());
+        let nice_value =
+            rustix::process::getpriority_process(process).unwrap_or(0) + nice_increment;
+        Builder::new_current_thread()
+            .thread_name(name)
+            .max_blocking_threads(thread_count)
+            .on_thread_start(move || {
+                // A refusal leaves the inherited priority, which only affects fairness.
+                let _ = rustix::process::setpriority_process(None, nice_value);
+            })
+            .build()
+            .expect("a runtime without drivers needs no resources")
+    }
+}
+
+impl Executor for ThreadPoolExecutor {
+    fn submit(&self, class: WorkClass, job: Job) {
+        static POOLS: [OnceLock<Runtime>; 6] = [const { OnceLock::new() }; 6];
+        POOLS[class as usize]
+            .get_or_init(|| self.create_pool(class))
+            .spawn_blocking(job);
+    }
+
+    fn get_parallelism(&self) -> usize {
+        static PARALLELISM: OnceLock<usize> = OnceLock::new();
+        *PARALLELISM.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
+}
+
+/// Runs each job as a task of the current runtime, which keeps a single-threaded runtime deterministic.
+#[derive(Debug, Clone, Copy)]
+pub struct InlineExecutor;
+
+impl Executor for InlineExecutor {
+    fn submit(&self, _class: WorkClass, job: Job) {
+        tokio::spawn(async move { job() });
+    }
+
+    fn get_parallelism(&self) -> usize {
+        2
+    }
+}
