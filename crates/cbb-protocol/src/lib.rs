@@ -1,0 +1,11 @@
+//! The wire: framing, mutual TLS on pinned keys, the robot protocol and RPC between nodes.
+
+mod frame;
+mod mesh;
+mod read_ahead;
+pub mod robot;
+mod tls;
+
+pub use frame::{Frame, FrameReader, FrameWriter};
+pub use mesh::{Mesh, MeshLane, Peer, RobotConnection, Rpc, RpcError};
+pub use tls::{TlsIdentity, TlsStream};

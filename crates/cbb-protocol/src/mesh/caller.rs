@@ -1,0 +1,214 @@
+//! The calling side of one connection to a peer.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_format::NodeId;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, oneshot};
+use tokio::time::Instant;
+
+use super::{MAX_FRAME_BYTES, MeshLane, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared};
+use crate::{FrameReader, FrameWriter};
+
+/// Unsent bytes above which new calls fail.
+const MAX_QUEUED_BYTES: usize = 48 << 20;
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// After a failure, calls fail at once for this long before the next connection attempt.
+const RECONNECT_DELAY: Duration = Duration::from_millis(100);
+/// A connection is replaced when a call times out and no response has arrived for this long.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+
+/// An encoded response and its attachment.
+pub(super) type Reply = Result<(Bytes, Bytes), RpcError>;
+
+struct Call {
+    id: u64,
+    method: &'static str,
+    body: Bytes,
+    attachment: Vec<Bytes>,
+}
+
+#[derive(Default)]
+struct LinkState {
+    next_call_id: u64,
+    queue: Vec<Call>,
+    queued_bytes: usize,
+    pending: BTreeMap<u64, oneshot::Sender<Reply>>,
+    /// When the first call after the latest response was made.
+    silent_since: Option<Instant>,
+    failure: Option<RpcError>,
+}
+
+/// One connection attempt and the calls on it. A failed link is replaced, never reused.
+#[derive(Default)]
+pub(super) struct Link {
+    state: Mutex<LinkState>,
+    has_calls: Notify,
+    is_silent: Notify,
+}
+
+/// Forgets a call when its caller stops waiting.
+struct PendingCall(Arc<Link>, u64);
+
+impl Drop for PendingCall {
+    fn drop(&mut self) {
+        self.0.state.lock().pending.remove(&self.1);
+    }
+}
+
+pub(super) fn start_call(
+    shared: &Arc<Shared>,
+    node: NodeId,
+    lane: MeshLane,
+    method: &'static str,
+    body: Bytes,
+    attachment: Vec<Bytes>,
+    timeout: Duration,
+) -> BoxFuture<'static, Reply> {
+    let link = Arc::clone(shared.links.lock().entry((node, lane)).or_insert_with(|| {
+        let link = Arc::<Link>::default();
+        shared
+            .tasks
+            .spawn(run_link(shared.clone(), node, lane, link.clone()));
+        link
+    }));
+    let (sender, receiver) = oneshot::channel();
+    let mut state = link.state.lock();
+    let is_full = state.queued_bytes > MAX_QUEUED_BYTES;
+    if let Some(error) = state
+        .failure
+        .clone()
+        .or(is_full.then_some(RpcError::QueueFull(node)))
+    {
+        return std::future::ready(Err(error)).boxed();
+    }
+    let id = state.next_call_id;
+    state.next_call_id += 1;
+    state.queued_bytes +=
+        size_of::<Call>() + body.len() + attachment.iter().map(Bytes::len).sum::<usize>();
+    state.queue.push(Call {
+        id,
+        method,
+        body,
+        attachment,
+    });
+    state.pending.insert(id, sender);
+    state.silent_since.get_or_insert_with(Instant::now);
+    drop(state);
+    link.has_calls.notify_one();
+
+    let pending_call = PendingCall(link, id);
+    let receiving = tokio::time::timeout(timeout, receiver);
+    Box::pin(async move {
+        if let Ok(Ok(reply)) = receiving.await {
+            return reply;
+        }
+        let link = &pending_call.0;
+        if link
+            .state
+            .lock()
+            .silent_since
+            .is_some_and(|since| since.elapsed() >= SILENCE_TIMEOUT)
+        {
+            link.is_silent.notify_one();
+        }
+        Err(RpcError::Timeout { node, timeout })
+    })
+}
+
+async fn run_link(shared: Arc<Shared>, node: NodeId, lane: MeshLane, link: Arc<Link>) {
+    let peer = shared.peers.read().get(&node).cloned();
+    let error = match peer {
+        None => RpcError::UnknownPeer(node),
+        Some(peer) => {
+            let Err(error) = exchange_frames(&shared, &peer, &link).await;
+            RpcError::Unreachable {
+                node,
+                cause: error.to_string(),
+            }
+        }
+    };
+    tracing::debug!(%error, ?lane, "connection to a peer ended");
+    let failed_state = LinkState {
+        failure: Some(error.clone()),
+        ..LinkState::default()
+    };
+    let pending = std::mem::replace(&mut *link.state.lock(), failed_state).pending;
+    pending
+        .into_values()
+        .for_each(|sender| drop(sender.send(Err(error.clone()))));
+    tokio::time::sleep(RECONNECT_DELAY).await;
+    shared.links.lock().remove(&(node, lane));
+}
+
+async fn exchange_frames(
+    shared: &Shared,
+    peer: &super::Peer,
+    link: &Link,
+) -> io::Result<std::convert::Infallible> {
+    let connecting = async {
+        let stream = shared.platform.network.connect(&peer.address).await?;
+        shared
+            .identity
+            .connect(stream, PROTOCOL, &peer.public_keys)
+            .await
+    };
+    let (input, output) =
+        tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??);
+    let sending = async {
+        let mut writer = FrameWriter::new(output);
+        loop {
+            link.has_calls.notified().await;
+            let (calls, byte_count) = {
+                let mut state = link.state.lock();
+                (std::mem::take(&mut state.queue), state.queued_bytes)
+            };
+            for Call {
+                id,
+                method,
+                body,
+                attachment,
+            } in calls
+            {
+                writer.queue_frame(
+                    &RequestHeader {
+                        call_id: id,
+                        method,
+                        body: &body,
+                    },
+                    attachment.iter().cloned(),
+                );
+            }
+            writer.flush().await?;
+            link.state.lock().queued_bytes -= byte_count;
+        }
+    };
+    let receiving = async {
+        let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
+        loop {
+            let frame = reader.read_frame().await?;
+            let ResponseHeader { call_id, body } = frame.decode()?;
+            let mut state = link.state.lock();
+            state.silent_since = None;
+            if let Some(sender) = state.pending.remove(&call_id) {
+                let reply = body.map(|body| (body, frame.attachment));
+                drop(sender.send(reply.map_err(|cause| RpcError::Rejected {
+                    node: peer.id,
+                    cause,
+                })));
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        result = receiving => result,
+        result = sending => result,
+        () = link.is_silent.notified() => Err(io::ErrorKind::TimedOut.into()),
+    }
+}

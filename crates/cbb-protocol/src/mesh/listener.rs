@@ -1,0 +1,159 @@
+//! Accepts connections, and serves the calls of peers.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_format::{NodeId, PublicKey};
+use cbb_platform::{BoxedStream, Listener};
+use tokio::sync::{Semaphore, mpsc};
+
+use super::{MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared};
+use crate::tls::Acceptor;
+use crate::{FrameReader, FrameWriter, TlsStream, robot};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
+/// Connections beyond this many unfinished handshakes wait in the kernel's listen queue.
+const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Request bytes whose responses one connection has not yet sent. Reading stops at this limit.
+const MAX_UNANSWERED_BYTES: usize = 64 << 20;
+/// The least that one request counts towards that limit.
+const MIN_REQUEST_COST_BYTES: usize = 16 << 10;
+/// A connection without a request or response for this long is presumed half-open.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
+
+pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
+    let acceptor = shared
+        .identity
+        .create_acceptor(&[PROTOCOL, robot::PROTOCOL]);
+    let handshakes = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
+    while let Ok(permit) = handshakes.clone().acquire_owned().await {
+        match listener.accept().await {
+            Ok((stream, remote_address)) => {
+                let (task_shared, acceptor) = (shared.clone(), acceptor.clone());
+                shared.tasks.spawn(async move {
+                    if let Err(error) =
+                        route_connection(task_shared, &acceptor, stream, &remote_address).await
+                    {
+                        tracing::debug!(%error, remote_address, "connection refused");
+                    }
+                    drop(permit);
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept a connection");
+                tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+            }
+        }
+    }
+}
+
+async fn route_connection(
+    shared: Arc<Shared>,
+    acceptor: &Acceptor,
+    stream: BoxedStream,
+    remote_address: &str,
+) -> io::Result<()> {
+    let (stream, protocol, public_key) =
+        tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    if protocol == robot::PROTOCOL {
+        let handler = shared
+            .robot_handler
+            .read()
+            .clone()
+            .ok_or_else(|| io::Error::other("the node does not accept robots now"))?;
+        handler(RobotConnection {
+            stream,
+            public_key,
+            remote_address: remote_address.to_owned(),
+        });
+        return Ok(());
+    }
+    let peer = shared
+        .peers
+        .read()
+        .values()
+        .find(|peer| peer.public_keys.contains(&public_key))
+        .map(|peer| peer.id);
+    let caller = peer
+        .ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
+    let serving = serve_calls(shared.clone(), caller, public_key, stream);
+    shared.tasks.spawn(async move {
+        let Err(error) = serving.await;
+        tracing::debug!(%error, %caller, "connection from a peer ended");
+    });
+    Ok(())
+}
+
+async fn serve_calls(
+    shared: Arc<Shared>,
+    caller: NodeId,
+    public_key: PublicKey,
+    stream: TlsStream,
+) -> io::Result<Infallible> {
+    let (input, output) = tokio::io::split(stream);
+    // The permit that travels with each response bounds this channel.
+    let (response_sender, mut responses) = mpsc::unbounded_channel();
+    let receiving = async {
+        let budget = Arc::new(Semaphore::new(MAX_UNANSWERED_BYTES));
+        let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
+        loop {
+            let length = tokio::time::timeout(IDLE_TIMEOUT, reader.peek_length()).await??;
+            let cost = length.clamp(MIN_REQUEST_COST_BYTES, MAX_UNANSWERED_BYTES) as u32;
+            let permit = budget
+                .clone()
+                .acquire_many_owned(cost)
+                .await
+                .map_err(io::Error::other)?;
+            let frame = tokio::time::timeout(IDLE_TIMEOUT, reader.read_frame()).await??;
+            if !shared
+                .peers
+                .read()
+                .get(&caller)
+                .is_some_and(|peer| peer.public_keys.contains(&public_key))
+            {
+                return Err(io::Error::other("the peer's key was removed"));
+            }
+            let RequestHeader {
+                call_id,
+                method,
+                body,
+            } = postcard::from_bytes(&frame.message).map_err(io::Error::other)?;
+            let handling = shared.dispatch(caller, method, body, frame.attachment);
+            let response_sender = response_sender.clone();
+            shared.tasks.spawn(async move {
+                drop(response_sender.send((call_id, handling.await, permit)))
+            });
+        }
+    };
+    let sending = async {
+        let mut writer = FrameWriter::new(output);
+        let mut batch = Vec::new();
+        loop {
+            responses.recv_many(&mut batch, usize::MAX).await;
+            for (call_id, result, _) in &batch {
+                let body = result
+                    .as_ref()
+                    .map(|(body, _)| body.clone())
+                    .map_err(String::clone);
+                let attachment = result.iter().flat_map(|(_, parts)| parts.iter().cloned());
+                writer.queue_frame(
+                    &ResponseHeader {
+                        call_id: *call_id,
+                        body,
+                    },
+                    attachment,
+                );
+            }
+            tokio::time::timeout(IDLE_TIMEOUT, writer.flush()).await??;
+            batch.clear();
+        }
+    };
+    tokio::select! {
+        biased;
+        result = sending => result,
+        result = receiving => result,
+    }
+}

@@ -1,0 +1,286 @@
+//! Typed RPC between nodes, and the listener that nodes and robots share.
+//!
+//! Connections are opened on demand, one per peer and lane, so a node talks only to the peers that it needs.
+
+mod caller;
+mod listener;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_format::{NodeId, PublicKey, SigningKey};
+use cbb_platform::{Platform, TaskGroup};
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use parking_lot::{Mutex, RwLock};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use self::caller::Link;
+use crate::{TlsIdentity, TlsStream};
+
+/// The ALPN name of this protocol version.
+const PROTOCOL: &[u8] = b"cbb-node/1";
+/// The limit on one request or response, attachment included.
+const MAX_FRAME_BYTES: usize = 512 << 20;
+
+/// Another node.
+pub type Peer = crate::robot::NodeContact;
+
+/// Selects a connection, so that large transfers do not delay small, urgent ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum MeshLane {
+    Control,
+    Live,
+    Backlog,
+    Repair,
+    Query,
+    Background,
+}
+
+/// A request type.
+pub trait Rpc: Serialize + DeserializeOwned + Send + 'static {
+    /// Unique among all request types.
+    const METHOD: &'static str;
+    /// The connection that carries the request and its response.
+    const LANE: MeshLane;
+    /// The handler's result.
+    type Response: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Why a call returned no response. Except for `UnknownPeer` and `QueueFull`, the handler may have run.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum RpcError {
+    #[error("node {0} is not a member of the cluster")]
+    UnknownPeer(NodeId),
+    #[error("the send queue to node {0} is full")]
+    QueueFull(NodeId),
+    #[error("node {node} did not answer within {timeout:?}")]
+    Timeout { node: NodeId, timeout: Duration },
+    #[error("node {node} is unreachable: {cause}")]
+    Unreachable { node: NodeId, cause: String },
+    #[error("node {node} could not process the call: {cause}")]
+    Rejected { node: NodeId, cause: String },
+}
+
+/// A connection that negotiated the robot protocol. Its key has not been looked up.
+pub struct RobotConnection {
+    pub stream: TlsStream,
+    pub public_key: PublicKey,
+    pub remote_address: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RequestHeader<'a> {
+    call_id: u64,
+    method: &'a str,
+    body: &'a [u8],
+}
+
+#[derive(Serialize, Deserialize)]
+struct ResponseHeader {
+    call_id: u64,
+    body: Result<Bytes, String>,
+}
+
+/// An encoded response and its attachment, or the reason that there is none.
+type HandlerResult = Result<(Bytes, Vec<Bytes>), String>;
+type Handler = Arc<dyn Fn(NodeId, &[u8], Bytes) -> BoxFuture<'static, HandlerResult> + Send + Sync>;
+type RobotHandler = Arc<dyn Fn(RobotConnection) + Send + Sync>;
+
+struct Shared {
+    platform: Platform,
+    node_id: NodeId,
+    identity: TlsIdentity,
+    address: String,
+    peers: RwLock<BTreeMap<NodeId, Peer>>,
+    handlers: RwLock<BTreeMap<&'static str, Handler>>,
+    robot_handler: RwLock<Option<RobotHandler>>,
+    links: Mutex<BTreeMap<(NodeId, MeshLane), Arc<Link>>>,
+    tasks: TaskGroup,
+}
+
+impl Shared {
+    fn dispatch(
+        &self,
+        caller: NodeId,
+        method: &str,
+        body: &[u8],
+        attachment: Bytes,
+    ) -> BoxFuture<'static, HandlerResult> {
+        let handler = self.handlers.read().get(method).cloned();
+        match handler {
+            Some(handler) => handler(caller, body, attachment),
+            None => {
+                std::future::ready(Err(format!("it does not serve method {method} now"))).boxed()
+            }
+        }
+    }
+}
+
+fn encode_body(value: &impl Serialize) -> Bytes {
+    postcard::to_stdvec(value)
+        .expect("serialization to a Vec cannot fail")
+        .into()
+}
+
+/// A node's endpoint. Clones share it.
+#[derive(Clone)]
+pub struct Mesh(Arc<Shared>);
+
+impl Mesh {
+    /// Starts listening at `listen_address`.
+    pub async fn start(
+        platform: Platform,
+        node_id: NodeId,
+        key: SigningKey,
+        listen_address: &str,
+    ) -> io::Result<Self> {
+        let listener = platform.network.listen(listen_address).await?;
+        let shared = Arc::new(Shared {
+            platform,
+            node_id,
+            identity: TlsIdentity::new(&key),
+            address: listener.get_address()?,
+            peers: RwLock::default(),
+            handlers: RwLock::default(),
+            robot_handler: RwLock::default(),
+            links: Mutex::default(),
+            tasks: TaskGroup::default(),
+        });
+        shared
+            .tasks
+            .spawn(listener::accept_connections(shared.clone(), listener));
+        Ok(Self(shared))
+    }
+
+    /// Closes the listener and all connections to peers, and drops the handlers.
+    pub fn shutdown(&self) {
+        self.0.tasks.stop();
+        self.0.handlers.write().clear();
+        self.0.robot_handler.write().take();
+    }
+
+    /// Returns this node's id.
+    pub fn get_node_id(&self) -> NodeId {
+        self.0.node_id
+    }
+
+    /// Returns the bound address.
+    pub fn get_address(&self) -> &str {
+        &self.0.address
+    }
+
+    /// Replaces the set of nodes that may be called and that may call this node.
+    pub fn set_peers(&self, peers: impl IntoIterator<Item = Peer>) {
+        *self.0.peers.write() = peers.into_iter().map(|peer| (peer.id, peer)).collect();
+    }
+
+    /// Passes each later robot connection to `handler`.
+    pub fn set_robot_handler(&self, handler: impl Fn(RobotConnection) + Send + Sync + 'static) {
+        *self.0.robot_handler.write() = Some(Arc::new(handler));
+    }
+
+    /// Serves `R` with `handler`, which receives the caller's id.
+    pub fn register<R: Rpc, F>(&self, handler: impl Fn(NodeId, R) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = R::Response> + Send + 'static,
+    {
+        self.register_with_attachment(move |caller, request, _| {
+            handler(caller, request).map(|response| (response, Vec::new()))
+        });
+    }
+
+    /// As [`Mesh::register`], with raw bytes beside the request and the response. `handler` is called
+    /// in the order in which a connection's requests were sent; its futures run concurrently.
+    pub fn register_with_attachment<R: Rpc, F>(
+        &self,
+        handler: impl Fn(NodeId, R, Bytes) -> F + Send + Sync + 'static,
+    ) where
+        F: Future<Output = (R::Response, Vec<Bytes>)> + Send + 'static,
+    {
+        let handler: Handler = Arc::new(
+            move |caller, body, attachment| match postcard::from_bytes(body) {
+                Ok(request) => handler(caller, request, attachment)
+                    .map(|(response, parts)| Ok((encode_body(&response), parts)))
+                    .boxed(),
+                Err(error) => {
+                    std::future::ready(Err(format!("malformed {} request: {error}", R::METHOD)))
+                        .boxed()
+                }
+            },
+        );
+        self.0.handlers.write().insert(R::METHOD, handler);
+    }
+
+    /// Calls `node`, which may be this node. The request is queued before this function returns.
+    pub fn call<R: Rpc>(
+        &self,
+        node: NodeId,
+        request: &R,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<R::Response, RpcError>> + Send + use<R> {
+        self.call_with_attachment(node, request, Vec::new(), timeout)
+            .map(|result| result.map(|(response, _)| response))
+    }
+
+    /// As [`Mesh::call`]. The handler receives the concatenation of `attachment`.
+    pub fn call_with_attachment<R: Rpc>(
+        &self,
+        node: NodeId,
+        request: &R,
+        attachment: Vec<Bytes>,
+        timeout: Duration,
+    ) -> impl Future<Output = Result<(R::Response, Bytes), RpcError>> + Send + use<R> {
+        let body = encode_body(request);
+        let reply = if node == self.0.node_id {
+            self.call_locally(R::METHOD, &body, attachment, timeout)
+        } else {
+            caller::start_call(&self.0, node, R::LANE, R::METHOD, body, attachment, timeout)
+        };
+        async move {
+            let (body, attachment) = reply.await?;
+            let response = postcard::from_bytes(&body).map_err(|error| RpcError::Rejected {
+                node,
+                cause: format!("malformed {} response: {error}", R::METHOD),
+            })?;
+            Ok((response, attachment))
+        }
+    }
+
+    fn call_locally(
+        &self,
+        method: &str,
+        body: &[u8],
+        attachment: Vec<Bytes>,
+        timeout: Duration,
+    ) -> BoxFuture<'static, caller::Reply> {
+        let node = self.0.node_id;
+        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let handling = self.0.dispatch(node, method, body, concatenate(attachment));
+        // As for a remote call, the handler runs to completion even if the caller stops waiting.
+        self.0
+            .tasks
+            .spawn(handling.map(|result| drop(sender.send(result))));
+        let receiving = tokio::time::timeout(timeout, receiver);
+        Box::pin(async move {
+            let result = receiving
+                .await
+                .map_err(|_| RpcError::Timeout { node, timeout })?;
+            let result = result.unwrap_or_else(|_| Err("it is shutting down".into()));
+            let (body, parts) = result.map_err(|cause| RpcError::Rejected { node, cause })?;
+            Ok((body, concatenate(parts)))
+        })
+    }
+}
+
+fn concatenate(mut parts: Vec<Bytes>) -> Bytes {
+    if parts.len() == 1 {
+        parts.remove(0)
+    } else {
+        parts.concat().into()
+    }
+}

@@ -1,0 +1,153 @@
+//! The protocol between a robot and a node. Each connection carries one lane.
+//!
+//! The TLS key identifies the robot. It sends [`RobotMessage::Hello`] first, and need not wait for
+//! a reply before it sends more. A node answers every segment with `Saved` or `Refused`, in any order.
+
+use std::io;
+
+use cbb_format::limits::MAX_SEGMENT_BYTES;
+use cbb_format::{
+    Beacon, ChainId, ChainRange, FleetId, NodeId, PublicKey, SequenceRange, SequenceSet,
+    TimeInterval,
+};
+use cbb_platform::Platform;
+use serde::{Deserialize, Serialize};
+use tokio::io::{ReadHalf, WriteHalf};
+
+use crate::{FrameReader, FrameWriter, TlsIdentity, TlsStream};
+
+/// The ALPN name of this protocol version.
+pub(crate) const PROTOCOL: &[u8] = b"cbb-robot/1";
+/// The limit on one frame.
+pub const MAX_FRAME_BYTES: usize = MAX_SEGMENT_BYTES + 1024;
+/// A node closes a connection on which no complete frame arrives for this long.
+pub const IDLE_TIMEOUT: std::time::Duration = std::time::Duration::from_secs(90);
+
+/// The receiving half of a connection.
+pub type Reader = FrameReader<ReadHalf<TlsStream>>;
+/// The sending half of a connection.
+pub type Writer = FrameWriter<WriteHalf<TlsStream>>;
+
+/// The class of a connection's segments.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Lane {
+    Live,
+    Backlog,
+}
+
+/// How to reach and authenticate a node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NodeContact {
+    pub id: NodeId,
+    pub address: String,
+    /// The node holds one of these keys.
+    pub public_keys: Vec<PublicKey>,
+}
+
+/// What a robot declares about one of its chains, so that holes can be classified.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Holdings {
+    pub chain: ChainId,
+    /// Every entry below this sequence number is sealed, and so is `held`, `acknowledged` or missing.
+    pub sealed_count: u64,
+    /// In the spool and still to be saved.
+    pub held: SequenceSet,
+    /// Discarded after an acknowledgement.
+    pub acknowledged: SequenceSet,
+    /// The size of the held segments that the backlog lane will send.
+    pub backlog_bytes: u64,
+}
+
+/// A message from a robot.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum RobotMessage {
+    Hello {
+        fleet: FleetId,
+        lane: Lane,
+    },
+    /// The frame's attachment is one segment that ends with a seal. A live segment that
+    /// `is_expedited` is not delayed to fill a batch; a backlog one is in a prioritized window.
+    Segment {
+        is_expedited: bool,
+    },
+    /// Answered at once with [`NodeMessage::Time`], so it also serves as a ping.
+    TimeRequest {
+        monotonic_time: u64,
+    },
+    /// Sent on the live lane after connecting, and every few seconds while there is backlog.
+    Holdings(Holdings),
+}
+
+/// Why a segment was not saved.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Refusal {
+    /// Sending the same bytes again cannot succeed.
+    Invalid { cause: String },
+    /// This node is overloaded, has no quorum or has a bad disk. Another replica may accept it now.
+    Unavailable { cause: String, retry_after_ms: u32 },
+    /// The seal's key is not registered yet, or the robot's quota is used up. Other segments may be accepted.
+    Deferred { cause: String, retry_after_ms: u32 },
+}
+
+/// A message from a node.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub enum NodeMessage {
+    /// The replicas of the robot's shard, in order of preference. Any node sends it in reply to
+    /// `Hello` and when it changes. A node that is not in the list accepts no segment.
+    Placement {
+        epoch: u64,
+        replicas: Vec<NodeContact>,
+    },
+    /// The range is verified and durable on two replicas. `is_forked` says that this node holds
+    /// conflicting entries of the chain.
+    Saved {
+        chain: ChainId,
+        range: ChainRange,
+        is_forked: bool,
+    },
+    /// `segment` is `None` if the envelope could not be parsed. `index` counts this connection's segments from 0.
+    Refused {
+        index: u64,
+        segment: Option<(ChainId, SequenceRange)>,
+        refusal: Refusal,
+    },
+    /// `time` is `None` while the node's clock is not confirmed by another node.
+    Time {
+        request_monotonic_time: u64,
+        time: Option<(Beacon, TimeInterval)>,
+    },
+    /// The backlog bytes that may be unanswered on this connection. One segment is always allowed.
+    Credit { window_bytes: u32 },
+    /// An investigation waits for the entries in `window`; send them before other backlog.
+    Prioritize { window: TimeInterval },
+    /// The node is closing the connection.
+    Rejected { cause: String },
+}
+
+/// Splits a connection into its framed halves.
+pub fn split_connection(stream: TlsStream) -> (Reader, Writer) {
+    let (input, output) = tokio::io::split(stream);
+    (
+        FrameReader::new(input, MAX_FRAME_BYTES),
+        FrameWriter::new(output),
+    )
+}
+
+/// Connects to `node` and sends `Hello`. The caller applies a timeout.
+pub async fn connect(
+    platform: &Platform,
+    identity: &TlsIdentity,
+    node: &NodeContact,
+    fleet: FleetId,
+    lane: Lane,
+) -> io::Result<(Reader, Writer)> {
+    let stream = platform.network.connect(&node.address).await?;
+    let (reader, mut writer) = split_connection(
+        identity
+            .connect(stream, PROTOCOL, &node.public_keys)
+            .await?,
+    );
+    writer.queue_frame(&RobotMessage::Hello { fleet, lane }, None);
+    writer.flush().await?;
+    Ok((reader, writer))
+}

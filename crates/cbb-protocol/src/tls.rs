@@ -1,0 +1,227 @@
+//! TLS 1.3 with raw Ed25519 public keys (RFC 7250). No certificate and no clock is involved.
+
+use std::io;
+use std::sync::{Arc, LazyLock};
+
+use cbb_format::{PublicKey, Signature, SigningKey};
+use cbb_platform::BoxedStream;
+use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::crypto::{CryptoProvider, aws_lc_rs};
+use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
+use rustls::server::AlwaysResolvesServerRawPublicKeys;
+use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::sign::CertifiedKey;
+use rustls::{
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
+    SignatureScheme,
+};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::read_ahead::ReadAheadStream;
+
+/// The DER that precedes an Ed25519 seed in a PKCS#8 document (RFC 8410).
+const PRIVATE_KEY_PREFIX: &[u8] =
+    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+/// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
+const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// Ciphertext that one connection may buffer, and so the size of one socket write.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
+
+static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
+    Arc::new(CryptoProvider {
+        cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+        kx_groups: vec![aws_lc_rs::kx_group::X25519],
+        ..aws_lc_rs::default_provider()
+    })
+});
+
+/// An authenticated, encrypted connection.
+pub type TlsStream = tokio_rustls::TlsStream<ReadAheadStream>;
+
+fn parse_public_key(der: &CertificateDer<'_>) -> Result<PublicKey, Error> {
+    let key = der
+        .strip_prefix(PUBLIC_KEY_PREFIX)
+        .and_then(|key| key.try_into().ok());
+    key.map(PublicKey)
+        .ok_or(CertificateError::BadEncoding.into())
+}
+
+/// Checks that the other side holds the key that it presents. A client also requires that key to be
+/// one of `pinned_keys`; a server leaves authorization to the protocol above it.
+#[derive(Debug)]
+struct KeyVerifier {
+    pinned_keys: Vec<PublicKey>,
+}
+
+macro_rules! implement_signature_checks {
+    () => {
+        fn verify_tls12_signature(
+            &self,
+            _: &[u8],
+            _: &CertificateDer<'_>,
+            _: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            Err(rustls::PeerIncompatible::Tls12NotOffered.into())
+        }
+
+        fn verify_tls13_signature(
+            &self,
+            message: &[u8],
+            key: &CertificateDer<'_>,
+            signed: &DigitallySignedStruct,
+        ) -> Result<HandshakeSignatureValid, Error> {
+            match signed.signature().try_into() {
+                Ok(signature) if parse_public_key(key)?.verify(message, &Signature(signature)) => {
+                    Ok(HandshakeSignatureValid::assertion())
+                }
+                _ => Err(CertificateError::BadSignature.into()),
+            }
+        }
+
+        fn supported_verify_schemes(&self) -> Vec<SignatureScheme> {
+            vec![SignatureScheme::ED25519]
+        }
+
+        fn requires_raw_public_keys(&self) -> bool {
+            true
+        }
+    };
+}
+
+impl ServerCertVerifier for KeyVerifier {
+    fn verify_server_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: &ServerName<'_>,
+        _: &[u8],
+        _: UnixTime,
+    ) -> Result<ServerCertVerified, Error> {
+        let key = parse_public_key(key)?;
+        if !self.pinned_keys.contains(&key) {
+            return Err(Error::General(format!(
+                "the node presented public_key={key}, which is not pinned"
+            )));
+        }
+        Ok(ServerCertVerified::assertion())
+    }
+
+    implement_signature_checks!();
+}
+
+impl ClientCertVerifier for KeyVerifier {
+    fn root_hint_subjects(&self) -> &[DistinguishedName] {
+        &[]
+    }
+
+    fn verify_client_cert(
+        &self,
+        key: &CertificateDer<'_>,
+        _: &[CertificateDer<'_>],
+        _: UnixTime,
+    ) -> Result<ClientCertVerified, Error> {
+        parse_public_key(key).map(|_| ClientCertVerified::assertion())
+    }
+
+    implement_signature_checks!();
+}
+
+/// A robot's or node's key, prepared for TLS. Clones share it.
+#[derive(Debug, Clone)]
+pub struct TlsIdentity(Arc<CertifiedKey>);
+
+impl TlsIdentity {
+    /// Prepares `key`.
+    pub fn new(key: &SigningKey) -> Self {
+        let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, key.get_seed()].concat());
+        let signer = aws_lc_rs::sign::any_eddsa_type(&private_key)
+            .expect("the document holds an Ed25519 seed");
+        let public_key = [PUBLIC_KEY_PREFIX, &key.get_public_key().0].concat();
+        Self(Arc::new(CertifiedKey::new(vec![public_key.into()], signer)))
+    }
+
+    /// Performs the client handshake for `protocol` with a server that holds one of `pinned_keys`.
+    pub(crate) async fn connect(
+        &self,
+        stream: BoxedStream,
+        protocol: &[u8],
+        pinned_keys: &[PublicKey],
+    ) -> io::Result<TlsStream> {
+        let mut config = ClientConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .map_err(io::Error::other)?
+            .dangerous()
+            .with_custom_certificate_verifier(Arc::new(KeyVerifier {
+                pinned_keys: pinned_keys.to_vec(),
+            }))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
+                self.0.clone(),
+            )));
+        config.alpn_protocols = vec![protocol.to_vec()];
+        config.resumption = Resumption::disabled();
+        config.enable_sni = false;
+        let name = ServerName::try_from("cbb").expect("the literal is a valid DNS name");
+        let connecting =
+            TlsConnector::from(Arc::new(config)).connect(name, ReadAheadStream::new(stream));
+        let mut stream = connecting
+            .await
+            .map_err(|error| explain_version_refusal(error, protocol))?;
+        stream
+            .get_mut()
+            .1
+            .set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        Ok(stream.into())
+    }
+
+    /// Creates the server side for `protocols`.
+    pub(crate) fn create_acceptor(&self, protocols: &[&[u8]]) -> Acceptor {
+        let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
+            .with_protocol_versions(&[&rustls::version::TLS13])
+            .expect("the provider supports TLS 1.3")
+            .with_client_cert_verifier(Arc::new(KeyVerifier {
+                pinned_keys: Vec::new(),
+            }))
+            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(
+                self.0.clone(),
+            )));
+        config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
+        config.send_tls13_tickets = 0;
+        Acceptor(Arc::new(config).into())
+    }
+}
+
+fn explain_version_refusal(error: io::Error, protocol: &[u8]) -> io::Error {
+    match error.get_ref().and_then(|cause| cause.downcast_ref()) {
+        Some(Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
+            io::Error::new(
+                io::ErrorKind::Unsupported,
+                format!(
+                    "the node does not support protocol version {}",
+                    protocol.escape_ascii()
+                ),
+            )
+        }
+        _ => error,
+    }
+}
+
+/// The server side of the handshake.
+#[derive(Clone)]
+pub(crate) struct Acceptor(TlsAcceptor);
+
+impl Acceptor {
+    /// Returns the connection, the negotiated protocol and the key that the client proved to hold.
+    pub async fn accept(&self, stream: BoxedStream) -> io::Result<(TlsStream, Vec<u8>, PublicKey)> {
+        let mut stream = self.0.accept(ReadAheadStream::new(stream)).await?;
+        let connection = stream.get_mut().1;
+        connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        let protocol = connection.alpn_protocol().unwrap_or_default().to_vec();
+        let key = connection
+            .peer_certificates()
+            .and_then(<[_]>::first)
+            .ok_or(Error::NoCertificatesPresented);
+        let public_key = key.and_then(parse_public_key).map_err(io::Error::other)?;
+        Ok((stream.into(), protocol, public_key))
+    }
+}
