@@ -129,6 +129,8 @@ pub struct Summary {
     pub max_unmerged_hlc: u64,
     pub payload_bytes: u64,
     pub types: NameHashSet,
+    /// The types of the `retained` entries.
+    pub retained_types: NameHashSet,
     pub zones: NameHashSet,
     pub subjects: NameHashSet,
     pub last_zone: Name,
@@ -162,6 +164,7 @@ impl Summary {
             max_unmerged_hlc: 0,
             payload_bytes: decoded.get_payload_length() as u64,
             types: SmallVec::new(),
+            retained_types: SmallVec::new(),
             zones: SmallVec::new(),
             subjects: SmallVec::new(),
             last_zone: last_entry.zone.into(),
@@ -184,6 +187,10 @@ impl Summary {
             summary
                 .flags
                 .insert_if(header.flags.retained, SummaryFlags::RETAINED);
+            if header.flags.retained {
+                let hash = NameHash::new(entry.event_type);
+                insert_names(&mut summary.retained_types, [hash].into_iter());
+            }
             summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));
             for citation in entry
                 .citations
@@ -239,6 +246,7 @@ impl Summary {
         self.payload_bytes += next.payload_bytes;
         for (set, other) in [
             (&mut self.types, &next.types),
+            (&mut self.retained_types, &next.retained_types),
             (&mut self.zones, &next.zones),
             (&mut self.subjects, &next.subjects),
         ] {
