@@ -2,10 +2,14 @@
 
 mod byte_array;
 mod hash;
+mod sha256_batch;
 mod signature;
+mod signature_batch;
 
 pub use byte_array::ParseHexError;
 #[doc(hidden)]
 pub use byte_array::support;
 pub use hash::{Hash, Hasher, sha256};
-pub use signature::{KeyId, PublicKey, Signature, SignedMessage, SigningKey, verify_batch};
+pub use sha256_batch::{ChainInput, HashBackend, Message, Midstate};
+pub use signature::{KeyId, PublicKey, Signature, SigningKey};
+pub use signature_batch::{SignatureBackend, SignedMessage, verify_batch};

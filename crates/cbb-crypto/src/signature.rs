@@ -112,19 +112,3 @@ impl std::fmt::Debug for SigningKey {
         write!(formatter, "SigningKey(public_key={})", self.public_key)
     }
 }
-
-/// One input of [`verify_batch`].
-#[derive(Debug, Clone, Copy)]
-pub struct SignedMessage<'a> {
-    pub public_key: PublicKey,
-    pub message: &'a [u8],
-    pub signature: Signature,
-}
-
-/// Returns, for each item, the result of [`PublicKey::verify`].
-pub fn verify_batch(items: &[SignedMessage<'_>]) -> Vec<bool> {
-    items
-        .iter()
-        .map(|item| item.public_key.verify(item.message, &item.signature))
-        .collect()
-}
