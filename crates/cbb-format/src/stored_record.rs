@@ -170,6 +170,13 @@ impl StoredRecord {
             (0..digest_count).for_each(|index| {
                 bytes.put_u32_le(decoded.get_token(index).compute_digest(secret))
             });
+            for (entry_index, citation) in decoded.iter_indexed_citations() {
+                let token = &citation.token;
+                bytes.put_u16_le(entry_index as u16);
+                bytes.put_slice(&token.chain.0[..8]);
+                bytes.put_u64_le(token.sequence);
+                bytes.put_u32_le(token.compute_digest(secret));
+            }
         }
         let mut bytes =
             postcard::to_extend(&summary, bytes).expect("serialization to a Vec cannot fail");

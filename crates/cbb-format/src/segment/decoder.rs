@@ -302,6 +302,15 @@ impl DecodedSegment {
         &self.citations
     }
 
+    /// Returns the citations of all entries, in order, each with the index of its entry.
+    pub fn iter_indexed_citations(&self) -> impl Iterator<Item = (usize, &Citation)> {
+        self.rows.iter().enumerate().flat_map(|(index, row)| {
+            self.citations[widen(&row.citations)]
+                .iter()
+                .map(move |citation| (index, citation))
+        })
+    }
+
     /// Returns the subjects of all entries, in order.
     pub fn get_subjects(&self) -> &[Name] {
         &self.subjects
