@@ -1,0 +1,159 @@
+//! Reported defects and their annotations.
+
+use std::sync::Arc;
+
+use cbb_format::{Finding, FindingId, FindingKind, RobotId};
+use imbl::{OrdMap, Vector};
+use serde::{Deserialize, Serialize};
+
+use crate::index::MultiIndex;
+use crate::names::validate_length;
+use crate::{CommandError, validate_name};
+
+/// The longest annotation, finding detail or revocation reason.
+pub const MAX_NOTE_BYTES: usize = 16 << 10;
+/// The most annotations of one finding.
+pub const MAX_ANNOTATIONS_PER_FINDING: usize = 256;
+/// The most findings of one kind about one robot, or about no robot.
+pub const MAX_FINDINGS_PER_ROBOT_AND_KIND: u64 = 1024;
+/// From this total on, only the first finding of each robot and kind is recorded.
+pub const FINDING_COUNT_SOFT_LIMIT: usize = 200_000;
+
+/// A person's note on a finding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Annotation {
+    pub author: String,
+    pub time: i64,
+    pub text: String,
+}
+
+/// A recorded finding.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct FindingRecord {
+    pub id: FindingId,
+    /// The first report of the defect.
+    pub finding: Finding,
+    /// The version that recorded it.
+    pub version: u64,
+    pub annotations: Vec<Annotation>,
+}
+
+/// The table of findings. It only grows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Findings {
+    records: Vector<Arc<FindingRecord>>,
+    by_id: OrdMap<FindingId, usize>,
+    by_robot: MultiIndex<RobotId, usize>,
+    counts: OrdMap<(Option<RobotId>, FindingKind), u64>,
+}
+
+impl Findings {
+    /// Returns the finding with `id`.
+    pub fn get(&self, id: &FindingId) -> Option<&Arc<FindingRecord>> {
+        self.get_by_index(*self.by_id.get(id)?)
+    }
+
+    /// Returns the finding that was recorded as number `index`, counting from 0.
+    pub fn get_by_index(&self, index: usize) -> Option<&Arc<FindingRecord>> {
+        self.records.get(index)
+    }
+
+    /// Returns the number of recorded findings.
+    pub fn len(&self) -> usize {
+        self.records.len()
+    }
+
+    /// Whether no finding is recorded.
+    pub fn is_empty(&self) -> bool {
+        self.records.is_empty()
+    }
+
+    /// Iterates over all findings, oldest first.
+    pub fn iter(&self) -> impl Iterator<Item = &Arc<FindingRecord>> {
+        self.records.iter()
+    }
+
+    /// Iterates, oldest first, over the findings that have `robot` as `robot` or `other_robot`.
+    pub fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Arc<FindingRecord>> {
+        self.by_robot
+            .iter(robot)
+            .filter_map(|index| self.get_by_index(index))
+    }
+
+    /// Whether the quota admits another finding with the robot and kind of `finding`.
+    pub fn has_room_for(&self, finding: &Finding) -> bool {
+        let quota = if self.len() < FINDING_COUNT_SOFT_LIMIT {
+            MAX_FINDINGS_PER_ROBOT_AND_KIND
+        } else {
+            1
+        };
+        self.counts
+            .get(&(finding.robot, finding.kind))
+            .is_none_or(|count| *count < quota)
+    }
+
+    /// Records `finding` unless it is known or over the quota.
+    pub(crate) fn insert(&mut self, finding: Finding, version: u64) -> Result<(), CommandError> {
+        validate_length(
+            "finding evidence",
+            finding.evidence.len(),
+            Finding::MAX_EVIDENCE_BYTES,
+        )?;
+        validate_length("finding detail", finding.detail.len(), MAX_NOTE_BYTES)?;
+        validate_length(
+            "finding submitter",
+            finding.submitted_by.len(),
+            MAX_NOTE_BYTES,
+        )?;
+        let id = finding.get_id();
+        if self.by_id.contains_key(&id) {
+            return Ok(());
+        }
+        let index = self.records.len();
+        if !self.has_room_for(&finding) {
+            return Ok(());
+        }
+        *self
+            .counts
+            .entry((finding.robot, finding.kind))
+            .or_default() += 1;
+        self.by_id.insert(id, index);
+        for robot in finding.robot.into_iter().chain(finding.other_robot) {
+            self.by_robot.insert(robot, index);
+        }
+        self.records.push_back(Arc::new(FindingRecord {
+            id,
+            finding,
+            version,
+            annotations: Vec::new(),
+        }));
+        Ok(())
+    }
+
+    pub(crate) fn annotate(
+        &mut self,
+        id: FindingId,
+        annotation: Annotation,
+    ) -> Result<(), CommandError> {
+        validate_name("annotation author", &annotation.author)?;
+        validate_length("annotation text", annotation.text.len(), MAX_NOTE_BYTES)?;
+        let index = *self
+            .by_id
+            .get(&id)
+            .ok_or_else(|| CommandError::not_found("finding", id))?;
+        let annotations = &mut Arc::make_mut(&mut self.records[index]).annotations;
+        // A client that retries its request sends the same note with a later time.
+        if annotations
+            .last()
+            .is_none_or(|last| last.author != annotation.author || last.text != annotation.text)
+        {
+            validate_length(
+                "annotation list",
+                annotations.len() + 1,
+                MAX_ANNOTATIONS_PER_FINDING,
+            )?;
+            annotations.push(annotation);
+        }
+        Ok(())
+    }
+}

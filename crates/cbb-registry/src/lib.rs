@@ -1,0 +1,35 @@
+//! The control state of a cluster: sites, robots, nodes, shards and findings.
+//!
+//! [`ControlState::apply`] is the only way to change the state. It is deterministic and performs no
+//! I/O, so nodes that apply the same [`Command`]s hold equal states. The tables are persistent maps:
+//! a clone takes constant time and shares its memory with the original.
+//!
+//! All times are nanoseconds since the Unix epoch, and are supplied by the command's proposer.
+
+mod command;
+mod error;
+mod findings;
+mod holds;
+mod index;
+mod names;
+mod nodes;
+pub mod placement;
+mod retention;
+mod robots;
+mod shards;
+mod sites;
+mod state;
+mod transparency;
+
+pub use command::{Command, Outcome};
+pub use error::CommandError;
+pub use findings::*;
+pub use holds::*;
+pub use names::{MAX_NAME_BYTES, validate_name};
+pub use nodes::*;
+pub use retention::*;
+pub use robots::*;
+pub use shards::*;
+pub use sites::*;
+pub use state::{ControlState, Fleet};
+pub use transparency::*;

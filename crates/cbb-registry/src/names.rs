@@ -1,0 +1,37 @@
+//! Validation of names and free text.
+
+use crate::CommandError;
+
+/// The longest name of a site, zone, robot, node, label or failure domain.
+pub const MAX_NAME_BYTES: usize = 255;
+
+/// Checks that `name` is not empty, is within [`MAX_NAME_BYTES`], and has no control characters
+/// and no surrounding whitespace. `field` names the value in the error.
+pub fn validate_name(field: &str, name: &str) -> Result<(), CommandError> {
+    validate_length(field, name.len(), MAX_NAME_BYTES)?;
+    let reason = if name.is_empty() {
+        "is empty"
+    } else if name.chars().any(char::is_control) {
+        "contains a control character"
+    } else if name.trim() != name {
+        "starts or ends with whitespace"
+    } else {
+        return Ok(());
+    };
+    Err(CommandError::invalid(field, format!("{name:?} {reason}")))
+}
+
+/// Checks that `length` does not exceed `limit`.
+pub(crate) fn validate_length(
+    field: &str,
+    length: usize,
+    limit: usize,
+) -> Result<(), CommandError> {
+    if length > limit {
+        return Err(CommandError::invalid(
+            field,
+            format!("length {length} exceeds the limit of {limit}"),
+        ));
+    }
+    Ok(())
+}

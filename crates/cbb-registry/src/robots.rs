@@ -1,0 +1,439 @@
+//! Robots, with the history of their sites, keys and chains.
+
+use std::sync::Arc;
+
+use cbb_format::PublicKey;
+use cbb_format::{ChainId, KeyId, RobotId, ShardId, SiteId};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::index::MultiIndex;
+use crate::names::validate_length;
+use crate::{CommandError, ControlState, MAX_NOTE_BYTES, validate_name};
+
+/// The load of a robot whose enrolment states none, in events per second.
+pub const DEFAULT_ROBOT_LOAD: u32 = 150;
+/// The most keys of one robot, revoked ones included.
+pub const MAX_KEYS_PER_ROBOT: usize = 4096;
+/// The most chains of one robot. Recorder robots have no limit.
+pub const MAX_CHAINS_PER_ROBOT: usize = 4096;
+/// The prefix of the names of recorder robots, which enrolment refuses.
+pub const RECORDER_NAME_PREFIX: &str = "cbb.";
+
+/// The start of a robot's placement in a site. It lasts until the next one, or until retirement.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SiteStay {
+    pub site: SiteId,
+    pub since: i64,
+}
+
+/// When and why a key was revoked.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Revocation {
+    pub time: i64,
+    pub reason: String,
+}
+
+/// A signing key of a robot.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RobotKey {
+    pub id: KeyId,
+    pub public_key: PublicKey,
+    pub added_at: i64,
+    pub revocation: Option<Revocation>,
+}
+
+/// A chain that belongs to a robot.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RobotChain {
+    pub id: ChainId,
+    pub registered_at: i64,
+}
+
+/// A writer of chains: a robot, a controller, a door or a bridge.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Robot {
+    pub id: RobotId,
+    pub name: String,
+    /// Whether this is the hidden robot that holds a shard's Merkle leaves. It has no site or keys.
+    pub is_recorder: bool,
+    pub shard: ShardId,
+    /// The expected events per second, which placement balances.
+    pub load: u32,
+    /// The sites of the robot, ordered by `since`.
+    pub site_history: Vec<SiteStay>,
+    /// The keys, oldest first.
+    pub keys: Vec<RobotKey>,
+    /// The chains, in the order of their registration.
+    pub chains: Vec<RobotChain>,
+    /// The start of the robot's service.
+    pub enrolled_at: i64,
+    pub retired_at: Option<i64>,
+}
+
+impl Robot {
+    /// Returns the robot's latest site, or `None` for a recorder robot.
+    pub fn get_site(&self) -> Option<SiteId> {
+        self.site_history.last().map(|stay| stay.site)
+    }
+
+    /// Returns the key with `id`.
+    pub fn get_key(&self, id: KeyId) -> Option<&RobotKey> {
+        self.keys.iter().find(|key| key.id == id)
+    }
+
+    /// Whether the robot was placed in `site` at any time from `from` to `to`, both inclusive.
+    pub fn was_in_site(&self, site: SiteId, from: i64, to: i64) -> bool {
+        let ends = self.site_history.iter().skip(1).map(|next| next.since);
+        let ends = ends.chain([self.retired_at.unwrap_or(i64::MAX)]);
+        self.site_history
+            .iter()
+            .zip(ends)
+            .any(|(stay, end)| stay.site == site && stay.since <= to && from <= end)
+    }
+
+    /// Returns the load that the robot adds to its shard.
+    pub(crate) fn get_active_load(&self) -> u64 {
+        if self.retired_at.is_some() {
+            0
+        } else {
+            self.load.into()
+        }
+    }
+
+    fn check_not_before_last_move(&self, time: i64) -> Result<(), CommandError> {
+        match self.site_history.last() {
+            None => Err(CommandError::Conflict(format!(
+                "{} is a recorder robot",
+                self.name
+            ))),
+            Some(stay) if time < stay.since => Err(CommandError::invalid(
+                "time",
+                format!(
+                    "{time} is before {}, when robot {} entered its current site",
+                    stay.since, self.name
+                ),
+            )),
+            Some(_) => Ok(()),
+        }
+    }
+}
+
+/// The argument of [`crate::Command::EnrollRobot`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Enrollment {
+    pub name: String,
+    pub site: SiteId,
+    pub public_key: PublicKey,
+    /// The robot's first chain, if its genesis entry exists already.
+    pub chain: Option<ChainId>,
+    /// The start of the robot's service in `site`. It may lie in the past.
+    pub time: i64,
+    /// The expected events per second; see [`DEFAULT_ROBOT_LOAD`].
+    pub load: u32,
+}
+
+/// The table of robots. Its indexes are rebuilt on deserialization.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(from = "Vec<Robot>")]
+pub struct Robots {
+    by_id: OrdMap<RobotId, Arc<Robot>>,
+    by_name: OrdMap<Arc<str>, RobotId>,
+    by_key: OrdMap<KeyId, RobotId>,
+    by_chain: OrdMap<ChainId, RobotId>,
+    by_shard: MultiIndex<ShardId, RobotId>,
+    by_site: MultiIndex<SiteId, RobotId>,
+}
+
+impl Serialize for Robots {
+    fn serialize<S: serde::Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        serializer.collect_seq(self.iter())
+    }
+}
+
+impl From<Vec<Robot>> for Robots {
+    fn from(robots: Vec<Robot>) -> Self {
+        let mut table = Self::default();
+        robots.into_iter().for_each(|robot| table.insert(robot));
+        table
+    }
+}
+
+impl Robots {
+    /// Returns the robot with `id`.
+    pub fn get(&self, id: RobotId) -> Option<&Arc<Robot>> {
+        self.by_id.get(&id)
+    }
+
+    /// Returns the robot called `name`. Recorder robots are not found by name.
+    pub fn get_by_name(&self, name: &str) -> Option<&Arc<Robot>> {
+        self.get(*self.by_name.get(name)?)
+    }
+
+    /// Returns the robot that has the key with `id`, also if that key is revoked.
+    pub fn get_by_key_id(&self, id: KeyId) -> Option<&Arc<Robot>> {
+        self.get(*self.by_key.get(&id)?)
+    }
+
+    /// Returns the robot that has `public_key`, also if that key is revoked.
+    pub fn get_by_public_key(&self, public_key: &PublicKey) -> Option<&Arc<Robot>> {
+        self.get_by_key_id(public_key.get_id())
+            .filter(|robot| robot.keys.iter().any(|key| key.public_key == *public_key))
+    }
+
+    /// Returns the robot that writes `chain`.
+    pub fn get_by_chain(&self, chain: &ChainId) -> Option<&Arc<Robot>> {
+        self.get(*self.by_chain.get(chain)?)
+    }
+
+    /// Iterates in id order over the chains from `start` on, for look-ups by an id prefix.
+    pub fn iter_chains_from(&self, start: ChainId) -> impl Iterator<Item = (ChainId, RobotId)> {
+        self.by_chain
+            .range(start..)
+            .map(|(chain, robot)| (*chain, *robot))
+    }
+
+    /// Iterates in id order over all robots, recorder robots included.
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<Robot>> {
+        self.by_id.values()
+    }
+
+    /// Iterates in id order over the robots of `shard`, its recorder robot included.
+    pub fn iter_shard(&self, shard: ShardId) -> impl Iterator<Item = &Arc<Robot>> {
+        self.by_shard.iter(shard).filter_map(|id| self.get(id))
+    }
+
+    /// Iterates in id order over the robots that have ever been placed in `site`.
+    pub fn iter_site(&self, site: SiteId) -> impl Iterator<Item = &Arc<Robot>> {
+        self.by_site.iter(site).filter_map(|id| self.get(id))
+    }
+
+    /// Returns the number of enrolled robots, without recorder robots.
+    pub fn count_enrolled(&self) -> usize {
+        self.by_name.len()
+    }
+
+    fn get_next_id(&self) -> RobotId {
+        RobotId(self.by_id.len() as u32 + 1)
+    }
+
+    fn insert(&mut self, robot: Robot) {
+        let id = robot.id;
+        if !robot.is_recorder {
+            self.by_name.insert(robot.name.as_str().into(), id);
+        }
+        self.by_key
+            .extend(robot.keys.iter().map(|key| (key.id, id)));
+        self.by_chain
+            .extend(robot.chains.iter().map(|chain| (chain.id, id)));
+        self.by_shard.insert(robot.shard, id);
+        robot
+            .site_history
+            .iter()
+            .for_each(|stay| self.by_site.insert(stay.site, id));
+        self.by_id.insert(id, Arc::new(robot));
+    }
+
+    fn get_mut(&mut self, id: RobotId) -> Result<&mut Robot, CommandError> {
+        self.by_id
+            .get_mut(&id)
+            .map(Arc::make_mut)
+            .ok_or_else(|| CommandError::not_found("robot", id))
+    }
+
+    pub(crate) fn add_recorder(&mut self, shard: ShardId) -> RobotId {
+        let id = self.get_next_id();
+        self.insert(Robot {
+            id,
+            name: format!("{RECORDER_NAME_PREFIX}shard-{}", shard.0),
+            is_recorder: true,
+            shard,
+            load: 0,
+            site_history: Vec::new(),
+            keys: Vec::new(),
+            chains: Vec::new(),
+            enrolled_at: 0,
+            retired_at: None,
+        });
+        id
+    }
+
+    pub(crate) fn set_shard(&mut self, id: RobotId, shard: ShardId) -> Result<(), CommandError> {
+        let previous = std::mem::replace(&mut self.get_mut(id)?.shard, shard);
+        self.by_shard.remove(&previous, &id);
+        self.by_shard.insert(shard, id);
+        Ok(())
+    }
+
+    pub(crate) fn register_chain(
+        &mut self,
+        id: RobotId,
+        chain: ChainId,
+        time: i64,
+    ) -> Result<(), CommandError> {
+        match self.by_chain.insert(chain, id) {
+            Some(owner) if owner == id => return Ok(()),
+            Some(_) => return Err(CommandError::already_exists("chain", chain)),
+            None => {}
+        }
+        let robot = self.get_mut(id)?;
+        if !robot.is_recorder {
+            validate_length("chain list", robot.chains.len() + 1, MAX_CHAINS_PER_ROBOT)?;
+        }
+        robot.chains.push(RobotChain {
+            id: chain,
+            registered_at: time,
+        });
+        Ok(())
+    }
+
+    pub(crate) fn add_key(
+        &mut self,
+        id: RobotId,
+        public_key: PublicKey,
+        time: i64,
+    ) -> Result<(), CommandError> {
+        let key_id = public_key.get_id();
+        if let Some(owner) = self.get_by_key_id(key_id) {
+            if owner.id == id && owner.keys.iter().any(|key| key.public_key == public_key) {
+                return Ok(());
+            }
+            return Err(CommandError::Conflict(format!(
+                "key {key_id} already belongs to a robot"
+            )));
+        }
+        if public_key.is_weak() {
+            return Err(CommandError::invalid(
+                "public key",
+                format!("{public_key} is weak or is not a curve point"),
+            ));
+        }
+        let robot = self.get_mut(id)?;
+        validate_length("key list", robot.keys.len() + 1, MAX_KEYS_PER_ROBOT)?;
+        robot.keys.push(RobotKey {
+            id: key_id,
+            public_key,
+            added_at: time,
+            revocation: None,
+        });
+        self.by_key.insert(key_id, id);
+        Ok(())
+    }
+
+    pub(crate) fn revoke_key(
+        &mut self,
+        id: RobotId,
+        key_id: Option<KeyId>,
+        time: i64,
+        reason: String,
+    ) -> Result<(), CommandError> {
+        validate_length("revocation reason", reason.len(), MAX_NOTE_BYTES)?;
+        let robot = self.get_mut(id)?;
+        if let Some(key_id) = key_id.filter(|key_id| robot.get_key(*key_id).is_none()) {
+            return Err(CommandError::not_found(
+                "key",
+                format!("{key_id} of robot {}", robot.name),
+            ));
+        }
+        for key in robot
+            .keys
+            .iter_mut()
+            .filter(|key| key_id.is_none_or(|key_id| key.id == key_id))
+        {
+            key.revocation.get_or_insert_with(|| Revocation {
+                time,
+                reason: reason.clone(),
+            });
+        }
+        Ok(())
+    }
+}
+
+impl ControlState {
+    pub(crate) fn enroll_robot(&mut self, enrollment: Enrollment) -> Result<RobotId, CommandError> {
+        let Enrollment {
+            name,
+            site,
+            public_key,
+            chain,
+            time,
+            load,
+        } = enrollment;
+        validate_name("robot name", &name)?;
+        if name.starts_with(RECORDER_NAME_PREFIX) {
+            let reason =
+                format!("{name:?} starts with the reserved prefix {RECORDER_NAME_PREFIX:?}");
+            return Err(CommandError::invalid("robot name", reason));
+        }
+        let id = match self.robots.get_by_name(&name) {
+            Some(robot)
+                if robot.get_site() == Some(site)
+                    && robot.keys.iter().any(|key| key.public_key == public_key) =>
+            {
+                robot.id
+            }
+            Some(_) => return Err(CommandError::already_exists("robot", name)),
+            None => {
+                let shard = self.assign_shard(site, load.into())?;
+                let id = self.robots.get_next_id();
+                self.robots.insert(Robot {
+                    id,
+                    name,
+                    is_recorder: false,
+                    shard,
+                    load,
+                    site_history: vec![SiteStay { site, since: time }],
+                    keys: Vec::with_capacity(1),
+                    chains: Vec::with_capacity(1),
+                    enrolled_at: time,
+                    retired_at: None,
+                });
+                self.shards.change_load(shard, 0, load.into())?;
+                self.robots.add_key(id, public_key, time)?;
+                id
+            }
+        };
+        if let Some(chain) = chain {
+            self.robots.register_chain(id, chain, time)?;
+        }
+        Ok(id)
+    }
+
+    pub(crate) fn move_robot(
+        &mut self,
+        id: RobotId,
+        site: SiteId,
+        time: i64,
+    ) -> Result<(), CommandError> {
+        self.sites.require(site)?;
+        let robot = self.robots.get_mut(id)?;
+        if robot.retired_at.is_some() {
+            return Err(CommandError::Conflict(format!(
+                "robot {} is retired",
+                robot.name
+            )));
+        }
+        if robot.get_site() != Some(site) {
+            robot.check_not_before_last_move(time)?;
+            robot.site_history.push(SiteStay { site, since: time });
+            self.robots.by_site.insert(site, id);
+        }
+        Ok(())
+    }
+
+    pub(crate) fn retire_robot(&mut self, id: RobotId, time: i64) -> Result<(), CommandError> {
+        let robot = self.robots.get_mut(id)?;
+        robot.check_not_before_last_move(time)?;
+        let old_load = robot.get_active_load();
+        robot.retired_at.get_or_insert(time);
+        self.shards.change_load(robot.shard, old_load, 0)
+    }
+
+    pub(crate) fn set_robot_load(&mut self, id: RobotId, load: u32) -> Result<(), CommandError> {
+        let robot = self.robots.get_mut(id)?;
+        let old_load = robot.get_active_load();
+        robot.load = load;
+        self.shards
+            .change_load(robot.shard, old_load, robot.get_active_load())
+    }
+}

@@ -1,0 +1,170 @@
+//! The replicated state and the dispatch of commands.
+
+use std::fmt;
+use std::sync::Arc;
+
+use cbb_format::{FleetId, RobotId};
+use serde::{Deserialize, Serialize};
+
+use crate::placement::PlacementSettings;
+use crate::*;
+
+/// The identity of a fleet. It never changes.
+#[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Fleet {
+    /// The name shown to people.
+    pub name: String,
+    /// The id that every genesis entry names.
+    pub id: FleetId,
+    /// The secret from which the key of the token digests is derived. Only nodes may see it.
+    pub secret_seed: [u8; 32],
+}
+
+impl fmt::Debug for Fleet {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter
+            .debug_struct("Fleet")
+            .field("name", &self.name)
+            .field("id", &self.id)
+            .finish_non_exhaustive()
+    }
+}
+
+/// Everything on which the nodes of a cluster agree.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ControlState {
+    /// The index of the last applied log entry. The commands of one entry share a version.
+    pub version: u64,
+    /// The last version that changed a site, a robot or a node.
+    pub registry_version: u64,
+    /// The identity of the fleet.
+    pub fleet: Arc<Fleet>,
+    /// The parameters of shard placement.
+    pub settings: PlacementSettings,
+    /// The registered sites.
+    pub sites: Sites,
+    /// The enrolled robots, and the recorder robot of each shard.
+    pub robots: Robots,
+    /// The present and former members of the cluster.
+    pub nodes: Nodes,
+    /// The shard map.
+    pub shards: Shards,
+    /// The reported defects.
+    pub findings: Findings,
+    /// The selections that retention must not expire.
+    pub holds: Holds,
+    /// The retention policy.
+    pub retention: Retention,
+    /// The head of the transparency log.
+    pub transparency: Transparency,
+}
+
+impl ControlState {
+    /// Creates the state of a cluster without nodes or sites.
+    pub fn new(fleet: Fleet) -> Self {
+        Self {
+            version: 0,
+            registry_version: 0,
+            fleet: Arc::new(fleet),
+            settings: Default::default(),
+            sites: Default::default(),
+            robots: Default::default(),
+            nodes: Default::default(),
+            shards: Default::default(),
+            findings: Default::default(),
+            holds: Default::default(),
+            retention: Default::default(),
+            transparency: Default::default(),
+        }
+    }
+
+    /// Applies `command` as the next version.
+    pub fn apply(&mut self, command: Command) -> Result<Outcome, CommandError> {
+        self.apply_at(self.version + 1, command)
+    }
+
+    /// Applies `command` as part of `version`. On an error the state is unchanged.
+    pub fn apply_at(&mut self, version: u64, command: Command) -> Result<Outcome, CommandError> {
+        let mut next = self.clone();
+        next.version = version;
+        let outcome = next.dispatch(command)?;
+        *self = next;
+        Ok(outcome)
+    }
+
+    /// Returns the shard that stores the data of `robot`.
+    pub fn get_robot_shard(&self, robot: RobotId) -> Option<&Arc<Shard>> {
+        self.shards.get(self.robots.get(robot)?.shard)
+    }
+
+    /// Runs `command`. Handlers may fail halfway, because `apply_at` then discards the state.
+    fn dispatch(&mut self, command: Command) -> Result<Outcome, CommandError> {
+        if command.changes_registry() {
+            self.registry_version = self.version;
+        }
+        match command {
+            Command::Atomic(commands) => {
+                let outcomes = commands.into_iter().map(|command| self.dispatch(command));
+                return outcomes.collect::<Result<_, _>>().map(Outcome::Atomic);
+            }
+            Command::CreateSite(site) => return self.sites.create(site).map(Outcome::Site),
+            Command::EnrollRobot(enrollment) => {
+                return self.enroll_robot(enrollment).map(Outcome::Robot);
+            }
+            Command::AddNode(node) => return self.nodes.add(node).map(Outcome::Node),
+            Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
+            Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
+            Command::UpdateSite(update) => self.update_site(update),
+            Command::RegisterChain { robot, chain, time } => {
+                self.robots.register_chain(robot, chain, time)
+            }
+            Command::AddRobotKey {
+                robot,
+                public_key,
+                time,
+            } => self.robots.add_key(robot, public_key, time),
+            Command::RevokeRobotKey {
+                robot,
+                key,
+                time,
+                reason,
+            } => self.robots.revoke_key(robot, key, time, reason),
+            Command::MoveRobot { robot, site, time } => self.move_robot(robot, site, time),
+            Command::RetireRobot { robot, time } => self.retire_robot(robot, time),
+            Command::SetRobotLoad { robot, load } => self.set_robot_load(robot, load),
+            Command::UpdateNode(update) => self.nodes.update(update),
+            Command::RotateNodeKey {
+                node,
+                public_key,
+                time,
+            } => self.nodes.rotate_key(node, public_key, time),
+            Command::SetNodeStatus {
+                node,
+                status,
+                time,
+                actor,
+            } => self.set_node_status(node, status, time, actor),
+            Command::SetNodeDown { node, down_since } => self.nodes.set_down(node, down_since),
+            Command::SetPlacementSettings(settings) => {
+                settings.validate().map(|()| self.settings = settings)
+            }
+            Command::SetShardReplicas {
+                shard,
+                expected_epoch,
+                replicas,
+            } => self.set_shard_replicas(shard, expected_epoch, replicas),
+            Command::ShardCopied { shard, epoch, node } => {
+                self.shards.record_copy(shard, epoch, node)
+            }
+            Command::ReportFinding(finding) => self.findings.insert(*finding, self.version),
+            Command::AnnotateFinding {
+                finding,
+                annotation,
+            } => self.findings.annotate(finding, annotation),
+            Command::Hold(command) => self.holds.apply(command),
+            Command::Retention(command) => self.retention.apply(command),
+            Command::Transparency(command) => self.transparency.apply(command),
+        }
+        .map(|()| Outcome::Done)
+    }
+}
