@@ -12,7 +12,7 @@ use crate::{DecodedSegment, FormatError, Segment, Summary};
 
 const FIXED_LENGTH: usize = 32;
 const DIGEST_LENGTH: usize = 4;
-const CITATION_DIGEST_LENGTH: usize = 22;
+const CITATION_DIGEST_LENGTH: usize = 26;
 
 /// What the stitcher needs of one citation, available without decompression.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -22,6 +22,8 @@ pub struct CitationDigest {
     /// The first 8 bytes of the cited chain's id.
     pub chain_prefix: [u8; 8],
     pub target_sequence: u64,
+    /// Shows that a target beyond the head of its chain was lost in a restart.
+    pub target_boot: u32,
     /// [`Token::compute_digest`](crate::Token::compute_digest) of the cited token.
     pub token_digest: u32,
 }
@@ -105,6 +107,7 @@ impl RecordMetadata {
                 entry_index: row.get_u16_le(),
                 chain_prefix: row.get_u64_le().to_le_bytes(),
                 target_sequence: row.get_u64_le(),
+                target_boot: row.get_u32_le(),
                 token_digest: row.get_u32_le(),
             }
         })
@@ -175,6 +178,7 @@ impl StoredRecord {
                 bytes.put_u16_le(entry_index as u16);
                 bytes.put_slice(&token.chain.0[..8]);
                 bytes.put_u64_le(token.sequence);
+                bytes.put_u32_le(token.boot);
                 bytes.put_u32_le(token.compute_digest(secret));
             }
         }
