@@ -1,0 +1,226 @@
+//! Checks that an answer has every selected event, or names the robot and span that are missing.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use cbb_format::SequenceSet;
+
+use super::answer::{AuditContext, Listings};
+use super::selection::get_clock_tolerance_ns;
+use super::violation::{AuditResult, Check};
+use crate::truth::{RobotTruth, find_range};
+
+/// A robot must be covered once it is acknowledged this far beyond both ends of the window, plus
+/// the drift that has accumulated since.
+const COVERAGE_MARGIN_NS: i64 = 2_000_000_000;
+/// The reciprocal of that drift: twice the recorder's bound of 200 ppm, with slack.
+const DRIFT_DIVISOR: i64 = 2_000;
+
+/// One row of an answer's `incomplete` list.
+#[derive(Clone, Debug)]
+pub struct MissingSpan {
+    /// The stated reason.
+    pub reason: String,
+    /// The span.
+    pub times_ns: RangeInclusive<i64>,
+}
+
+/// What an answer says about each robot.
+#[derive(Clone, Debug, Default)]
+pub struct Coverage {
+    /// Names of the covered robots.
+    pub covered: BTreeSet<String>,
+    /// Missing spans by robot name.
+    pub incomplete: BTreeMap<String, Vec<MissingSpan>>,
+}
+
+/// Checks every robot of the site that the selection can name. `listings` is in sequence order.
+pub fn check_coverage(
+    context: AuditContext,
+    listings: &Listings,
+    coverage: &Coverage,
+    result: &mut AuditResult,
+) {
+    let AuditContext {
+        plan, selection, ..
+    } = context;
+    for robot_index in plan.sites[selection.site_index].iter_robot_indexes() {
+        if !selection.robot_indexes.is_empty() && !selection.robot_indexes.contains(&robot_index) {
+            continue;
+        }
+        let name = &plan.robots[robot_index].name;
+        let robot = context.truth.lock_robot(robot_index);
+        let spans = coverage.incomplete.get(name).map_or(&[][..], Vec::as_slice);
+        let events = compare_events(context, robot_index, &robot, listings, spans);
+        result.audited_event_count += events.audited_count;
+        let is_covered = coverage.covered.contains(name);
+        let mut report = |check, message: String| {
+            result.add_violation(
+                check,
+                format_args!("{name}: {message}; incomplete={spans:?}, {selection:?}"),
+            );
+        };
+        if is_covered && !spans.is_empty() {
+            report(
+                Check::FalseCoverage,
+                "it is both covered and incomplete".into(),
+            );
+        }
+        if events.is_in_site && !is_covered && spans.is_empty() {
+            report(
+                Check::FalseCoverage,
+                "it is neither covered nor incomplete".into(),
+            );
+        }
+        if robot.has_unreliable_time && !covers_lifetime(&robot, &selection.window_ns) {
+            continue;
+        }
+        if let Some((sequence, count)) = events.lost.filter(|_| events.is_provably_selected) {
+            report(
+                Check::LostEvent,
+                format!("{count} acknowledged events are missing, from sequence {sequence}"),
+            );
+        } else if let Some(sequence) = events
+            .first_unnamed
+            .filter(|_| events.is_provably_selected || events.is_selected && is_covered)
+        {
+            report(
+                Check::FalseCoverage,
+                format!("sequence {sequence} is missing and lies in no missing span"),
+            );
+        }
+        if !spans.is_empty()
+            && is_complete(
+                &robot,
+                context.saved.get_boots(robot_index),
+                &selection.window_ns,
+            )
+        {
+            report(
+                Check::FalseIncompleteness,
+                "everything around the window was acknowledged".into(),
+            );
+        }
+    }
+}
+
+#[derive(Default)]
+struct EventComparison {
+    /// The robot recorded an event in the site during the window.
+    is_in_site: bool,
+    /// It recorded one in the selected area.
+    is_selected: bool,
+    /// The recorder must know that: the selection has no area, or such an event was acknowledged.
+    is_provably_selected: bool,
+    audited_count: u64,
+    /// The first sequence and the number of acknowledged events that are not listed.
+    lost: Option<(u64, u64)>,
+    /// The first event that is neither listed nor inside a missing span.
+    first_unnamed: Option<u64>,
+}
+
+fn compare_events(
+    context: AuditContext,
+    robot_index: usize,
+    robot: &RobotTruth,
+    listings: &Listings,
+    spans: &[MissingSpan],
+) -> EventComparison {
+    let AuditContext {
+        plan, selection, ..
+    } = context;
+    let tolerance_ns = get_clock_tolerance_ns(plan);
+    let has_area = !selection.zone_indexes.is_empty() || selection.near.is_some();
+    let mut comparison = EventComparison::default();
+    for (boot_index, boot) in robot.boots.iter().enumerate() {
+        let saved = context.saved.get_boots(robot_index).get(boot_index);
+        let listed = listings.get(&(robot_index as u32, boot_index as u32));
+        let mut listed_sequences = listed
+            .into_iter()
+            .flatten()
+            .map(|(sequence, _)| *sequence)
+            .peekable();
+        for event in boot.events.iter_times(selection.window_ns.clone()) {
+            let Some(stay) = robot
+                .get_stay(event.event_index)
+                .filter(|stay| stay.site_index as usize == selection.site_index)
+            else {
+                continue;
+            };
+            let is_saved = saved.is_some_and(|saved| find_range(saved, event.sequence).is_some());
+            let is_in_area =
+                !has_area || selection.zone_indexes.contains(&(stay.zone_index as usize));
+            while listed_sequences
+                .next_if(|&sequence| sequence < event.sequence)
+                .is_some()
+            {}
+            comparison.is_in_site = true;
+            comparison.is_selected |= is_in_area;
+            comparison.is_provably_selected |= !has_area || is_in_area && is_saved;
+            if listed_sequences.peek() == Some(&event.sequence) {
+                comparison.audited_count += u64::from(is_saved);
+                continue;
+            }
+            let profile = robot.get_profile(&plan.robots[robot_index], event.event_index);
+            let get_type = || {
+                &profile
+                    .get_event_type(plan.get_content_seed(robot_index), event.event_index)
+                    .name
+            };
+            if !selection.types.is_empty() && !selection.types.contains(get_type()) {
+                continue;
+            }
+            let is_in_span = |span: &MissingSpan| {
+                *span.times_ns.start() <= event.time_ns + tolerance_ns
+                    && event.time_ns - tolerance_ns <= *span.times_ns.end()
+            };
+            if is_saved {
+                comparison.lost.get_or_insert((event.sequence, 0)).1 += 1;
+            } else if !spans.iter().any(is_in_span) {
+                comparison.first_unnamed.get_or_insert(event.sequence);
+            }
+        }
+    }
+    comparison
+}
+
+fn covers_lifetime(robot: &RobotTruth, window_ns: &RangeInclusive<i64>) -> bool {
+    let mut spans = robot
+        .boots
+        .iter()
+        .filter_map(|boot| boot.events.get_time_span());
+    spans.all(|span| window_ns.contains(span.start()) && window_ns.contains(span.end()))
+}
+
+/// Returns whether one acknowledged range of one boot reaches well past both ends of the window.
+fn is_complete(
+    robot: &RobotTruth,
+    saved_boots: &[SequenceSet],
+    window_ns: &RangeInclusive<i64>,
+) -> bool {
+    robot.boots.iter().zip(saved_boots).any(|(boot, saved)| {
+        let Some(boot_span) = boot.events.get_time_span() else {
+            return false;
+        };
+        let margin_ns =
+            COVERAGE_MARGIN_NS + (boot_span.end() - window_ns.start()).max(0) / DRIFT_DIVISOR;
+        let (from_ns, to_ns) = (window_ns.start() - margin_ns, window_ns.end() + margin_ns);
+        let [before, after] =
+            [from_ns, to_ns].map(|time_ns| boot.events.iter_times(time_ns..=i64::MAX).next());
+        let is_disrupted = robot
+            .disruptions
+            .iter()
+            .any(|times_ns| *times_ns.start() <= to_ns && from_ns <= *times_ns.end());
+        let starts_before =
+            boot.first_sequence == 0 && robot.boots.len() == 1 || *boot_span.start() <= from_ns;
+        let is_saved = before.zip(after).is_some_and(|(before, after)| {
+            let first_sequence = if *boot_span.start() < from_ns {
+                before.sequence - 1
+            } else {
+                boot.first_sequence
+            };
+            find_range(saved, first_sequence).is_some_and(|range| range.contains(after.sequence))
+        });
+        starts_before && is_saved && !is_disrupted && !robot.has_unreliable_time
+    })
+}

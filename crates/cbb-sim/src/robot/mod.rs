@@ -1,0 +1,5 @@
+pub mod clock;
+pub mod flash;
+pub mod link;
+pub mod shaping;
+pub mod token_board;
