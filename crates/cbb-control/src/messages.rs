@@ -1,0 +1,176 @@
+//! The requests that nodes send each other, and their responses.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_format::{Finding, NodeId, RobotId};
+use openraft::alias::SnapshotMetaOf;
+use openraft::raft::{
+    AppendEntriesRequest, StreamAppendError, TransferLeaderRequest, TransferLeaderResponse,
+    VoteRequest, VoteResponse,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::ControlStatus;
+use crate::encoding::{decode, encode};
+use crate::outbox::LossDeclaration;
+use crate::raft::{CommandResults, LogId, Proposal, StoredMembership, Types, Vote};
+use crate::transport::Transport;
+
+/// Why a request got no response. Every request may be retried.
+#[derive(Clone, Debug, Serialize, Deserialize, thiserror::Error)]
+#[error("{0}")]
+pub(crate) struct RpcError(pub String);
+
+impl RpcError {
+    pub fn new(reason: impl ToString) -> Self {
+        Self(reason.to_string())
+    }
+}
+
+/// A request with its response type.
+pub(crate) trait Message: Into<Request> {
+    type Response: Serialize + DeserializeOwned;
+}
+
+/// Sends `message` to `node` and decodes the response.
+pub(crate) async fn call<M: Message>(
+    transport: &dyn Transport,
+    node: NodeId,
+    message: M,
+    timeout: Duration,
+) -> Result<M::Response, RpcError> {
+    let response = transport
+        .call(node, encode(&message.into()), timeout)
+        .await
+        .map_err(RpcError)?;
+    decode_response::<M>(&response)
+}
+
+pub(crate) fn decode_response<M: Message>(bytes: &[u8]) -> Result<M::Response, RpcError> {
+    decode(bytes).map_err(RpcError::new)?
+}
+
+macro_rules! define_requests {
+    ($($message:ident => $response:ty,)*) => {
+        /// Any request. Variants are encoded by position, so add new ones at the end.
+        #[derive(Serialize, Deserialize)]
+        pub(crate) enum Request {
+            $($message($message),)*
+        }
+
+        $(
+            impl From<$message> for Request {
+                fn from(message: $message) -> Self {
+                    Self::$message(message)
+                }
+            }
+
+            impl Message for $message {
+                type Response = $response;
+            }
+        )*
+    };
+}
+
+define_requests! {
+    Append => Result<Option<LogId>, StreamAppendError<Types>>,
+    RequestVote => VoteResponse<Types>,
+    TransferLeader => TransferLeaderResponse<Types>,
+    SnapshotOffer => Vote,
+    ReadSnapshot => Bytes,
+    FetchDelta => Delta,
+    Probe => RaftPosition,
+    Propose => (u64, CommandResults),
+    ConfirmVersion => u64,
+    Ping => (),
+    ReadOutbox => (u64, Vec<Finding>),
+    LossDeclaration => (),
+    GetStatus => ControlStatus,
+}
+
+/// Raft's AppendEntries.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Append(pub AppendEntriesRequest<Types>);
+
+/// Raft's RequestVote or PreVote.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct RequestVote {
+    pub request: VoteRequest<Types>,
+    pub is_pre_vote: bool,
+}
+
+/// Announces the successor of a leader that steps down.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct TransferLeader(pub TransferLeaderRequest<Types>);
+
+/// Asks the receiver to download and install the sender's snapshot. The response is its vote.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct SnapshotOffer {
+    pub vote: Vote,
+    pub meta: SnapshotMetaOf<Types>,
+    pub size: u64,
+}
+
+/// Reads one chunk of the snapshot that ends at `log_id`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadSnapshot {
+    pub log_id: Option<LogId>,
+    pub offset: u64,
+}
+
+/// Waits briefly for committed entries after `applied`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FetchDelta {
+    pub applied: Option<LogId>,
+}
+
+/// The response to [`FetchDelta`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Delta {
+    /// The source has nothing newer. If it has no leader, another source may have.
+    Unchanged {
+        has_leader: bool,
+    },
+    Entries(AppendEntriesRequest<Types>),
+    Snapshot(SnapshotOffer),
+}
+
+/// Asks for the receiver's [`RaftPosition`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Probe;
+
+/// What a node has promised and stored in Raft.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RaftPosition {
+    pub vote: Option<Vote>,
+    pub last_log_id: Option<LogId>,
+    pub membership: StoredMembership,
+    pub version: u64,
+    pub loss_declarations: Vec<LossDeclaration>,
+}
+
+/// Asks the leader to commit a proposal. The response has the version that shows its effects.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Propose(pub Proposal);
+
+/// Asks the leader for a version that includes everything committed so far.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ConfirmVersion;
+
+/// Tells the receiver that the sender is alive.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ping {
+    pub can_vote: bool,
+}
+
+/// Reads the receiver's version and its uncommitted findings, optionally those of one robot.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadOutbox {
+    pub robot: Option<RobotId>,
+}
+
+/// Asks for the receiver's [`ControlStatus`].
+#[derive(Serialize, Deserialize)]
+pub(crate) struct GetStatus;
