@@ -4,6 +4,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::window::{WindowError, format_time, parse_window};
+use crate::{ApiError, Response};
 
 /// `POST` a [`QueryRequest`].
 pub const QUERY_PATH: &str = "/v1/query";
@@ -14,12 +15,64 @@ pub const EXPLAIN_PATH: &str = "/v1/explain";
 /// `POST` a [`SearchRequest`].
 pub const SEARCH_PATH: &str = "/v1/search";
 
-/// Response header of a query or an export: the number of events in the answer.
-pub const EVENT_COUNT_HEADER: &str = "cbb-event-count";
-/// Response header of a query or an export: the number of covered robots.
-pub const COVERED_COUNT_HEADER: &str = "cbb-covered-count";
-/// Response header of a query or an export: the number of incomplete robots.
-pub const INCOMPLETE_COUNT_HEADER: &str = "cbb-incomplete-count";
+const COUNT_HEADERS: [&str; 3] = [
+    "cbb-event-count",
+    "cbb-covered-count",
+    "cbb-incomplete-count",
+];
+
+/// The size of a result, which the response to a query or an export has in its headers.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct ResultCounts {
+    /// The number of events, in `cbb-event-count`.
+    pub event_count: u64,
+    /// The number of covered robots, in `cbb-covered-count`.
+    pub covered_count: u64,
+    /// The number of incomplete robots, in `cbb-incomplete-count`.
+    pub incomplete_count: u64,
+}
+
+impl ResultCounts {
+    /// Returns the name and value of each header.
+    pub fn to_headers(self) -> [(&'static str, String); 3] {
+        let counts = [self.event_count, self.covered_count, self.incomplete_count];
+        std::array::from_fn(|index| (COUNT_HEADERS[index], counts[index].to_string()))
+    }
+
+    /// Reads the headers of `response`.
+    pub fn from_response(response: &Response) -> Result<Self, ApiError> {
+        let [event_count, covered_count, incomplete_count] = COUNT_HEADERS.map(|name| {
+            let text = response
+                .headers()
+                .get(name)
+                .and_then(|value| value.to_str().ok());
+            text.and_then(|text| text.parse().ok())
+                .ok_or_else(|| ApiError::InvalidResponse {
+                    endpoint: response.endpoint().into(),
+                    cause: format!("header {name} is missing or is not a number"),
+                })
+        });
+        Ok(Self {
+            event_count: event_count?,
+            covered_count: covered_count?,
+            incomplete_count: incomplete_count?,
+        })
+    }
+}
+
+impl std::fmt::Display for ResultCounts {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let Self {
+            event_count,
+            covered_count,
+            incomplete_count,
+        } = self;
+        write!(
+            formatter,
+            "{event_count} events, {covered_count} robots covered, {incomplete_count} incomplete"
+        )
+    }
+}
 
 /// A circle in the site's map coordinates.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -227,6 +280,12 @@ pub struct IncompleteRow {
 /// The coverage of a result.
 #[derive(Clone, Debug, Deserialize, ToSchema)]
 pub struct ResultSummary {
+    /// The site's IANA time zone.
+    pub time_zone: String,
+    /// Whether the registry, and so the list of the site's robots, was confirmed to be current.
+    pub registry_confirmed: bool,
+    /// Whether enough replicas answered to rule out a saved fork.
+    pub fork_absence_confirmed: bool,
     /// The robots whose record is unbroken across the window.
     pub covered: Vec<String>,
     /// The missing spans of all other robots.
