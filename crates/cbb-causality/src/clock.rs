@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use cbb_format::AnchorSummary;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainEntry, EntryKind, EntryTime, Interval, TimeBasis};
+use crate::{ChainEntry, EntryKind, EntryTime, Interval, TimeBasis, to_signed_time};
 
 const PARTS_PER_MILLION: u64 = 1_000_000;
 
@@ -95,6 +96,29 @@ impl Anchor {
             interval: Interval::new(i64::MIN, latest),
             is_proven: true,
         }
+    }
+
+    /// Returns the bounds that a `cbb.anchor` entry gives: its beacon, and the two ends of its round trip.
+    pub fn from_anchor_entry(
+        index: usize,
+        monotonic_time: i64,
+        anchor: &AnchorSummary,
+    ) -> [Self; 3] {
+        let [request, reply] =
+            [anchor.request_monotonic_time, anchor.reply_monotonic_time].map(to_signed_time);
+        [
+            Self::from_beacon(index, monotonic_time, anchor.proven_earliest),
+            Self::from_measurement(
+                index,
+                reply,
+                Interval::new(anchor.node_time.earliest, i64::MAX),
+            ),
+            Self::from_measurement(
+                index,
+                request,
+                Interval::new(i64::MIN, anchor.node_time.latest),
+            ),
+        ]
     }
 
     /// The robot measured `interval` at `monotonic_time`, in the boot of the entry at `index`.

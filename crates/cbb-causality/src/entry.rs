@@ -1,5 +1,9 @@
 //! The fields of an entry that time, order and coverage depend on.
 
+use cbb_format::ClockReading;
+
+use crate::to_signed_time;
+
 /// The system entries that affect coverage.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub enum EntryKind {
@@ -32,4 +36,24 @@ pub struct ChainEntry {
     /// Whether this entry's hash covers the preceding entry of the list, with nothing missing
     /// between the two.
     pub is_linked: bool,
+}
+
+impl ChainEntry {
+    /// Creates an entry of the kind `Genesis` if `sequence` is 0, and `Ordinary` otherwise.
+    #[inline]
+    pub fn new(sequence: u64, clocks: ClockReading, is_linked: bool) -> Self {
+        Self {
+            sequence,
+            boot: clocks.boot,
+            monotonic_time: to_signed_time(clocks.monotonic_time),
+            wall_time: clocks.wall_time,
+            hlc: clocks.hlc,
+            kind: if sequence == 0 {
+                EntryKind::Genesis
+            } else {
+                EntryKind::Ordinary
+            },
+            is_linked,
+        }
+    }
 }

@@ -1,5 +1,6 @@
 //! Intervals of true time and query windows. All times are nanoseconds since the Unix epoch.
 
+use cbb_format::TimeInterval;
 use serde::{Deserialize, Serialize};
 
 /// A closed interval that contains a true time.
@@ -53,6 +54,17 @@ impl Interval {
     pub fn overlaps(self, window: Window) -> bool {
         !self.is_before(window) && !self.is_after(window)
     }
+}
+
+impl From<TimeInterval> for Interval {
+    fn from(TimeInterval { earliest, latest }: TimeInterval) -> Self {
+        Self { earliest, latest }
+    }
+}
+
+/// Converts a monotonic clock reading for signed arithmetic, saturating at `i64::MAX`.
+pub fn to_signed_time(monotonic_time: u64) -> i64 {
+    i64::try_from(monotonic_time).unwrap_or(i64::MAX)
 }
 
 /// The time range of a query. Both ends are inclusive.

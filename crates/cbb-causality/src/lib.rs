@@ -8,6 +8,7 @@ mod coverage;
 mod entry;
 mod graph;
 mod interval;
+mod narrowing;
 mod order;
 mod presence;
 mod relation;
@@ -16,7 +17,8 @@ pub use clock::{Anchor, AnomalyCause, ClockAnomaly, ClockPolicy, Timeline, estim
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
 pub use entry::{ChainEntry, EntryKind};
 pub use graph::{Dependency, DependencySource, Lane, NodeId};
-pub use interval::{EntryTime, Interval, TimeBasis, Window};
+pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
+pub use narrowing::{Narrowed, find_absence, find_silence, narrow_window};
 pub use order::{CausalOrder, sort_causally};
-pub use presence::{Area, Bounds, Circle, Stay, find_presence_range, proves_absence};
+pub use presence::{Area, Circle, find_presence_range, get_previous_stay_end, proves_absence};
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, list_ancestors, relate};

@@ -2,9 +2,10 @@
 
 use std::ops::Range;
 
+use cbb_format::{BoundingBox, Seal, SealBody};
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryTime, Interval, Window};
+use crate::{ClockPolicy, EntryTime, Interval, Window, to_signed_time};
 
 /// A disc in site coordinates, in metres.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -18,32 +19,17 @@ pub struct Circle {
     pub radius: f64,
 }
 
-/// An axis-aligned bounding box in site coordinates, in metres.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Bounds {
-    /// Smallest X coordinate.
-    pub min_x: f64,
-    /// Smallest Y coordinate.
-    pub min_y: f64,
-    /// Largest X coordinate.
-    pub max_x: f64,
-    /// Largest Y coordinate.
-    pub max_y: f64,
-}
-
 impl Circle {
-    /// Returns whether the point is inside the disc.
-    pub fn contains(&self, x: f64, y: f64) -> bool {
-        let (dx, dy) = (x - self.x, y - self.y);
+    /// Returns whether any point of `bounds` is inside the disc. A pose converts into `bounds`.
+    pub fn intersects(&self, bounds: BoundingBox) -> bool {
+        let get_distance = |centre: f64, minimum_mm: i32, maximum_mm: i32| {
+            let [minimum, maximum] =
+                [minimum_mm, maximum_mm].map(|value| f64::from(value) / 1000.0);
+            centre.max(minimum).min(maximum) - centre
+        };
+        let dx = get_distance(self.x, bounds.min_x_mm, bounds.max_x_mm);
+        let dy = get_distance(self.y, bounds.min_y_mm, bounds.max_y_mm);
         dx * dx + dy * dy <= self.radius * self.radius
-    }
-
-    /// Returns whether any point of `bounds` is inside the disc.
-    pub fn intersects(&self, bounds: &Bounds) -> bool {
-        self.contains(
-            self.x.max(bounds.min_x).min(bounds.max_x),
-            self.y.max(bounds.min_y).min(bounds.max_y),
-        )
     }
 }
 
@@ -78,40 +64,48 @@ pub fn find_presence_range(times: &[EntryTime], window: Window) -> Range<usize> 
     before_count.saturating_sub(1).min(end)..end
 }
 
-/// Consecutive entries in one zone, as a seal at their end states them.
-#[derive(Clone, Copy, Debug)]
-pub struct Stay<'a> {
-    /// Sequence of the first entry in the zone.
-    pub first_sequence: u64,
-    /// Sequence of the sealed entry.
-    pub last_sequence: u64,
-    /// Bounds on the time of the first entry.
-    pub first_time: Interval,
-    /// Bounds on the time of the sealed entry.
-    pub last_time: Interval,
-    /// The zone; empty if the robot has named none.
-    pub zone: &'a str,
-    /// Bounding box of the poses of these entries.
-    pub bounds: Option<Bounds>,
+/// Returns the sequence of the last entry of the preceding stay, if a proof of absence that has
+/// `seal` also needs that entry's seal, because the stay of `seal` can have begun in `window`.
+pub fn get_previous_stay_end(seal: &SealBody, window: Window, policy: &ClockPolicy) -> Option<u64> {
+    let sealed_at = seal
+        .time_estimate
+        .map_or(Interval::UNBOUNDED, Interval::from);
+    let [from, to] = [seal.monotonic_time, seal.zone_since_monotonic_time].map(to_signed_time);
+    if policy.carry(sealed_at, from, to).is_before(window) {
+        None
+    } else {
+        seal.zone_since_sequence.checked_sub(1)
+    }
 }
 
-/// Returns whether `stays` are contiguous, span all of `window`, and are all outside `area`.
-pub fn proves_absence(stays: &[Stay<'_>], window: Window, area: &Area<'_>) -> bool {
-    let (Some(first), Some(last)) = (stays.first(), stays.last()) else {
+/// Returns whether `seals`, in ascending order, state contiguous stays of one boot that span all of
+/// `window` and are all outside `area`. The caller checks their signatures.
+pub fn proves_absence(
+    seals: &[Seal],
+    window: Window,
+    policy: &ClockPolicy,
+    area: &Area<'_>,
+) -> bool {
+    let (Some(first), Some(last)) = (seals.first(), seals.last()) else {
         return false;
     };
-    let is_contiguous = stays
-        .windows(2)
-        .all(|pair| pair[0].last_sequence.checked_add(1) == Some(pair[1].first_sequence));
-    let spans_window = (first.first_sequence == 0 || first.first_time.is_before(window))
-        && last.last_time.is_after(window);
-    let is_outside_zones =
-        !area.zones.is_empty() && !stays.iter().any(|stay| area.lists_zone(stay.zone));
-    let is_outside_circle = area.circle.is_some_and(|circle| {
-        !stays
-            .iter()
-            .filter_map(|stay| stay.bounds)
-            .any(|bounds| circle.intersects(&bounds))
+    let is_contiguous = seals.windows(2).all(|pair| {
+        let (previous, next) = (&pair[0].body, &pair[1].body);
+        (previous.chain, previous.boot) == (next.chain, next.boot)
+            && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
     });
-    is_contiguous && spans_window && (is_outside_zones || is_outside_circle)
+    let starts_before = get_previous_stay_end(&first.body, window, policy).is_none();
+    let ends_after = last
+        .body
+        .time_estimate
+        .is_some_and(|estimate| Interval::from(estimate).is_after(window));
+    let is_outside_zones =
+        !area.zones.is_empty() && !seals.iter().any(|seal| area.lists_zone(&seal.body.zone));
+    let is_outside_circle = area.circle.is_some_and(|circle| {
+        !seals
+            .iter()
+            .filter_map(|seal| seal.body.bounds)
+            .any(|bounds| circle.intersects(bounds))
+    });
+    is_contiguous && starts_before && ends_after && (is_outside_zones || is_outside_circle)
 }

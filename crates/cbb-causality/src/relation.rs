@@ -222,6 +222,12 @@ fn build_path(
         let Some((edge, dependent, next_index)) = visit.successor else {
             return path;
         };
+        let is_linked = lanes[dependent.lane as usize].entries[dependent.index as usize].is_linked;
+        let edge = if edge == EdgeKind::Chain && !is_linked {
+            EdgeKind::ChainWithOmissions
+        } else {
+            edge
+        };
         path.push(PathStep {
             node: dependent,
             edge,

@@ -251,6 +251,22 @@ impl DecodedSegment {
         Ok(())
     }
 
+    /// Returns a copy without the payloads and scratch buffers. Its entries have empty payloads.
+    pub fn clone_without_payloads(&self) -> Self {
+        Self {
+            chain: self.chain,
+            previous_hash: self.previous_hash,
+            rows: self.rows.clone(),
+            names: self.names.clone(),
+            hashes: self.hashes.clone(),
+            system_events: self.system_events.clone(),
+            subjects: self.subjects.clone(),
+            citations: self.citations.clone(),
+            redacted_digests: self.redacted_digests.clone(),
+            ..Self::default()
+        }
+    }
+
     /// Returns the chain of the entries.
     pub fn get_chain(&self) -> ChainId {
         self.chain

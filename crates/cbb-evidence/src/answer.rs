@@ -1,0 +1,265 @@
+//! The result of evaluating a selection: ordered events and coverage.
+
+use cbb_causality::{Dependency, DependencySource, Lane, sort_causally};
+
+use crate::citation::LaneTable;
+use crate::listing::{Listing, Listings};
+use crate::{
+    AnswerSummary, CitationStatus, DecodeOptions, DecodedRobot, Event, EventId, Evidence,
+    EvidenceError, EvidenceHeader, Executor, PayloadReader, Relation, Selection,
+};
+
+/// The causally ordered events of a selection, with everything that was loaded to order them.
+#[derive(Clone, Debug)]
+pub struct Answer {
+    pub(crate) header: EvidenceHeader,
+    /// Sorted by name.
+    pub(crate) robots: Vec<DecodedRobot>,
+    pub(crate) table: LaneTable,
+    pub(crate) listings: Listings,
+    /// One element per lane.
+    dependencies: Vec<Vec<Dependency>>,
+    /// Every loaded entry, in causal order.
+    loaded: Vec<EventId>,
+    /// The listed entries, in causal order.
+    listed: Vec<EventId>,
+    summary: AnswerSummary,
+}
+
+/// Authenticates `evidence` and answers its selection.
+pub fn evaluate(
+    evidence: Evidence,
+    options: DecodeOptions,
+    executor: &impl Executor,
+) -> Result<Answer, EvidenceError> {
+    let Evidence { header, robots } = evidence;
+    header.selection.validate()?;
+    let robots = executor.try_map(robots, |robot| {
+        DecodedRobot::decode(&header, robot, options, executor)
+    })?;
+    assemble(header, robots)
+}
+
+/// Resolves citations across `robots`, which were decoded with `header`, and orders their entries.
+pub fn assemble(
+    header: EvidenceHeader,
+    mut robots: Vec<DecodedRobot>,
+) -> Result<Answer, EvidenceError> {
+    robots.sort_unstable_by(|left, right| left.record.name.cmp(&right.record.name));
+    if let Some(pair) = robots
+        .windows(2)
+        .find(|pair| pair[0].record.name == pair[1].record.name)
+    {
+        return Err(EvidenceError::Duplicate(format!(
+            "robot {:?}",
+            pair[0].record.name
+        )));
+    }
+    let table = LaneTable::new(&robots)?;
+    let listings = Listings::new(&header, &robots, &table);
+    let dependencies: Vec<_> = (0..table.get_lane_count())
+        .map(|lane| list_dependencies(&robots, &table, lane))
+        .collect();
+    let order = sort_causally(&list_lanes(&robots, &dependencies));
+    let listed: Vec<EventId> = order
+        .nodes
+        .iter()
+        .copied()
+        .filter(|&id| listings.get(id) != Listing::Omitted)
+        .collect();
+    let event_count = listed
+        .iter()
+        .filter(|&&id| listings.get(id) == Listing::Result)
+        .count();
+    let summary = AnswerSummary {
+        event_count,
+        context_count: listed.len() - event_count,
+        is_order_confirmed: order.conflicts.is_empty(),
+        ..AnswerSummary::new(&header, &robots)
+    };
+    Ok(Answer {
+        header,
+        robots,
+        table,
+        listings,
+        dependencies,
+        loaded: order.nodes,
+        listed,
+        summary,
+    })
+}
+
+fn list_lanes<'a>(
+    robots: &'a [DecodedRobot],
+    dependencies: &'a [Vec<Dependency>],
+) -> Vec<Lane<'a>> {
+    let branches = robots
+        .iter()
+        .flat_map(|robot| &robot.branches)
+        .zip(dependencies);
+    branches
+        .map(|(branch, dependencies)| Lane {
+            entries: &branch.entries,
+            times: &branch.timeline.times,
+            dependencies,
+        })
+        .collect()
+}
+
+/// Returns the edges into the entries of `lane`, and the points at which omitted entries precede them.
+fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> Vec<Dependency> {
+    let (robot_index, branch_index) = table.get_indexes(lane);
+    let (robot, branch) = table.get_branch(robots, lane);
+    let mut dependencies = Vec::new();
+    if let Some(parent) = branch.parent {
+        let parent = EventId {
+            lane: table.get_lane(robot_index, parent.branch),
+            index: parent.index as u32,
+        };
+        dependencies.push(Dependency {
+            index: 0,
+            source: DependencySource::Predecessor(parent),
+        });
+    }
+    // The entries that a selected robot omits are those outside the window. The same time bounds
+    // that put them there also decide what can precede them.
+    let trusts_wall_clock = robot.is_selected();
+    for (index, entry) in (0..)
+        .zip(&branch.entries)
+        .filter(|(_, entry)| !entry.is_linked && entry.sequence > 0)
+    {
+        dependencies.push(Dependency {
+            index,
+            source: DependencySource::Omitted {
+                hlc: entry.hlc.saturating_sub(1),
+                trusts_wall_clock,
+            },
+        });
+    }
+    for &index in &robot.indexes[branch_index].citing {
+        for citation in robot.get_entry(branch.locations[index as usize]).citations {
+            let resolved = table.resolve(robots, &citation.token);
+            let source = match (resolved.target, resolved.status) {
+                (Some(target), _) => DependencySource::Citation(target),
+                (None, CitationStatus::Pending) => DependencySource::Omitted {
+                    hlc: citation.token.hlc,
+                    trusts_wall_clock: false,
+                },
+                (None, _) => continue,
+            };
+            dependencies.push(Dependency { index, source });
+        }
+    }
+    dependencies.sort_by_key(|dependency| dependency.index);
+    dependencies
+}
+
+impl Answer {
+    /// Returns the number of listed events, context included.
+    pub fn len(&self) -> usize {
+        self.listed.len()
+    }
+
+    /// Returns whether no event is listed.
+    pub fn is_empty(&self) -> bool {
+        self.listed.is_empty()
+    }
+
+    /// Returns the listed event at `position`, which must be below [`Answer::len`].
+    pub fn get_event(&self, position: usize) -> Event<'_> {
+        self.get_event_by_id(self.listed[position])
+    }
+
+    /// Returns the listed events in causal order.
+    pub fn events(&self) -> impl DoubleEndedIterator<Item = Event<'_>> + ExactSizeIterator {
+        self.listed.iter().map(|&id| self.get_event_by_id(id))
+    }
+
+    /// Returns every loaded entry in causal order, also system entries and filtered ones.
+    pub fn loaded_events(&self) -> impl DoubleEndedIterator<Item = Event<'_>> + ExactSizeIterator {
+        self.loaded.iter().map(|&id| self.get_event_by_id(id))
+    }
+
+    /// Returns a loaded entry. `id` must come from this answer.
+    #[inline]
+    pub fn get_event_by_id(&self, id: EventId) -> Event<'_> {
+        Event::new(self, id)
+    }
+
+    /// Returns the loaded entries of `robot` at `sequence`: several after a fork or a chain restart.
+    pub fn find_events(&self, robot: &str, sequence: u64) -> Vec<Event<'_>> {
+        let Ok(robot_index) = self
+            .robots
+            .binary_search_by(|decoded| decoded.record.name.as_str().cmp(robot))
+        else {
+            return Vec::new();
+        };
+        let branches = self.robots[robot_index].branches.iter().enumerate();
+        let ids = branches.filter_map(|(branch_index, branch)| {
+            Some(EventId {
+                lane: self.table.get_lane(robot_index, branch_index),
+                index: branch.search(sequence).ok()? as u32,
+            })
+        });
+        ids.map(|id| self.get_event_by_id(id)).collect()
+    }
+
+    /// Returns how `first` relates to `second`, along the loaded edges.
+    pub fn relate(&self, first: EventId, second: EventId) -> Relation {
+        cbb_causality::relate(&list_lanes(&self.robots, &self.dependencies), first, second)
+    }
+
+    /// Returns up to `limit` loaded ancestors of `id` that `is_included` accepts, the latest first.
+    pub fn list_ancestors(
+        &self,
+        id: EventId,
+        limit: usize,
+        is_included: impl Fn(Event<'_>) -> bool,
+    ) -> Vec<Event<'_>> {
+        let lanes = list_lanes(&self.robots, &self.dependencies);
+        let ancestors = cbb_causality::list_ancestors(&lanes, id, limit, |id| {
+            is_included(self.get_event_by_id(id))
+        });
+        ancestors
+            .into_iter()
+            .map(|id| self.get_event_by_id(id))
+            .collect()
+    }
+
+    /// Returns a reader of payloads. Use one per thread.
+    pub fn payload_reader(&self) -> PayloadReader<'_> {
+        PayloadReader::new(self)
+    }
+
+    /// Returns the coverage, the findings and the counts.
+    pub fn get_summary(&self) -> &AnswerSummary {
+        &self.summary
+    }
+
+    /// Returns the selection and the registry state that the answer was evaluated with.
+    pub fn get_header(&self) -> &EvidenceHeader {
+        &self.header
+    }
+
+    /// Returns all robots of the evidence, sorted by name.
+    pub fn get_robots(&self) -> &[DecodedRobot] {
+        &self.robots
+    }
+
+    /// Answers a `selection` that is inside this answer's own, from the same evidence.
+    pub fn reselect(self, selection: Selection) -> Result<Self, EvidenceError> {
+        selection.validate()?;
+        selection.check_inside(&self.header.selection)?;
+        let (header, mut robots) = (
+            EvidenceHeader {
+                selection,
+                ..self.header
+            },
+            self.robots,
+        );
+        robots
+            .iter_mut()
+            .try_for_each(|robot| robot.apply_selection(&header))?;
+        assemble(header, robots)
+    }
+}

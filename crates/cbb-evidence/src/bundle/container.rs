@@ -1,0 +1,126 @@
+//! The outer structure of a bundle: magic bytes, then sections, each with a kind and a length.
+
+use bytes::{BufMut, Bytes};
+use cbb_crypto::sha256;
+use cbb_format::codec::Reader;
+use cbb_format::{FormatError, Hash};
+
+use crate::VerifyError;
+
+const MAGIC: &[u8] = b"cbb bundle\n";
+const VERSION: u8 = 1;
+/// The kind and the length.
+const SECTION_PREFIX_BYTES: usize = 9;
+/// The limit on a compressed block after decompression.
+const MAX_BLOCK_BYTES: usize = 256 << 20;
+
+/// The first byte of a section.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[repr(u8)]
+pub(super) enum SectionKind {
+    /// The segments of one robot.
+    Segments = 1,
+    /// The header, and the records, findings and presence seals of all robots.
+    Registry = 2,
+    /// Proofs from the transparency log.
+    LogProofs = 3,
+    /// The signed manifest.
+    Manifest = 4,
+}
+
+/// One encoded section of a bundle.
+#[derive(Clone, Debug)]
+pub struct Section {
+    pub(super) bytes: Bytes,
+    pub(super) digest: Hash,
+}
+
+impl Section {
+    /// Encodes a section whose body `write_body` appends.
+    pub(super) fn new(
+        kind: SectionKind,
+        capacity: usize,
+        write_body: impl FnOnce(&mut Vec<u8>),
+    ) -> Self {
+        let mut bytes = Vec::with_capacity(SECTION_PREFIX_BYTES + capacity);
+        bytes.put_u8(kind as u8);
+        bytes.put_u64_le(0);
+        write_body(&mut bytes);
+        let body_length = (bytes.len() - SECTION_PREFIX_BYTES) as u64;
+        bytes[1..SECTION_PREFIX_BYTES].copy_from_slice(&body_length.to_le_bytes());
+        Self {
+            digest: sha256(&[&bytes]),
+            bytes: bytes.into(),
+        }
+    }
+}
+
+/// Returns the bytes that start a bundle.
+pub(super) fn get_preamble() -> Bytes {
+    [MAGIC, &[VERSION]].concat().into()
+}
+
+/// Returns the sections of `file`, each with its prefix.
+pub(super) fn split_sections(file: &Bytes) -> Result<Vec<Bytes>, VerifyError> {
+    let mut reader = Reader::new(
+        "the file",
+        file.strip_prefix(MAGIC).ok_or(VerifyError::NotBundle)?,
+    );
+    let actual = reader.read_u8()?;
+    if actual != VERSION {
+        return Err(VerifyError::UnsupportedVersion {
+            actual,
+            supported: VERSION,
+        });
+    }
+    let mut sections = Vec::new();
+    while !reader.get_remaining().is_empty() {
+        let start = reader.get_remaining();
+        reader.read_u8()?;
+        let body_length = usize::try_from(reader.read_u64()?).unwrap_or(usize::MAX);
+        reader.read_bytes(body_length)?;
+        sections.push(file.slice_ref(&start[..SECTION_PREFIX_BYTES + body_length]));
+    }
+    Ok(sections)
+}
+
+/// Removes the last of `sections`, which must be of the given `kind`, and returns its body.
+pub(super) fn pop_body(sections: &mut Vec<Bytes>, kind: SectionKind) -> Result<Bytes, FormatError> {
+    get_body(
+        &sections
+            .pop()
+            .ok_or(FormatError::Truncated { field: "the file" })?,
+        kind,
+    )
+}
+
+/// Returns the body of a `section` from [`split_sections`], which must be of the given `kind`.
+pub(super) fn get_body(section: &Bytes, kind: SectionKind) -> Result<Bytes, FormatError> {
+    if section[0] != kind as u8 {
+        return Err(FormatError::malformed(
+            "the file",
+            format!("expected section kind {}, found {}", kind as u8, section[0]),
+        ));
+    }
+    Ok(section.slice(SECTION_PREFIX_BYTES..))
+}
+
+/// Appends the length of `content` and one zstd frame.
+pub(super) fn write_compressed(content: &[u8], output: &mut Vec<u8>) {
+    output.put_u64_le(content.len() as u64);
+    output.extend(zstd::bulk::compress(content, 1).expect("compression into a Vec cannot fail"));
+}
+
+/// Reads the result of [`write_compressed`].
+pub(super) fn read_compressed(field: &'static str, body: &[u8]) -> Result<Vec<u8>, FormatError> {
+    let mut reader = Reader::new(field, body);
+    let length = usize::try_from(reader.read_u64()?).unwrap_or(usize::MAX);
+    FormatError::check_limit(field, length, MAX_BLOCK_BYTES)?;
+    match zstd::bulk::decompress(reader.get_remaining(), length) {
+        Ok(content) if content.len() == length => Ok(content),
+        _ => Err(FormatError::malformed(
+            field,
+            format!("it does not decompress to the declared {length} bytes"),
+        )),
+    }
+}

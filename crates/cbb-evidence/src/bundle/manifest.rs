@@ -1,0 +1,167 @@
+//! The recorder's signed statement of what a bundle holds and shows.
+
+use bytes::BufMut;
+use cbb_format::codec::Reader;
+use cbb_format::system::is_system_type;
+use cbb_format::{FormatError, Hash, PublicKey, Signature, SigningKey};
+use serde::{Deserialize, Serialize};
+
+use super::container::{Section, SectionKind};
+use crate::{AnswerSummary, Reason, TrustRoot, VerifyError};
+
+const SIGNATURE_DOMAIN: &[u8] = b"cbb manifest v1\0";
+
+/// The payloads that the exporter withholds. Headers and system entries are never withheld.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Redaction {
+    /// Withholds the payloads of these event types.
+    pub types: Vec<String>,
+    /// Withholds the payloads of these robots.
+    pub robots: Vec<String>,
+}
+
+impl Redaction {
+    /// Returns whether the payload of an event of `robot` with `event_type` is withheld.
+    #[inline]
+    pub fn applies_to(&self, robot: &str, event_type: &str) -> bool {
+        (self.types.iter().any(|name| name == event_type)
+            || self.robots.iter().any(|name| name == robot))
+            && !is_system_type(event_type)
+    }
+}
+
+/// Who exported a bundle, when, and what they withheld.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ExportInfo {
+    /// The authenticated user.
+    pub exported_by: String,
+    /// The exporting node's time, in nanoseconds since the Unix epoch.
+    pub exported_at: i64,
+    /// The withheld payloads.
+    pub redaction: Redaction,
+}
+
+/// The recorder's own answer. A verifier recomputes it, and rejects the bundle if it differs.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Claims {
+    /// The covered robots, sorted.
+    pub covered: Vec<String>,
+    /// Each incomplete robot with each of its reasons, sorted by robot and then by reason name.
+    pub incomplete: Vec<(String, Reason)>,
+    /// The selected robots, sorted.
+    pub selected: Vec<String>,
+    /// The number of events in the result, without context.
+    pub event_count: usize,
+}
+
+impl Claims {
+    /// Extracts the claims of an answer.
+    pub fn new(summary: &AnswerSummary) -> Self {
+        let mut incomplete: Vec<_> = summary
+            .incomplete
+            .iter()
+            .map(|span| (span.robot.clone(), span.reason))
+            .collect();
+        incomplete
+            .sort_by(|left, right| (&left.0, left.1.as_str()).cmp(&(&right.0, right.1.as_str())));
+        incomplete.dedup();
+        Self {
+            covered: summary.covered.clone(),
+            incomplete,
+            selected: summary.selected.clone(),
+            event_count: summary.event_count,
+        }
+    }
+
+    /// Fails unless these claims equal the `recomputed` ones.
+    pub(super) fn check(&self, recomputed: &Self) -> Result<(), VerifyError> {
+        compare_lists("list of covered robots", &self.covered, &recomputed.covered)?;
+        compare_lists(
+            "list of incomplete robots",
+            &self.incomplete,
+            &recomputed.incomplete,
+        )?;
+        compare_lists(
+            "list of selected robots",
+            &self.selected,
+            &recomputed.selected,
+        )?;
+        compare_lists(
+            "event count",
+            &[self.event_count],
+            &[recomputed.event_count],
+        )
+    }
+}
+
+fn compare_lists<T: PartialEq + Serialize>(
+    field: &'static str,
+    claimed: &[T],
+    recomputed: &[T],
+) -> Result<(), VerifyError> {
+    if claimed == recomputed {
+        return Ok(());
+    }
+    let describe_difference = |left: &[T], right: &[T]| {
+        let extra = left.iter().find(|item| !right.contains(item));
+        extra.map_or("nothing".to_owned(), |item| {
+            serde_json::json!(item).to_string()
+        })
+    };
+    let difference = format!(
+        "claimed but not shown: {}; shown but not claimed: {}",
+        describe_difference(claimed, recomputed),
+        describe_difference(recomputed, claimed)
+    );
+    Err(VerifyError::FalseClaim { field, difference })
+}
+
+/// The signed part of a bundle's last section.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Manifest {
+    /// The circumstances of the export.
+    pub export: ExportInfo,
+    /// The recorder's answer.
+    pub claims: Claims,
+    /// The SHA-256 digest of each preceding section, in order.
+    pub sections: Vec<Hash>,
+}
+
+impl Manifest {
+    pub(super) fn sign(&self, key: &SigningKey) -> Section {
+        let json = serde_json::to_vec(self).expect("a manifest has only string keys");
+        Section::new(SectionKind::Manifest, json.len() + 96, |output| {
+            output.put_slice(&key.get_public_key().0);
+            output.put_slice(&key.sign(&[SIGNATURE_DOMAIN, &json].concat()).0);
+            output.put_slice(&json);
+        })
+    }
+
+    /// Authenticates the `body` of a manifest section, and returns the manifest and its signer.
+    pub(super) fn verify(
+        body: &[u8],
+        trust_root: &TrustRoot,
+    ) -> Result<(Self, PublicKey), VerifyError> {
+        let mut reader = Reader::new("the manifest", body);
+        let (signer, signature) = (
+            PublicKey(reader.read_array()?),
+            Signature(reader.read_array()?),
+        );
+        let json = reader.get_remaining();
+        if !signer.verify(&[SIGNATURE_DOMAIN, json].concat(), &signature) {
+            return Err(VerifyError::InvalidSignature);
+        }
+        if !trust_root.recorder_keys.contains(&signer) {
+            return Err(VerifyError::UntrustedSigner(signer));
+        }
+        Ok((
+            serde_json::from_slice(json)
+                .map_err(|error| FormatError::malformed("the manifest", error))?,
+            signer,
+        ))
+    }
+}

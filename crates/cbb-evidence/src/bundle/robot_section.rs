@@ -1,0 +1,189 @@
+//! The encodings of the robots' evidence: a segments section each, and one registry section.
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use bytes::{BufMut, Bytes};
+use cbb_format::codec::{Reader, WriteExt};
+use cbb_format::limits::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES};
+use cbb_format::{FormatError, Seal, StreamClass};
+use serde::{Deserialize, Serialize};
+
+use super::container::{Section, SectionKind, read_compressed, write_compressed};
+use crate::{
+    DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Receipt, RobotEvidence,
+    RobotRecord,
+};
+
+const SEGMENTS_FIELD: &str = "a segments section";
+const REGISTRY_FIELD: &str = "the registry section";
+/// The classes, in the order of their codes.
+const CLASSES: [StreamClass; 3] = [
+    StreamClass::Sealed,
+    StreamClass::AfterRevocation,
+    StreamClass::Unsealed,
+];
+
+/// Encodes the `segments` of the robot at `robot_index` in the registry section.
+pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) -> Section {
+    let capacity = segments
+        .iter()
+        .map(|segment| segment.bytes.len() + 8 * segment.earlier_receipts.len() + 32)
+        .sum();
+    Section::new(SectionKind::Segments, capacity, |output| {
+        output.put_varint(robot_index as u64);
+        for segment in segments {
+            output.put_u8(
+                CLASSES
+                    .iter()
+                    .position(|&class| class == segment.class)
+                    .expect("every class has a code") as u8,
+            );
+            output.put_u8(segment.is_saved.into());
+            output.put_i64_le(segment.received_at);
+            output.put_varint(segment.earlier_receipts.len() as u64);
+            let mut previous = Receipt {
+                sequence: 0,
+                received_at: segment.received_at,
+            };
+            for &receipt in &segment.earlier_receipts {
+                output.put_varint(receipt.sequence.wrapping_sub(previous.sequence));
+                output.put_zigzag(receipt.received_at.wrapping_sub(previous.received_at));
+                previous = receipt;
+            }
+            output.put_varint(segment.bytes.len() as u64);
+            output.put_slice(&segment.bytes);
+        }
+    })
+}
+
+/// Adds the segments in the `body` of a segments section to their robot.
+pub(super) fn decode_segments(
+    body: &Bytes,
+    robots: &mut [RobotEvidence],
+) -> Result<(), FormatError> {
+    let mut reader = Reader::new(SEGMENTS_FIELD, body);
+    let robot_index = reader.read_varint()?;
+    let robot = usize::try_from(robot_index)
+        .ok()
+        .and_then(|index| robots.get_mut(index));
+    let robot = robot.ok_or_else(|| {
+        FormatError::malformed(
+            SEGMENTS_FIELD,
+            format!("robot_index={robot_index} is out of range"),
+        )
+    })?;
+    while !reader.get_remaining().is_empty() {
+        let code = reader.read_u8()?;
+        let class = *CLASSES
+            .get(usize::from(code))
+            .ok_or_else(|| FormatError::malformed(SEGMENTS_FIELD, format!("class={code}")))?;
+        let (is_saved, received_at) = (reader.read_bool()?, reader.read_i64()?);
+        let mut earlier_receipts = Vec::new();
+        let mut receipt = Receipt {
+            sequence: 0,
+            received_at,
+        };
+        for _ in 0..reader.read_count("receipt count", MAX_SEGMENT_ENTRIES)? {
+            receipt.sequence = receipt.sequence.wrapping_add(reader.read_varint()?);
+            receipt.received_at = receipt.received_at.wrapping_add(reader.read_zigzag()?);
+            earlier_receipts.push(receipt);
+        }
+        let length = reader.read_count("segment length in bytes", MAX_SEGMENT_BYTES)?;
+        let bytes = body.slice_ref(reader.read_bytes(length)?);
+        robot.segments.push(EvidenceSegment {
+            bytes,
+            received_at,
+            earlier_receipts,
+            class,
+            is_saved,
+        });
+    }
+    Ok(())
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RegistryDocument {
+    header: EvidenceHeader,
+    robots: Vec<RobotDocument>,
+}
+
+#[derive(Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RobotDocument {
+    record: RobotRecord,
+    is_available: bool,
+    is_continuous: bool,
+    /// Base64 of each seal as a segment encodes it. The chain is the robot's first.
+    presence_seals: Vec<String>,
+    findings: Vec<FindingRecord>,
+}
+
+/// Encodes everything of the evidence except its segments.
+pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Section {
+    let encode_seal = |seal: &Seal| {
+        let mut bytes = Vec::new();
+        seal.write(&mut bytes);
+        STANDARD.encode(bytes)
+    };
+    let robots = robots.iter().map(|robot| RobotDocument {
+        record: robot.record.clone(),
+        is_available: robot.is_available,
+        is_continuous: robot.is_continuous,
+        presence_seals: robot.presence_seals.iter().map(encode_seal).collect(),
+        findings: robot.findings.clone(),
+    });
+    let document = RegistryDocument {
+        header: header.clone(),
+        robots: robots.collect(),
+    };
+    let json = serde_json::to_vec(&document).expect("the document has only string keys");
+    Section::new(SectionKind::Registry, 0, |output| {
+        write_compressed(&json, output)
+    })
+}
+
+/// Decodes the `body` of the registry section into evidence without segments.
+pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
+    let json = read_compressed(REGISTRY_FIELD, body)?;
+    let document: RegistryDocument = serde_json::from_slice(&json)
+        .map_err(|error| FormatError::malformed(REGISTRY_FIELD, error))?;
+    let robots = document.robots.into_iter().map(|robot| {
+        let RobotDocument {
+            record,
+            is_available,
+            is_continuous,
+            presence_seals,
+            findings,
+        } = robot;
+        let chain = record
+            .chains
+            .first()
+            .map(|chain| chain.id)
+            .unwrap_or_default();
+        let decode_seal = |text: &String| {
+            let bytes = STANDARD
+                .decode(text)
+                .map_err(|error| FormatError::malformed("a presence seal", error))?;
+            let mut reader = Reader::new("a presence seal", &bytes);
+            let seal = Seal::read(chain, &mut reader)?;
+            reader.finish().map(|()| seal)
+        };
+        let presence_seals = presence_seals
+            .iter()
+            .map(decode_seal)
+            .collect::<Result<_, _>>()?;
+        Ok(RobotEvidence {
+            record,
+            segments: Vec::new(),
+            presence_seals,
+            is_continuous,
+            is_available,
+            findings,
+        })
+    });
+    Ok(Evidence {
+        robots: robots.collect::<Result<_, FormatError>>()?,
+        header: document.header,
+    })
+}

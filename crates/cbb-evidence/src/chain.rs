@@ -1,0 +1,265 @@
+//! Links the segments of a robot into branches, dropping duplicates and keeping conflicts.
+
+use cbb_causality::{ChainEntry, EntryKind, Timeline};
+use cbb_format::system::SystemEvent;
+use cbb_format::{ChainId, Hash, StreamClass};
+
+use crate::segment::LoadedSegment;
+
+/// The limit on the branches of one chain. Linking takes time in proportion to their number.
+pub(crate) const MAX_BRANCHES: usize = 4096;
+
+/// Where an entry is in the robot's list of segments.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Location {
+    pub segment: u32,
+    pub row: u32,
+}
+
+/// An entry in a list of branches.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Position {
+    pub branch: usize,
+    pub index: usize,
+}
+
+/// Distinct entries of one chain and one class, in ascending sequence, possibly with holes.
+///
+/// A chain's first sealed branch is its trunk. A second sealed branch exists only in a forked chain.
+#[derive(Clone, Debug)]
+pub(crate) struct Branch {
+    pub chain: ChainId,
+    pub class: StreamClass,
+    /// The latest entry of another branch that precedes this branch in the chain.
+    pub parent: Option<Position>,
+    pub entries: Vec<ChainEntry>,
+    pub locations: Vec<Location>,
+    pub timeline: Timeline,
+}
+
+impl Branch {
+    /// Returns the index of the entry at `sequence`, or the index at which it would be.
+    #[inline]
+    pub fn search(&self, sequence: u64) -> Result<usize, usize> {
+        self.entries
+            .binary_search_by_key(&sequence, |entry| entry.sequence)
+    }
+
+    #[inline]
+    pub fn get_hash(&self, index: usize, segments: &[LoadedSegment]) -> Hash {
+        let location = self.locations[index];
+        segments[location.segment as usize].decoded.get_hashes()[location.row as usize]
+    }
+
+    fn get_last_sequence(&self) -> u64 {
+        self.entries.last().map_or(0, |entry| entry.sequence)
+    }
+}
+
+/// Returns the entry of `chain` that has `sequence` and `hash`.
+#[inline]
+pub(crate) fn find_entry(
+    branches: &[Branch],
+    segments: &[LoadedSegment],
+    chain: ChainId,
+    sequence: u64,
+    hash: Hash,
+) -> Option<Position> {
+    branches
+        .iter()
+        .enumerate()
+        .filter(|(_, branch)| branch.chain == chain)
+        .find_map(|(branch_index, branch)| {
+            let index = branch.search(sequence).ok()?;
+            (branch.get_hash(index, segments) == hash).then_some(Position {
+                branch: branch_index,
+                index,
+            })
+        })
+}
+
+/// Returns the branches of `segments`, without timelines, or `None` if there are too many.
+///
+/// The result does not depend on the order of `segments`.
+pub(crate) fn link_segments(segments: &[LoadedSegment]) -> Option<Vec<Branch>> {
+    let mut parts = Vec::with_capacity(segments.len());
+    for (index, loaded) in segments.iter().enumerate() {
+        let sealed_count = loaded.get_sealed_count();
+        let classes = [
+            (loaded.class, 0..sealed_count),
+            (
+                StreamClass::Unsealed,
+                sealed_count..loaded.decoded.get_entry_count(),
+            ),
+        ];
+        parts.extend(
+            classes
+                .into_iter()
+                .filter(|(_, rows)| !rows.is_empty())
+                .map(|(class, rows)| (class, index, rows)),
+        );
+    }
+    // The best class comes first, so that an entry that is held twice gets that class.
+    parts.sort_by_key(|(class, index, rows)| {
+        let LoadedSegment {
+            segment,
+            decoded,
+            is_saved,
+            ..
+        } = &segments[*index];
+        (
+            segment.chain,
+            *class,
+            segment.sequences.first + rows.start as u64,
+            decoded.get_hashes()[rows.start],
+            !is_saved,
+        )
+    });
+
+    let mut linker = Linker {
+        segments,
+        branches: Vec::new(),
+    };
+    for (class, segment_index, rows) in parts {
+        let mut current = None;
+        for row in rows {
+            let location = Location {
+                segment: segment_index as u32,
+                row: row as u32,
+            };
+            current = linker.insert(class, location, current);
+        }
+        if linker.branches.len() > MAX_BRANCHES {
+            return None;
+        }
+    }
+    linker.mark_system_entries();
+    Some(linker.branches)
+}
+
+struct Linker<'a> {
+    segments: &'a [LoadedSegment],
+    branches: Vec<Branch>,
+}
+
+impl Linker<'_> {
+    /// Inserts one entry and returns its branch, or `None` if it is a duplicate. `current` is the
+    /// result for the preceding row of the same segment.
+    #[inline]
+    fn insert(
+        &mut self,
+        class: StreamClass,
+        location: Location,
+        current: Option<usize>,
+    ) -> Option<usize> {
+        let LoadedSegment {
+            segment, decoded, ..
+        } = &self.segments[location.segment as usize];
+        let row = location.row as usize;
+        let header = decoded.get_header(row);
+        let find = |sequence, hash| {
+            find_entry(&self.branches, self.segments, segment.chain, sequence, hash)
+        };
+        // Sealed parts arrive in ascending order, so a new sealed entry has no known successor.
+        let can_be_duplicate = current.is_none() || class != StreamClass::Sealed;
+        if can_be_duplicate && find(header.sequence, decoded.get_hashes()[row]).is_some() {
+            return None;
+        }
+        let (branch, is_linked) = match current {
+            Some(branch) => (branch, true),
+            None => {
+                let previous_hash = row
+                    .checked_sub(1)
+                    .map_or(segment.previous_hash, |row| decoded.get_hashes()[row]);
+                let predecessor = header
+                    .sequence
+                    .checked_sub(1)
+                    .and_then(|sequence| find(sequence, previous_hash));
+                (
+                    self.choose_branch(segment.chain, class, header.sequence, predecessor),
+                    predecessor.is_some(),
+                )
+            }
+        };
+        self.branches[branch].entries.push(ChainEntry::new(
+            header.sequence,
+            header.into(),
+            is_linked,
+        ));
+        self.branches[branch].locations.push(location);
+        Some(branch)
+    }
+
+    /// Returns the branch to which a new entry is appended, creating one if none can take it.
+    fn choose_branch(
+        &mut self,
+        chain: ChainId,
+        class: StreamClass,
+        sequence: u64,
+        predecessor: Option<Position>,
+    ) -> usize {
+        let list_branches = |class| {
+            let branches = self.branches.iter().enumerate();
+            branches.filter(move |(_, branch)| branch.chain == chain && branch.class == class)
+        };
+        let mut parent = predecessor;
+        if let Some(Position { branch, index }) = predecessor {
+            if self.branches[branch].class == class
+                && index + 1 == self.branches[branch].entries.len()
+            {
+                return branch;
+            }
+        } else {
+            // After a hole, an entry belongs to the trunk only if no other branch can own it.
+            let mut sealed = list_branches(StreamClass::Sealed);
+            if let (Some((trunk_index, trunk)), None) = (sealed.next(), sealed.next()) {
+                if class != StreamClass::Sealed {
+                    let earlier_count = trunk
+                        .entries
+                        .partition_point(|entry| entry.sequence + 1 < sequence);
+                    parent = earlier_count.checked_sub(1).map(|index| Position {
+                        branch: trunk_index,
+                        index,
+                    });
+                } else if trunk.get_last_sequence() + 1 < sequence {
+                    return trunk_index;
+                }
+            }
+        }
+        let (entries, locations, timeline) = (Vec::new(), Vec::new(), Timeline::default());
+        self.branches.push(Branch {
+            chain,
+            class,
+            parent,
+            entries,
+            locations,
+            timeline,
+        });
+        self.branches.len() - 1
+    }
+
+    fn mark_system_entries(&mut self) {
+        for LoadedSegment {
+            segment, decoded, ..
+        } in self.segments
+        {
+            for (row, event) in decoded.get_system_events() {
+                let kind = match event {
+                    SystemEvent::Shutdown => EntryKind::Shutdown,
+                    SystemEvent::Overflow { .. } => EntryKind::Overflow,
+                    _ => continue,
+                };
+                let token = decoded.get_token(*row);
+                if let Some(position) = find_entry(
+                    &self.branches,
+                    self.segments,
+                    segment.chain,
+                    token.sequence,
+                    token.hash,
+                ) {
+                    self.branches[position.branch].entries[position.index].kind = kind;
+                }
+            }
+        }
+    }
+}

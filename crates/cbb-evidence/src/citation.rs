@@ -1,0 +1,161 @@
+//! Resolves citations against the loaded entries of all robots.
+
+use std::collections::BTreeMap;
+
+use cbb_format::{ChainId, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::chain::Branch;
+use crate::{DecodedRobot, EventId, EvidenceError};
+
+/// What is known of a citation's target.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum CitationStatus {
+    /// Every field of the token matches an entry.
+    Resolved,
+    /// The target has not arrived.
+    Pending,
+    /// The cited robot lost the entry in a power cut, before it was durable.
+    LostTail,
+    /// The cited robot has another entry at that position.
+    Mismatch,
+    /// The citing entry is not in the result, and the target was not looked up.
+    Unchecked,
+}
+
+impl CitationStatus {
+    /// Returns the name used in JSON output.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Resolved => "resolved",
+            Self::Pending => "pending",
+            Self::LostTail => "lost_tail",
+            Self::Mismatch => "mismatch",
+            Self::Unchecked => "unchecked",
+        }
+    }
+}
+
+/// One citation of an event.
+#[derive(Clone, Copy, Debug)]
+pub struct EventCitation<'a> {
+    /// The cited robot, if the evidence has a record of the cited chain.
+    pub robot: Option<&'a str>,
+    /// The token that the citing entry holds.
+    pub token: &'a Token,
+    /// What is known of the target.
+    pub status: CitationStatus,
+    /// The target, if the citation is resolved.
+    pub target: Option<EventId>,
+}
+
+/// Numbers the branches of all robots as lanes, and finds the robot of a chain.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct LaneTable {
+    /// For each lane: the index of its robot, and of its branch in that robot.
+    lanes: Vec<(u32, u32)>,
+    /// For each robot: its first lane.
+    first_lanes: Vec<u32>,
+    robots_by_chain: BTreeMap<ChainId, u32>,
+}
+
+impl LaneTable {
+    pub fn new(robots: &[DecodedRobot]) -> Result<Self, EvidenceError> {
+        let mut table = Self::default();
+        for (robot_index, robot) in (0..).zip(robots) {
+            table.first_lanes.push(table.lanes.len() as u32);
+            table.lanes.extend(
+                (0..robot.branches.len() as u32).map(|branch_index| (robot_index, branch_index)),
+            );
+            for chain in &robot.record.chains {
+                if table
+                    .robots_by_chain
+                    .insert(chain.id, robot_index)
+                    .is_some()
+                {
+                    return Err(EvidenceError::Duplicate(format!("chain {}", chain.id)));
+                }
+            }
+        }
+        Ok(table)
+    }
+
+    pub fn get_lane_count(&self) -> u32 {
+        self.lanes.len() as u32
+    }
+
+    /// Returns the indexes of the robot and the branch of `lane`.
+    #[inline]
+    pub fn get_indexes(&self, lane: u32) -> (usize, usize) {
+        let (robot_index, branch_index) = self.lanes[lane as usize];
+        (robot_index as usize, branch_index as usize)
+    }
+
+    #[inline]
+    pub fn get_branch<'a>(
+        &self,
+        robots: &'a [DecodedRobot],
+        lane: u32,
+    ) -> (&'a DecodedRobot, &'a Branch) {
+        let (robot_index, branch_index) = self.get_indexes(lane);
+        (
+            &robots[robot_index],
+            &robots[robot_index].branches[branch_index],
+        )
+    }
+
+    pub fn get_lane(&self, robot_index: usize, branch_index: usize) -> u32 {
+        self.first_lanes[robot_index] + branch_index as u32
+    }
+
+    /// Looks up the target of `token`. A target that is not loaded is `Pending`.
+    pub fn resolve<'a>(&self, robots: &'a [DecodedRobot], token: &'a Token) -> EventCitation<'a> {
+        let Some(&robot_index) = self.robots_by_chain.get(&token.chain) else {
+            return EventCitation {
+                robot: None,
+                token,
+                status: CitationStatus::Pending,
+                target: None,
+            };
+        };
+        let robot = &robots[robot_index as usize];
+        let target = robot.find_target(token).map(|position| EventId {
+            lane: self.get_lane(robot_index as usize, position.branch),
+            index: position.index as u32,
+        });
+        let status = if target.is_some() {
+            CitationStatus::Resolved
+        } else {
+            classify_unresolved(robot, token)
+        };
+        EventCitation {
+            robot: Some(&robot.record.name),
+            token,
+            status,
+            target,
+        }
+    }
+}
+
+/// Compares a token that matches no entry with the sealed entries of its chain.
+fn classify_unresolved(robot: &DecodedRobot, token: &Token) -> CitationStatus {
+    let mut status = CitationStatus::Pending;
+    for branch in robot.list_sealed_branches(token.chain) {
+        let next_boot = branch.entries.get(
+            branch
+                .entries
+                .partition_point(|entry| entry.boot <= token.boot),
+        );
+        match next_boot {
+            // A later boot reused the sequence number. That is legitimate only for entries that
+            // the token's own robot had not declared durable.
+            Some(entry) if (token.durable_count..=token.sequence).contains(&entry.sequence) => {
+                return CitationStatus::LostTail;
+            }
+            _ if branch.search(token.sequence).is_ok() => status = CitationStatus::Mismatch,
+            _ => {}
+        }
+    }
+    status
+}

@@ -1,0 +1,339 @@
+//! Decides whether one robot is selected, and which spans of it are missing.
+
+use cbb_causality::{
+    Area, ChainEntry, ChainStatus, Defect, EntryTime, Interval, MissingSpan, Reason, TimeBasis,
+    Window, find_missing_spans, find_presence_range, proves_absence,
+};
+use cbb_format::{BoundingBox, Seal};
+
+use crate::chain::Branch;
+use crate::{DecodedRobot, EvidenceError, EvidenceHeader, Incomplete};
+
+/// The outcome for a robot that the selection must account for.
+#[derive(Clone, Debug)]
+pub(crate) struct Coverage {
+    /// Whether the robot is known to have been in the selected area.
+    pub is_selected: bool,
+    /// Empty if the robot is covered.
+    pub missing: Vec<Incomplete>,
+    /// What the two brackets of a covered robot depend on.
+    pub basis: TimeBasis,
+}
+
+/// Returns `None` if the robot was not in the site during the window, or the filter excludes it.
+pub(crate) fn assess_coverage(
+    robot: &DecodedRobot,
+    header: &EvidenceHeader,
+) -> Result<Option<Coverage>, EvidenceError> {
+    let selection = &header.selection;
+    let site_windows = robot
+        .record
+        .list_site_windows(&selection.site, selection.window());
+    if site_windows.is_empty() || !selection.accepts_robot(&robot.record.name) {
+        return Ok(None);
+    }
+    let coverage = Coverage {
+        is_selected: selection.area().is_unrestricted(),
+        missing: Vec::new(),
+        basis: TimeBasis::Proven,
+    };
+    let mut assessor = Assessor {
+        robot,
+        header,
+        window: selection.window(),
+        area: selection.area(),
+        site_windows,
+        coverage,
+    };
+    if robot.presence_seals.is_empty() {
+        assessor.assess_segments();
+    } else {
+        let result = assessor.assess_seals(&robot.presence_seals);
+        result.map_err(|reason| EvidenceError::InvalidPresence {
+            robot: robot.record.name.clone(),
+            reason,
+        })?;
+    }
+    Ok(Some(assessor.coverage))
+}
+
+struct Assessor<'a> {
+    robot: &'a DecodedRobot,
+    header: &'a EvidenceHeader,
+    window: Window,
+    area: Area<'a>,
+    site_windows: Vec<Window>,
+    coverage: Coverage,
+}
+
+impl Assessor<'_> {
+    fn assess_segments(&mut self) {
+        let robot = self.robot;
+        // A robot without a registered chain is missing like a chain without entries.
+        for chain_index in 0..robot.record.chains.len().max(1) {
+            let trunk = robot
+                .record
+                .chains
+                .get(chain_index)
+                .and_then(|chain| robot.list_sealed_branches(chain.id).next());
+            let (entries, times) = trunk.map_or((&[][..], &[][..]), |trunk| {
+                (&trunk.entries, &trunk.timeline.times)
+            });
+            for span in find_missing_spans(
+                entries,
+                times,
+                &self.get_chain_status(chain_index),
+                self.window,
+            ) {
+                let location = trunk
+                    .zip(span.previous_index)
+                    .map(|(trunk, index)| trunk.locations[index]);
+                self.add_missing_span(
+                    span,
+                    location.map_or("", |location| robot.get_entry(location).zone),
+                );
+            }
+            self.coverage.basis =
+                self.coverage
+                    .basis
+                    .max(get_bracket_basis(entries, times, self.window));
+        }
+        let is_any_branch = |is_present: &dyn Fn(&Branch) -> bool| {
+            robot
+                .branches
+                .iter()
+                .any(|branch| self.can_be_current(branch) && is_present(branch))
+        };
+        let is_in_zone =
+            self.area.zones.is_empty() || is_any_branch(&|branch| self.was_in_zone(branch));
+        let is_in_circle =
+            self.area.circle.is_none() || is_any_branch(&|branch| self.was_in_circle(branch));
+        self.coverage.is_selected = is_in_zone && is_in_circle;
+    }
+
+    /// Returns false for a branch that ended before the window and whose chain was replaced before it.
+    fn can_be_current(&self, branch: &Branch) -> bool {
+        let mut later_chains = self
+            .robot
+            .record
+            .chains
+            .iter()
+            .skip_while(|chain| chain.id != branch.chain)
+            .skip(1);
+        let has_ended = branch
+            .timeline
+            .times
+            .last()
+            .is_some_and(|time| time.interval.is_before(self.window));
+        !(has_ended && later_chains.any(|chain| chain.registered_at < self.window.from))
+    }
+
+    fn was_in_zone(&self, branch: &Branch) -> bool {
+        let locations = &branch.locations[find_presence_range(&branch.timeline.times, self.window)];
+        locations
+            .iter()
+            .any(|&location| self.area.lists_zone(self.robot.get_entry(location).zone))
+    }
+
+    /// A pose stays in force until the next pose or the end of its stay. If the pose that is in
+    /// force at the start of the window is not loaded, a seal's bounding box stands for it.
+    fn was_in_circle(&self, branch: &Branch) -> bool {
+        let range = find_presence_range(&branch.timeline.times, self.window);
+        let get_entry = |index: usize| self.robot.get_entry(branch.locations[index]);
+        let is_inside = |bounds: BoundingBox| {
+            self.area
+                .circle
+                .is_some_and(|circle| circle.intersects(bounds))
+        };
+        let list_poses = || {
+            range
+                .clone()
+                .filter_map(|index| get_entry(index).header.pose)
+        };
+        if range.is_empty() || list_poses().any(|pose| is_inside(pose.into())) {
+            return !range.is_empty();
+        }
+        let first = get_entry(range.start);
+        for index in (0..=range.start).rev() {
+            let entry = get_entry(index);
+            if (entry.zone, entry.header.boot) != (first.zone, first.header.boot) {
+                return false;
+            }
+            if let Some(pose) = entry.header.pose {
+                return is_inside(pose.into());
+            }
+            if !branch.entries[index].is_linked {
+                break;
+            }
+        }
+        let seals = self
+            .robot
+            .segments
+            .iter()
+            .flat_map(|loaded| &loaded.segment.seals)
+            .map(|seal| &seal.body);
+        let sequence = first.header.sequence;
+        let stay_seals = seals.filter(|seal| {
+            seal.chain == branch.chain
+                && (seal.zone_since_sequence..=seal.sequence).contains(&sequence)
+        });
+        list_poses().next().is_none()
+            && stay_seals
+                .max_by_key(|seal| seal.sequence)
+                .and_then(|seal| seal.bounds)
+                .is_some_and(is_inside)
+    }
+
+    fn assess_seals(&mut self, seals: &[Seal]) -> Result<(), &'static str> {
+        let record = &self.robot.record;
+        if !matches!(record.chains[..], [chain] if seals.iter().all(|seal| seal.body.chain == chain.id))
+        {
+            return Err("they are not of the robot's only chain");
+        }
+        let get_time = |seal: &Seal| {
+            seal.body
+                .time_estimate
+                .map_or(Interval::UNBOUNDED, Interval::from)
+        };
+        self.coverage.basis = TimeBasis::Estimated;
+        let status = self.get_chain_status(0);
+        if self.robot.is_continuous {
+            let last_sequence = seals[seals.len() - 1].body.sequence;
+            if !proves_absence(
+                seals,
+                self.window,
+                &record.get_clock_policy(&self.header.site),
+                &self.area,
+            ) {
+                return Err(
+                    "they do not place the robot outside the selected area for the whole window",
+                );
+            }
+            if status.defects.iter().any(|defect| {
+                defect.reason == Reason::Fork && *defect.sequences.start() <= last_sequence
+            }) {
+                return Err("the chain is forked");
+            }
+            return Ok(());
+        }
+
+        let (before, after) = match seals {
+            [before] => (before, None),
+            [before, after] if before.body.sequence < after.body.sequence => (before, Some(after)),
+            _ => return Err("a silence needs one seal, or two in ascending order"),
+        };
+        if !get_time(before).is_before(self.window)
+            || after.is_some_and(|after| !get_time(after).is_after(self.window))
+        {
+            return Err("they are not on each side of the window");
+        }
+        let entries: Vec<_> = seals
+            .iter()
+            .map(|seal| ChainEntry {
+                sequence: seal.body.sequence,
+                ..ChainEntry::default()
+            })
+            .collect();
+        let times: Vec<_> = seals
+            .iter()
+            .map(|seal| EntryTime {
+                interval: get_time(seal),
+                proven: Interval::UNBOUNDED,
+                basis: TimeBasis::Estimated,
+            })
+            .collect();
+        for span in find_missing_spans(&entries, &times, &status, self.window) {
+            self.add_missing_span(span, &before.body.zone);
+        }
+        let is_in_zone = self.area.zones.is_empty() || self.area.lists_zone(&before.body.zone);
+        let is_in_circle = self.area.circle.is_none_or(|circle| {
+            before
+                .body
+                .bounds
+                .is_some_and(|bounds| circle.intersects(bounds))
+        });
+        self.coverage.is_selected = is_in_zone && is_in_circle;
+        Ok(())
+    }
+
+    fn get_chain_status(&self, chain_index: usize) -> ChainStatus {
+        let record = &self.robot.record;
+        let chain = record.chains.get(chain_index);
+        let defects = record
+            .defects
+            .iter()
+            .filter(|defect| chain.is_some_and(|chain| chain.id == defect.chain));
+        let mut defects: Vec<Defect> = defects
+            .map(|defect| Defect {
+                reason: defect.reason,
+                sequences: defect.first_sequence..=defect.last_sequence,
+            })
+            .collect();
+        let loaded_fork = chain.and_then(|chain| self.robot.find_fork(chain.id));
+        defects.extend(loaded_fork.map(|sequence| Defect {
+            reason: Reason::Fork,
+            sequences: sequence..=sequence,
+        }));
+        ChainStatus {
+            started_at: chain
+                .filter(|_| chain_index > 0)
+                .map_or(i64::MIN, |chain| chain.registered_at),
+            superseded_at: record
+                .chains
+                .get(chain_index + 1)
+                .map(|next| next.registered_at),
+            is_available: self.robot.is_available,
+            defects,
+        }
+    }
+
+    /// Adds the parts of `missing` in which the robot belonged to the site.
+    fn add_missing_span(&mut self, missing: MissingSpan, last_zone: &str) {
+        for site_window in &self.site_windows {
+            let (from, to) = (
+                missing.span.from.max(site_window.from),
+                missing.span.to.min(site_window.to),
+            );
+            if from <= to {
+                let last_zone = (!last_zone.is_empty()).then(|| last_zone.to_owned());
+                self.coverage.missing.push(Incomplete {
+                    robot: self.robot.record.name.clone(),
+                    reason: missing.reason,
+                    from,
+                    to,
+                    last_zone,
+                });
+            }
+        }
+    }
+}
+
+/// Returns the weaker basis of the two ends of the run that spans `window`.
+fn get_bracket_basis(entries: &[ChainEntry], times: &[EntryTime], window: Window) -> TimeBasis {
+    let range = find_presence_range(times, window);
+    if range.end >= entries.len() {
+        return TimeBasis::Proven;
+    }
+    let run_start = entries[..=range.start]
+        .iter()
+        .rposition(|entry| !entry.is_linked)
+        .unwrap_or(0);
+    let run_end = range.end
+        + entries[range.end + 1..]
+            .iter()
+            .take_while(|entry| entry.is_linked)
+            .count();
+    let is_start_proven =
+        entries[run_start].sequence == 0 || times[run_start].proven.is_before(window);
+    let start_basis = if is_start_proven {
+        TimeBasis::Proven
+    } else {
+        times[range.start].basis
+    };
+    let end_basis = if times[run_end].proven.is_after(window) {
+        TimeBasis::Proven
+    } else {
+        times[range.end].basis
+    };
+    start_basis.max(end_basis)
+}

@@ -1,0 +1,221 @@
+//! A borrowed view of one loaded entry.
+
+use cbb_format::{ChainId, Entry, Hash, Header, Name, Payload, Pose, StreamClass, Token};
+
+use crate::chain::Branch;
+use crate::listing::Listing;
+use crate::segment::LoadedSegment;
+use crate::{Answer, CitationStatus, DecodedRobot, EventCitation, EventId, Interval, TimeBasis};
+
+/// One entry of an [`Answer`]. Read its payload with a [`PayloadReader`](crate::PayloadReader).
+#[derive(Clone, Copy)]
+pub struct Event<'a> {
+    answer: &'a Answer,
+    id: EventId,
+    robot: &'a DecodedRobot,
+    branch: &'a Branch,
+    pub(crate) segment: &'a LoadedSegment,
+    pub(crate) row: usize,
+}
+
+impl std::fmt::Debug for Event<'_> {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        write!(
+            formatter,
+            "{}:{}@{}",
+            self.robot(),
+            self.sequence(),
+            self.hash()
+        )
+    }
+}
+
+impl<'a> Event<'a> {
+    #[inline]
+    pub(crate) fn new(answer: &'a Answer, id: EventId) -> Self {
+        let (robot, branch) = answer.table.get_branch(&answer.robots, id.lane);
+        let location = branch.locations[id.index as usize];
+        Self {
+            answer,
+            id,
+            robot,
+            branch,
+            segment: &robot.segments[location.segment as usize],
+            row: location.row as usize,
+        }
+    }
+
+    #[inline]
+    pub(crate) fn get_entry(&self) -> Entry<'a> {
+        self.segment.decoded.get_entry(self.row)
+    }
+
+    /// The entry's id within its answer.
+    pub fn id(&self) -> EventId {
+        self.id
+    }
+
+    /// The robot's name.
+    pub fn robot(&self) -> &'a str {
+        &self.robot.record.name
+    }
+
+    /// The chain's id.
+    pub fn chain(&self) -> ChainId {
+        self.branch.chain
+    }
+
+    /// The fixed-size fields: clocks, flags and pose.
+    #[inline]
+    pub fn header(&self) -> &'a Header {
+        self.segment.decoded.get_header(self.row)
+    }
+
+    /// The boot counter.
+    pub fn boot(&self) -> u32 {
+        self.header().boot
+    }
+
+    /// The position in the chain.
+    pub fn sequence(&self) -> u64 {
+        self.header().sequence
+    }
+
+    /// The recomputed hash.
+    pub fn hash(&self) -> Hash {
+        self.segment.decoded.get_hashes()[self.row]
+    }
+
+    /// The token that cites this entry.
+    pub fn token(&self) -> Token {
+        self.segment.decoded.get_token(self.row)
+    }
+
+    /// The event type.
+    pub fn event_type(&self) -> &'a str {
+        self.get_entry().event_type
+    }
+
+    /// The zone, if the robot has named one.
+    pub fn zone(&self) -> Option<&'a str> {
+        Some(self.get_entry().zone).filter(|zone| !zone.is_empty())
+    }
+
+    /// The process that recorded the event, if it has a name.
+    pub fn source(&self) -> Option<&'a str> {
+        Some(self.get_entry().source).filter(|source| !source.is_empty())
+    }
+
+    /// The pose, if the entry has one.
+    pub fn pose(&self) -> Option<Pose> {
+        self.header().pose
+    }
+
+    /// The robots that the entry concerns.
+    pub fn subjects(&self) -> &'a [Name] {
+        self.get_entry().subjects
+    }
+
+    /// The hybrid logical clock.
+    pub fn hlc(&self) -> u64 {
+        self.header().hlc
+    }
+
+    /// The robot's own wall clock, which proves nothing.
+    pub fn wall_time(&self) -> i64 {
+        self.header().wall_time
+    }
+
+    /// The tightest bounds on the true time.
+    pub fn interval(&self) -> Interval {
+        self.branch.timeline.times[self.id.index as usize].interval
+    }
+
+    /// The bounds on the true time that depend on no robot clock.
+    pub fn proven_interval(&self) -> Interval {
+        self.branch.timeline.times[self.id.index as usize].proven
+    }
+
+    /// What [`Event::interval`] depends on.
+    pub fn time_basis(&self) -> TimeBasis {
+        self.branch.timeline.times[self.id.index as usize].basis
+    }
+
+    /// Whether the answer lists the entry, as a result or as context.
+    pub fn is_listed(&self) -> bool {
+        self.answer.listings.get(self.id) != Listing::Omitted
+    }
+
+    /// Whether the entry is outside the selection.
+    pub fn is_context(&self) -> bool {
+        self.answer.listings.get(self.id) != Listing::Result
+    }
+
+    /// Whether a quorum of replicas holds the entry.
+    pub fn is_saved(&self) -> bool {
+        self.segment.is_saved
+    }
+
+    /// Whether no seal covers the entry. It is then authentic only if a sealed entry cites it or
+    /// one of its successors.
+    pub fn is_unsealed(&self) -> bool {
+        self.branch.class == StreamClass::Unsealed
+    }
+
+    /// Whether the entry was sealed with a revoked key.
+    pub fn is_after_revocation(&self) -> bool {
+        self.branch.class == StreamClass::AfterRevocation
+    }
+
+    /// Whether the evidence has only the payload's digest.
+    pub fn is_redacted(&self) -> bool {
+        matches!(self.get_entry().payload, Payload::Redacted { .. })
+    }
+
+    /// Whether the entry is flagged as urgent.
+    pub fn is_urgent(&self) -> bool {
+        self.header().flags.urgent
+    }
+
+    /// Whether the entry is flagged as retained.
+    pub fn is_retained(&self) -> bool {
+        self.header().flags.retained
+    }
+
+    /// The preceding entry of the chain, if it is loaded.
+    pub fn predecessor(&self) -> Option<Self> {
+        if !self.branch.entries[self.id.index as usize].is_linked {
+            return None;
+        }
+        let id = match self.id.index.checked_sub(1) {
+            Some(index) => EventId { index, ..self.id },
+            None => {
+                let (parent, (robot_index, _)) = (
+                    self.branch.parent?,
+                    self.answer.table.get_indexes(self.id.lane),
+                );
+                EventId {
+                    lane: self.answer.table.get_lane(robot_index, parent.branch),
+                    index: parent.index as u32,
+                }
+            }
+        };
+        Some(Self::new(self.answer, id))
+    }
+
+    /// The citations, each with the status of its target.
+    pub fn citations(&self) -> impl ExactSizeIterator<Item = EventCitation<'a>> + use<'a> {
+        let answer = self.answer;
+        let were_targets_looked_up = match answer.listings.get(self.id) {
+            Listing::Result => answer.header.context_depth > 0,
+            listing => listing == Listing::Context,
+        };
+        self.get_entry().citations.iter().map(move |citation| {
+            let mut resolved = answer.table.resolve(&answer.robots, &citation.token);
+            if resolved.status == CitationStatus::Pending && !were_targets_looked_up {
+                resolved.status = CitationStatus::Unchecked;
+            }
+            resolved
+        })
+    }
+}

@@ -1,0 +1,128 @@
+//! The input of an evaluation. A bundle file holds the same structure.
+
+use bytes::Bytes;
+use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
+use serde::{Deserialize, Serialize};
+
+use crate::{FindingRecord, RobotRecord, Selection, SiteRecord};
+
+/// Everything that is needed to answer one selection.
+#[derive(Clone, Debug)]
+pub struct Evidence {
+    /// The selection, and the registry state that applies to all robots.
+    pub header: EvidenceHeader,
+    /// Every robot that the selection must account for, and any robot that gives context.
+    pub robots: Vec<RobotEvidence>,
+}
+
+/// The part of the evidence that is common to all robots.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct EvidenceHeader {
+    /// The fleet of every chain.
+    pub fleet: FleetId,
+    /// The question.
+    pub selection: Selection,
+    /// The selected site.
+    pub site: SiteRecord,
+    /// Every key that a node has had. Only an anchor whose beacon one of them signed bounds time.
+    pub node_keys: Vec<PublicKey>,
+    /// The version of the registry that the records were read from.
+    pub registry_version: u64,
+    /// Whether the control plane confirmed that this version was the latest.
+    pub is_registry_confirmed: bool,
+    /// Whether an up-to-date quorum answered for every robot, so that no saved fork is unknown.
+    pub is_fork_absence_confirmed: bool,
+    /// The number of citation steps from the result for which targets were looked up.
+    pub context_depth: u8,
+}
+
+/// The evidence about one robot.
+#[derive(Clone, Debug)]
+pub struct RobotEvidence {
+    /// The registry's state.
+    pub record: RobotRecord,
+    /// Segments of any of the robot's chains, in any order. They may overlap.
+    pub segments: Vec<EvidenceSegment>,
+    /// Seals of one chain, in ascending order, that decide the robot's coverage in place of its
+    /// segments. They show either that it was elsewhere, or that it was silent.
+    pub presence_seals: Vec<Seal>,
+    /// Whether the recorder attests that it holds every entry that `presence_seals` span, and that
+    /// none is an overflow. If false, the seals are the two sides of a silence.
+    pub is_continuous: bool,
+    /// Whether an up-to-date quorum of the robot's replicas answered.
+    pub is_available: bool,
+    /// The durable findings to list in the answer.
+    pub findings: Vec<FindingRecord>,
+}
+
+impl RobotEvidence {
+    /// Creates the evidence for an available robot of which nothing is stored.
+    pub fn new(record: RobotRecord) -> Self {
+        Self {
+            record,
+            segments: Vec::new(),
+            presence_seals: Vec::new(),
+            is_continuous: false,
+            is_available: true,
+            findings: Vec::new(),
+        }
+    }
+}
+
+/// The recorder's statement that it had an entry at a given time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Receipt {
+    /// The entry.
+    pub sequence: u64,
+    /// An upper bound on the time of receipt.
+    pub received_at: i64,
+}
+
+/// One encoded segment, and what the recorder states about it.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct EvidenceSegment {
+    /// The encoded segment.
+    pub bytes: Bytes,
+    /// When the last entry was received; `i64::MAX` if that is unknown.
+    pub received_at: i64,
+    /// Receipts of earlier entries, if the segment was received in parts.
+    pub earlier_receipts: Vec<Receipt>,
+    /// How the segment was saved.
+    pub class: StreamClass,
+    /// Whether a quorum of replicas holds the segment.
+    pub is_saved: bool,
+}
+
+impl EvidenceSegment {
+    /// Takes the segment of a stored `record`, without copying it.
+    pub fn from_record(record: &StoredRecord, is_saved: bool) -> Self {
+        let summary = record.get_summary();
+        Self {
+            bytes: record.segment.clone(),
+            received_at: summary.received_at,
+            earlier_receipts: Vec::new(),
+            class: summary.stream.class,
+            is_saved,
+        }
+    }
+}
+
+/// How segments are decoded.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct DecodeOptions {
+    /// Keeps the decompressed payloads in memory. Otherwise a reader decompresses them again.
+    pub keep_payloads: bool,
+    /// Checks the signature of every seal. A node that reads its own checksummed records, whose
+    /// seals were checked at ingest, may turn this off. Hashes are always recomputed.
+    pub verify_seals: bool,
+}
+
+impl Default for DecodeOptions {
+    fn default() -> Self {
+        Self {
+            keep_payloads: false,
+            verify_seals: true,
+        }
+    }
+}

@@ -1,0 +1,207 @@
+//! Writes events as JSON, without allocation per event.
+
+use std::ops::Range;
+
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
+use cbb_format::NANOSECONDS_PER_SECOND;
+
+use crate::{Answer, Event, EvidenceError, PayloadReader};
+
+/// Returns a time in nanoseconds since the Unix epoch as RFC 3339, in UTC with nine decimals.
+pub fn format_time(time: i64) -> String {
+    let timestamp =
+        jiff::Timestamp::from_nanosecond(time.into()).expect("every i64 is within jiff's range");
+    format!("{timestamp:.9}")
+}
+
+/// Formats times like [`format_time`], reusing the text up to the minute.
+#[derive(Debug, Default)]
+struct TimeWriter {
+    minute: Option<i64>,
+    prefix: String,
+}
+
+impl TimeWriter {
+    const NANOSECONDS_PER_MINUTE: i64 = 60 * NANOSECONDS_PER_SECOND;
+    const SUFFIX: [u8; 14] = *b"00.000000000Z\"";
+
+    fn write(&mut self, time: i64, output: &mut Vec<u8>) {
+        let minute = Some(time.div_euclid(Self::NANOSECONDS_PER_MINUTE));
+        if self.minute != minute {
+            self.minute = minute;
+            self.prefix = format!("\"{}\"", format_time(time));
+            self.prefix.truncate(self.prefix.len() - Self::SUFFIX.len());
+        }
+        let mut suffix = Self::SUFFIX;
+        let mut remainder = time.rem_euclid(Self::NANOSECONDS_PER_MINUTE) as u64;
+        for index in [11, 10, 9, 8, 7, 6, 5, 4, 3, 1, 0] {
+            suffix[index] += (remainder % 10) as u8;
+            remainder /= 10;
+        }
+        output.extend_from_slice(self.prefix.as_bytes());
+        output.extend_from_slice(&suffix);
+    }
+}
+
+/// Writes the events of one answer as JSON objects. Use one per thread.
+#[derive(Debug)]
+pub struct EventWriter<'a> {
+    payloads: PayloadReader<'a>,
+    interval_writer: TimeWriter,
+    /// One element per lane, because each robot's wall clock can be in another minute.
+    wall_time_writers: Vec<TimeWriter>,
+}
+
+impl<'a> EventWriter<'a> {
+    /// Creates a writer for the events of `answer`.
+    pub fn new(answer: &'a Answer) -> Self {
+        let wall_time_writers = (0..answer.table.get_lane_count())
+            .map(|_| TimeWriter::default())
+            .collect();
+        Self {
+            payloads: answer.payload_reader(),
+            interval_writer: TimeWriter::default(),
+            wall_time_writers,
+        }
+    }
+
+    /// Appends one JSON object, on one line and without a terminator.
+    pub fn write(&mut self, event: &Event<'a>, output: &mut Vec<u8>) -> Result<(), EvidenceError> {
+        let entry = self.payloads.read_entry(event)?;
+        write_string(b"{\"robot\":", Some(event.robot()), output);
+        write_hash(b",\"chain\":", &event.chain().0, output);
+        write_integer(b",\"boot\":", entry.header.boot.into(), output);
+        write_integer(b",\"sequence\":", entry.header.sequence, output);
+        write_hash(b",\"hash\":", &event.hash().0, output);
+        write_string(b",\"type\":", Some(entry.event_type), output);
+        write_string(
+            b",\"zone\":",
+            Some(entry.zone).filter(|zone| !zone.is_empty()),
+            output,
+        );
+        output.extend_from_slice(if event.is_saved() {
+            b",\"saved\":true"
+        } else {
+            b",\"saved\":false"
+        });
+        output.extend_from_slice(if event.is_context() {
+            b",\"context\":true"
+        } else {
+            b",\"context\":false"
+        });
+        output.extend_from_slice(b",\"earliest\":");
+        self.interval_writer
+            .write(event.interval().earliest, output);
+        output.extend_from_slice(b",\"latest\":");
+        self.interval_writer.write(event.interval().latest, output);
+        write_string(
+            b",\"time_basis\":",
+            Some(event.time_basis().as_str()),
+            output,
+        );
+        output.extend_from_slice(b",\"wall_time\":");
+        self.wall_time_writers[event.id().lane as usize].write(entry.header.wall_time, output);
+
+        let flags: [(bool, &[u8]); 6] = [
+            (event.is_unsealed(), b",\"unsealed\":true"),
+            (event.is_after_revocation(), b",\"after_revocation\":true"),
+            (entry.header.flags.urgent, b",\"urgent\":true"),
+            (entry.header.flags.retained, b",\"retained\":true"),
+            (entry.header.flags.observed, b",\"observed\":true"),
+            (
+                entry.payload.get_bytes().is_none(),
+                b",\"redacted\":true,\"payload_base64\":null",
+            ),
+        ];
+        flags
+            .iter()
+            .filter(|(is_set, _)| *is_set)
+            .for_each(|(_, text)| output.extend_from_slice(text));
+        if !entry.source.is_empty() {
+            write_string(b",\"source\":", Some(entry.source), output);
+        }
+        if let Some((x, y, heading)) = entry.header.pose.map(|pose| pose.to_metres()) {
+            write_value(b",\"pose\":{\"x\":", &x, output);
+            write_value(b",\"y\":", &y, output);
+            write_value(b",\"heading\":", &heading, output);
+            output.push(b'}');
+        }
+        if !entry.subjects.is_empty() {
+            write_value(b",\"subjects\":", &entry.subjects, output);
+        }
+        if let Some(payload) = entry.payload.get_bytes() {
+            output.extend_from_slice(b",\"payload_base64\":\"");
+            let start = output.len();
+            output.resize(start + payload.len().div_ceil(3) * 4, 0);
+            STANDARD
+                .encode_slice(payload, &mut output[start..])
+                .expect("the slice has the encoded length");
+            output.push(b'"');
+        }
+        write_citations(event, output);
+        output.push(b'}');
+        Ok(())
+    }
+}
+
+impl Answer {
+    /// Appends the listed events at `positions` as JSON objects. `separator` precedes each event
+    /// except the one at position 0, so the outputs of consecutive ranges concatenate.
+    pub fn write_json(
+        &self,
+        positions: Range<usize>,
+        separator: &[u8],
+        output: &mut Vec<u8>,
+    ) -> Result<(), EvidenceError> {
+        let mut writer = EventWriter::new(self);
+        for position in positions {
+            if position > 0 {
+                output.extend_from_slice(separator);
+            }
+            writer.write(&self.get_event(position), output)?;
+        }
+        Ok(())
+    }
+}
+
+fn write_citations(event: &Event<'_>, output: &mut Vec<u8>) {
+    output.extend_from_slice(b",\"citations\":[");
+    for (index, citation) in event.citations().enumerate() {
+        write_string(
+            if index == 0 {
+                b"{\"robot\":"
+            } else {
+                b",{\"robot\":"
+            },
+            citation.robot,
+            output,
+        );
+        write_integer(b",\"sequence\":", citation.token.sequence, output);
+        write_hash(b",\"hash\":", &citation.token.hash.0, output);
+        write_string(b",\"status\":", Some(citation.status.as_str()), output);
+        output.push(b'}');
+    }
+    output.push(b']');
+}
+
+fn write_value(prefix: &[u8], value: &impl serde::Serialize, output: &mut Vec<u8>) {
+    output.extend_from_slice(prefix);
+    serde_json::to_writer(output, value).expect("writing to a Vec cannot fail");
+}
+
+fn write_string(prefix: &[u8], text: Option<&str>, output: &mut Vec<u8>) {
+    write_value(prefix, &text, output);
+}
+
+fn write_integer(prefix: &[u8], value: u64, output: &mut Vec<u8>) {
+    output.extend_from_slice(prefix);
+    output.extend_from_slice(itoa::Buffer::new().format(value).as_bytes());
+}
+
+fn write_hash(prefix: &[u8], hash: &[u8; 32], output: &mut Vec<u8>) {
+    let mut text = [b'"'; 66];
+    hex::encode_to_slice(hash, &mut text[1..65]).expect("the slice has the encoded length");
+    output.extend_from_slice(prefix);
+    output.extend_from_slice(&text);
+}

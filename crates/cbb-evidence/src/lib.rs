@@ -1,0 +1,51 @@
+//! Evaluates a selection over signed segments, and writes and verifies evidence bundles.
+//!
+//! A node gathers [`Evidence`] from replicas; the verifier reads it from a bundle. Both then call
+//! the same code to get an [`Answer`]. `docs/bundle-format.md` specifies the bytes and the rules.
+//! This crate performs no I/O and needs no async runtime.
+
+mod answer;
+mod bundle;
+mod chain;
+mod citation;
+mod coverage;
+mod error;
+mod event;
+mod evidence;
+mod executor;
+mod json;
+mod listing;
+mod payload;
+mod records;
+mod registry;
+mod robot;
+mod segment;
+mod selection;
+mod summary;
+mod timeline;
+mod trust_root;
+
+pub use answer::{Answer, assemble, evaluate};
+pub use bundle::{
+    BundleWriter, Claims, ExportInfo, Manifest, Redaction, Roster, Section, VerifiedBundle,
+    encode_robot_section, verify_bundle, write_bundle,
+};
+pub use cbb_causality::{
+    Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind,
+    TimeBasis, Window,
+};
+pub use citation::{CitationStatus, EventCitation};
+pub use error::{EvidenceError, VerifyError};
+pub use event::Event;
+pub use evidence::{
+    DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence,
+};
+pub use executor::{Executor, Serial, Threads};
+pub use json::{EventWriter, format_time};
+pub use listing::list_missing_targets;
+pub use payload::PayloadReader;
+pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotRecord, SiteRecord};
+pub use robot::{DecodedRobot, decode_robot};
+pub use selection::{Selection, SelectionError};
+pub use summary::{AnswerSummary, Incomplete};
+pub use trust_root::{TrustRoot, TrustRootError};

@@ -1,0 +1,210 @@
+//! Decides which loaded entries an answer lists, as results or as context.
+
+use std::collections::BTreeSet;
+
+use cbb_format::system::is_system_type;
+use cbb_format::{Entry, Token};
+
+use crate::citation::LaneTable;
+use crate::{CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceHeader};
+
+/// The role of a loaded entry in an answer.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Listing {
+    /// Loaded only to link, order or bound other entries.
+    Omitted,
+    /// Part of the result.
+    Result,
+    /// Cited or retained, and within the context depth: its own targets were looked up.
+    Context,
+    /// Cited or retained, at the context depth.
+    OuterContext,
+}
+
+/// The role of every loaded entry.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Listings {
+    lanes: Vec<Vec<Listing>>,
+    /// The tokens within the context depth whose target is not loaded.
+    missing_targets: Vec<Token>,
+}
+
+/// Returns the tokens whose targets the evidence should also hold, sorted and without duplicates.
+///
+/// They are cited within the context depth, or by an unmerged citation in the window. Adding their
+/// segments can make more tokens needed, so repeat until no new token is returned.
+pub fn list_missing_targets(
+    header: &EvidenceHeader,
+    robots: &[DecodedRobot],
+) -> Result<Vec<Token>, EvidenceError> {
+    let table = LaneTable::new(robots)?;
+    let mut tokens = Listings::new(header, robots, &table).missing_targets;
+    for robot in robots {
+        for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
+            for &entry_index in &index.citing {
+                if !branch.timeline.times[entry_index as usize]
+                    .interval
+                    .overlaps(header.selection.window())
+                {
+                    continue;
+                }
+                let entry = robot.get_entry(branch.locations[entry_index as usize]);
+                let unmerged = entry
+                    .citations
+                    .iter()
+                    .map(|citation| citation.token)
+                    .filter(|token| token.hlc >= entry.header.hlc);
+                tokens.extend(unmerged.filter(|token| {
+                    table.resolve(robots, token).status == CitationStatus::Pending
+                }));
+            }
+        }
+    }
+    tokens.sort_unstable();
+    tokens.dedup();
+    Ok(tokens)
+}
+
+impl Listings {
+    pub fn new(header: &EvidenceHeader, robots: &[DecodedRobot], table: &LaneTable) -> Self {
+        let mut builder = Builder {
+            header,
+            robots,
+            table,
+            listings: Self::default(),
+            frontier: Vec::new(),
+        };
+        builder.list_results();
+        let mut citing = builder.list_citing_results();
+        builder.list_retained();
+        for depth in 1..=header.context_depth {
+            builder.list_targets(&citing);
+            citing = std::mem::take(&mut builder.frontier);
+            if depth < header.context_depth {
+                citing
+                    .iter()
+                    .for_each(|&id| builder.listings.set(id, Listing::Context));
+            }
+        }
+        builder.listings
+    }
+
+    #[inline]
+    pub fn get(&self, id: EventId) -> Listing {
+        self.lanes[id.lane as usize][id.index as usize]
+    }
+
+    fn set(&mut self, id: EventId, listing: Listing) {
+        self.lanes[id.lane as usize][id.index as usize] = listing;
+    }
+}
+
+struct Builder<'a> {
+    header: &'a EvidenceHeader,
+    robots: &'a [DecodedRobot],
+    table: &'a LaneTable,
+    listings: Listings,
+    /// The context entries that the last step added.
+    frontier: Vec<EventId>,
+}
+
+impl<'a> Builder<'a> {
+    fn get_entry(&self, id: EventId) -> Entry<'a> {
+        let (robot, branch) = self.table.get_branch(self.robots, id.lane);
+        robot.get_entry(branch.locations[id.index as usize])
+    }
+
+    fn list_results(&mut self) {
+        let selected: BTreeSet<&str> = self
+            .robots
+            .iter()
+            .filter(|robot| robot.is_selected())
+            .map(|robot| &*robot.record.name)
+            .collect();
+        for robot in self.robots {
+            let is_selected = robot.is_selected();
+            for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
+                let get_listing = |&is_matching: &bool| {
+                    if is_matching && is_selected {
+                        Listing::Result
+                    } else {
+                        Listing::Omitted
+                    }
+                };
+                let mut lane: Vec<Listing> = index.is_matching.iter().map(get_listing).collect();
+                for &entry_index in &index.with_subjects {
+                    let subjects = robot
+                        .get_entry(branch.locations[entry_index as usize])
+                        .subjects;
+                    if subjects
+                        .iter()
+                        .any(|subject| selected.contains(subject.as_str()))
+                    {
+                        lane[entry_index as usize] = Listing::Result;
+                    }
+                }
+                self.listings.lanes.push(lane);
+            }
+        }
+    }
+
+    fn list_citing_results(&self) -> Vec<EventId> {
+        let indexes = self.robots.iter().flat_map(|robot| &robot.indexes);
+        let citing = (0..).zip(indexes).flat_map(|(lane, index)| {
+            index
+                .citing
+                .iter()
+                .map(move |&index| EventId { lane, index })
+        });
+        citing
+            .filter(|&id| self.listings.get(id) == Listing::Result)
+            .collect()
+    }
+
+    /// Lists the retained entries that are in force during the window. An entry replaces the
+    /// earlier one with the same type and source.
+    fn list_retained(&mut self) {
+        for lane in 0..self.table.get_lane_count() {
+            let (robot_index, branch_index) = self.table.get_indexes(lane);
+            let robot = &self.robots[robot_index];
+            if !robot.is_selected() {
+                continue;
+            }
+            let mut replaced = BTreeSet::new();
+            for &index in robot.indexes[branch_index].retained.iter().rev() {
+                let entry = self.get_entry(EventId { lane, index });
+                let time = robot.branches[branch_index].timeline.times[index as usize];
+                if !time.interval.is_before(self.header.selection.window())
+                    || replaced.insert((entry.event_type, entry.source))
+                {
+                    self.add_context(EventId { lane, index });
+                }
+            }
+        }
+    }
+
+    fn list_targets(&mut self, citing: &[EventId]) {
+        for &id in citing {
+            for citation in self.get_entry(id).citations {
+                let resolved = self.table.resolve(self.robots, &citation.token);
+                match resolved.target {
+                    Some(target) => self.add_context(target),
+                    None if resolved.status == CitationStatus::Pending => {
+                        self.listings.missing_targets.push(citation.token)
+                    }
+                    None => {}
+                }
+            }
+        }
+    }
+
+    fn add_context(&mut self, id: EventId) {
+        if self.listings.get(id) == Listing::Omitted
+            && (self.header.selection.include_system
+                || !is_system_type(self.get_entry(id).event_type))
+        {
+            self.listings.set(id, Listing::OuterContext);
+            self.frontier.push(id);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! What the registry states about a site and its robots, in the form that a bundle holds.
+
+use cbb_causality::{ClockPolicy, Reason, Window};
+use cbb_format::{ChainId, Finding, FindingId, FindingKind, PublicKey};
+use serde::{Deserialize, Serialize};
+
+use crate::format_time;
+
+/// The site of a selection.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct SiteRecord {
+    /// The site's name.
+    pub name: String,
+    /// An IANA time zone name, for display only.
+    pub time_zone: String,
+    /// Bound on the error of the robots' wall clocks.
+    pub clock_error_bound_ns: i64,
+}
+
+/// A period for which the registry places a robot in one site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Placement {
+    /// The site's name.
+    pub site: String,
+    /// When the robot was enrolled in the site, or moved to it.
+    pub from: i64,
+    /// When the robot was moved away or retired.
+    pub to: Option<i64>,
+}
+
+/// A registered chain.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct ChainRecord {
+    /// The hash of the genesis entry.
+    pub id: ChainId,
+    /// When the registry learned of the chain.
+    pub registered_at: i64,
+}
+
+/// A known fork, or a known cause of a hole.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DefectRecord {
+    /// The affected chain.
+    pub chain: ChainId,
+    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`.
+    pub reason: Reason,
+    /// The first affected entry.
+    pub first_sequence: u64,
+    /// The last affected entry.
+    pub last_sequence: u64,
+}
+
+impl DefectRecord {
+    /// Returns the defect that `finding` reports, if it is of a kind that affects coverage.
+    pub fn from_finding(finding: &Finding) -> Option<Self> {
+        let reason = match finding.kind {
+            FindingKind::Fork => Reason::Fork,
+            FindingKind::Gap => Reason::Gap,
+            FindingKind::RecorderLoss => Reason::RecorderLoss,
+            _ => return None,
+        };
+        let sequences = finding.sequences?;
+        Some(Self {
+            chain: finding.chain?,
+            reason,
+            first_sequence: sequences.first,
+            last_sequence: sequences.last,
+        })
+    }
+}
+
+/// The registry's state for one robot.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RobotRecord {
+    /// The robot's name, which is unique and never changes.
+    pub name: String,
+    /// In ascending order of time.
+    pub placements: Vec<Placement>,
+    /// Every key that the robot has had, including revoked ones.
+    pub keys: Vec<PublicKey>,
+    /// In order of registration.
+    pub chains: Vec<ChainRecord>,
+    /// The defects of all chains.
+    pub defects: Vec<DefectRecord>,
+}
+
+impl RobotRecord {
+    /// Returns the parts of `window` in which the robot belonged to `site`.
+    pub fn list_site_windows(&self, site: &str, window: Window) -> Vec<Window> {
+        let placements = self
+            .placements
+            .iter()
+            .filter(|placement| placement.site == site);
+        placements
+            .map(|placement| Window {
+                from: placement.from.max(window.from),
+                to: placement.to.unwrap_or(i64::MAX).min(window.to),
+            })
+            .filter(|part| part.from <= part.to)
+            .collect()
+    }
+
+    /// Returns the assumptions about this robot's clocks in `site`.
+    pub fn get_clock_policy(&self, site: &SiteRecord) -> ClockPolicy {
+        let enrolled_at = self
+            .placements
+            .first()
+            .map_or(i64::MIN, |placement| placement.from);
+        ClockPolicy::new(site.clock_error_bound_ns, enrolled_at)
+    }
+}
+
+/// A finding, as answers list it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FindingRecord {
+    /// The id of the durable finding; `None` if the evaluation itself found the defect.
+    pub id: Option<FindingId>,
+    /// The kind of defect.
+    pub kind: FindingKind,
+    /// The robot that the finding concerns.
+    pub robot: String,
+    /// The chain that the finding concerns.
+    pub chain: Option<ChainId>,
+    /// The first entry that the finding concerns.
+    pub sequence: Option<u64>,
+    /// The last entry that the finding concerns.
+    pub last_sequence: Option<u64>,
+    /// The cited robot of a `mismatch` or `lost_tail`.
+    pub other_robot: Option<String>,
+    /// Whether the robot's own signatures show the defect.
+    pub blames_robot: bool,
+    /// The cause, in one sentence.
+    pub detail: String,
+    /// When the durable finding was reported, in RFC 3339.
+    pub reported_at: Option<String>,
+}
+
+impl FindingRecord {
+    /// Describes a durable `finding` about `robot`.
+    pub fn new(finding: &Finding, robot: &str, other_robot: Option<&str>) -> Self {
+        Self {
+            id: Some(finding.get_id()),
+            kind: finding.kind,
+            robot: robot.to_owned(),
+            chain: finding.chain,
+            sequence: finding.sequences.map(|sequences| sequences.first),
+            last_sequence: finding.sequences.map(|sequences| sequences.last),
+            other_robot: other_robot.map(str::to_owned),
+            blames_robot: finding.blames_robot,
+            detail: finding.detail.clone(),
+            reported_at: Some(format_time(finding.reported_at)),
+        }
+    }
+}

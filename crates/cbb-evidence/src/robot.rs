@@ -1,0 +1,260 @@
+//! The part of an evaluation that needs only one robot's evidence.
+
+use cbb_causality::Window;
+use cbb_format::{ChainId, Entry, Seal, StreamClass, Token};
+
+use crate::chain::{Branch, Location, MAX_BRANCHES, Position, find_entry, link_segments};
+use crate::coverage::{Coverage, assess_coverage};
+use crate::segment::{LoadedSegment, SegmentDecoder};
+use crate::timeline::estimate_branch_times;
+use crate::{
+    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord,
+    RobotEvidence, RobotRecord, Serial,
+};
+
+/// One robot's entries, authenticated, linked and bounded in time.
+#[derive(Clone, Debug)]
+pub struct DecodedRobot {
+    pub(crate) record: RobotRecord,
+    pub(crate) presence_seals: Vec<Seal>,
+    pub(crate) is_continuous: bool,
+    pub(crate) is_available: bool,
+    pub(crate) findings: Vec<FindingRecord>,
+    pub(crate) segments: Vec<LoadedSegment>,
+    pub(crate) branches: Vec<Branch>,
+    /// One element per branch.
+    pub(crate) indexes: Vec<BranchIndex>,
+    /// `None` for a robot that only gives context.
+    pub(crate) coverage: Option<Coverage>,
+    options: DecodeOptions,
+}
+
+/// The entries of a branch that the steps across robots visit.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct BranchIndex {
+    /// For each entry: whether it is in the window and of a selected type.
+    pub is_matching: Vec<bool>,
+    /// Entries that have citations.
+    pub citing: Vec<u32>,
+    /// Matching entries that have subjects.
+    pub with_subjects: Vec<u32>,
+    /// Retained entries that are not certainly after the window.
+    pub retained: Vec<u32>,
+}
+
+/// Decodes one robot's evidence on the calling thread.
+pub fn decode_robot(
+    header: &EvidenceHeader,
+    evidence: RobotEvidence,
+    options: DecodeOptions,
+) -> Result<DecodedRobot, EvidenceError> {
+    DecodedRobot::decode(header, evidence, options, &Serial)
+}
+
+impl DecodedRobot {
+    pub(crate) fn decode(
+        header: &EvidenceHeader,
+        evidence: RobotEvidence,
+        options: DecodeOptions,
+        executor: &impl Executor,
+    ) -> Result<Self, EvidenceError> {
+        let RobotEvidence {
+            record,
+            segments,
+            presence_seals,
+            is_continuous,
+            is_available,
+            findings,
+        } = evidence;
+        let decoder = SegmentDecoder {
+            header,
+            record: &record,
+            options,
+        };
+        decoder.verify_seals(presence_seals.iter())?;
+        let segments = decoder.decode_all(segments, executor)?;
+        let (branches, indexes, coverage) = (Vec::new(), Vec::new(), None);
+        let mut robot = Self {
+            record,
+            presence_seals,
+            is_continuous,
+            is_available,
+            findings,
+            segments,
+            branches,
+            indexes,
+            coverage,
+            options,
+        };
+        robot.relink(header)?;
+        Ok(robot)
+    }
+
+    /// Decodes more segments, such as the targets of citations, and evaluates the robot again.
+    pub fn add_segments(
+        &mut self,
+        header: &EvidenceHeader,
+        segments: Vec<EvidenceSegment>,
+    ) -> Result<(), EvidenceError> {
+        let decoder = SegmentDecoder {
+            header,
+            record: &self.record,
+            options: self.options,
+        };
+        self.segments.extend(decoder.decode_all(segments, &Serial)?);
+        self.relink(header)
+    }
+
+    /// Returns the registry's state for the robot.
+    pub fn get_record(&self) -> &RobotRecord {
+        &self.record
+    }
+
+    /// Returns whether the answer lists the robot's events.
+    pub fn is_selected(&self) -> bool {
+        self.coverage
+            .as_ref()
+            .is_some_and(|coverage| coverage.is_selected)
+    }
+
+    /// Returns whether the selection must account for the robot, and nothing of it is missing.
+    pub fn is_covered(&self) -> bool {
+        self.coverage
+            .as_ref()
+            .is_some_and(|coverage| coverage.missing.is_empty())
+    }
+
+    /// Returns the number of distinct entries.
+    pub fn get_entry_count(&self) -> usize {
+        self.branches
+            .iter()
+            .map(|branch| branch.entries.len())
+            .sum()
+    }
+
+    /// Returns whether the clocks of a loaded boot contradict each other. Its intervals are then
+    /// the proven bounds, which can be wider than the summaries suggested.
+    pub fn has_clock_anomaly(&self) -> bool {
+        self.branches
+            .iter()
+            .any(|branch| !branch.timeline.anomalies.is_empty())
+    }
+
+    pub(crate) fn relink(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
+        self.branches =
+            link_segments(&self.segments).ok_or_else(|| EvidenceError::LimitExceeded {
+                robot: self.record.name.clone(),
+                field: "branches",
+                limit: MAX_BRANCHES,
+            })?;
+        estimate_branch_times(
+            &mut self.branches,
+            &self.segments,
+            &self.record.get_clock_policy(&header.site),
+        );
+        self.apply_selection(header)
+    }
+
+    /// Recomputes everything that depends on the selection.
+    pub(crate) fn apply_selection(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
+        let windows = self.list_event_windows(header);
+        self.indexes = self
+            .branches
+            .iter()
+            .map(|branch| self.index_branch(branch, header, &windows))
+            .collect();
+        self.coverage = assess_coverage(self, header)?;
+        Ok(())
+    }
+
+    /// Returns the parts of the window whose events belong to the selected site.
+    ///
+    /// Only a move bounds them. Events from before an enrolment or after a retirement are evidence.
+    fn list_event_windows(&self, header: &EvidenceHeader) -> Vec<Window> {
+        let mut record = RobotRecord {
+            placements: self.record.placements.clone(),
+            ..RobotRecord::default()
+        };
+        if let Some(first) = record.placements.first_mut() {
+            first.from = i64::MIN;
+        }
+        if let Some(last) = record.placements.last_mut() {
+            last.to = None;
+        }
+        record.list_site_windows(&header.selection.site, header.selection.window())
+    }
+
+    fn index_branch(
+        &self,
+        branch: &Branch,
+        header: &EvidenceHeader,
+        windows: &[Window],
+    ) -> BranchIndex {
+        let mut index = BranchIndex {
+            is_matching: Vec::with_capacity(branch.entries.len()),
+            ..BranchIndex::default()
+        };
+        for (entry_index, (location, time)) in
+            (0..).zip(branch.locations.iter().zip(&branch.timeline.times))
+        {
+            let entry = self.get_entry(*location);
+            let is_matching = windows.iter().any(|&window| time.interval.overlaps(window))
+                && header.selection.accepts_type(entry.event_type);
+            index.is_matching.push(is_matching);
+            if !entry.citations.is_empty() {
+                index.citing.push(entry_index);
+            }
+            if is_matching && !entry.subjects.is_empty() {
+                index.with_subjects.push(entry_index);
+            }
+            if entry.header.flags.retained && !time.interval.is_after(header.selection.window()) {
+                index.retained.push(entry_index);
+            }
+        }
+        index
+    }
+
+    /// Returns an entry. Its payload is empty unless payloads are kept.
+    #[inline]
+    pub(crate) fn get_entry(&self, location: Location) -> Entry<'_> {
+        self.segments[location.segment as usize]
+            .decoded
+            .get_entry(location.row as usize)
+    }
+
+    /// Returns the entry of which every field matches `token`.
+    pub(crate) fn find_target(&self, token: &Token) -> Option<Position> {
+        let position = find_entry(
+            &self.branches,
+            &self.segments,
+            token.chain,
+            token.sequence,
+            token.hash,
+        )?;
+        let location = self.branches[position.branch].locations[position.index];
+        (self.segments[location.segment as usize]
+            .decoded
+            .get_token(location.row as usize)
+            == *token)
+            .then_some(position)
+    }
+
+    /// Returns the sealed branches of `chain`, the trunk first.
+    pub(crate) fn list_sealed_branches(&self, chain: ChainId) -> impl Iterator<Item = &Branch> {
+        self.branches
+            .iter()
+            .filter(move |branch| branch.chain == chain && branch.class == StreamClass::Sealed)
+    }
+
+    /// Returns the first sequence at which two loaded sealed entries of `chain` conflict.
+    pub(crate) fn find_fork(&self, chain: ChainId) -> Option<u64> {
+        let first_entries = self
+            .list_sealed_branches(chain)
+            .skip(1)
+            .map(|branch| branch.entries[0]);
+        // An entry that is not linked conflicts through the hash before it.
+        first_entries
+            .map(|entry| entry.sequence.saturating_sub(u64::from(!entry.is_linked)))
+            .min()
+    }
+}

@@ -1,0 +1,242 @@
+//! Decodes and authenticates the segments of one robot.
+
+use std::cell::RefCell;
+
+use cbb_crypto::{SignedMessage, verify_batch};
+use cbb_format::system::SystemEvent;
+use cbb_format::{
+    AnchorSummary, DecodedSegment, KeyId, PublicKey, Seal, Segment, StreamClass, decode_batch,
+};
+
+use crate::{
+    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, Receipt, RobotRecord,
+};
+
+/// A task decodes this many uncompressed bytes at once, so that its buffers stay in the L2 cache.
+const BATCH_BYTES: usize = 512 << 10;
+/// Larger scratch buffers are released after use.
+const MAX_SCRATCH_BYTES: usize = 2 * BATCH_BYTES;
+
+/// A segment whose hashes have been recomputed.
+#[derive(Clone, Debug)]
+pub(crate) struct LoadedSegment {
+    pub segment: Segment,
+    pub decoded: DecodedSegment,
+    /// Whether `decoded` has the payloads.
+    pub has_payloads: bool,
+    pub class: StreamClass,
+    pub is_saved: bool,
+    /// In ascending order of sequence.
+    pub receipts: Vec<Receipt>,
+    /// The anchor entries whose beacon a node of the fleet signed.
+    pub anchors: Vec<AnchorSummary>,
+}
+
+impl LoadedSegment {
+    /// Returns the number of leading entries that a seal of this segment covers.
+    pub fn get_sealed_count(&self) -> usize {
+        match self.segment.seals.last() {
+            Some(seal) if self.class != StreamClass::Unsealed => {
+                (seal.body.sequence - self.segment.sequences.first) as usize + 1
+            }
+            _ => 0,
+        }
+    }
+}
+
+/// What a robot's segments are checked against.
+pub(crate) struct SegmentDecoder<'a> {
+    pub header: &'a EvidenceHeader,
+    pub record: &'a RobotRecord,
+    pub options: DecodeOptions,
+}
+
+impl SegmentDecoder<'_> {
+    pub fn decode_all(
+        &self,
+        inputs: Vec<EvidenceSegment>,
+        executor: &impl Executor,
+    ) -> Result<Vec<LoadedSegment>, EvidenceError> {
+        let mut batches: Vec<Vec<LoadedSegment>> = Vec::new();
+        let mut batch_bytes = BATCH_BYTES;
+        for input in inputs {
+            let loaded = self.parse_envelope(input)?;
+            if batch_bytes >= BATCH_BYTES {
+                batches.push(Vec::new());
+                batch_bytes = 0;
+            }
+            batch_bytes += loaded.segment.get_uncompressed_length();
+            batches.last_mut().expect("a batch was pushed").push(loaded);
+        }
+        let batches = executor.try_map(batches, |mut batch| {
+            self.decode_batch(&mut batch).map(|()| batch)
+        })?;
+        Ok(batches.into_iter().flatten().collect())
+    }
+
+    fn parse_envelope(&self, input: EvidenceSegment) -> Result<LoadedSegment, EvidenceError> {
+        let robot = || self.record.name.clone();
+        let segment =
+            Segment::parse(input.bytes).map_err(|cause| EvidenceError::InvalidSegment {
+                robot: robot(),
+                cause,
+            })?;
+        let mut receipts = input.earlier_receipts;
+        receipts.push(Receipt {
+            sequence: segment.sequences.last,
+            received_at: input.received_at,
+        });
+        receipts.sort_unstable();
+        if let Some(receipt) = receipts
+            .iter()
+            .find(|receipt| !segment.sequences.contains(receipt.sequence))
+        {
+            return Err(EvidenceError::InvalidReceipt {
+                robot: robot(),
+                sequence: receipt.sequence,
+            });
+        }
+        if !self
+            .record
+            .chains
+            .iter()
+            .any(|chain| chain.id == segment.chain)
+        {
+            return Err(EvidenceError::UnregisteredChain {
+                robot: robot(),
+                chain: segment.chain,
+            });
+        }
+        Ok(LoadedSegment {
+            segment,
+            decoded: DecodedSegment::default(),
+            has_payloads: self.options.keep_payloads,
+            class: input.class,
+            is_saved: input.is_saved,
+            receipts,
+            anchors: Vec::new(),
+        })
+    }
+
+    fn decode_batch(&self, batch: &mut [LoadedSegment]) -> Result<(), EvidenceError> {
+        thread_local!(static SCRATCH: RefCell<Vec<DecodedSegment>> = const { RefCell::new(Vec::new()) });
+        SCRATCH.with_borrow_mut(|scratch| {
+            if scratch.len() < batch.len() {
+                scratch.resize_with(batch.len(), DecodedSegment::default);
+            }
+            let segments: Vec<&Segment> = batch.iter().map(|loaded| &loaded.segment).collect();
+            let results = decode_batch(&segments, scratch);
+            for (index, ((loaded, decoded), result)) in
+                batch.iter_mut().zip(scratch).zip(results).enumerate()
+            {
+                result.map_err(|cause| EvidenceError::InvalidSegment {
+                    robot: self.record.name.clone(),
+                    cause,
+                })?;
+                if self.options.keep_payloads {
+                    loaded.decoded = std::mem::take(decoded);
+                    continue;
+                }
+                loaded.decoded = decoded.clone_without_payloads();
+                if loaded.segment.get_uncompressed_length() > MAX_SCRATCH_BYTES / (index + 1) {
+                    *decoded = DecodedSegment::default();
+                }
+            }
+            Ok::<_, EvidenceError>(())
+        })?;
+        self.verify_seals(batch.iter().flat_map(|loaded| &loaded.segment.seals))?;
+        self.read_system_entries(batch)
+    }
+
+    /// Checks that the robot's keys signed `seals`, unless the options skip that.
+    pub fn verify_seals<'s>(
+        &self,
+        seals: impl Iterator<Item = &'s Seal>,
+    ) -> Result<(), EvidenceError> {
+        if !self.options.verify_seals {
+            return Ok(());
+        }
+        let robot = || self.record.name.clone();
+        let seals: Vec<(&Seal, Vec<u8>)> = seals
+            .map(|seal| (seal, seal.get_signed_message()))
+            .collect();
+        let mut items = Vec::with_capacity(seals.len());
+        for (seal, message) in &seals {
+            let (sequence, key_id) = (seal.body.sequence, seal.key_id);
+            let public_key = find_key(&self.record.keys, key_id).ok_or_else(|| {
+                EvidenceError::UnregisteredKey {
+                    robot: robot(),
+                    sequence,
+                    key_id,
+                }
+            })?;
+            items.push(SignedMessage {
+                public_key,
+                message,
+                signature: seal.signature,
+            });
+        }
+        match verify_batch(&items).iter().position(|is_valid| !is_valid) {
+            Some(index) => Err(EvidenceError::InvalidSignature {
+                robot: robot(),
+                sequence: seals[index].0.body.sequence,
+            }),
+            None => Ok(()),
+        }
+    }
+
+    /// Checks genesis entries, and keeps the anchors whose beacon is authentic.
+    fn read_system_entries(&self, batch: &mut [LoadedSegment]) -> Result<(), EvidenceError> {
+        let mut candidates = Vec::new();
+        for (segment_index, loaded) in batch.iter().enumerate() {
+            for (row, event) in loaded.decoded.get_system_events() {
+                match event {
+                    SystemEvent::Genesis(genesis)
+                        if genesis.fleet != self.header.fleet
+                            || genesis.robot != self.record.name
+                            || !self.record.keys.contains(&genesis.public_key) =>
+                    {
+                        return Err(EvidenceError::WrongGenesis {
+                            robot: self.record.name.clone(),
+                            chain: loaded.segment.chain,
+                        });
+                    }
+                    SystemEvent::Anchor(anchor) => {
+                        let summary = AnchorSummary::new(loaded.decoded.get_header(*row), anchor);
+                        let key = find_key(&self.header.node_keys, anchor.beacon.key_id);
+                        let message = anchor.beacon.get_signed_message();
+                        candidates.extend(key.map(|key| {
+                            (
+                                segment_index,
+                                summary,
+                                key,
+                                message,
+                                anchor.beacon.signature,
+                            )
+                        }));
+                    }
+                    _ => {}
+                }
+            }
+        }
+        let items: Vec<SignedMessage<'_>> = candidates
+            .iter()
+            .map(|(_, _, public_key, message, signature)| SignedMessage {
+                public_key: *public_key,
+                message,
+                signature: *signature,
+            })
+            .collect();
+        for ((segment_index, summary, ..), is_valid) in candidates.iter().zip(verify_batch(&items))
+        {
+            if is_valid {
+                batch[*segment_index].anchors.push(*summary);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn find_key(keys: &[PublicKey], key_id: KeyId) -> Option<PublicKey> {
+    keys.iter().copied().find(|key| key.get_id() == key_id)
+}

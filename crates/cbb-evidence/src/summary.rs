@@ -1,0 +1,171 @@
+//! Everything in an answer except its events.
+
+use std::collections::BTreeMap;
+
+use cbb_causality::AnomalyCause;
+use cbb_format::{ChainId, FindingKind};
+use serde::{Serialize, Serializer};
+
+use crate::{DecodedRobot, EvidenceHeader, FindingRecord, Reason, TimeBasis, format_time};
+
+/// One span of the window in which a robot's events may be missing.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Incomplete {
+    /// The robot's name.
+    pub robot: String,
+    /// The cause.
+    pub reason: Reason,
+    /// The start of the span.
+    #[serde(serialize_with = "serialize_time")]
+    pub from: i64,
+    /// The end of the span.
+    #[serde(serialize_with = "serialize_time")]
+    pub to: i64,
+    /// The zone of the last known entry before the span.
+    pub last_zone: Option<String>,
+}
+
+/// The coverage, findings and counts of an answer. All lists of robots are sorted by name.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct AnswerSummary {
+    /// The selected site.
+    pub site: String,
+    /// The site's IANA time zone.
+    pub time_zone: String,
+    /// The start of the window.
+    #[serde(serialize_with = "serialize_time")]
+    pub from: i64,
+    /// The end of the window.
+    #[serde(serialize_with = "serialize_time")]
+    pub to: i64,
+    /// The robots with an unbroken chain across the window, whether selected or elsewhere.
+    pub covered: Vec<String>,
+    /// The missing spans of every other robot that was in the site during the window.
+    pub incomplete: Vec<Incomplete>,
+    /// The findings about these robots.
+    pub findings: Vec<FindingRecord>,
+    /// The robots whose events are listed.
+    pub selected: Vec<String>,
+    /// The covered robots that were outside the selected zones or radius.
+    pub elsewhere: Vec<String>,
+    /// The robots that the selection names, and that were not in the site during the window.
+    pub not_in_site: Vec<String>,
+    /// For each covered robot: what the two entries that bracket the window depend on.
+    pub coverage_basis: BTreeMap<String, TimeBasis>,
+    /// The number of listed events that are not context.
+    pub event_count: usize,
+    /// The number of context events.
+    pub context_count: usize,
+    /// The version of the registry that lists the robots.
+    pub registry_version: u64,
+    /// Whether that version was confirmed as the latest.
+    #[serde(rename = "registry_confirmed")]
+    pub is_registry_confirmed: bool,
+    /// Whether an up-to-date quorum confirmed that no other fork is saved.
+    #[serde(rename = "fork_absence_confirmed")]
+    pub is_fork_absence_confirmed: bool,
+    /// False if an unmerged citation left the order through entries outside the evidence in doubt.
+    #[serde(rename = "order_confirmed")]
+    pub is_order_confirmed: bool,
+}
+
+pub(crate) fn serialize_time<S: Serializer>(time: &i64, serializer: S) -> Result<S::Ok, S::Error> {
+    serializer.serialize_str(&format_time(*time))
+}
+
+impl AnswerSummary {
+    /// Sets every field that does not depend on the order. `robots` are sorted by name.
+    pub(crate) fn new(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Self {
+        let mut summary = Self {
+            site: header.selection.site.clone(),
+            time_zone: header.site.time_zone.clone(),
+            from: header.selection.from,
+            to: header.selection.to,
+            registry_version: header.registry_version,
+            is_registry_confirmed: header.is_registry_confirmed,
+            is_fork_absence_confirmed: header.is_fork_absence_confirmed,
+            ..Self::default()
+        };
+        let mut unaccounted: std::collections::BTreeSet<&String> =
+            header.selection.robots.iter().collect();
+        for robot in robots {
+            let (name, Some(coverage)) = (&robot.record.name, &robot.coverage) else {
+                continue;
+            };
+            unaccounted.remove(name);
+            if coverage.is_selected {
+                summary.selected.push(name.clone());
+            } else if coverage.missing.is_empty() {
+                summary.elsewhere.push(name.clone());
+            }
+            if coverage.missing.is_empty() {
+                summary.covered.push(name.clone());
+                summary.coverage_basis.insert(name.clone(), coverage.basis);
+            }
+            summary.incomplete.extend_from_slice(&coverage.missing);
+            summary.findings.extend_from_slice(&robot.findings);
+            summary.findings.extend(list_new_findings(robot));
+        }
+        summary.not_in_site = unaccounted.into_iter().cloned().collect();
+        summary
+    }
+}
+
+/// Returns the forks and clock anomalies in the loaded entries that no durable finding reports.
+fn list_new_findings(robot: &DecodedRobot) -> Vec<FindingRecord> {
+    let create_finding = |kind, chain: ChainId, first, last, detail: &str| FindingRecord {
+        id: None,
+        kind,
+        robot: robot.record.name.clone(),
+        chain: Some(chain),
+        sequence: Some(first),
+        last_sequence: Some(last),
+        other_robot: None,
+        blames_robot: kind == FindingKind::Fork,
+        detail: detail.to_owned(),
+        reported_at: None,
+    };
+    let mut findings = Vec::new();
+    for chain in &robot.record.chains {
+        if let Some(sequence) = robot.find_fork(chain.id) {
+            findings.push(create_finding(
+                FindingKind::Fork,
+                chain.id,
+                sequence,
+                sequence,
+                Reason::Fork.describe(),
+            ));
+        }
+    }
+    for branch in &robot.branches {
+        for anomaly in &branch.timeline.anomalies {
+            let detail = match anomaly.cause {
+                AnomalyCause::MonotonicClock => {
+                    "the monotonic clock contradicts the time anchors; intervals are the proven bounds"
+                }
+                AnomalyCause::WallClock => {
+                    "the boot has no time anchor and its wall clock is wrong; intervals are the proven bounds"
+                }
+                AnomalyCause::RecorderClock => {
+                    "a time beacon is later than the receipt of an entry that follows it"
+                }
+            };
+            let [first, last] = [anomaly.indexes.start, anomaly.indexes.end - 1]
+                .map(|index| branch.entries[index].sequence);
+            findings.push(create_finding(
+                FindingKind::ClockAnomaly,
+                branch.chain,
+                first,
+                last,
+                detail,
+            ));
+        }
+    }
+    findings.retain(|new| {
+        !robot
+            .findings
+            .iter()
+            .any(|durable| (durable.kind, durable.chain) == (new.kind, new.chain))
+    });
+    findings
+}
