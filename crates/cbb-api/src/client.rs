@@ -31,6 +31,8 @@ const HEDGE_TIMEOUT: Duration = Duration::from_millis(250);
 pub(crate) const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long nodes that answer `unavailable` are retried; covers a leader election.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// Shorter than the time after which a node closes an idle connection.
+const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A request that can be sent to several nodes.
@@ -126,7 +128,7 @@ impl Client {
             .use_preconfigured_tls(build_tls_config(&config.ca_certificate)?)
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
-            .tcp_nodelay(true)
+            .pool_idle_timeout(POOL_IDLE_TIMEOUT)
             .build()
             .map_err(|error| invalid("ca_certificate", describe_root_cause(&error)))?;
         if config.endpoints.is_empty() {

@@ -50,6 +50,9 @@ pub struct ErrorBody {
     pub code: ErrorCode,
     /// The cause, with the offending values.
     pub message: String,
+    /// How to log in, in a 401 response of a node that accepts OIDC.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub login: Option<Box<crate::access::LoginSettings>>,
 }
 
 /// A failed API call.

@@ -8,12 +8,17 @@ mod response;
 mod secret;
 
 pub mod access;
+pub mod findings;
+pub mod nodes;
 pub mod query;
+pub mod robots;
+pub mod sites;
+pub mod status;
 pub mod window;
 
 pub use client::{Client, Request};
-pub use config::{ClientConfig, ConfigError};
+pub use config::{ClientConfig, ConfigError, find_line_number};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use reqwest::Method;
 pub use response::Response;
-pub use secret::Secret;
+pub use secret::{Secret, read_secret_file, write_secret_file};

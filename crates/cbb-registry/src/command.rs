@@ -102,6 +102,8 @@ pub enum Command {
     Retention(RetentionCommand),
     /// Changes the transparency log's state.
     Transparency(TransparencyCommand),
+    /// Changes the tokens or the heads of the audit log.
+    Access(AccessCommand),
 }
 
 impl Command {

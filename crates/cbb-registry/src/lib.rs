@@ -6,6 +6,7 @@
 //!
 //! All times are nanoseconds since the Unix epoch, and are supplied by the command's proposer.
 
+mod access;
 mod command;
 mod error;
 mod findings;
@@ -21,6 +22,7 @@ mod sites;
 mod state;
 mod transparency;
 
+pub use access::*;
 pub use command::{Command, Outcome};
 pub use error::CommandError;
 pub use findings::*;

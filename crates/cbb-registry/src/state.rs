@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use cbb_format::{FleetId, RobotId};
+use cbb_format::{FleetId, RobotId, SigningKey};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::PlacementSettings;
@@ -18,6 +18,13 @@ pub struct Fleet {
     pub id: FleetId,
     /// The secret from which the key of the token digests is derived. Only nodes may see it.
     pub secret_seed: [u8; 32],
+}
+
+impl Fleet {
+    /// Returns the key that signs the manifests of bundles.
+    pub fn derive_recorder_key(&self) -> SigningKey {
+        SigningKey::from_seed(cbb_crypto::sha256(&[b"cbb recorder key v1\0", &self.secret_seed]).0)
+    }
 }
 
 impl fmt::Debug for Fleet {
@@ -49,6 +56,8 @@ pub struct ControlState {
     pub nodes: Nodes,
     /// The shard map.
     pub shards: Shards,
+    /// The tokens and the heads of the audit log.
+    pub access: Access,
     /// The reported defects.
     pub findings: Findings,
     /// The selections that retention must not expire.
@@ -71,6 +80,7 @@ impl ControlState {
             robots: Default::default(),
             nodes: Default::default(),
             shards: Default::default(),
+            access: Default::default(),
             findings: Default::default(),
             holds: Default::default(),
             retention: Default::default(),
@@ -161,6 +171,7 @@ impl ControlState {
                 finding,
                 annotation,
             } => self.findings.annotate(finding, annotation),
+            Command::Access(command) => self.access.apply(command),
             Command::Hold(command) => self.holds.apply(command),
             Command::Retention(command) => self.retention.apply(command),
             Command::Transparency(command) => self.transparency.apply(command),

@@ -1,7 +1,20 @@
 //! One recorder node: its configuration, the assembly of its components, and
 //! the HTTP API.
 
+pub mod bootstrap;
+mod certificates;
+pub mod config;
+mod credentials;
+mod findings;
 pub mod http;
+mod identity;
 mod node;
+pub mod pid_file;
+pub mod process;
+mod status;
+mod trust_root;
 
-pub use node::Node;
+pub use credentials::create_node_credential;
+pub use identity::{IdentityFile, NodeIdentity};
+pub use node::{Node, StartError};
+pub use trust_root::build_trust_root;

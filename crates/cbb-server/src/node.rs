@@ -1,4 +1,153 @@
-//! Assembly of a node's components.
+//! Assembly of a node's components. Nothing here touches the machine except
+//! through the [`Platform`], so a node also runs under deterministic simulation.
+
+use std::sync::Arc;
+
+use cbb_control::{Control, ControlOptions};
+use cbb_format::NodeId;
+use cbb_platform::{Platform, TaskGroup};
+use cbb_protocol::{Mesh, Peer};
+
+use crate::certificates::CertificateError;
+use crate::config::{NodeConfig, NodeConfigError};
+use crate::identity::list_seeds;
+use crate::{IdentityFile, NodeIdentity};
+
+/// A node could not start.
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    /// The configuration cannot be used on this machine.
+    #[error(transparent)]
+    Config(#[from] NodeConfigError),
+    /// The HTTP certificate could not be issued.
+    #[error(transparent)]
+    Certificate(#[from] CertificateError),
+    /// The control plane could not start.
+    #[error(transparent)]
+    Control(#[from] cbb_control::ControlError),
+}
 
 /// The running components of one node.
-pub struct Node {}
+pub struct Node {
+    /// The node's id.
+    pub id: NodeId,
+    /// Its settings.
+    pub config: NodeConfig,
+    /// Its key and seeds.
+    pub identity: Arc<IdentityFile>,
+    /// Its clock, disk, network and thread pools.
+    pub platform: Platform,
+    /// Calls to other nodes.
+    pub mesh: Mesh,
+    /// The registry and the shard map.
+    pub control: Control,
+    pub(crate) tasks: TaskGroup,
+}
+
+impl Node {
+    /// Starts every component. With an empty data directory, this waits until a seed answers.
+    pub async fn start(
+        platform: Platform,
+        config: NodeConfig,
+        identity: NodeIdentity,
+    ) -> Result<Arc<Self>, StartError> {
+        let (id, key) = (identity.membership.node_id, identity.get_signing_key());
+        let mesh = Mesh::start(
+            platform.clone(),
+            id,
+            key.clone(),
+            &config.listen_address.to_string(),
+        )
+        .await;
+        let mesh = mesh.map_err(|error| {
+            NodeConfigError::for_listener("listen_address", config.listen_address, error)
+        })?;
+        let seeds = &identity.membership.seeds;
+        mesh.set_peers(seeds.iter().map(|seed| Peer {
+            id: seed.id,
+            address: seed.address.clone(),
+            public_keys: vec![seed.public_key],
+        }));
+        let control_options = ControlOptions::new(
+            id,
+            config.get_control_directory(),
+            seeds.iter().map(|seed| seed.id).collect(),
+        );
+        let control = Control::start(platform.clone(), mesh.clone(), control_options).await?;
+        if control.get_state().fleet.id != identity.membership.fleet {
+            let message = format!(
+                "{} holds the data of another cluster; name an empty directory",
+                config.data_directory.display()
+            );
+            return Err(NodeConfigError::for_key("data_directory", message).into());
+        }
+
+        let identity = Arc::new(IdentityFile::new(
+            platform.clone(),
+            config.identity_file.clone(),
+            identity,
+        ));
+        let tasks = TaskGroup::default();
+        tasks.spawn(keep_membership_current(control.clone(), identity.clone()));
+        Ok(Arc::new(Self {
+            id,
+            config,
+            identity,
+            platform,
+            mesh,
+            control,
+            tasks,
+        }))
+    }
+
+    /// Returns the machine's time, in nanoseconds since 1970.
+    pub fn get_wall_time(&self) -> i64 {
+        self.platform.clock.get_wall_time()
+    }
+
+    /// Returns whether the node has caught up with its peers.
+    pub fn is_ready(&self) -> bool {
+        let status = self.control.get_status();
+        status.can_vote && status.leader.is_some()
+    }
+
+    /// Stops every component, those that accept work first.
+    pub async fn shut_down(&self) {
+        self.tasks.stop();
+        self.control.shutdown().await;
+        self.mesh.shutdown();
+    }
+}
+
+/// Copies changes of the membership into the identity file, so that the node
+/// still finds the cluster if it loses its disk after its first peers have left.
+async fn keep_membership_current(control: Control, identity: Arc<IdentityFile>) {
+    let mut states = control.subscribe();
+    loop {
+        let state = states.borrow_and_update().clone();
+        let (seeds, current) = (list_seeds(&state), identity.get());
+        let own_address = state
+            .nodes
+            .get(control.get_node_id())
+            .map(|node| node.api_address.clone());
+        // A state that lacks this node is older than the file.
+        if let Some(api_address) = own_address
+            && (&seeds, &api_address)
+                != (&current.membership.seeds, &current.membership.api_address)
+        {
+            let update = identity.update(|identity| {
+                (identity.membership.seeds, identity.membership.api_address) = (seeds, api_address)
+            });
+            if let Err(error) = update.await {
+                tracing::warn!(%error, "cannot update the seeds in identity_file");
+            }
+        }
+        if states
+            .wait_for(|next| !next.nodes.ptr_eq(&state.nodes))
+            .await
+            .is_err()
+        {
+            return;
+        }
+    }
+}

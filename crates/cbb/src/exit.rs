@@ -4,6 +4,7 @@ use std::fmt::Display;
 use std::process::ExitCode;
 
 use cbb_api::{ApiError, ConfigError, ErrorCode};
+use cbb_server::config::NodeConfigError;
 
 use crate::output::escape_control_characters;
 
@@ -66,6 +67,7 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
             let code = cause.downcast_ref().and_then(ApiError::get_code);
             cause.is::<BadInput>()
                 || cause.is::<ConfigError>()
+                || cause.is::<NodeConfigError>()
                 || matches!(code, Some(InvalidInput | NotFound | Conflict | TooLarge))
         });
     if is_bad_input {

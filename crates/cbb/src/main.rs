@@ -3,6 +3,7 @@
 mod commands;
 mod context;
 mod exit;
+mod input;
 mod logging;
 mod output;
 

@@ -66,3 +66,19 @@ pub fn print_table<const N: usize>(
     }
     stdout.flush()
 }
+
+/// Returns `text` as one word of a POSIX shell command.
+pub fn quote_for_shell(text: &str) -> Cow<'_, str> {
+    let is_plain =
+        |character: char| character.is_ascii_alphanumeric() || "/._-:,+@".contains(character);
+    if !text.is_empty() && text.chars().all(is_plain) {
+        return text.into();
+    }
+    format!("'{}'", text.replace('\'', r"'\''")).into()
+}
+
+/// Drops the fraction of a second from an RFC 3339 time in UTC, for tables.
+pub fn shorten_time(time: &str) -> String {
+    time.split_once('.')
+        .map_or(time.to_owned(), |(seconds, _)| format!("{seconds}Z"))
+}

@@ -5,11 +5,13 @@ use std::fmt::Display;
 use axum::http::StatusCode;
 use axum::response::{IntoResponse, Response};
 use cbb_api::{ErrorBody, ErrorCode};
+use cbb_control::ControlError;
+use cbb_registry::CommandError;
 
 /// A refusal, sent as an [`ErrorBody`].
 #[derive(Debug, thiserror::Error)]
 #[error("{}", .0.message)]
-pub struct HttpError(ErrorBody);
+pub struct HttpError(pub ErrorBody);
 
 impl HttpError {
     /// Creates an error of class `code`.
@@ -17,6 +19,7 @@ impl HttpError {
         Self(ErrorBody {
             code,
             message: message.to_string(),
+            login: None,
         })
     }
 
@@ -38,6 +41,26 @@ impl HttpError {
     /// Creates a 503 error, which makes the client try another node.
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(ErrorCode::Unavailable, message)
+    }
+}
+
+impl From<CommandError> for HttpError {
+    fn from(error: CommandError) -> Self {
+        let code = match error {
+            CommandError::NotFound { .. } => ErrorCode::NotFound,
+            CommandError::Invalid { .. } => ErrorCode::InvalidInput,
+            _ => ErrorCode::Conflict,
+        };
+        Self::new(code, error)
+    }
+}
+
+impl From<ControlError> for HttpError {
+    fn from(error: ControlError) -> Self {
+        match error {
+            ControlError::Refused(error) => error.into(),
+            error => Self::unavailable(error),
+        }
     }
 }
 

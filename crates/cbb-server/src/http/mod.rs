@@ -1,52 +1,97 @@
 //! The HTTP API: one module per route group.
 
 mod authentication;
+mod enrollment;
 mod error;
 mod extract;
+mod findings;
+mod fleet;
 mod health;
+mod listener;
+pub mod lookup;
+mod openapi;
+mod principal;
+mod robots;
+mod server;
+mod sites;
+mod state;
+mod status;
+mod tokens;
 
 use std::sync::Arc;
+use std::time::Duration;
 
+use axum::extract::DefaultBodyLimit;
+use axum::http::{HeaderValue, Method, Uri, header};
+use axum::response::IntoResponse;
+use axum::{Router, middleware};
+use tower_http::catch_panic::CatchPanicLayer;
+use tower_http::set_header::SetResponseHeaderLayer;
+use tower_http::timeout::RequestBodyTimeoutLayer;
 use utoipa_axum::router::OpenApiRouter;
 
-pub use authentication::Principal;
 pub use error::HttpError;
 pub use extract::{Json, Query};
+pub use openapi::build_openapi_document;
+pub use principal::Principal;
+pub use server::HttpServer;
+pub(crate) use server::parse_host;
+pub use state::AppState;
 
 use crate::Node;
 
-/// What every handler can reach, through `State<AppState>`.
-#[derive(Clone)]
-pub struct AppState {
-    /// The node's components.
-    pub node: Arc<Node>,
-}
-
-impl AppState {
-    /// Durably appends an act of `principal` to the audit log. Call it after
-    /// authorization and before the act, and refuse the act if it fails.
-    pub async fn record_audit(
-        &self,
-        _principal: &Principal,
-        _action: &str,
-        _site: Option<&str>,
-        _details: &(impl serde::Serialize + Sync),
-    ) -> Result<(), HttpError> {
-        Ok(())
-    }
-}
+/// The longest pause within a request body.
+const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// Returns the routes that need no credential.
-pub fn build_public_routes() -> OpenApiRouter<AppState> {
+fn build_public_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().merge(health::build_routes())
 }
 
-/// Returns the routes that need a credential.
-pub fn build_authenticated_routes() -> OpenApiRouter<AppState> {
-    let groups: Vec<OpenApiRouter<AppState>> = vec![
-        // One line per route group.
+/// Returns the routes whose credential is a join or enrolment token.
+fn build_one_use_token_routes() -> OpenApiRouter<AppState> {
+    enrollment::build_one_use_token_routes().merge(fleet::build_one_use_token_routes())
+}
+
+/// Returns the routes that need an API token or a login.
+fn build_authenticated_routes() -> OpenApiRouter<AppState> {
+    let groups = [
+        enrollment::build_routes(),
+        findings::build_routes(),
+        fleet::build_routes(),
+        openapi::build_routes(),
+        robots::build_routes(),
+        sites::build_routes(),
+        status::build_routes(),
+        tokens::build_routes(),
     ];
     groups
         .into_iter()
         .fold(OpenApiRouter::new(), OpenApiRouter::merge)
+}
+
+fn build_router(node: Arc<Node>) -> Router {
+    let request_bytes = node.config.http.limits.request_bytes.get();
+    let state = AppState::new(node);
+    let refuse_unknown_route = async |method: Method, uri: Uri| {
+        HttpError::not_found(format!("no route {method} {}", uri.path()))
+    };
+    let set_header =
+        |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
+    Router::from(build_authenticated_routes())
+        .fallback(refuse_unknown_route)
+        .layer(middleware::from_fn_with_state(
+            state.clone(),
+            authentication::authenticate_request,
+        ))
+        .merge(build_one_use_token_routes())
+        .merge(build_public_routes())
+        .layer(DefaultBodyLimit::max(request_bytes))
+        .layer(RequestBodyTimeoutLayer::new(BODY_TIMEOUT))
+        .layer(CatchPanicLayer::custom(|_| {
+            HttpError::internal("the handler panicked; see the node's log").into_response()
+        }))
+        .layer(set_header(header::CACHE_CONTROL, "no-store"))
+        .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
+        .with_state(state)
 }

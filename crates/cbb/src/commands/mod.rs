@@ -1,6 +1,15 @@
 //! One module per subcommand. Each has `Arguments` and `run`.
 
+mod bootstrap;
+mod cluster;
 mod completions;
+mod discover;
+mod findings;
+mod node;
+mod robot;
+mod site;
+mod token;
+mod trust_root;
 
 use crate::context::Context;
 use crate::exit::CommandResult;
@@ -9,13 +18,28 @@ use crate::logging::initialize_logging;
 /// The subcommands, in the order of `--help`. Each is described by its `Arguments`.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Cluster(cluster::Arguments),
+    Site(site::Arguments),
+    Robot(robot::Arguments),
+    Findings(findings::Arguments),
+    TrustRoot(trust_root::Arguments),
+    Init(bootstrap::InitArguments),
+    Join(bootstrap::JoinArguments),
+    Node(node::Arguments),
+    Token(token::Arguments),
+    Discover(discover::Arguments),
     Completions(completions::Arguments),
 }
 
 /// Runs `command` to completion.
 pub fn run_command(command: Command, context: &Context) -> CommandResult {
-    initialize_logging("warn", false);
-    let runtime = tokio::runtime::Runtime::new()?;
+    let runtime = match &command {
+        Command::Node(_) => node::build_runtime(context)?,
+        _ => {
+            initialize_logging("warn", false);
+            tokio::runtime::Runtime::new()?
+        }
+    };
     let result = runtime.block_on(dispatch_command(command, context));
     // A blocking read of stdin must not delay the exit.
     runtime.shutdown_background();
@@ -24,6 +48,16 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
 
 async fn dispatch_command(command: Command, context: &Context) -> CommandResult {
     match command {
+        Command::Cluster(arguments) => cluster::run(arguments, context).await,
+        Command::Site(arguments) => site::run(arguments, context).await,
+        Command::Robot(arguments) => robot::run(arguments, context).await,
+        Command::Findings(arguments) => findings::run(arguments, context).await,
+        Command::TrustRoot(arguments) => trust_root::run(arguments, context).await,
+        Command::Init(arguments) => bootstrap::run_init(arguments, context).await,
+        Command::Join(arguments) => bootstrap::run_join(arguments, context).await,
+        Command::Node(arguments) => node::run(arguments, context).await,
+        Command::Token(arguments) => token::run(arguments, context).await,
+        Command::Discover(arguments) => discover::run(arguments, context).await,
         Command::Completions(arguments) => completions::run(arguments, context).await,
     }
 }

@@ -1,0 +1,21 @@
+//! A cluster of `cbb node` processes on loopback ports, for `cbb cluster`, the
+//! demo, benchmarks and tests.
+//!
+//! ```text
+//! DIR/client.toml  DIR/trust-root.json
+//! DIR/node-1/node.toml  identity.json  node.pid  node.log  data/
+//! ```
+//!
+//! Only `data/` is the node's data directory, so a node whose data is deleted or
+//! replaced keeps its identity and its addresses.
+
+mod cluster;
+mod error;
+mod ports;
+mod process;
+mod setup;
+mod status;
+
+pub use cluster::{ClusterOptions, Lifetime, LocalCluster};
+pub use error::ClusterError;
+pub use status::{LocalClusterStatus, LocalNodeStatus};

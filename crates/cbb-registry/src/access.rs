@@ -1,0 +1,213 @@
+//! Roles, credentials and the heads of the audit log.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cbb_format::{Hash, NodeId, PublicKey};
+use imbl::OrdMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{CommandError, validate_name};
+
+/// The most unexpired tokens of all kinds.
+pub const MAX_TOKEN_COUNT: usize = 200_000;
+
+/// What a route requires of its caller.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Permission {
+    /// Read cluster status, metrics, sites, robots and the trust root.
+    ReadStatus,
+    /// List findings.
+    ReadFindings,
+    /// Annotate findings.
+    AnnotateFindings,
+    /// Query, explain and export recorded events.
+    Investigate,
+    /// Create and release holds.
+    ManageHolds,
+    /// Create sites; enroll, move, revoke, retire and salvage robots.
+    ManageRobots,
+    /// Drain, remove and scrub nodes.
+    ManageNodes,
+    /// Read the audit log.
+    ReadAudit,
+    /// Manage credentials, keys, retention and backups, and admit nodes.
+    Administer,
+}
+
+/// A named set of permissions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Role {
+    /// Has every permission.
+    Administrator,
+    /// Runs the fleet and the cluster, and cannot read events.
+    Operator,
+    /// Reads events and places holds.
+    Investigator,
+    /// Reads the audit log and findings, and changes nothing.
+    Auditor,
+    /// Reads status and metrics; the role of a monitoring system.
+    Monitor,
+}
+
+impl Role {
+    /// Every role.
+    pub const ALL: [Self; 5] = [
+        Self::Administrator,
+        Self::Operator,
+        Self::Investigator,
+        Self::Auditor,
+        Self::Monitor,
+    ];
+
+    /// Returns the role as the API spells it.
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Administrator => "administrator",
+            Self::Operator => "operator",
+            Self::Investigator => "investigator",
+            Self::Auditor => "auditor",
+            Self::Monitor => "monitor",
+        }
+    }
+
+    /// Returns whether this role includes `permission`.
+    pub fn has_permission(self, permission: Permission) -> bool {
+        use Permission::*;
+        match self {
+            Self::Administrator => true,
+            Self::Operator => matches!(
+                permission,
+                ReadStatus | ReadFindings | AnnotateFindings | ManageRobots | ManageNodes
+            ),
+            Self::Investigator => matches!(
+                permission,
+                ReadStatus | ReadFindings | AnnotateFindings | Investigate | ManageHolds
+            ),
+            Self::Auditor => matches!(permission, ReadStatus | ReadFindings | ReadAudit),
+            Self::Monitor => permission == ReadStatus,
+        }
+    }
+}
+
+/// What the holder of a token may do.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Grant {
+    /// Call the API with `role` at `sites`, or everywhere if `sites` is empty.
+    Api { role: Role, sites: BTreeSet<String> },
+    /// Add one node to the cluster.
+    JoinNode,
+    /// Enroll the robot that the token is named after. With `replace`, that robot may exist already.
+    EnrollRobot { site: String, replace: bool },
+}
+
+/// A credential. Only the digest of its secret is stored.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AccessToken {
+    /// The digest of the secret.
+    pub digest: Hash,
+    /// The user or robot that the token is for.
+    pub name: String,
+    /// What it permits.
+    pub grant: Grant,
+    /// The user who created it.
+    pub created_by: String,
+    /// When it was created.
+    pub created_at: i64,
+    /// From when on it is refused.
+    pub expires_at: i64,
+    /// When it was revoked.
+    pub revoked_at: Option<i64>,
+    /// The key that a one-use token has registered.
+    pub used_by: Option<PublicKey>,
+}
+
+/// The agreed length and last hash of one chain of the audit log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AuditHead {
+    /// The chain's id.
+    pub chain: Hash,
+    /// The node that writes it.
+    pub node: NodeId,
+    /// The number of its entries.
+    pub entry_count: u64,
+    /// The hash of its last entry.
+    pub last_hash: Hash,
+    /// The earliest time of its entries.
+    pub min_time: i64,
+    /// The latest time of its entries.
+    pub max_time: i64,
+}
+
+/// A change of [`Access`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum AccessCommand {
+    /// Adds tokens, and forgets those that expired before `time`.
+    CreateTokens { tokens: Vec<AccessToken>, time: i64 },
+    /// Revokes a token. The first revocation stands.
+    RevokeToken { digest: Hash, time: i64 },
+    /// Spends a one-use token on `public_key`. Repeating it with the same key is allowed.
+    UseToken { digest: Hash, public_key: PublicKey },
+    /// Advances the head of an audit chain. A head never moves backwards or changes its hash.
+    AdvanceAuditHead(AuditHead),
+}
+
+/// The tables of tokens and audit heads.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Access {
+    /// The tokens by digest.
+    pub tokens: OrdMap<Hash, Arc<AccessToken>>,
+    /// The audit heads by chain.
+    pub audit_heads: OrdMap<Hash, AuditHead>,
+}
+
+impl Access {
+    pub(crate) fn apply(&mut self, command: AccessCommand) -> Result<(), CommandError> {
+        match command {
+            AccessCommand::CreateTokens { tokens, time } => self.create_tokens(tokens, time),
+            AccessCommand::RevokeToken { digest, time } => {
+                self.get_token_mut(digest)?.revoked_at.get_or_insert(time);
+                Ok(())
+            }
+            AccessCommand::UseToken { digest, public_key } => {
+                let token = self.get_token_mut(digest)?;
+                if token.revoked_at.is_some()
+                    || *token.used_by.get_or_insert(public_key) != public_key
+                {
+                    return Err(CommandError::Conflict(format!(
+                        "the one-use token for {:?} is already used or revoked; create a new one",
+                        token.name
+                    )));
+                }
+                Ok(())
+            }
+            AccessCommand::AdvanceAuditHead(head) => {
+                let current = self.audit_heads.get(&head.chain);
+                if current.is_none_or(|current| current.entry_count < head.entry_count) {
+                    self.audit_heads.insert(head.chain, head);
+                }
+                Ok(())
+            }
+        }
+    }
+
+    fn create_tokens(&mut self, tokens: Vec<AccessToken>, time: i64) -> Result<(), CommandError> {
+        let previous = self.tokens.clone();
+        for token in previous.values().filter(|token| token.expires_at < time) {
+            self.tokens.remove(&token.digest);
+        }
+        for token in tokens {
+            validate_name("name", &token.name)?;
+            self.tokens
+                .entry(token.digest)
+                .or_insert_with(|| Arc::new(token));
+        }
+        crate::names::validate_length("token list", self.tokens.len(), MAX_TOKEN_COUNT)
+    }
+
+    fn get_token_mut(&mut self, digest: Hash) -> Result<&mut AccessToken, CommandError> {
+        let token = self.tokens.get_mut(&digest).map(Arc::make_mut);
+        token.ok_or_else(|| CommandError::not_found("token", digest))
+    }
+}

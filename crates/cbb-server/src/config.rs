@@ -1,0 +1,290 @@
+//! `node.toml`: one node's settings. `deploy/node.toml` documents each key.
+
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+
+/// The contents of `node.toml`. Relative paths start at the file's directory.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's id, keys and seed nodes, written by `cbb init` or `cbb join`.
+    pub identity_file: PathBuf,
+    /// Recorded data and control state. If it is lost, the node refills it from peers.
+    pub data_directory: PathBuf,
+    /// Where robots and other nodes connect.
+    pub listen_address: SocketAddr,
+    /// A file that holds the process id and is locked while the node runs.
+    pub pid_file: Option<PathBuf>,
+    /// Threads of the asynchronous runtime; by default one per core.
+    pub worker_threads: Option<NonZeroUsize>,
+    /// The HTTP API.
+    pub http: HttpConfig,
+    /// Logging.
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+/// The `[http]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpConfig {
+    /// Where the API is served over TLS.
+    pub listen_address: SocketAddr,
+    /// Where the API is also served without TLS, for a browser or a proxy on this machine.
+    pub loopback_address: Option<SocketAddr>,
+    /// Further DNS names or IP addresses for the node's certificate, such as a load balancer's.
+    #[serde(default)]
+    pub extra_hosts: Vec<String>,
+    /// Limits on clients.
+    #[serde(default)]
+    pub limits: HttpLimits,
+}
+
+/// The `[http.limits]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct HttpLimits {
+    /// Open connections per listener.
+    pub connections: NonZeroUsize,
+    /// Open connections per listener from one IP address.
+    pub connections_per_address: NonZeroUsize,
+    /// Sustained request rate of one user on one node.
+    pub requests_per_second: NonZeroU32,
+    /// Requests that one user may send at once after being idle.
+    pub request_burst: NonZeroU32,
+    /// Size of a request body.
+    pub request_bytes: NonZeroUsize,
+}
+
+impl Default for HttpLimits {
+    fn default() -> Self {
+        Self {
+            connections: const { NonZeroUsize::new(4096).unwrap() },
+            connections_per_address: const { NonZeroUsize::new(512).unwrap() },
+            requests_per_second: const { NonZeroU32::new(200).unwrap() },
+            request_burst: const { NonZeroU32::new(2000).unwrap() },
+            request_bytes: const { NonZeroUsize::new(32 << 20).unwrap() },
+        }
+    }
+}
+
+/// The `[log]` table.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LogConfig {
+    /// The format of each line on stderr.
+    pub format: LogFormat,
+}
+
+/// The format of a log line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    /// One JSON object per line.
+    #[default]
+    Json,
+    /// Text for people.
+    Text,
+}
+
+/// An unreadable or invalid `node.toml`.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeConfigError {
+    /// The file could not be read.
+    #[error("cannot read node configuration {path}: {cause}; `cbb init` and `cbb join` create one")]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        cause: std::io::Error,
+    },
+    /// The file is not TOML.
+    #[error("node configuration is not valid TOML at line {line_number}: {message}")]
+    Syntax {
+        /// The line of the error, from 1. Its text is omitted because it may hold a secret.
+        line_number: usize,
+        /// The cause.
+        message: String,
+    },
+    /// A key is unknown, missing or has an unusable value.
+    #[error("invalid node configuration at `{key}`: {message}")]
+    Key {
+        /// The dotted path of the key.
+        key: String,
+        /// The cause and the fix.
+        message: String,
+    },
+}
+
+impl NodeConfigError {
+    pub(crate) fn for_listener(
+        key: &str,
+        address: SocketAddr,
+        cause: impl std::fmt::Display,
+    ) -> Self {
+        Self::for_key(
+            key,
+            format!(
+                "cannot listen on {address}: {cause}; choose a free port on an address of this machine"
+            ),
+        )
+    }
+
+    pub(crate) fn for_key(key: &str, message: impl ToString) -> Self {
+        Self::Key {
+            key: key.to_owned(),
+            message: message.to_string(),
+        }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, NodeConfigError> {
+        let build_error = |cause| NodeConfigError::Read {
+            path: path.to_owned(),
+            cause,
+        };
+        let text = std::fs::read_to_string(path).map_err(build_error)?;
+        let path = std::path::absolute(path).map_err(build_error)?;
+        Self::parse(&text, path.parent().unwrap_or(&path))
+    }
+
+    /// Parses and validates `text`, and resolves relative paths against `base_directory`.
+    pub fn parse(text: &str, base_directory: &Path) -> Result<Self, NodeConfigError> {
+        let deserializer =
+            toml::Deserializer::parse(text).map_err(|error| NodeConfigError::Syntax {
+                line_number: cbb_api::find_line_number(text, &error),
+                message: error.message().to_owned(),
+            })?;
+        let mut config: Self = serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            let key = error.path().to_string();
+            let key = if key == "." { "top level" } else { &key };
+            let fix = if key.ends_with("_address") {
+                "; write an IP address and a port, such as \"0.0.0.0:7400\""
+            } else {
+                ""
+            };
+            NodeConfigError::for_key(key, format!("{}{fix}", error.inner().message()))
+        })?;
+        let required_paths = [&mut config.identity_file, &mut config.data_directory];
+        for path in required_paths.into_iter().chain(&mut config.pid_file) {
+            *path = base_directory.join(&*path);
+        }
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Returns the directory of the Raft log and the control state.
+    pub fn get_control_directory(&self) -> PathBuf {
+        self.data_directory.join("control")
+    }
+
+    fn validate(&self) -> Result<(), NodeConfigError> {
+        if self.identity_file.starts_with(&self.data_directory) {
+            return Err(NodeConfigError::for_key(
+                "identity_file",
+                "is inside `data_directory`; move it out, so that the node can rejoin after losing that disk",
+            ));
+        }
+        if self.http.listen_address == self.listen_address {
+            return Err(NodeConfigError::for_key(
+                "http.listen_address",
+                "equals `listen_address`; choose another port",
+            ));
+        }
+        if let Some(address) = self.http.loopback_address
+            && !address.ip().is_loopback()
+        {
+            return Err(NodeConfigError::for_key(
+                "http.loopback_address",
+                format!(
+                    "{address} would serve credentials without TLS to other machines; use \"127.0.0.1:{}\" or remove the key",
+                    address.port()
+                ),
+            ));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALID: &str = "identity_file = 'identity.json'\ndata_directory = 'data'\n\
+        listen_address = '0.0.0.0:7400'\n[http]\nlisten_address = '0.0.0.0:7443'\n";
+
+    fn get_error_message(text: &str) -> String {
+        NodeConfig::parse(text, Path::new("/etc/cbb"))
+            .unwrap_err()
+            .to_string()
+    }
+
+    #[test]
+    fn accepts_byte_order_mark_and_crlf_and_resolves_relative_paths() {
+        let text = format!("\u{feff}{}", VALID.replace('\n', "\r\n"));
+        let config = NodeConfig::parse(&text, Path::new("/etc/cbb")).unwrap();
+        assert_eq!(config.data_directory, Path::new("/etc/cbb/data"));
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_fix() {
+        let cases = [
+            (
+                format!("{VALID}loopback_adress = 1"),
+                "`http.loopback_adress`",
+                "`loopback_address`",
+            ),
+            (
+                format!("{VALID}loopback_address = '10.0.0.1:80'"),
+                "`http.loopback_address`",
+                "127.0.0.1:80",
+            ),
+            (
+                format!("{VALID}limits.connections = 0"),
+                "`http.limits.connections`",
+                "nonzero",
+            ),
+            (
+                VALID.replace("0.0.0.0:7400", "7400"),
+                "`listen_address`",
+                "IP address and a port",
+            ),
+            (
+                VALID.replace("7443", "7400"),
+                "`http.listen_address`",
+                "another port",
+            ),
+            (
+                VALID.replace("identity.json", "data/id"),
+                "`identity_file`",
+                "move it out",
+            ),
+            (
+                VALID.replace("data_directory = 'data'", ""),
+                "`data_directory`",
+                "missing",
+            ),
+        ];
+        for (text, expected_key, expected_fix) in cases {
+            let message = get_error_message(&text);
+            assert!(
+                message.contains(expected_key) && message.contains(expected_fix),
+                "{message}"
+            );
+        }
+    }
+
+    #[test]
+    fn syntax_error_omits_the_line_text() {
+        let message = get_error_message(&format!("{VALID}secret = hunter2"));
+        assert!(
+            message.contains("line 6") && !message.contains("hunter2"),
+            "{message}"
+        );
+    }
+}

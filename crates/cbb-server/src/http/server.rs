@@ -1,0 +1,105 @@
+//! The HTTP listeners of a node process.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+use super::listener::serve_listener;
+use super::{HttpError, build_router};
+use crate::certificates::build_server_config;
+use crate::config::{HttpConfig, NodeConfigError};
+use crate::{Node, NodeIdentity, StartError};
+
+/// Returns the host of `HOST:PORT`, without the brackets of an IPv6 address.
+pub(crate) fn parse_host(address: &str) -> Option<String> {
+    let authority: axum::http::uri::Authority = address.parse().ok()?;
+    let host = authority.host().trim_matches(['[', ']']);
+    let is_valid = authority.port_u16().is_some_and(|port| port != 0)
+        && !host.is_empty()
+        && !address.contains('@');
+    is_valid.then(|| host.to_owned())
+}
+
+/// Serves the API. It listens before the node has started, so that health
+/// checks succeed and clients are sent on to another node.
+pub struct HttpServer {
+    router: Arc<OnceLock<Router>>,
+    shutdown: CancellationToken,
+    listeners: JoinSet<()>,
+}
+
+impl HttpServer {
+    /// Binds the configured addresses. Until [`Self::attach_node`], every route but `/health` answers 503.
+    pub async fn bind(config: &HttpConfig, identity: &NodeIdentity) -> Result<Self, StartError> {
+        let mut hosts = vec!["localhost".to_owned(), "127.0.0.1".to_owned()];
+        hosts.extend(parse_host(&identity.membership.api_address));
+        hosts.extend(config.extra_hosts.iter().cloned());
+        let tls = build_server_config(&identity.membership.authority, hosts)?;
+        let mut server = Self {
+            router: Arc::default(),
+            shutdown: CancellationToken::new(),
+            listeners: JoinSet::new(),
+        };
+        server
+            .listen(
+                config,
+                "http.listen_address",
+                config.listen_address,
+                Some(Arc::new(tls).into()),
+            )
+            .await?;
+        if let Some(address) = config.loopback_address {
+            server
+                .listen(config, "http.loopback_address", address, None)
+                .await?;
+        }
+        Ok(server)
+    }
+
+    async fn listen(
+        &mut self,
+        config: &HttpConfig,
+        key: &str,
+        address: SocketAddr,
+        tls: Option<TlsAcceptor>,
+    ) -> Result<(), NodeConfigError> {
+        let listener = TcpListener::bind(address)
+            .await
+            .map_err(|error| NodeConfigError::for_listener(key, address, error))?;
+        let attached_router = self.router.clone();
+        let router =
+            Router::new().fallback(async move |request: Request| match attached_router.get() {
+                Some(router) => router.clone().oneshot(request).await.into_response(),
+                None if request.uri().path() == "/health" => StatusCode::OK.into_response(),
+                None => HttpError::unavailable("the node is starting").into_response(),
+            });
+        self.listeners.spawn(serve_listener(
+            listener,
+            tls,
+            router,
+            config.limits.clone(),
+            self.shutdown.clone(),
+        ));
+        Ok(())
+    }
+
+    /// Starts serving the routes of `node`.
+    pub fn attach_node(&self, node: Arc<Node>) {
+        self.router.get_or_init(|| build_router(node));
+    }
+
+    /// Stops accepting connections, and returns when the requests in progress have finished.
+    pub async fn shut_down(self) {
+        self.shutdown.cancel();
+        self.listeners.join_all().await;
+    }
+}

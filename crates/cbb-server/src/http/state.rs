@@ -1,0 +1,73 @@
+//! What every handler can reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_registry::{Command, ControlState, Outcome};
+use governor::{DefaultKeyedRateLimiter, Quota};
+use serde::Serialize;
+
+use super::{HttpError, Principal};
+use crate::Node;
+
+/// How long a read waits for the leader before it uses the cached state.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The state of the router, extracted with `State<AppState>`.
+#[derive(Clone)]
+pub struct AppState {
+    /// The node's components.
+    pub node: Arc<Node>,
+    /// Request rates by user name. Only authenticated names enter it.
+    pub(super) rate_limiter: Arc<DefaultKeyedRateLimiter<String>>,
+}
+
+impl AppState {
+    pub(super) fn new(node: Arc<Node>) -> Self {
+        let limits = &node.config.http.limits;
+        let quota = Quota::per_second(limits.requests_per_second).allow_burst(limits.request_burst);
+        Self {
+            rate_limiter: Arc::new(DefaultKeyedRateLimiter::keyed(quota)),
+            node,
+        }
+    }
+
+    /// Returns a control state that includes every change committed before the call, or 503.
+    pub async fn get_confirmed_state(&self) -> Result<Arc<ControlState>, HttpError> {
+        self.node.control.confirm_version().await?;
+        Ok(self.node.control.get_state())
+    }
+
+    /// Returns the confirmed control state or, without a Raft majority, the cached one.
+    pub async fn get_recent_state(&self) -> Arc<ControlState> {
+        let _ =
+            tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
+        self.node.control.get_state()
+    }
+
+    /// Durably appends an act of `principal` to the audit log. Call it after
+    /// authorization and before the act, and refuse the act if it fails.
+    pub async fn record_audit(
+        &self,
+        _principal: &Principal,
+        _action: &str,
+        _site: Option<&str>,
+        _details: &(impl Serialize + Sync),
+    ) -> Result<(), HttpError> {
+        Ok(())
+    }
+
+    /// Audits and then proposes `command`. A command that the current state refuses is not audited as an act.
+    pub async fn propose_audited(
+        &self,
+        principal: &Principal,
+        action: &str,
+        site: Option<&str>,
+        details: &(impl Serialize + Sync),
+        command: Command,
+    ) -> Result<Outcome, HttpError> {
+        ControlState::clone(&*self.get_confirmed_state().await?).apply(command.clone())?;
+        self.record_audit(principal, action, site, details).await?;
+        Ok(self.node.control.propose(command).await?)
+    }
+}

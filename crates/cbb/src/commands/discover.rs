@@ -1,0 +1,25 @@
+//! `cbb discover`.
+
+use cbb_api::robots::{FLEET_PATH, FleetInfo};
+use cbb_api::{Client, ClientConfig};
+
+use super::token::write_client_config;
+use crate::context::Context;
+use crate::exit::{CommandResult, ExitStatus};
+
+/// Update the endpoints in client.toml after nodes have joined or left
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  cbb discover --config /etc/cbb/client.toml")]
+pub struct Arguments {}
+
+pub async fn run(_: Arguments, context: &Context) -> CommandResult {
+    let config = context.load_config()?;
+    let FleetInfo { endpoints, .. } = Client::new(&config)?.get_json(FLEET_PATH).await?;
+    let config = ClientConfig {
+        endpoints,
+        ..config
+    };
+    write_client_config(context.get_config_path()?, &config)?;
+    println!("{}", config.endpoints.join("\n"));
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,133 @@
+//! `cbb node`: runs one node until it is told to stop.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::Context as _;
+use cbb_platform::Platform;
+use cbb_server::config::{LogFormat, NodeConfig};
+use cbb_server::http::HttpServer;
+use cbb_server::pid_file::lock_pid_file;
+use cbb_server::{Node, NodeIdentity};
+use rustix::process::{Resource, getrlimit, setrlimit};
+use tokio::runtime::Runtime;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::time::timeout;
+
+use crate::context::Context;
+use crate::exit::{BadInput, CommandResult, ExitStatus};
+use crate::logging::initialize_logging;
+
+/// How long requests in progress may take to finish at shutdown.
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long the components may take to stop. Everything acknowledged is already durable.
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
+
+/// Run one node, as a service manager does; --config names its node.toml
+#[derive(clap::Args)]
+#[command(
+    after_help = "Example:\n  cbb node --config /etc/cbb/node.toml\n\nSIGTERM or SIGINT stops the node gracefully."
+)]
+pub struct Arguments {
+    /// Check the configuration and the identity file, and exit
+    #[arg(long)]
+    check: bool,
+    /// Exit at once when standard input is closed, as happens when the parent process dies
+    #[arg(long, hide = true)]
+    exit_with_parent: bool,
+}
+
+fn load_config(context: &Context) -> anyhow::Result<NodeConfig> {
+    let path = context.get_config_path().map_err(|_| {
+        BadInput::new("no node configuration: pass --config FILE with the path of node.toml")
+    })?;
+    Ok(NodeConfig::load(path)?)
+}
+
+/// Sets up logging and returns the runtime, both as `node.toml` asks.
+pub fn build_runtime(context: &Context) -> anyhow::Result<Runtime> {
+    let config = load_config(context)?;
+    initialize_logging("info,openraft=off", config.log.format == LogFormat::Json);
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    if let Some(thread_count) = config.worker_threads {
+        builder.worker_threads(thread_count.get());
+    }
+    Ok(builder.thread_name("cbb-worker").enable_all().build()?)
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    let config = load_config(context)?;
+    let identity = NodeIdentity::load(&config.identity_file)?;
+    if arguments.check {
+        println!("The configuration is valid.");
+        return Ok(ExitStatus::Success);
+    }
+    if arguments.exit_with_parent {
+        std::thread::spawn(|| {
+            let _ = std::io::copy(&mut std::io::stdin(), &mut std::io::sink());
+            std::process::exit(ExitStatus::Failure as i32);
+        });
+    }
+    cbb_server::process::install_panic_hook();
+    raise_open_file_limit()?;
+    let platform = Platform::system();
+    let data_directory = &config.data_directory;
+    platform
+        .file_system
+        .create_directories(data_directory)
+        .with_context(|| format!("cannot create data_directory {}", data_directory.display()))?;
+    for path in [Some(data_directory.join("lock")), config.pid_file.clone()]
+        .iter()
+        .flatten()
+    {
+        let lock =
+            lock_pid_file(path).with_context(|| format!("cannot lock {}", path.display()))?;
+        // A lock must outlive every thread, so only the process's exit releases it.
+        std::mem::forget(lock);
+    }
+    serve_until_signal(platform, config, identity).await
+}
+
+/// Each robot has a connection or two, so the usual soft limit of 1,024 descriptors is too low.
+fn raise_open_file_limit() -> anyhow::Result<()> {
+    let mut limit = getrlimit(Resource::Nofile);
+    limit.current = limit.maximum;
+    setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")
+}
+
+async fn serve_until_signal(
+    platform: Platform,
+    config: NodeConfig,
+    identity: NodeIdentity,
+) -> CommandResult {
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    let mut wait_for_signal =
+        async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
+    tracing::info!(
+        version = env!("CARGO_PKG_VERSION"),
+        node = %identity.membership.node_id,
+        address = %config.listen_address,
+        api_address = %config.http.listen_address,
+        "starting"
+    );
+    let server = HttpServer::bind(&config.http, &identity).await?;
+    let node: Arc<Node> = tokio::select! {
+        node = Node::start(platform, config, identity) => node?,
+        () = wait_for_signal() => return Ok(ExitStatus::Success),
+    };
+    server.attach_node(node.clone());
+    tracing::info!("started");
+    wait_for_signal().await;
+    tracing::info!("stopping");
+    if timeout(DRAIN_TIMEOUT, server.shut_down()).await.is_err() {
+        tracing::warn!(timeout = ?DRAIN_TIMEOUT, "abandoned the requests in progress");
+    }
+    timeout(SHUTDOWN_TIMEOUT, node.shut_down())
+        .await
+        .context("the components did not stop")?;
+    tracing::info!("stopped");
+    Ok(ExitStatus::Success)
+}

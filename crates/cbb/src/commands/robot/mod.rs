@@ -1,0 +1,34 @@
+//! `cbb robot`: one module per subcommand or group of them.
+
+mod invite;
+mod life_cycle;
+mod roster;
+
+use crate::context::Context;
+use crate::exit::CommandResult;
+
+/// Enroll and manage robots
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    Invite(invite::Arguments),
+    List(life_cycle::ListArguments),
+    Move(life_cycle::MoveArguments),
+    Revoke(life_cycle::RevokeArguments),
+    Retire(life_cycle::RetireArguments),
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    match arguments.command {
+        Command::Invite(arguments) => invite::run(arguments, context).await,
+        Command::List(arguments) => life_cycle::run_list(arguments, context).await,
+        Command::Move(arguments) => life_cycle::run_move(arguments, context).await,
+        Command::Revoke(arguments) => life_cycle::run_revoke(arguments, context).await,
+        Command::Retire(arguments) => life_cycle::run_retire(arguments, context).await,
+    }
+}

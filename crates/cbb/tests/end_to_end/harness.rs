@@ -1,0 +1,223 @@
+//! Starts clusters and runs `cbb` commands as a user does.
+
+use std::ffi::OsStr;
+use std::ops::Deref;
+use std::path::{Path, PathBuf};
+use std::process::Stdio;
+use std::sync::LazyLock;
+use std::time::Duration;
+
+use cbb_cluster::{ClusterOptions, LocalCluster};
+use serde_json::Value;
+use tempfile::TempDir;
+use tokio::io::AsyncWriteExt;
+use tokio::sync::{Semaphore, SemaphorePermit};
+use tokio::time::{Instant, sleep, timeout};
+
+/// The binary under test.
+pub const EXECUTABLE: &str = env!("CARGO_BIN_EXE_cbb");
+/// Ends a hung test; long enough for a loaded machine.
+const TEST_TIMEOUT: Duration = Duration::from_secs(180);
+const MAX_CONCURRENT_CLUSTERS: usize = 8;
+
+/// A finished command.
+#[derive(Debug)]
+pub struct Output {
+    pub status: i32,
+    pub stdout: String,
+    pub stderr: String,
+}
+
+impl Output {
+    /// Asserts exit status 0.
+    #[track_caller]
+    pub fn assert_success(self) -> Self {
+        assert_eq!(self.status, 0, "{self:#?}");
+        self
+    }
+
+    /// Asserts the exit status, and that stderr contains `expected_message`.
+    #[track_caller]
+    pub fn assert_error(self, expected_status: i32, expected_message: &str) -> Self {
+        assert_eq!(self.status, expected_status, "{self:#?}");
+        assert!(
+            self.stderr.contains(expected_message),
+            "{expected_message:?} not in {self:#?}"
+        );
+        self
+    }
+
+    /// Asserts exit status 0 and parses stdout as one JSON document.
+    #[track_caller]
+    pub fn parse_json(self) -> Value {
+        serde_json::from_str(&self.assert_success().stdout).unwrap()
+    }
+
+    /// Asserts exit status 0 and parses stdout as JSON Lines.
+    #[track_caller]
+    pub fn parse_json_lines(self) -> Vec<Value> {
+        let stdout = self.assert_success().stdout;
+        stdout
+            .lines()
+            .map(|line| serde_json::from_str(line).unwrap())
+            .collect()
+    }
+}
+
+/// A temporary working directory in which commands run, so that their paths can be relative.
+pub struct Workspace(TempDir);
+
+impl Workspace {
+    pub fn new() -> Self {
+        Self(TempDir::new().unwrap())
+    }
+
+    /// Returns the absolute path of `name` in the working directory.
+    pub fn get_path(&self, name: impl AsRef<Path>) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    /// Returns a `cbb` command whose `CBB_CONFIG` is `cluster/client.toml`, for tests that keep it running.
+    pub fn build_command(
+        &self,
+        arguments: impl IntoIterator<Item: AsRef<OsStr>>,
+    ) -> tokio::process::Command {
+        let mut command = tokio::process::Command::new(EXECUTABLE);
+        command
+            .args(arguments)
+            .current_dir(self.0.path())
+            .env("CBB_CONFIG", "cluster/client.toml");
+        command
+            .stdin(Stdio::piped())
+            .stdout(Stdio::piped())
+            .stderr(Stdio::piped())
+            .kill_on_drop(true);
+        command
+    }
+
+    /// Runs `cbb` with `command_line` split at whitespace.
+    pub async fn run(&self, command_line: &str) -> Output {
+        self.run_with_input(command_line.split_whitespace(), "")
+            .await
+    }
+
+    /// Runs `cbb` with `arguments`, and `input` on stdin.
+    pub async fn run_with_input(
+        &self,
+        arguments: impl IntoIterator<Item: AsRef<OsStr>>,
+        input: &str,
+    ) -> Output {
+        let mut command = self.build_command(arguments);
+        let mut child = command.spawn().unwrap();
+        let mut stdin = child.stdin.take().unwrap();
+        // A command that fails early closes stdin; its exit status tells.
+        let write_input = async move { drop(stdin.write_all(input.as_bytes()).await) };
+        let finished = timeout(TEST_TIMEOUT, async {
+            tokio::join!(child.wait_with_output(), write_input).0
+        })
+        .await;
+        let output = finished
+            .unwrap_or_else(|_| panic!("timeout of {command:?}"))
+            .unwrap();
+        Output {
+            status: output
+                .status
+                .code()
+                .unwrap_or_else(|| panic!("{command:?}: {output:?}")),
+            stdout: String::from_utf8_lossy(&output.stdout).into_owned(),
+            stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
+        }
+    }
+}
+
+/// Waits until few enough other tests run a cluster.
+pub async fn acquire_cluster_permit() -> SemaphorePermit<'static> {
+    static PERMITS: LazyLock<Semaphore> = LazyLock::new(|| Semaphore::new(MAX_CONCURRENT_CLUSTERS));
+    PERMITS.acquire().await.unwrap()
+}
+
+/// A [`Workspace`] with a running cluster in `cluster/` that has the site `plant`.
+/// Dropping it kills the nodes, prints their logs if the test failed, and fails the test if a node panicked.
+pub struct TestCluster {
+    pub nodes: LocalCluster,
+    workspace: Workspace,
+    _permit: SemaphorePermit<'static>,
+}
+
+impl TestCluster {
+    /// Starts three nodes.
+    pub async fn start() -> Self {
+        Self::start_with(3, "").await
+    }
+
+    /// Starts `node_count` nodes with the TOML text `node_settings` merged into their configuration.
+    pub async fn start_with(node_count: usize, node_settings: &str) -> Self {
+        let permit = acquire_cluster_permit().await;
+        let workspace = Workspace::new();
+        let mut options = ClusterOptions::new(EXECUTABLE, workspace.get_path("cluster"));
+        options.node_count = Some(node_count);
+        options.node_settings = format!("worker_threads = 2\n{node_settings}")
+            .parse()
+            .unwrap();
+        let nodes = LocalCluster::start(options)
+            .await
+            .unwrap_or_else(|error| panic!("{error}"));
+        let cluster = Self {
+            nodes,
+            workspace,
+            _permit: permit,
+        };
+        cluster.run("site create plant").await.assert_success();
+        cluster
+    }
+}
+
+impl Deref for TestCluster {
+    type Target = Workspace;
+
+    fn deref(&self) -> &Workspace {
+        &self.workspace
+    }
+}
+
+impl Drop for TestCluster {
+    fn drop(&mut self) {
+        for index in 0..self.nodes.node_count() {
+            let log =
+                std::fs::read_to_string(self.nodes.get_node_log_path(index)).unwrap_or_default();
+            if std::thread::panicking() {
+                eprintln!(
+                    "--- log of node {index} ---\n{}",
+                    self.nodes.read_node_log_tail(index).unwrap_or_default()
+                );
+            } else {
+                assert!(!log.contains("panicked"), "node {index} panicked:\n{log}");
+            }
+        }
+    }
+}
+
+/// Polls `probe` until it returns a value, and fails the test with `description` at the timeout.
+pub async fn wait_until<T>(description: &str, mut probe: impl AsyncFnMut() -> Option<T>) -> T {
+    let deadline = Instant::now() + TEST_TIMEOUT;
+    loop {
+        if let Some(value) = probe().await {
+            return value;
+        }
+        assert!(
+            Instant::now() < deadline,
+            "timeout while waiting until {description}"
+        );
+        sleep(Duration::from_millis(100)).await;
+    }
+}
+
+/// Returns the string `field` of each object in the JSON array `rows`.
+#[track_caller]
+pub fn list_field<'a>(rows: &'a Value, field: &str) -> Vec<&'a str> {
+    rows.as_array()
+        .unwrap()
+        .iter()
+        .map(|row| row[field].as_str().unwrap())
+        .collect()
+}
