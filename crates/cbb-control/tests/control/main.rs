@@ -1,0 +1,10 @@
+//! Runs the control plane on simulated time, disks and network.
+
+mod cluster;
+mod membership;
+mod network;
+mod outbox;
+mod random_faults;
+mod recovery;
+mod replication;
+mod storage;
