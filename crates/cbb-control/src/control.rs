@@ -144,6 +144,7 @@ impl Control {
             outbox,
             liveness: Default::default(),
             proposals: Default::default(),
+            snapshot_download: Default::default(),
             stats: Default::default(),
         });
         let control = Self { member, tasks };

@@ -175,6 +175,27 @@ impl Member {
         source: NodeId,
         offer: SnapshotOffer,
     ) -> Result<Vote, RpcError> {
+        let Ok(_download) = self.snapshot_download.try_lock() else {
+            return Err(RpcError::new("a snapshot is being installed"));
+        };
+        // Raft does not read a snapshot that is not ahead of the applied state.
+        let bytes = match offer.meta.last_log_id > self.store.get_log_id() {
+            true => self.download_snapshot(source, &offer).await?,
+            false => Bytes::new(),
+        };
+        let snapshot = Snapshot {
+            meta: offer.meta,
+            snapshot: bytes,
+        };
+        let response = self.raft.install_full_snapshot(offer.vote, snapshot).await;
+        Ok(response.map_err(RpcError::new)?.vote)
+    }
+
+    async fn download_snapshot(
+        &self,
+        source: NodeId,
+        offer: &SnapshotOffer,
+    ) -> Result<Bytes, RpcError> {
         let mut bytes = Vec::new();
         while (bytes.len() as u64) < offer.size {
             let request = ReadSnapshot {
@@ -192,19 +213,10 @@ impl Member {
                 "checksum mismatch in the snapshot from node {source}"
             )));
         }
-        let snapshot = Snapshot {
-            meta: offer.meta,
-            snapshot: bytes.into(),
-        };
-        let response = self
-            .raft
-            .install_full_snapshot(offer.vote, snapshot)
-            .await
-            .map_err(RpcError::new)?;
         self.stats
             .snapshots_received
             .fetch_add(1, Ordering::Relaxed);
-        Ok(response.vote)
+        Ok(bytes.into())
     }
 
     /// Keeps the transport's node table current, and the log short.

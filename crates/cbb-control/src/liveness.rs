@@ -8,6 +8,7 @@ use cbb_format::NodeId;
 use cbb_registry::Shards;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use openraft::async_runtime::WatchReceiver;
 use parking_lot::Mutex;
 use tokio::time::{Instant, MissedTickBehavior};
 
@@ -99,18 +100,21 @@ impl Member {
     pub async fn ping_peers(self: Arc<Self>) {
         let mut ticks = tokio::time::interval(PING_INTERVAL);
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
+        let mut leader_changes = self.raft.server_metrics();
         let mut pings = FuturesUnordered::new();
         let mut awaited = BTreeSet::new();
         let (mut shards, mut shard_peers) = (Shards::default(), BTreeSet::new());
         loop {
             tokio::select! {
-                biased;
-                Some(node) = pings.next() => {
-                    awaited.remove(&node);
-                    continue;
-                }
-                _ = ticks.tick() => {}
-            }
+                           biased;
+                           Some(node) = pings.next() => {
+                               awaited.remove(&node);
+                               continue;
+                           }
+                           _ = ticks.tick() => {}
+            // A new leader needs to know at once who is there.
+            Ok(()) = leader_changes.changed() => {}
+                       }
             let state = self.get_state();
             if !state.shards.ptr_eq(&shards) {
                 shards = state.shards.clone();

@@ -8,11 +8,11 @@ use cbb_format::NodeId;
 use cbb_platform::Platform;
 use cbb_registry::ControlState;
 use openraft::async_runtime::WatchReceiver;
-use openraft::{ReadPolicy, ServerState};
+use openraft::{Instant, ReadPolicy, ServerState};
 
 use crate::encoding::{decode, encode};
 use crate::journal::Journal;
-use crate::liveness::Liveness;
+use crate::liveness::{LIVENESS_TIMEOUT, Liveness};
 use crate::messages::{self, *};
 use crate::outbox::{LossDeclaration, Outbox};
 use crate::proposer::ProposalQueue;
@@ -37,6 +37,8 @@ pub(crate) struct Member {
     pub outbox: Arc<Journal<Outbox>>,
     pub liveness: Liveness,
     pub proposals: ProposalQueue,
+    /// Held while a peer's snapshot is downloaded and installed.
+    pub snapshot_download: tokio::sync::Mutex<()>,
     pub stats: Stats,
 }
 
@@ -53,13 +55,13 @@ impl Member {
 
     /// Whether this node is the leader and a majority has acknowledged that recently.
     pub fn is_leader(&self) -> bool {
-        use openraft::Instant;
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
-        metrics.state == ServerState::Leader
-            && metrics
-                .last_quorum_acked
-                .is_some_and(|time| time.elapsed() < crate::liveness::LIVENESS_TIMEOUT)
+        let is_sole_voter = metrics.membership_config.voter_ids().eq([self.id]);
+        let is_acknowledged = metrics
+            .last_quorum_acked
+            .is_some_and(|time| time.elapsed() < LIVENESS_TIMEOUT);
+        metrics.state == ServerState::Leader && (is_sole_voter || is_acknowledged)
     }
 
     /// Whether a leader is known and answers. It may still lack a majority.

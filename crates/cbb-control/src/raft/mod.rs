@@ -78,7 +78,7 @@ pub(crate) fn build_config() -> Config {
         heartbeat_interval: 200,
         election_timeout_min: 750,
         election_timeout_max: 1500,
-        install_snapshot_timeout: network::SNAPSHOT_TIMEOUT.as_millis() as u64,
+        install_snapshot_timeout: 10_000,
         snapshot_policy: SnapshotPolicy::LogsSinceLast(5000),
         max_in_snapshot_log_to_keep: 500,
         backoff: Some("50ms ...400ms".to_owned()),

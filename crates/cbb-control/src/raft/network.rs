@@ -19,10 +19,8 @@ use crate::messages::{self, Message, RpcError};
 use crate::recovery::VotingGate;
 use crate::transport::Transport;
 
-/// The timeout of a vote or an append.
+/// The timeout of every message. A download outlasts its snapshot offer, which the leader repeats.
 const RAFT_TIMEOUT: Duration = Duration::from_secs(3);
-/// The timeout for transferring and installing a snapshot.
-pub(crate) const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(120);
 
 /// Creates the connections of this node's Raft instance.
 #[derive(Clone)]
@@ -136,7 +134,7 @@ impl RaftNetworkV2<Types> for Connection {
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
-            response = self.call(offer, SNAPSHOT_TIMEOUT) => Ok(SnapshotResponse::new(response?)),
+            response = self.call(offer, RAFT_TIMEOUT) => Ok(SnapshotResponse::new(response?)),
         }
     }
 

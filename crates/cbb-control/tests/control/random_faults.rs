@@ -134,16 +134,16 @@ async fn repair_cluster(cluster: &mut Cluster, node_count: u32) {
 }
 
 fn run_seed(seed: u64) -> BTreeMap<u64, Vec<u8>> {
-    let runtime = tokio::runtime::Builder::new_current_thread()
-        .enable_time()
-        .start_paused(true)
-        .build()
-        .unwrap();
+    let mut builder = tokio::runtime::Builder::new_current_thread();
+    // Otherwise tokio wakes the receivers of a watch channel in a random order.
+    #[cfg(tokio_unstable)]
+    builder.rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()));
+    let runtime = builder.enable_time().start_paused(true).build().unwrap();
     let result = std::panic::catch_unwind(std::panic::AssertUnwindSafe(|| {
         runtime.block_on(run_schedule(seed))
     }));
     result.unwrap_or_else(|_| {
-        panic!("seed {seed} failed; replay: CBB_SEEDS={seed}..{} cargo test -p cbb-control random_faults", seed + 1)
+        panic!("seed {seed} failed; replay: RUSTFLAGS='--cfg tokio_unstable' CBB_SEEDS={seed}..{} cargo test -p cbb-control random_faults", seed + 1)
     })
 }
 
@@ -158,6 +158,7 @@ fn random_faults_lose_no_acknowledged_command() {
     }
 }
 
+#[cfg(tokio_unstable)]
 #[test]
 fn equal_seeds_give_equal_histories() {
     for seed in [3, 4] {

@@ -31,7 +31,8 @@ async fn lagging_voter_and_follower_catch_up_from_a_snapshot() {
         ..NewSite::new("mapped")
     });
     cluster.get_control(leader).propose(command).await.unwrap();
-    sleep_seconds(1).await;
+    // The leader purges its log once its last append to the isolated voter has timed out.
+    sleep_seconds(5).await;
     cluster.heal_network();
     cluster.assert_convergence().await;
     for id in lagging {
