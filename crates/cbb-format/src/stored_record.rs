@@ -115,13 +115,14 @@ impl RecordMetadata {
 
     /// Checks and parses the segment's prefix. `record` starts with this metadata.
     pub fn parse_segment_prefix(&self, record: &Bytes) -> Result<Segment, FormatError> {
-        Segment::parse_prefix(record.slice_ref(self.verify_prefix(record)?))
+        let segment = record.get(self.bytes.len()..).unwrap_or_default();
+        Segment::parse_prefix(record.slice_ref(self.verify_prefix(segment)?))
     }
 
-    fn verify_prefix<'a>(&self, record: &'a [u8]) -> Result<&'a [u8], FormatError> {
+    fn verify_prefix<'a>(&self, segment: &'a [u8]) -> Result<&'a [u8], FormatError> {
         const FIELD: &str = "record headers";
-        let prefix = record
-            .get(self.bytes.len()..self.get_length_without_payloads())
+        let prefix = segment
+            .get(..self.prefix_length as usize)
             .ok_or(FormatError::Truncated { field: FIELD })?;
         verify_checksum(FIELD, prefix, self.prefix_checksum)?;
         Ok(prefix)
@@ -206,15 +207,20 @@ impl StoredRecord {
 
     /// Parses the record at the start of `bytes` and verifies all its checksums. It shares their allocation.
     pub fn parse(bytes: &Bytes) -> Result<Self, FormatError> {
-        const FIELD: &str = "record payloads";
         let metadata = RecordMetadata::parse(bytes)?;
-        metadata.verify_prefix(bytes)?;
-        let end = metadata.get_record_length();
-        let payloads = bytes
-            .get(metadata.get_length_without_payloads()..end)
-            .ok_or(FormatError::Truncated { field: FIELD })?;
-        verify_checksum(FIELD, payloads, metadata.payloads_checksum)?;
+        let end = metadata.get_record_length().min(bytes.len());
         let segment = bytes.slice(metadata.bytes.len()..end);
+        Self::from_parts(metadata, segment)
+    }
+
+    /// Joins `metadata` and the `segment` that it describes, after verifying the segment's checksums.
+    pub fn from_parts(metadata: RecordMetadata, segment: Bytes) -> Result<Self, FormatError> {
+        const FIELD: &str = "record payloads";
+        let payloads = &segment[metadata.verify_prefix(&segment)?.len()..];
+        if payloads.len() != metadata.payloads_length as usize {
+            return Err(FormatError::Truncated { field: FIELD });
+        }
+        verify_checksum(FIELD, payloads, metadata.payloads_checksum)?;
         Ok(Self { metadata, segment })
     }
 

@@ -240,6 +240,35 @@ impl Summary {
         self.received_at = next.received_at;
         self.time_estimate = next.time_estimate;
         self.anchors.extend_from_slice(&next.anchors);
+        self.last_zone.clone_from(&next.last_zone);
+        self.add_contents(next);
+    }
+
+    /// Widens this summary to a bound on itself and `other`, which may be anywhere in the stream.
+    /// The sequence numbers, `hlc` values, `received_at`, flags, name sets and `bounds` then enclose
+    /// both. The result has no anchors, and its hashes do not imply a link.
+    pub fn enclose(&mut self, other: &Self) {
+        let (first_hlc, last_hlc) = (
+            self.first.hlc.min(other.first.hlc),
+            self.last.hlc.max(other.last.hlc),
+        );
+        if other.range.sequences.first < self.range.sequences.first {
+            self.range.sequences.first = other.range.sequences.first;
+            (self.range.previous_hash, self.first) = (other.range.previous_hash, other.first);
+        }
+        if other.range.sequences.last > self.range.sequences.last {
+            self.range.sequences.last = other.range.sequences.last;
+            (self.range.last_hash, self.last) = (other.range.last_hash, other.last);
+            self.time_estimate = other.time_estimate;
+            self.last_zone.clone_from(&other.last_zone);
+        }
+        (self.first.hlc, self.last.hlc) = (first_hlc, last_hlc);
+        self.received_at = self.received_at.max(other.received_at);
+        self.anchors.clear();
+        self.add_contents(other);
+    }
+
+    fn add_contents(&mut self, next: &Self) {
         self.flags.insert_if(true, next.flags);
         self.citation_count += next.citation_count;
         self.max_unmerged_hlc = self.max_unmerged_hlc.max(next.max_unmerged_hlc);
@@ -254,7 +283,6 @@ impl Summary {
                 insert_names(set, other.iter().copied());
             }
         }
-        self.last_zone.clone_from(&next.last_zone);
         self.bounds = BoundingBox::union(self.bounds, next.bounds);
     }
 }

@@ -12,10 +12,24 @@ pub const DIRECT_IO_ALIGNMENT: usize = 4096;
 pub enum OpenMode {
     /// An existing file, for reading.
     Read,
+    /// As `Read`, bypassing the page cache. All I/O must be aligned to [`DIRECT_IO_ALIGNMENT`].
+    ReadDirect,
     /// For reading and writing; created if it is missing, and never truncated.
     Write,
     /// As `Write`, bypassing the page cache. All I/O must be aligned to [`DIRECT_IO_ALIGNMENT`].
     WriteDirect,
+}
+
+impl OpenMode {
+    /// Whether the file can be written, and is created if it is missing.
+    pub fn is_writable(self) -> bool {
+        matches!(self, Self::Write | Self::WriteDirect)
+    }
+
+    /// Whether I/O bypasses the page cache.
+    pub fn is_direct(self) -> bool {
+        matches!(self, Self::ReadDirect | Self::WriteDirect)
+    }
 }
 
 /// An open file.

@@ -175,7 +175,7 @@ impl MemoryFile {
     fn check_alignment(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let is_aligned = (bytes.as_ptr() as usize | bytes.len() | offset as usize)
             .is_multiple_of(DIRECT_IO_ALIGNMENT);
-        if self.mode == OpenMode::WriteDirect && !is_aligned {
+        if self.mode.is_direct() && !is_aligned {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidInput,
                 "direct I/O is not aligned",
@@ -186,7 +186,7 @@ impl MemoryFile {
 
     /// Starts a modification after which the file has at least `length` bytes.
     fn extend_to(&self, length: u64) -> io::Result<MutexGuard<'_, Contents>> {
-        if self.mode == OpenMode::Read {
+        if !self.mode.is_writable() {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
         let available_bytes = self
@@ -255,8 +255,8 @@ impl File for MemoryFile {
 
 impl FileSystem for MemoryFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
-        let mut disk = self.begin_operation(mode != OpenMode::Read)?;
-        let inode = if mode == OpenMode::Read {
+        let mut disk = self.begin_operation(mode.is_writable())?;
+        let inode = if !mode.is_writable() {
             disk.files.get(path).ok_or(io::ErrorKind::NotFound)?.clone()
         } else {
             disk.check_directory(path.parent().unwrap_or(path))?;

@@ -46,8 +46,8 @@ impl File for fs::File {
 
 impl FileSystem for SystemFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
-        let is_writable = mode != OpenMode::Read;
-        let flags = if mode == OpenMode::WriteDirect {
+        let is_writable = mode.is_writable();
+        let flags = if mode.is_direct() {
             OFlags::DIRECT
         } else {
             OFlags::empty()

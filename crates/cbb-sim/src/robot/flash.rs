@@ -77,7 +77,7 @@ impl FileSystem for Flash {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut files = self.0.lock();
         Ok(match mode {
-            OpenMode::Read => files.get(path).ok_or(io::ErrorKind::NotFound)?.clone(),
+            OpenMode::Read | OpenMode::ReadDirect => files.get(path).ok_or(io::ErrorKind::NotFound)?.clone(),
             OpenMode::Write | OpenMode::WriteDirect => {
                 files.entry(path.to_owned()).or_default().clone()
             }

@@ -1,0 +1,106 @@
+//! The nodes of the search trees.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_format::{SequenceRange, Summary, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::block::Block;
+use crate::directory::Location;
+use crate::ranges::Layer;
+
+/// The children of one entry, or the roots of one index file.
+pub(crate) type Page = Arc<[Entry]>;
+
+/// What an entry points to.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Target {
+    /// A block in a data file.
+    Block { layer: Layer, metadata_length: u32 },
+    /// A page in an index file.
+    Page,
+}
+
+/// The summary and location of a block, or of everything below a page.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Entry {
+    pub summary: Summary,
+    pub times: TimeBounds,
+    /// The encoded seal of a block's last entry, or nothing. It proves where a robot was, so a
+    /// query reads no block of the robots that were elsewhere.
+    pub final_seal: Bytes,
+    pub target: Target,
+    pub location: Location,
+}
+
+/// The proven times by which a window is located.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct TimeBounds {
+    /// The earliest receipt of a block that has an anchor.
+    pub earliest_anchor_receipt: Timestamp,
+    /// The highest lower bound that a beacon proves.
+    pub latest_beacon: Timestamp,
+}
+
+impl TimeBounds {
+    pub fn new(block: &Summary) -> Self {
+        let beacons = block.anchors.iter().map(|anchor| anchor.proven_earliest);
+        Self {
+            earliest_anchor_receipt: match block.anchors.is_empty() {
+                true => Timestamp::MAX,
+                false => block.received_at,
+            },
+            latest_beacon: beacons.max().unwrap_or(Timestamp::MIN),
+        }
+    }
+}
+
+impl Entry {
+    /// Creates the entry of `block`, which is stored at `location`.
+    pub fn for_block(block: &Block, location: Location) -> Self {
+        Self {
+            summary: block.summary.clone(),
+            times: TimeBounds::new(&block.summary),
+            final_seal: block.encode_final_seal(),
+            target: Target::Block {
+                layer: block.layer,
+                metadata_length: block.metadata_length as u32,
+            },
+            location,
+        }
+    }
+
+    /// Creates the parent of `children`, which are stored at `location` and are not empty.
+    pub fn for_page(children: &[Entry], location: Location) -> Self {
+        let (mut summary, mut times) = (children[0].summary.clone(), children[0].times);
+        summary.anchors = Vec::new();
+        for child in &children[1..] {
+            summary.enclose(&child.summary);
+            times = TimeBounds {
+                earliest_anchor_receipt: (times.earliest_anchor_receipt)
+                    .min(child.times.earliest_anchor_receipt),
+                latest_beacon: times.latest_beacon.max(child.times.latest_beacon),
+            };
+        }
+        Self {
+            summary,
+            times,
+            final_seal: Bytes::new(),
+            target: Target::Page,
+            location,
+        }
+    }
+
+    pub fn get_sequences(&self) -> SequenceRange {
+        self.summary.range.sequences
+    }
+
+    /// Returns the layer, unless the entry may span several.
+    pub fn get_layer(&self) -> Option<Layer> {
+        match self.target {
+            Target::Block { layer, .. } => Some(layer),
+            Target::Page => None,
+        }
+    }
+}

@@ -1,0 +1,12 @@
+//! One search tree per stream, spread over immutable index files.
+//!
+//! A data file's index has level 0. Merging indexes writes one page per stream that holds their
+//! roots, and leaves the pages below where they are, so its cost does not depend on their size.
+
+mod entry;
+mod file;
+mod search;
+
+pub(crate) use entry::{Entry, Page, Target};
+pub(crate) use file::{IndexFile, read_all_entries, read_index, read_page, write_index};
+pub(crate) use search::{Interrupt, Node, Order, Search, Snapshot};

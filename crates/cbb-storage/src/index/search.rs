@@ -1,0 +1,240 @@
+//! Ordered traversal of one stream's blocks, in memory and in all indexes.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use cbb_format::{SequenceRange, StreamKey, Summary};
+
+use super::entry::TimeBounds;
+use super::{Entry, Page, Target, read_page};
+use crate::block::Block;
+use crate::catalog::Catalog;
+use crate::directory::{FileId, Location};
+use crate::error::ReadError;
+use crate::ranges::Layer;
+use crate::shared::Shared;
+
+/// An entry of an index or of an unindexed bulk file, or a block of the memtable.
+#[derive(Debug, Clone)]
+pub(crate) enum Node {
+    Stored(Page, usize),
+    Memory(Arc<Block>),
+}
+
+impl Node {
+    pub fn get_entry(&self) -> Option<&Entry> {
+        match self {
+            Self::Stored(page, index) => Some(&page[*index]),
+            Self::Memory(_) => None,
+        }
+    }
+
+    pub fn get_summary(&self) -> &Summary {
+        match self {
+            Self::Stored(page, index) => &page[*index].summary,
+            Self::Memory(block) => &block.summary,
+        }
+    }
+
+    pub fn get_sequences(&self) -> SequenceRange {
+        self.get_summary().range.sequences
+    }
+
+    pub fn get_times(&self) -> TimeBounds {
+        match self {
+            Self::Stored(page, index) => page[*index].times,
+            Self::Memory(block) => TimeBounds::new(&block.summary),
+        }
+    }
+
+    /// Returns the layer, unless the node may span several.
+    pub fn get_layer(&self) -> Option<Layer> {
+        match self {
+            Self::Stored(page, index) => page[*index].get_layer(),
+            Self::Memory(block) => Some(block.layer),
+        }
+    }
+
+    /// Whether the node may have blocks of `branch`. `None` stands for any branch.
+    pub fn matches_branch(&self, branch: Option<u32>) -> bool {
+        (branch.zip(self.get_layer())).is_none_or(|(branch, layer)| layer.branch == branch)
+    }
+}
+
+/// The durable blocks of one stream at one moment.
+#[derive(Clone)]
+pub(crate) struct Snapshot {
+    pub stream: StreamKey,
+    pub catalog: Arc<Catalog>,
+    /// The blocks that are in no index yet.
+    pub recent: Vec<Node>,
+    /// The branches that hold a record.
+    pub branches: smallvec::SmallVec<[u32; 2]>,
+}
+
+/// Why a search did not finish.
+#[derive(Debug)]
+pub(crate) enum Interrupt {
+    /// A page is not cached, and the search must not block.
+    WouldBlock,
+    Unreadable(FileId, ReadError),
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Order {
+    /// By first sequence number.
+    Ascending,
+    /// By last sequence number.
+    Descending,
+}
+
+/// Searches one snapshot.
+pub(crate) struct Search<'a> {
+    shared: &'a Shared,
+    pub snapshot: &'a Snapshot,
+    can_block: bool,
+    /// Whether to visit blocks that a higher generation has replaced.
+    pub includes_obsolete: bool,
+}
+
+impl<'a> Search<'a> {
+    pub fn new(shared: &'a Shared, snapshot: &'a Snapshot, can_block: bool) -> Self {
+        Self {
+            shared,
+            snapshot,
+            can_block,
+            includes_obsolete: false,
+        }
+    }
+
+    fn load_page(&self, location: Location) -> Result<Page, Interrupt> {
+        let key = (self.snapshot.catalog.rebuild_count, location);
+        if let Some(page) = self.shared.page_cache.get(&key) {
+            return Ok(page);
+        }
+        if !self.can_block {
+            return Err(Interrupt::WouldBlock);
+        }
+        let page = read_page(&self.shared.directory, location)
+            .and_then(|page| {
+                let is_expected = |entry: &Entry| entry.summary.stream == self.snapshot.stream;
+                match page.iter().all(is_expected) {
+                    true => Ok(page),
+                    false => Err(ReadError::damaged("a page belongs to another stream")),
+                }
+            })
+            .map_err(|error| Interrupt::Unreadable(location.file, error))?;
+        let weight = size_of_val(&*page) + location.length as usize / 2;
+        self.shared.page_cache.insert(key, page.clone(), weight);
+        Ok(page)
+    }
+
+    fn is_visible(&self, entry: &Entry) -> bool {
+        let manifest = &self.snapshot.catalog.manifest;
+        manifest.is_present(entry) && (self.includes_obsolete || !manifest.is_obsolete(entry))
+    }
+
+    /// Passes the blocks that overlap `sequences` and satisfy `predicate` to `visit_block`, until it
+    /// breaks. A page is skipped if its entry does not satisfy `predicate`.
+    pub fn visit(
+        &self,
+        sequences: SequenceRange,
+        order: Order,
+        predicate: impl Fn(&Node) -> bool,
+        mut visit_block: impl FnMut(Node) -> ControlFlow<()>,
+    ) -> Result<(), Interrupt> {
+        let mut queue = NodeQueue {
+            order,
+            keys: BinaryHeap::new(),
+            nodes: Vec::new(),
+        };
+        let overlaps = |summary: &Summary| summary.range.sequences.intersect(&sequences).is_some();
+        let offer_entry = |queue: &mut NodeQueue, page: &Page, index: usize| {
+            if overlaps(&page[index].summary) {
+                let node = Node::Stored(page.clone(), index);
+                if predicate(&node) && self.is_visible(&page[index]) {
+                    queue.push(node);
+                }
+            }
+        };
+        let stream = &self.snapshot.stream;
+        for roots in self.snapshot.catalog.roots.values() {
+            if let Ok(index) = roots.binary_search_by(|entry| entry.summary.stream.cmp(stream)) {
+                offer_entry(&mut queue, roots, index);
+            }
+        }
+        for node in &self.snapshot.recent {
+            if overlaps(node.get_summary()) && predicate(node) {
+                queue.push(node.clone());
+            }
+        }
+        while let Some(node) = queue.pop() {
+            match node.get_entry() {
+                Some(entry) if entry.target == Target::Page => {
+                    let page = self.load_page(entry.location)?;
+                    (0..page.len()).for_each(|index| offer_entry(&mut queue, &page, index));
+                }
+                _ => {
+                    if visit_block(node).is_break() {
+                        break;
+                    }
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the first block in `order` that [`Search::visit`] would pass on.
+    pub fn find(
+        &self,
+        sequences: SequenceRange,
+        order: Order,
+        predicate: impl Fn(&Node) -> bool,
+    ) -> Result<Option<Node>, Interrupt> {
+        let mut found = None;
+        self.visit(sequences, order, predicate, |node| {
+            found = Some(node);
+            ControlFlow::Break(())
+        })?;
+        Ok(found)
+    }
+
+    /// Returns all blocks that [`Search::visit`] would pass on, in ascending order.
+    pub fn collect(
+        &self,
+        sequences: SequenceRange,
+        predicate: impl Fn(&Node) -> bool,
+    ) -> Result<Vec<Node>, Interrupt> {
+        let mut nodes = Vec::new();
+        self.visit(sequences, Order::Ascending, predicate, |node| {
+            nodes.push(node);
+            ControlFlow::Continue(())
+        })?;
+        Ok(nodes)
+    }
+}
+
+/// A priority queue of nodes. A parent's range encloses its children's, so blocks leave in order.
+struct NodeQueue {
+    order: Order,
+    keys: BinaryHeap<Reverse<(u64, usize)>>,
+    nodes: Vec<Option<Node>>,
+}
+
+impl NodeQueue {
+    fn push(&mut self, node: Node) {
+        let key = match self.order {
+            Order::Ascending => node.get_sequences().first,
+            Order::Descending => !node.get_sequences().last,
+        };
+        self.keys.push(Reverse((key, self.nodes.len())));
+        self.nodes.push(Some(node));
+    }
+
+    fn pop(&mut self) -> Option<Node> {
+        let Reverse((_, index)) = self.keys.pop()?;
+        self.nodes[index].take()
+    }
+}

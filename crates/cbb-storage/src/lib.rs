@@ -1,0 +1,41 @@
+//! A node's [`Store`]: a grow-only set of verified segments, keyed by stream.
+//!
+//! Small live records are committed to a write-ahead log, collected in memory and flushed to a data
+//! file of per-stream blocks. Backlog records are committed straight to a data file. Each data file
+//! then gains an index, and indexes are merged into one search tree per stream. `docs/storage.md`
+//! describes the files.
+
+mod block;
+mod branching;
+mod buffer_pool;
+mod cache;
+mod catalog;
+mod config;
+mod directory;
+mod error;
+mod flush;
+mod frame;
+mod garbage;
+mod index;
+mod insert;
+mod locate;
+mod log_writer;
+mod ranges;
+mod read;
+mod recovery;
+mod repair;
+mod scrub;
+mod shared;
+mod stats;
+mod store;
+mod streams;
+
+pub use branching::Fork;
+pub use config::StoreConfig;
+pub use error::{DamageKind, DamageReport, StoreError};
+pub use insert::{InsertOutcome, Priority};
+pub use read::RecordPage;
+pub use scrub::ScrubProgress;
+pub use stats::{DiskHealth, StoreStats};
+pub use store::Store;
+pub use streams::StreamStatus;

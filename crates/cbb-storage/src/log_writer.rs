@@ -1,0 +1,309 @@
+//! Group commit. Lane 0 writes the write-ahead log, and the others write bulk files.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+
+use cbb_format::{ChainRange, StoredRecord};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::block::{Block, RecordBytes, group_records, split_record};
+use crate::buffer_pool::BufferPool;
+use crate::directory::{FileId, FileKind, WritableFile};
+use crate::flush::index_log;
+use crate::frame::{Frame, TARGET_FRAME_BYTES, encode_frame};
+use crate::index::Entry;
+use crate::ranges::Layer;
+use crate::shared::{OpenLog, Shared, State};
+use crate::{Priority, StoreError};
+
+/// Two bulk lanes keep the disk busy while one of them copies or syncs.
+pub(crate) const LANE_COUNT: usize = 3;
+const LIVE_LANE: usize = 0;
+/// Bulk records wait this many commit intervals for a full frame.
+const BULK_INTERVAL_FACTOR: u32 = 3;
+
+pub(crate) struct QueuedRecord {
+    /// The slot of the record's stream.
+    pub slot: usize,
+    pub layer: Layer,
+    pub record: StoredRecord,
+}
+
+/// The records that wait for one lane's writer.
+#[derive(Default)]
+pub(crate) struct LaneQueue {
+    pub records: VecDeque<QueuedRecord>,
+    pub queued_bytes: usize,
+    /// The number of records ever queued.
+    pub submitted_count: u64,
+    pub is_urgent: bool,
+}
+
+impl LaneQueue {
+    /// Whether the queue must be written without waiting for the commit interval.
+    pub fn is_due(&self) -> bool {
+        self.is_urgent || self.queued_bytes >= TARGET_FRAME_BYTES
+    }
+
+    fn take_batch(&mut self) -> Vec<QueuedRecord> {
+        let (mut batch, mut length) = (Vec::with_capacity(self.records.len().min(4096)), 0);
+        while length < TARGET_FRAME_BYTES
+            && let Some(queued) = self.records.pop_front()
+        {
+            length += queued.record.get_length();
+            batch.push(queued);
+        }
+        self.queued_bytes -= length;
+        self.is_urgent &= !self.records.is_empty();
+        batch
+    }
+}
+
+/// Returns the lane for an insert. The second bulk lane takes only what overflows the first, so
+/// that frames stay large.
+pub(crate) fn choose_lane(lanes: &[LaneQueue; LANE_COUNT], priority: Priority) -> usize {
+    let first_bytes = lanes[1].queued_bytes;
+    match priority {
+        Priority::Live => LIVE_LANE,
+        Priority::Bulk
+            if first_bytes >= TARGET_FRAME_BYTES && lanes[2].queued_bytes < first_bytes =>
+        {
+            2
+        }
+        Priority::Bulk => 1,
+    }
+}
+
+/// The file that a lane appends to.
+struct CurrentLog {
+    file: Arc<WritableFile>,
+    length: u64,
+    deadline: Instant,
+}
+
+struct LogWriter {
+    shared: Arc<Shared>,
+    lane: usize,
+    kind: FileKind,
+    log: Option<CurrentLog>,
+    pool: Arc<Mutex<BufferPool>>,
+    next_commit: Instant,
+}
+
+/// Writes the records of `lane` until the store fails or closes.
+pub(crate) async fn run_log_writer(shared: Arc<Shared>, lane: usize) {
+    let mut writer = LogWriter {
+        shared,
+        lane,
+        kind: if lane == LIVE_LANE {
+            FileKind::Log
+        } else {
+            FileKind::Data
+        },
+        log: None,
+        pool: Arc::default(),
+        next_commit: Instant::now(),
+    };
+    loop {
+        if let Err(error) = writer.run_step().await {
+            return writer.shared.fail(error);
+        }
+    }
+}
+
+impl LogWriter {
+    async fn run_step(&mut self) -> Result<(), StoreError> {
+        let (is_empty, is_due, flush_through) = {
+            let state = self.shared.state.lock();
+            let queue = &state.lanes[self.lane];
+            (
+                queue.records.is_empty(),
+                queue.is_due(),
+                state.flush_through,
+            )
+        };
+        let (now, config) = (Instant::now(), &self.shared.config);
+        let (max_length, interval) = match self.lane {
+            LIVE_LANE => (config.memtable_bytes, config.commit_interval),
+            _ => (
+                config.bulk_file_bytes,
+                config.commit_interval * BULK_INTERVAL_FACTOR,
+            ),
+        };
+        let is_finished = |log: &mut CurrentLog| {
+            log.length >= max_length || now >= log.deadline || log.file.id <= flush_through
+        };
+        if let Some(log) = self.log.take_if(is_finished) {
+            (self.shared.tasks).spawn(index_log(self.shared.clone(), log.file.id));
+        }
+        if !is_empty && (is_due || now >= self.next_commit) {
+            self.next_commit = now + interval;
+            return self.commit_batch().await;
+        }
+        let wakeup = self.shared.lane_wakeups[self.lane].notified();
+        match (is_empty, &self.log) {
+            (true, None) => wakeup.await,
+            (true, Some(log)) => drop(tokio::time::timeout_at(log.deadline, wakeup).await),
+            (false, _) => drop(tokio::time::timeout_at(self.next_commit, wakeup).await),
+        }
+        Ok(())
+    }
+
+    /// Bounds memory and restart time. Bulk lanes yield the disk to a memtable flush that is late.
+    fn can_write(&self, state: &State) -> bool {
+        let iter_logs = |kind| state.open_logs.values().filter(move |log| log.kind == kind);
+        let live_bytes: u64 = iter_logs(FileKind::Log).map(|log| log.length).sum();
+        let memtable_bytes = self.shared.config.memtable_bytes;
+        match self.lane {
+            LIVE_LANE => self.log.is_some() || iter_logs(FileKind::Log).count() < 2,
+            _ => {
+                (iter_logs(FileKind::Log).count() < 2 || live_bytes < memtable_bytes * 8 / 5)
+                    && (self.log.is_some() || iter_logs(FileKind::Data).count() < 2 * LANE_COUNT)
+            }
+        }
+    }
+
+    async fn create_log(&self) -> Result<CurrentLog, StoreError> {
+        let (shared, kind) = (&self.shared, self.kind);
+        let mut log = OpenLog {
+            kind,
+            is_created: false,
+            length: 0,
+        };
+        let (id, spare) = {
+            let mut state = shared.state.lock();
+            let id = shared.allocate_file_id(&mut state);
+            state.open_logs.insert(id, log);
+            (id, state.spare_log.take_if(|_| kind == FileKind::Log))
+        };
+        let create = move |shared: &Shared| {
+            let directory = &shared.directory;
+            if let Some(spare) = spare {
+                // If the rename fails, a new file is created, and the next start removes the spare.
+                let paths = [spare, id].map(|id| directory.get_path(id, kind));
+                let _ = directory.file_system.rename(&paths[0], &paths[1]);
+            }
+            let file = directory.open_writable(id, kind)?;
+            directory.sync()?;
+            Ok(file)
+        };
+        let file = shared.retry_while_full(|| shared.try_write(create)).await?;
+        log.is_created = true;
+        shared.state.lock().open_logs.insert(id, log);
+        Ok(CurrentLog {
+            file: Arc::new(file),
+            length: 0,
+            deadline: Instant::now() + shared.config.max_log_age,
+        })
+    }
+
+    async fn commit_batch(&mut self) -> Result<(), StoreError> {
+        let shared = self.shared.clone();
+        (shared.retry_while_stalled(|state| self.can_write(state))).await?;
+        let mut log = match self.log.take() {
+            Some(log) => log,
+            None => self.create_log().await?,
+        };
+        let records = shared.state.lock().lanes[self.lane].take_batch();
+        let batch = Arc::new(Batch::new(records, self.lane));
+        let offset = log.length;
+        let write_frame = || {
+            let (batch, file, pool) = (batch.clone(), log.file.clone(), self.pool.clone());
+            shared.try_write(move |_| {
+                let frame = encode_frame(file.id, offset, batch.blocks.iter(), &mut pool.lock());
+                file.write(&frame.bytes, offset)?;
+                file.sync()?;
+                Ok(frame)
+            })
+        };
+        let frame = shared.retry_while_full(write_frame).await?;
+        log.length += frame.bytes.len() as u64;
+        let batch = Arc::into_inner(batch).expect("the finished job has dropped its reference");
+        let record_count = batch.ranges.len() as u64;
+        batch.publish(&shared, self.lane, log.file.id, offset, frame);
+        shared.lane_progress[self.lane].send_modify(|count| *count += record_count);
+        self.log = Some(log);
+        Ok(())
+    }
+}
+
+/// The contents of one frame.
+struct Batch {
+    blocks: Vec<Block>,
+    /// The stream slot, layer and range of each record.
+    ranges: Vec<(usize, Layer, ChainRange)>,
+}
+
+impl Batch {
+    /// Makes each live record a block of its own, and groups consecutive bulk records.
+    fn new(mut records: Vec<QueuedRecord>, lane: usize) -> Self {
+        let ranges = (records.iter())
+            .map(|queued| (queued.slot, queued.layer, queued.record.get_summary().range))
+            .collect();
+        let blocks = if lane == LIVE_LANE {
+            let create_block = |queued: QueuedRecord| {
+                let (summary, bytes) = split_record(queued.record);
+                Block::new(summary, queued.layer, bytes)
+            };
+            records.into_iter().map(create_block).collect()
+        } else {
+            records.sort_by_cached_key(|queued| {
+                (
+                    queued.slot,
+                    queued.layer,
+                    queued.record.get_summary().range.sequences,
+                )
+            });
+            group_records(
+                records
+                    .into_iter()
+                    .map(|queued| (queued.layer, queued.record)),
+            )
+        };
+        Self { blocks, ranges }
+    }
+
+    /// Makes the records visible to readers, now that `frame` is synced at `offset` of `log`.
+    fn publish(self, shared: &Shared, lane: usize, log: FileId, offset: u64, frame: Frame) {
+        let byte_count: u64 = self.blocks.iter().map(|block| block.length as u64).sum();
+        let (mut live_records, mut bulk_entries) = (Vec::new(), Vec::new());
+        for (block, location) in self.blocks.into_iter().zip(frame.locations) {
+            if lane == LIVE_LANE {
+                // The memtable refers to the frame, and so releases the caller's buffers.
+                let start = (location.offset - offset) as usize;
+                let mut segment = frame.bytes.slice(start..start + block.length);
+                let metadata = segment.split_to(block.metadata_length);
+                live_records.push((block.summary, RecordBytes { metadata, segment }));
+            } else {
+                shared.cache_metadata(location, block.encode_metadata());
+                bulk_entries.push(Entry::for_block(&block, location));
+            }
+        }
+        let mut guard = shared.state.lock();
+        let state = &mut *guard;
+        state.version += 1;
+        let mut live_records = live_records.into_iter();
+        for (slot, layer, range) in &self.ranges {
+            let stream = &mut state.streams.slots[*slot];
+            stream.confirm(layer.branch, range);
+            if let Some((summary, record)) = live_records.next() {
+                stream.add_live_record(log, *layer, summary, record, state.version);
+            }
+            state.stats.inserted_entries += range.sequences.get_count();
+        }
+        for entry in bulk_entries {
+            (state.streams.get_or_create(&entry.summary.stream))
+                .add_bulk_block(entry, state.version);
+        }
+        let length = offset + frame.bytes.len() as u64;
+        state
+            .open_logs
+            .entry(log)
+            .and_modify(|log| log.length = length);
+        state.pending_bytes[lane.min(1)] -= byte_count;
+        state.stats.inserted_records += self.ranges.len() as u64;
+        state.stats.inserted_bytes += byte_count;
+        state.stats.commit_count += 1;
+    }
+}

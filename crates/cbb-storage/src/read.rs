@@ -1,0 +1,298 @@
+//! Reads records. Every byte is checked before it is returned.
+
+use std::ops::ControlFlow;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
+use cbb_format::{FormatError, RecordMetadata, SequenceRange, StoredRecord, StreamKey, Summary};
+use futures::future::join_all;
+
+use crate::StoreError;
+use crate::block::{parse_metadata, parse_records};
+use crate::directory::{FileKind, Location};
+use crate::error::ReadError;
+use crate::index::{Entry, Interrupt, Node, Order, Search, Target};
+use crate::ranges::Branch;
+use crate::shared::Shared;
+
+/// How often an operation starts again because files were replaced under it.
+const MAX_ATTEMPTS: usize = 16;
+/// The blocking jobs among which one read divides its blocks.
+const MAX_JOBS_PER_READ: usize = 4;
+/// Blocks in memory are decoded on the caller's thread up to this size.
+const MAX_INLINE_BYTES: usize = 128 << 10;
+
+/// Part of a stream, in ascending order of range.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct RecordPage<T = StoredRecord> {
+    /// Whole records, so they may extend past the requested range and overlap each other.
+    pub records: Vec<T>,
+    /// Where to continue, if the size limit ended the page early.
+    pub next_sequence: Option<u64>,
+}
+
+/// What is read of each record: all of it, or its metadata.
+pub(crate) trait RecordPart: Sized + Send + 'static {
+    const IS_METADATA: bool;
+
+    fn parse_block(bytes: &Bytes, metadata_length: usize) -> Result<Vec<Self>, FormatError>;
+
+    fn summary(&self) -> &Summary;
+}
+
+impl RecordPart for StoredRecord {
+    const IS_METADATA: bool = false;
+
+    fn parse_block(bytes: &Bytes, metadata_length: usize) -> Result<Vec<Self>, FormatError> {
+        parse_records(bytes, metadata_length)
+    }
+
+    fn summary(&self) -> &Summary {
+        self.get_summary()
+    }
+}
+
+impl RecordPart for RecordMetadata {
+    const IS_METADATA: bool = true;
+
+    fn parse_block(bytes: &Bytes, _: usize) -> Result<Vec<Self>, FormatError> {
+        parse_metadata(bytes)
+    }
+
+    fn summary(&self) -> &Summary {
+        &self.summary
+    }
+}
+
+fn get_metadata_length(node: &Node) -> usize {
+    match node {
+        Node::Memory(block) => block.metadata_length,
+        Node::Stored(page, index) => match page[*index].target {
+            Target::Block {
+                metadata_length, ..
+            } => metadata_length as usize,
+            Target::Page => 0,
+        },
+    }
+}
+
+fn get_read_length<T: RecordPart>(node: &Node) -> usize {
+    match node {
+        _ if T::IS_METADATA => get_metadata_length(node),
+        Node::Memory(block) => block.length,
+        Node::Stored(page, index) => page[*index].location.length as usize,
+    }
+}
+
+/// Parses the bytes of the block `node`, and checks that they are what the index describes.
+pub(crate) fn decode_block<T: RecordPart>(node: &Node, bytes: &Bytes) -> Result<Vec<T>, ReadError> {
+    let rows = T::parse_block(bytes, get_metadata_length(node)).map_err(ReadError::damaged)?;
+    let (expected, first, last) = (
+        node.get_summary(),
+        rows[0].summary(),
+        rows[rows.len() - 1].summary(),
+    );
+    if (
+        first.stream,
+        first.range.previous_hash,
+        last.range.last_hash,
+    ) != (
+        expected.stream,
+        expected.range.previous_hash,
+        expected.range.last_hash,
+    ) {
+        return Err(ReadError::damaged(
+            "the block holds other records than its index names",
+        ));
+    }
+    Ok(rows)
+}
+
+impl Shared {
+    /// Returns the bytes of `node` if they are in memory. Those of the memtable are copied, so that
+    /// a slow reader does not pin its large buffers.
+    fn get_cached_bytes<T: RecordPart>(&self, node: &Node) -> Option<Bytes> {
+        match node {
+            Node::Memory(block) if T::IS_METADATA => Some(block.encode_metadata()),
+            Node::Memory(block) => {
+                let mut bytes = BytesMut::with_capacity(block.length);
+                block.write(&mut bytes);
+                Some(bytes.freeze())
+            }
+            Node::Stored(page, index) if T::IS_METADATA => {
+                self.metadata_cache.get(&page[*index].location)
+            }
+            Node::Stored(..) => None,
+        }
+    }
+
+    /// Reads and checks one block. It blocks.
+    pub fn read_block<T: RecordPart>(&self, node: &Node) -> Result<Vec<T>, ReadError> {
+        if let Some(bytes) = self.get_cached_bytes::<T>(node) {
+            return decode_block(node, &bytes);
+        }
+        let location = node
+            .get_entry()
+            .expect("memtable blocks are cached")
+            .location;
+        let length = get_read_length::<T>(node) as u32;
+        let bytes = self
+            .directory
+            .read(FileKind::Data, Location { length, ..location })?;
+        let rows = decode_block(node, &bytes)?;
+        if T::IS_METADATA {
+            self.cache_metadata(location, Bytes::copy_from_slice(&bytes));
+        }
+        Ok(rows)
+    }
+
+    async fn read_blocks<T: RecordPart>(
+        self: &Arc<Self>,
+        nodes: &[Node],
+    ) -> Vec<Result<Vec<T>, ReadError>> {
+        if nodes.iter().map(get_read_length::<T>).sum::<usize>() <= MAX_INLINE_BYTES {
+            let decode = |node| Some(decode_block(node, &self.get_cached_bytes::<T>(node)?));
+            if let Some(results) = nodes.iter().map(decode).collect() {
+                return results;
+            }
+        }
+        let jobs = nodes
+            .chunks(nodes.len().div_ceil(MAX_JOBS_PER_READ).max(4))
+            .map(|chunk| {
+                let chunk = chunk.to_vec();
+                self.run_read(move |shared| {
+                    (chunk.iter().map(|node| shared.read_block(node))).collect::<Vec<_>>()
+                })
+            });
+        join_all(jobs).await.into_iter().flatten().collect()
+    }
+
+    /// Runs `operation` on a snapshot of `stream`: at once if the pages that it needs are cached,
+    /// otherwise as a blocking job. A damaged index is rebuilt on the way.
+    pub async fn search<T, F>(
+        self: &Arc<Self>,
+        stream: &StreamKey,
+        operation: F,
+    ) -> Result<T, StoreError>
+    where
+        T: Send + 'static,
+        F: Fn(&mut Search<'_>) -> Result<T, Interrupt> + Send + Sync + 'static,
+    {
+        let operation = Arc::new(operation);
+        for _ in 0..MAX_ATTEMPTS {
+            let snapshot = self.state.lock().take_snapshot(stream);
+            if let Ok(result) = operation(&mut Search::new(self, &snapshot, false)) {
+                return Ok(result);
+            }
+            let (operation, rebuild_count) = (operation.clone(), snapshot.catalog.rebuild_count);
+            let job = move |shared: &Self| operation(&mut Search::new(shared, &snapshot, true));
+            match self.run_read(job).await {
+                Ok(result) => return Ok(result),
+                Err(Interrupt::Unreadable(id, error)) => {
+                    self.repair_index(id, rebuild_count, error.into_reason()?)
+                        .await?;
+                }
+                Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
+            }
+        }
+        Err(describe_exhausted_attempts(stream))
+    }
+
+    async fn read_page<T: RecordPart>(
+        self: &Arc<Self>,
+        stream: &StreamKey,
+        branch: Option<Branch>,
+        sequences: SequenceRange,
+        max_bytes: usize,
+    ) -> Result<RecordPage<T>, StoreError> {
+        let select =
+            move |search: &mut Search<'_>| select_blocks::<T>(search, branch, sequences, max_bytes);
+        for _ in 0..MAX_ATTEMPTS {
+            let (nodes, next_sequence) = self.search(stream, select).await?;
+            let (mut records, mut failures) = (Vec::new(), Vec::<(Entry, ReadError)>::new());
+            for (node, result) in nodes.iter().zip(self.read_blocks::<T>(&nodes).await) {
+                match (result, node.get_entry()) {
+                    (Ok(rows), _) => records.extend(rows),
+                    (Err(error), Some(entry)) => failures.push((entry.clone(), error)),
+                    (Err(error), None) => {
+                        let reason = format!("a record in memory: {}", error.into_reason()?);
+                        return Err(StoreError::Corrupt { reason });
+                    }
+                }
+            }
+            if failures.is_empty() {
+                let last = next_sequence.map_or(sequences.last, |next| next - 1);
+                let sequences = SequenceRange::new(sequences.first, last);
+                records.retain(|row| {
+                    row.summary()
+                        .range
+                        .sequences
+                        .intersect(&sequences)
+                        .is_some()
+                });
+                if !records.is_sorted_by_key(|row| row.summary().range) {
+                    records.sort_by_cached_key(|row| row.summary().range);
+                }
+                records.dedup_by_key(|row| row.summary().range);
+                return Ok(RecordPage {
+                    records,
+                    next_sequence,
+                });
+            }
+            if let Some(report) = self.discard_blocks(failures).await?.pop() {
+                let reason = format!("{}: {}", report.path, report.reason);
+                return Err(StoreError::Corrupt { reason });
+            }
+        }
+        Err(describe_exhausted_attempts(stream))
+    }
+
+    pub async fn read_records(
+        self: &Arc<Self>,
+        stream: &StreamKey,
+        branch: Option<Branch>,
+        sequences: SequenceRange,
+        max_bytes: usize,
+    ) -> Result<RecordPage, StoreError> {
+        self.read_page(stream, branch, sequences, max_bytes).await
+    }
+
+    pub async fn read_metadata(
+        self: &Arc<Self>,
+        stream: &StreamKey,
+        branch: Option<Branch>,
+        sequences: SequenceRange,
+        max_bytes: usize,
+    ) -> Result<RecordPage<RecordMetadata>, StoreError> {
+        self.read_page(stream, branch, sequences, max_bytes).await
+    }
+}
+
+/// Returns the first blocks of `sequences` up to about `max_bytes`, and the first sequence number
+/// that they leave out.
+fn select_blocks<T: RecordPart>(
+    search: &Search<'_>,
+    branch: Option<Branch>,
+    sequences: SequenceRange,
+    max_bytes: usize,
+) -> Result<(Vec<Node>, Option<u64>), Interrupt> {
+    let (mut nodes, mut byte_count, mut next_sequence) = (Vec::<Node>::new(), 0, None);
+    let matches_branch = |node: &Node| node.matches_branch(branch);
+    search.visit(sequences, Order::Ascending, matches_branch, |node| {
+        let first = node.get_sequences().first;
+        let is_past = |taken: &Node| first > taken.get_sequences().first.max(sequences.first);
+        if byte_count >= max_bytes && nodes.last().is_some_and(is_past) {
+            next_sequence = Some(first);
+            return ControlFlow::Break(());
+        }
+        byte_count += get_read_length::<T>(&node);
+        nodes.push(node);
+        ControlFlow::Continue(())
+    })?;
+    Ok((nodes, next_sequence))
+}
+
+fn describe_exhausted_attempts(stream: &StreamKey) -> StoreError {
+    let reason = format!("the files of {stream:?} were unreadable in {MAX_ATTEMPTS} attempts");
+    StoreError::Corrupt { reason }
+}

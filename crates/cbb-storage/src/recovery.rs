@@ -1,0 +1,233 @@
+//! Restores the store's state from its directory. It reads the manifest, the roots of the unmerged
+//! indexes and the unindexed logs, and no other data.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use futures::future::try_join_all;
+
+use crate::block::split_record;
+use crate::catalog::{Catalog, Manifest};
+use crate::directory::{FileId, FileKind};
+use crate::error::ReadError;
+use crate::flush::{CatalogUpdate, Table, index_log};
+use crate::frame::{ScanResult, ScannedBlock, scan_file};
+use crate::index::{read_all_entries, read_index};
+use crate::repair::Repair;
+use crate::shared::{OpenLog, Shared};
+use crate::{DamageKind, DamageReport, StoreError};
+
+/// Loads the store, and starts indexing the logs that it replayed.
+pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(), StoreError> {
+    let (logs, complete_tables) = shared.try_write(Shared::load_catalog).await?;
+    for id in complete_tables {
+        adopt_table(shared, id).await?;
+    }
+    try_join_all(
+        logs.iter()
+            .map(|&id| shared.try_write(move |shared| shared.replay_log(id))),
+    )
+    .await?;
+    {
+        let mut guard = shared.state.lock();
+        let state = &mut *guard;
+        state.version = 1;
+        for key in state.catalog.manifest.streams.keys() {
+            state.streams.get_or_create_slot(key);
+        }
+        (state.streams.slots.iter_mut())
+            .for_each(|stream| stream.reload_ranges(&state.catalog.manifest, 1));
+    }
+    // This records the format version and any repair. A full disk must not prevent reading.
+    match CatalogUpdate::begin(shared).await.commit().await {
+        Ok(()) | Err(StoreError::DiskFull { .. }) => {}
+        Err(error) => return Err(error),
+    }
+    (logs.into_iter()).for_each(|id| shared.tasks.spawn(index_log(shared.clone(), id)));
+    Ok(())
+}
+
+/// Adds a table whose index was written after the last manifest.
+async fn adopt_table(shared: &Arc<Shared>, id: FileId) -> Result<(), StoreError> {
+    let read_table = move |shared: &Shared| {
+        Ok::<_, ReadError>(Table {
+            index: read_index(&shared.directory, id)?,
+            data_bytes: shared.directory.get_length(id, FileKind::Data)?,
+            entries: read_all_entries(&shared.directory, id)?,
+        })
+    };
+    let table = (shared.run_read(read_table).await).map_err(|error| match error.into_reason() {
+        Ok(reason) => StoreError::Corrupt { reason },
+        Err(error) => error,
+    })?;
+    let mut update = CatalogUpdate::begin(shared).await;
+    update
+        .catalog
+        .add_table(table.index, table.data_bytes, &table.entries);
+    match update.merge_indexes().await {
+        Ok(()) | Err(StoreError::DiskFull { .. }) => {}
+        Err(error) => return Err(error),
+    }
+    shared.state.lock().catalog = Arc::new(update.catalog);
+    Ok(())
+}
+
+impl Shared {
+    fn report_file(&self, kind: DamageKind, path: std::path::PathBuf, reason: String) {
+        self.report_damage(DamageReport {
+            kind,
+            path: path.display().to_string(),
+            reason,
+            ranges: Vec::new(),
+        });
+    }
+
+    /// Loads and repairs the catalog, and removes garbage. Returns the files that the manifest does
+    /// not index: those that must be replayed, and those that already have an intact index.
+    fn load_catalog(&self) -> Result<(Vec<FileId>, Vec<FileId>), StoreError> {
+        let directory = &self.directory;
+        (directory.file_system.create_directories(&directory.path))
+            .map_err(|error| StoreError::from_io(&directory.path, error))?;
+        let files: BTreeSet<(FileId, FileKind)> = directory.list_files()?.into_iter().collect();
+        let manifest = match Manifest::read(directory) {
+            Ok(manifest) => manifest,
+            Err(ReadError::Missing) if files.is_empty() => Manifest::default(),
+            Err(error) => {
+                let path = Manifest::get_path(directory);
+                self.report_file(DamageKind::Manifest, path, error.into_reason()?);
+                Manifest::default()
+            }
+        };
+        let (mut open_logs, mut complete_tables) = (BTreeMap::new(), Vec::new());
+        let ids: BTreeSet<FileId> = files.iter().map(|(id, _)| *id).collect();
+        for &id in &ids {
+            let exists = |kind| files.contains(&(id, kind));
+            let is_open = id > manifest.last_file_id || manifest.open_logs.contains_key(&id);
+            let kept_kinds: &[FileKind] = if manifest.files.contains_key(&id) {
+                &[FileKind::Data, FileKind::Index]
+            } else if !is_open || !(exists(FileKind::Log) || exists(FileKind::Data)) {
+                &[]
+            } else if exists(FileKind::Data) && read_all_entries(directory, id).is_ok() {
+                directory.open_writable(id, FileKind::Index)?.sync()?;
+                complete_tables.push(id);
+                // The log stays until a manifest lists the table; the next start removes it.
+                &FileKind::ALL
+            } else if exists(FileKind::Log) {
+                &[FileKind::Log]
+            } else {
+                &[FileKind::Data]
+            };
+            if let [kind] = *kept_kinds {
+                open_logs.insert(
+                    id,
+                    OpenLog {
+                        kind,
+                        is_created: true,
+                        length: 0,
+                    },
+                );
+            }
+            for kind in FileKind::ALL {
+                if exists(kind) && !kept_kinds.contains(&kind) {
+                    directory.remove_file(id, kind);
+                }
+            }
+        }
+        for (id, _) in
+            (manifest.open_logs.iter()).filter(|(id, exists)| **exists && !ids.contains(id))
+        {
+            let path = directory.get_path(*id, FileKind::Log);
+            self.report_file(
+                DamageKind::MissingFile,
+                path,
+                "the log or bulk file is missing".into(),
+            );
+        }
+        let last_file_id = manifest
+            .last_file_id
+            .max(ids.last().copied().unwrap_or_default());
+        let catalog = self.repair_missing_files(manifest, &files)?;
+        let available_bytes = self.read_available_bytes()?;
+        let mut state = self.state.lock();
+        state.stats.available_bytes = available_bytes;
+        (state.last_file_id, state.scrub_position) =
+            (last_file_id, catalog.manifest.scrub_position);
+        (state.catalog, state.open_logs) = (Arc::new(catalog), open_logs);
+        Ok((state.open_logs.keys().copied().collect(), complete_tables))
+    }
+
+    fn repair_missing_files(
+        &self,
+        manifest: Manifest,
+        files: &BTreeSet<(FileId, FileKind)>,
+    ) -> Result<Catalog, StoreError> {
+        let listed_files = manifest.files.clone();
+        let mut repair = Repair::new(
+            self,
+            Catalog {
+                manifest,
+                ..Catalog::default()
+            },
+        );
+        for (id, file) in listed_files {
+            if !files.contains(&(id, FileKind::Index)) {
+                repair.rebuild_index(id, "the file is missing".into())?;
+            } else if file.data_bytes > 0 && !files.contains(&(id, FileKind::Data)) {
+                repair.discard_file(id)?;
+            }
+        }
+        repair.finish()?;
+        repair
+            .reports
+            .into_iter()
+            .for_each(|report| self.report_damage(report));
+        Ok(repair.catalog)
+    }
+
+    pub fn read_available_bytes(&self) -> Result<u64, StoreError> {
+        let path = &self.directory.path;
+        (self.directory.file_system.get_available_bytes(path))
+            .map_err(|error| StoreError::from_io(path, error))
+    }
+
+    /// Adds the intact blocks of a log to the streams.
+    fn replay_log(&self, id: FileId) -> Result<(), StoreError> {
+        let kind = self.state.lock().open_logs[&id].kind;
+        // After a crash of the process alone, the last frame may be written but not synced.
+        self.directory.open_writable(id, kind)?.sync()?;
+        self.directory.sync()?;
+        let result = match kind {
+            FileKind::Log => scan_file(&self.directory, id, kind, |block| self.replay_block(block)),
+            _ => self.scan_entries(id).map(|(entries, result)| {
+                let streams = &mut self.state.lock().streams;
+                for entry in entries {
+                    streams
+                        .get_or_create(&entry.summary.stream)
+                        .add_bulk_block(entry, 1);
+                }
+                result
+            }),
+        };
+        let result = match result {
+            Ok(result) => result,
+            Err(error) => ScanResult {
+                length: 0,
+                corruption: Some(error.into_reason()?),
+            },
+        };
+        self.directory.close_file(id, kind);
+        if let Some(reason) = result.corruption {
+            self.report_file(DamageKind::Log, self.directory.get_path(id, kind), reason);
+        }
+        (self.state.lock().open_logs.entry(id)).and_modify(|log| log.length = result.length);
+        Ok(())
+    }
+
+    fn replay_block(&self, block: ScannedBlock) {
+        let streams = &mut self.state.lock().streams;
+        for (summary, record) in block.records.into_iter().map(split_record) {
+            let stream = streams.get_or_create(&summary.stream);
+            stream.add_live_record(block.location.file, block.layer, summary, record, 1);
+        }
+    }
+}

@@ -1,0 +1,313 @@
+//! Rebuilds damaged indexes, and takes damaged blocks out of the held ranges so that peers refill them.
+
+use std::sync::Arc;
+
+use cbb_format::{ChainRange, StreamKey};
+
+use crate::block::group_records;
+use crate::catalog::Catalog;
+use crate::directory::{FileId, FileKind};
+use crate::error::ReadError;
+use crate::flush::CatalogUpdate;
+use crate::frame::{ScanResult, scan_file};
+use crate::index::{Entry, Interrupt, Search, Snapshot, read_all_entries, read_index};
+use crate::ranges::Branch;
+use crate::shared::Shared;
+use crate::{DamageKind, DamageReport, StoreError};
+
+/// A range whose presence must be checked against the indexes.
+type SuspectRange = (StreamKey, Branch, ChainRange);
+
+fn list_suspect_ranges(entries: &[Entry]) -> impl Iterator<Item = SuspectRange> {
+    (entries.iter()).filter_map(|entry| {
+        Some((
+            entry.summary.stream,
+            entry.get_layer()?.branch,
+            entry.summary.range,
+        ))
+    })
+}
+
+/// Edits a catalog to account for damage. All methods block.
+pub(crate) struct Repair<'a> {
+    shared: &'a Shared,
+    pub catalog: Catalog,
+    suspect_ranges: Vec<SuspectRange>,
+    pub reports: Vec<DamageReport>,
+}
+
+impl<'a> Repair<'a> {
+    pub fn new(shared: &'a Shared, catalog: Catalog) -> Self {
+        Self {
+            shared,
+            catalog,
+            suspect_ranges: Vec::new(),
+            reports: Vec::new(),
+        }
+    }
+
+    fn report(&mut self, kind: DamageKind, id: FileId, reason: String, entries: &[Entry]) {
+        let file_kind = if kind == DamageKind::Index {
+            FileKind::Index
+        } else {
+            FileKind::Data
+        };
+        self.reports.push(DamageReport {
+            kind,
+            path: self
+                .shared
+                .directory
+                .get_path(id, file_kind)
+                .display()
+                .to_string(),
+            reason,
+            ranges: (entries
+                .iter()
+                .map(|entry| (entry.summary.stream, entry.get_sequences())))
+            .collect(),
+        });
+    }
+
+    fn suspect_all_ranges(&mut self) {
+        let streams = self.catalog.manifest.streams.iter();
+        self.suspect_ranges = streams
+            .flat_map(|(key, ranges)| {
+                ranges
+                    .iter()
+                    .map(|(layer, range)| (*key, layer.branch, *range))
+            })
+            .collect();
+    }
+
+    /// Replaces a merged index by its children, or rebuilds a level 0 index from its data file.
+    pub fn rebuild_index(&mut self, id: FileId, reason: String) -> Result<(), StoreError> {
+        let Some(file) = self.catalog.manifest.files.get(&id).cloned() else {
+            return Ok(());
+        };
+        self.report(DamageKind::Index, id, reason, &[]);
+        self.catalog.detach_index(id);
+        if file.level > 0 {
+            return Ok(());
+        }
+        match self.shared.scan_entries(id) {
+            Ok((entries, _)) => {
+                let table = self.shared.index_entries(id, file.data_bytes, entries)?;
+                self.catalog
+                    .add_table(table.index, table.data_bytes, &table.entries);
+                if self.catalog.manifest.files[&id].block_bytes != file.block_bytes {
+                    let reason = "blocks are unreadable, and so is their index";
+                    self.report(DamageKind::Block, id, reason.into(), &[]);
+                    self.suspect_all_ranges();
+                }
+            }
+            Err(error) => {
+                self.report(DamageKind::MissingFile, id, error.into_reason()?, &[]);
+                self.catalog.remove_table(id);
+                self.suspect_all_ranges();
+            }
+        }
+        Ok(())
+    }
+
+    /// Removes a data file that is missing.
+    pub fn discard_file(&mut self, id: FileId) -> Result<(), StoreError> {
+        if !self.catalog.manifest.files.contains_key(&id) {
+            return Ok(());
+        }
+        let entries = match read_all_entries(&self.shared.directory, id) {
+            Ok(entries) => entries,
+            Err(error) => return self.rebuild_index(id, error.into_reason()?),
+        };
+        self.report(
+            DamageKind::MissingFile,
+            id,
+            "the file is missing".into(),
+            &entries,
+        );
+        self.catalog.remove_table(id);
+        self.suspect_ranges.extend(list_suspect_ranges(&entries));
+        Ok(())
+    }
+
+    fn discard_block(&mut self, entry: Entry, error: ReadError) -> Result<(), StoreError> {
+        let (manifest, location) = (&mut self.catalog.manifest, entry.location);
+        if !manifest.is_present(&entry) {
+            return Ok(());
+        }
+        if matches!(error, ReadError::Missing) {
+            return self.discard_file(location.file);
+        }
+        let reason = format!(
+            "block at offset={}: {}",
+            location.offset,
+            error.into_reason()?
+        );
+        manifest
+            .damaged_blocks
+            .insert((location.file, location.offset));
+        manifest.count_garbage(&entry);
+        let entries = [entry];
+        self.report(DamageKind::Block, location.file, reason, &entries);
+        self.suspect_ranges.extend(list_suspect_ranges(&entries));
+        Ok(())
+    }
+
+    /// Reads the roots of each index that has no parent.
+    fn load_roots(&mut self) -> Result<(), StoreError> {
+        loop {
+            let Catalog {
+                manifest, roots, ..
+            } = &mut self.catalog;
+            let mut files = manifest.files.iter();
+            let Some((&id, _)) =
+                files.find(|(id, file)| file.parent.is_none() && !roots.contains_key(id))
+            else {
+                return Ok(());
+            };
+            match read_index(&self.shared.directory, id) {
+                Ok(index) => drop(roots.insert(id, index.roots)),
+                Err(error) => self.rebuild_index(id, error.into_reason()?)?,
+            }
+        }
+    }
+
+    /// Replaces each suspect range by what the indexes still have of it.
+    fn recompute_ranges(&mut self) -> Result<(), Interrupt> {
+        if self.suspect_ranges.is_empty() {
+            return Ok(());
+        }
+        let catalog = Arc::new(self.catalog.clone());
+        let mut streams = catalog.manifest.streams.clone();
+        for (stream, branch, range) in &self.suspect_ranges {
+            let snapshot = Snapshot {
+                stream: *stream,
+                catalog: catalog.clone(),
+                recent: Vec::new(),
+                branches: Default::default(),
+            };
+            let mut search = Search::new(self.shared, &snapshot, true);
+            search.includes_obsolete = true;
+            let ranges = streams.entry(*stream).or_default();
+            ranges.remove(*branch, range);
+            for node in
+                search.collect(range.sequences, |node| node.matches_branch(Some(*branch)))?
+            {
+                ranges.insert(
+                    node.get_layer().expect("a block has a layer"),
+                    node.get_summary().range,
+                );
+            }
+        }
+        streams.retain(|_, ranges| !ranges.is_empty());
+        self.catalog.manifest.streams = streams;
+        Ok(())
+    }
+
+    /// Makes the catalog consistent again. Returns the streams whose ranges may have changed.
+    pub fn finish(&mut self) -> Result<Vec<StreamKey>, StoreError> {
+        // Each round replaces one index, so this bound is reached only on a disk that keeps lying.
+        for _ in 0..=self.catalog.manifest.files.len() {
+            self.load_roots()?;
+            match self.recompute_ranges() {
+                Ok(()) => {
+                    return Ok(self
+                        .suspect_ranges
+                        .iter()
+                        .map(|suspect| suspect.0)
+                        .collect());
+                }
+                Err(Interrupt::Unreadable(id, error)) => {
+                    self.rebuild_index(id, error.into_reason()?)?
+                }
+                Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
+            }
+        }
+        let reason = "indexes are unreadable just after they were rebuilt".into();
+        Err(StoreError::DiskFailed { reason })
+    }
+}
+
+impl Shared {
+    /// Returns an entry for each intact block of a data file. It blocks.
+    pub fn scan_entries(&self, id: FileId) -> Result<(Vec<Entry>, ScanResult), ReadError> {
+        let mut entries = Vec::new();
+        self.directory.close_file(id, FileKind::Data);
+        let result = scan_file(&self.directory, id, FileKind::Data, |scanned| {
+            let records = scanned
+                .records
+                .into_iter()
+                .map(|record| (scanned.layer, record));
+            entries.push(Entry::for_block(
+                &group_records(records)[0],
+                scanned.location,
+            ));
+        })?;
+        Ok((entries, result))
+    }
+
+    /// Applies `edit` to the current catalog, publishes the result and reports the damage.
+    async fn run_repair(
+        self: &Arc<Self>,
+        edit: impl FnOnce(&mut Repair<'_>) -> Result<(), StoreError> + Send + 'static,
+    ) -> Result<Vec<DamageReport>, StoreError> {
+        let shared = self.clone();
+        self.run_detached(async move {
+            let mut update = CatalogUpdate::begin(&shared).await;
+            let catalog = std::mem::take(&mut update.catalog);
+            let job = move |shared: &Self| {
+                let mut repair = Repair::new(shared, catalog);
+                edit(&mut repair)?;
+                Ok((repair.finish()?, repair.catalog, repair.reports))
+            };
+            let result: Result<_, StoreError> = shared.run_read(job).await;
+            if let Err(error @ StoreError::DiskFailed { .. }) = &result {
+                shared.fail(error.clone());
+            }
+            let reports: Vec<DamageReport>;
+            (update.changed_streams, update.catalog, reports) = result?;
+            if !reports.is_empty() {
+                update.commit_damage().await;
+            }
+            reports
+                .iter()
+                .for_each(|report| shared.report_damage(report.clone()));
+            Ok(reports)
+        })
+        .await
+    }
+
+    /// Rebuilds the index `id`, unless it has been replaced since the catalog with `rebuild_count`.
+    pub async fn repair_index(
+        self: &Arc<Self>,
+        id: FileId,
+        rebuild_count: u64,
+        reason: String,
+    ) -> Result<Vec<DamageReport>, StoreError> {
+        self.run_repair(
+            move |repair| match repair.catalog.rebuild_count == rebuild_count {
+                true => repair.rebuild_index(id, reason),
+                false => Ok(()),
+            },
+        )
+        .await
+    }
+
+    /// Stops serving blocks that could not be read. Returns no report for a block that had already
+    /// been moved or discarded.
+    pub async fn discard_blocks(
+        self: &Arc<Self>,
+        failures: Vec<(Entry, ReadError)>,
+    ) -> Result<Vec<DamageReport>, StoreError> {
+        let is_unindexed = |id: &FileId| self.state.lock().open_logs.contains_key(id);
+        if failures
+            .iter()
+            .any(|(entry, _)| is_unindexed(&entry.location.file))
+        {
+            self.flush().await?;
+        }
+        self.run_repair(move |repair| {
+            (failures.into_iter()).try_for_each(|(entry, error)| repair.discard_block(entry, error))
+        })
+        .await
+    }
+}

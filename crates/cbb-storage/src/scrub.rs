@@ -1,0 +1,144 @@
+//! Rereads stored files to find damage before a reader does.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_format::StoredRecord;
+use serde::{Deserialize, Serialize};
+
+use crate::directory::{FileId, FileKind, Location};
+use crate::error::ReadError;
+use crate::index::{Entry, Node, Page, Target, read_all_entries};
+use crate::read::decode_block;
+use crate::shared::Shared;
+use crate::{DamageReport, StoreError};
+
+const READ_BYTES: u64 = 4 << 20;
+/// The pause before each pass, so that a small store is not reread all the time.
+const PASS_INTERVAL: Duration = Duration::from_secs(600);
+
+/// How far a scrub has come.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ScrubProgress {
+    pub checked_bytes: u64,
+    pub total_bytes: u64,
+    pub damage: Vec<DamageReport>,
+}
+
+impl Shared {
+    /// Checks the blocks `page[start..end]`, which ascend in one file, with one read. It blocks.
+    fn check_blocks(&self, page: &Page, start: usize, end: usize) -> Vec<(Entry, ReadError)> {
+        let (first, last) = (page[start].location, page[end - 1].location);
+        let length = (last.offset - first.offset) as u32 + last.length;
+        let span = self
+            .directory
+            .read(FileKind::Data, Location { length, ..first });
+        let check_block = |index: usize| {
+            let (node, location) = (Node::Stored(page.clone(), index), page[index].location);
+            let offset = (location.offset - first.offset) as usize;
+            let result = match &span {
+                Ok(span) => decode_block(
+                    &node,
+                    &span.slice(offset..offset + location.length as usize),
+                ),
+                Err(_) => self.read_block::<StoredRecord>(&node),
+            };
+            Some((page[index].clone(), result.err()?))
+        };
+        (start..end).filter_map(check_block).collect()
+    }
+
+    /// Checks an index and its data file, at `bytes_per_second` if that is given.
+    async fn scrub_file(
+        self: &Arc<Self>,
+        id: FileId,
+        bytes_per_second: Option<u64>,
+    ) -> Result<Vec<DamageReport>, StoreError> {
+        let catalog = self.get_catalog();
+        let read_entries = move |shared: &Self| {
+            (FileKind::ALL.into_iter()).for_each(|kind| shared.directory.close_file(id, kind));
+            read_all_entries(&shared.directory, id)
+        };
+        let mut entries = match self.run_read(read_entries).await {
+            Ok(entries) => entries,
+            // Rebuilding the index checks the data file as well.
+            Err(error) => {
+                return self
+                    .repair_index(id, catalog.rebuild_count, error.into_reason()?)
+                    .await;
+            }
+        };
+        entries.retain(|entry| {
+            matches!(entry.target, Target::Block { .. })
+                && entry.location.file == id
+                && catalog.manifest.is_present(entry)
+        });
+        entries.sort_unstable_by_key(|entry| entry.location.offset);
+        let (page, mut start, mut failures) = (Page::from(entries), 0, Vec::new());
+        while start < page.len() {
+            let end_offset = page[start].location.offset + READ_BYTES;
+            let end = page.partition_point(|entry| entry.location.offset < end_offset);
+            let lengths = page[start..end]
+                .iter()
+                .map(|entry| u64::from(entry.location.length));
+            let (byte_count, page) = (lengths.sum::<u64>(), page.clone());
+            failures.extend(
+                self.run_read(move |shared| shared.check_blocks(&page, start, end))
+                    .await,
+            );
+            self.state.lock().stats.scrubbed_bytes += byte_count;
+            if let Some(rate) = bytes_per_second {
+                tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64)).await;
+            }
+            start = end;
+        }
+        match failures.is_empty() {
+            true => Ok(Vec::new()),
+            false => self.discard_blocks(failures).await,
+        }
+    }
+
+    pub async fn scrub(
+        self: &Arc<Self>,
+        mut report_progress: impl FnMut(&ScrubProgress) + Send,
+    ) -> Result<ScrubProgress, StoreError> {
+        // A full or failed disk cannot flush, and its indexed files must still be checked.
+        let _ = self.flush().await;
+        let files: Vec<(FileId, u64)> = (self.get_catalog().manifest.files.iter())
+            .map(|(id, file)| (*id, file.index_bytes + file.data_bytes))
+            .collect();
+        let mut progress = ScrubProgress {
+            total_bytes: files.iter().map(|(_, byte_count)| byte_count).sum(),
+            ..ScrubProgress::default()
+        };
+        for (id, byte_count) in files {
+            report_progress(&progress);
+            progress.damage.extend(self.scrub_file(id, None).await?);
+            progress.checked_bytes += byte_count;
+        }
+        Ok(progress)
+    }
+}
+
+/// Checks all files in turn, for ever. A restart continues where the last manifest left off.
+pub(crate) async fn run_scrubber(shared: Arc<Shared>) {
+    let rate = Some(shared.config.scrub_bytes_per_second);
+    loop {
+        tokio::time::sleep(PASS_INTERVAL).await;
+        let position = shared.state.lock().scrub_position;
+        let ids: Vec<FileId> = shared
+            .get_catalog()
+            .manifest
+            .files
+            .keys()
+            .copied()
+            .collect();
+        for id in ids.into_iter().filter(|id| *id > position) {
+            if let Err(error) = shared.scrub_file(id, rate).await {
+                tracing::warn!(%error, "cannot scrub a file");
+            }
+            shared.state.lock().scrub_position = id;
+        }
+        shared.state.lock().scrub_position = FileId::default();
+    }
+}

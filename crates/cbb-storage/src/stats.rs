@@ -1,0 +1,58 @@
+//! Counters and gauges.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+
+use serde::{Deserialize, Serialize};
+
+/// Whether the disk accepts inserts.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DiskHealth {
+    #[default]
+    Healthy,
+    /// Inserts are refused until space is free.
+    Full,
+    /// A write or sync has failed. Inserts are refused until the store is opened again.
+    Failed,
+}
+
+/// A snapshot of the store's gauges, and of its counters since it was opened.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StoreStats {
+    pub health: DiskHealth,
+    /// Bytes in data files, indexes and unflushed logs.
+    pub stored_bytes: u64,
+    /// The part of `stored_bytes` in indexes.
+    pub index_bytes: u64,
+    /// Free space on the disk, at most a second old.
+    pub available_bytes: u64,
+    pub file_count: u64,
+    pub stream_count: u64,
+    /// Bytes that were accepted and are not yet durable.
+    pub pending_bytes: u64,
+    pub inserted_records: u64,
+    pub inserted_entries: u64,
+    pub inserted_bytes: u64,
+    pub duplicate_records: u64,
+    pub fork_records: u64,
+    pub refused_inserts: u64,
+    /// Syncs of logs and bulk files.
+    pub commit_count: u64,
+    pub written_bytes: u64,
+    pub read_bytes: u64,
+    pub scrubbed_bytes: u64,
+    pub damage_count: u64,
+}
+
+#[derive(Debug, Default)]
+pub(crate) struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn add(&self, amount: u64) {
+        self.0.fetch_add(amount, Ordering::Relaxed);
+    }
+
+    pub fn get(&self) -> u64 {
+        self.0.load(Ordering::Relaxed)
+    }
+}
