@@ -1,0 +1,5 @@
+//! Tests of the control state's commands and of placement.
+
+mod commands;
+mod fixtures;
+mod placement;
