@@ -21,6 +21,12 @@ pub struct Fleet {
 }
 
 impl Fleet {
+    /// Returns the key of the token digests in stored records.
+    pub fn get_digest_secret(&self) -> u64 {
+        let digest = cbb_crypto::sha256(&[b"cbb digest key v1\0", &self.secret_seed]);
+        u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
+    }
+
     /// Returns the key that signs the manifests of bundles.
     pub fn derive_recorder_key(&self) -> SigningKey {
         SigningKey::from_seed(cbb_crypto::sha256(&[b"cbb recorder key v1\0", &self.secret_seed]).0)

@@ -1,0 +1,197 @@
+//! Bounds the memory and the share of the node that each lane, site and robot can take.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
+
+use cbb_format::{RobotId, SiteId};
+use cbb_registry::ControlState;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::time::Instant;
+
+use crate::ReplicaOptions;
+
+/// A frame up to this size is read without reserving memory first.
+pub(super) const MAX_UNRESERVED_FRAME_BYTES: usize = 16 << 10;
+/// The least that a segment counts towards a budget, which bounds the number of segments too.
+const MIN_SEGMENT_COST_BYTES: usize = 2 << 10;
+const MIN_WINDOW_BYTES: usize = 256 << 10;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// The sustained rate of a robot whose chain is forked or whose key is revoked: ten times a typical robot's.
+const SUSPECT_BYTES_PER_SECOND: u64 = 256 << 10;
+const SUSPECT_BURST: Duration = Duration::from_secs(600);
+
+/// Spaces out bytes at a given rate.
+struct Pacer {
+    /// When all bytes so far will have been paid for.
+    paid_until: Instant,
+}
+
+impl Pacer {
+    fn new() -> Self {
+        Self {
+            paid_until: Instant::now(),
+        }
+    }
+
+    fn get_debt(&self) -> Duration {
+        self.paid_until.saturating_duration_since(Instant::now())
+    }
+
+    fn charge(&mut self, length: usize, bytes_per_second: u64) {
+        let cost = Duration::from_secs_f64(length as f64 / bytes_per_second.max(1) as f64);
+        self.paid_until = self.paid_until.max(Instant::now()) + cost;
+    }
+}
+
+/// A pool of memory for frames. Waiters are served in arrival order, so connections share it equally.
+pub(super) struct Budget {
+    semaphore: Arc<Semaphore>,
+    capacity: usize,
+}
+
+impl Budget {
+    fn new(capacity: usize) -> Self {
+        Self {
+            semaphore: Arc::new(Semaphore::new(capacity)),
+            capacity,
+        }
+    }
+
+    pub async fn reserve(&self, length: usize) -> OwnedSemaphorePermit {
+        let cost = get_cost(length).min(self.capacity) as u32;
+        self.semaphore
+            .clone()
+            .acquire_many_owned(cost)
+            .await
+            .expect("the semaphore is never closed")
+    }
+}
+
+pub(super) fn get_cost(length: usize) -> usize {
+    length.max(MIN_SEGMENT_COST_BYTES)
+}
+
+pub(super) struct Admission {
+    pub backlog: Budget,
+    /// Backlog that an investigation waits for.
+    pub prioritized: Budget,
+    /// Live frames above [`MAX_UNRESERVED_FRAME_BYTES`].
+    pub large_live: Budget,
+    live_budget_bytes: usize,
+    live_bytes: AtomicUsize,
+    site_pacers: Mutex<BTreeMap<SiteId, Pacer>>,
+    suspect_pacers: Mutex<BTreeMap<RobotId, Pacer>>,
+}
+
+impl Admission {
+    pub fn new(options: &ReplicaOptions) -> Self {
+        Self {
+            backlog: Budget::new(options.backlog_budget_bytes),
+            prioritized: Budget::new(options.backlog_budget_bytes / 2),
+            large_live: Budget::new(options.live_budget_bytes * 2),
+            live_budget_bytes: options.live_budget_bytes,
+            live_bytes: AtomicUsize::new(0),
+            site_pacers: Mutex::default(),
+            suspect_pacers: Mutex::default(),
+        }
+    }
+
+    /// Admits a live segment of a connection that has `connection_bytes` in progress. Past the
+    /// budget only connections within an equal share are admitted, and past twice the budget none.
+    pub fn admit_live(
+        &self,
+        length: usize,
+        connection_bytes: usize,
+        connection_count: usize,
+    ) -> bool {
+        let (total_bytes, budget) = (
+            self.live_bytes.load(Ordering::Relaxed),
+            self.live_budget_bytes,
+        );
+        let is_admitted = total_bytes < budget
+            || (total_bytes < 2 * budget && connection_bytes <= budget / connection_count.max(1));
+        if is_admitted {
+            self.live_bytes
+                .fetch_add(get_cost(length), Ordering::Relaxed);
+        }
+        is_admitted
+    }
+
+    pub fn release_live(&self, length: usize) {
+        self.live_bytes
+            .fetch_sub(get_cost(length), Ordering::Relaxed);
+    }
+
+    /// Returns the credit of one of `connection_count` backlog connections. Powers of two keep it
+    /// from changing with every connection.
+    pub fn compute_window(&self, connection_count: usize) -> usize {
+        (self.backlog.capacity / connection_count.max(1))
+            .next_power_of_two()
+            .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+    }
+
+    /// Charges backlog to the budget of the robot's site, which the site's nodes share equally.
+    /// Returns how long the connection must wait before it reads these bytes.
+    pub fn charge_site(
+        &self,
+        state: &ControlState,
+        robot: RobotId,
+        length: usize,
+    ) -> Option<Duration> {
+        let site = state.sites.get(state.robots.get(robot)?.get_site()?)?;
+        let site_rate = site.backlog_bytes_per_second?;
+        let nodes: std::collections::BTreeSet<_> = state
+            .shards
+            .iter_site(site.id)
+            .flat_map(|shard| shard.replicas)
+            .collect();
+        let mut pacers = self.site_pacers.lock();
+        let pacer = pacers.entry(site.id).or_insert_with(Pacer::new);
+        let delay = pacer.get_debt();
+        pacer.charge(length, site_rate / nodes.len().max(1) as u64);
+        Some(delay)
+    }
+
+    /// Charges a segment to the quota of a forked or revoked robot. Returns false if it is used up.
+    pub fn charge_suspect(&self, robot: RobotId, length: usize) -> bool {
+        let mut pacers = self.suspect_pacers.lock();
+        let pacer = pacers.entry(robot).or_insert_with(Pacer::new);
+        let has_quota = pacer.get_debt() < SUSPECT_BURST;
+        if has_quota {
+            pacer.charge(length, SUSPECT_BYTES_PER_SECOND);
+        }
+        has_quota
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn refuses_connections_above_their_share_before_the_others() {
+        let admission = Admission::new(&ReplicaOptions {
+            live_budget_bytes: 100_000,
+            ..ReplicaOptions::new("".into())
+        });
+        assert!(admission.admit_live(100_000, 0, 10));
+        assert!(!admission.admit_live(3000, 100_000, 10));
+        assert!(admission.admit_live(100_000, 10_000, 10));
+        assert!(!admission.admit_live(3000, 0, 10));
+        admission.release_live(100_000);
+        assert!(admission.admit_live(3000, 0, 10));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn suspect_quota_refills_with_time() {
+        let admission = Admission::new(&ReplicaOptions::new("".into()));
+        assert!(admission.charge_suspect(RobotId(1), 160 << 20));
+        assert!(!admission.charge_suspect(RobotId(1), 1));
+        assert!(admission.charge_suspect(RobotId(2), 1));
+        tokio::time::advance(Duration::from_secs(41)).await;
+        assert!(admission.charge_suspect(RobotId(1), 1));
+    }
+}

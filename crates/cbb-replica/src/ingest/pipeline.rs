@@ -1,0 +1,330 @@
+//! Collects uploads into batches, and takes each batch through verification and a quorum write.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_format::{ChainRange, RobotId, Segment, StoredRecord};
+use cbb_platform::WorkClass;
+use cbb_protocol::robot::{NodeMessage, Refusal};
+use cbb_storage::Priority;
+use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
+use tokio::time::Instant;
+
+use super::admission::get_cost;
+use super::session_table::Session;
+use super::verification::{Candidate, verify_segments};
+use crate::context::Context;
+use crate::{WriteError, stats};
+
+/// Large enough to amortize a signature batch, small enough to verify in a few milliseconds.
+const MAX_BATCH_SEGMENTS: usize = 192;
+const MAX_BATCH_BYTES: usize = 1 << 20;
+const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
+/// third replica writes it. Outrunning a healthy replica would only turn writes into costlier repairs.
+const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// Why a submitted segment or entry was not saved.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum SubmitError {
+    /// Submitting it again cannot succeed.
+    #[error("{0}")]
+    Invalid(String),
+    /// Submitting it again may succeed.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+impl From<WriteError> for SubmitError {
+    fn from(error: WriteError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub(super) enum UploadClass {
+    Live,
+    Prioritized,
+    Backlog,
+}
+
+/// A segment that waits for its answer.
+pub(super) struct Upload {
+    pub session: Arc<Session>,
+    /// The segment's position among those of its connection.
+    pub index: u64,
+    pub bytes: Bytes,
+    pub arrived_at: Instant,
+    pub permit: Option<OwnedSemaphorePermit>,
+}
+
+impl Upload {
+    fn send_answer(&self, message: NodeMessage) {
+        self.session.send(message, get_cost(self.bytes.len()));
+    }
+
+    pub fn refuse(&self, context: &Context, refusal: Refusal) {
+        let counter = match refusal {
+            Refusal::Invalid { .. } => &context.stats.invalid_segments,
+            Refusal::Unavailable { .. } => &context.stats.unavailable_segments,
+            Refusal::Deferred { .. } => &context.stats.deferred_segments,
+        };
+        stats::add(counter, 1);
+        let segment = Segment::parse(self.bytes.clone())
+            .ok()
+            .map(|segment| (segment.chain, segment.sequences));
+        self.send_answer(NodeMessage::Refused {
+            index: self.index,
+            segment,
+            refusal,
+        });
+    }
+}
+
+struct Pipeline {
+    /// Bounded by admission.
+    sender: mpsc::UnboundedSender<Upload>,
+    has_expedited: Notify,
+}
+
+pub(super) struct Pipelines([Pipeline; 3]);
+
+/// The receiving ends of [`Pipelines`].
+pub(crate) struct Queues(Vec<mpsc::UnboundedReceiver<Upload>>);
+
+impl Pipelines {
+    pub fn new() -> (Self, Queues) {
+        let mut receivers = Vec::new();
+        let pipelines = std::array::from_fn(|_| {
+            let (sender, receiver) = mpsc::unbounded_channel();
+            receivers.push(receiver);
+            Pipeline {
+                sender,
+                has_expedited: Notify::new(),
+            }
+        });
+        (Self(pipelines), Queues(receivers))
+    }
+
+    pub fn submit(&self, class: UploadClass, upload: Upload, is_expedited: bool) {
+        let pipeline = &self.0[class as usize];
+        // The receiver is gone only after shutdown, when no answer is owed.
+        let _ = pipeline.sender.send(upload);
+        if is_expedited {
+            pipeline.has_expedited.notify_one();
+        }
+    }
+}
+
+pub(super) fn start(context: &Arc<Context>, queues: Queues) {
+    for (class, queue) in [
+        UploadClass::Live,
+        UploadClass::Prioritized,
+        UploadClass::Backlog,
+    ]
+    .into_iter()
+    .zip(queues.0)
+    {
+        context
+            .tasks
+            .spawn(collect_batches(context.clone(), class, queue));
+    }
+}
+
+async fn collect_batches(
+    context: Arc<Context>,
+    class: UploadClass,
+    mut queue: mpsc::UnboundedReceiver<Upload>,
+) {
+    let interval = if class == UploadClass::Live {
+        context.options.live_batch_interval
+    } else {
+        BACKLOG_BATCH_INTERVAL
+    };
+    while let Some(first) = queue.recv().await {
+        let expedited = context.ingest.pipelines.0[class as usize]
+            .has_expedited
+            .notified();
+        let _ = tokio::time::timeout_at(first.arrived_at + interval, expedited).await;
+        let mut next = Some(first);
+        while next.is_some() {
+            let (mut batch, mut batch_bytes) = (Vec::new(), 0);
+            while let Some(upload) =
+                next.take_if(|_| batch.len() < MAX_BATCH_SEGMENTS && batch_bytes < MAX_BATCH_BYTES)
+            {
+                batch_bytes += upload.bytes.len();
+                batch.push(upload);
+                next = queue.try_recv().ok();
+            }
+            context
+                .tasks
+                .spawn(process_batch(context.clone(), class, batch));
+        }
+    }
+}
+
+async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<Upload>) {
+    let work_class = match class {
+        UploadClass::Live => WorkClass::Live,
+        UploadClass::Prioritized => WorkClass::Repair,
+        UploadClass::Backlog => WorkClass::Backlog,
+    };
+    let candidates: Vec<_> = uploads
+        .iter()
+        .map(|upload| Candidate {
+            robot: upload.session.robot,
+            bytes: upload.bytes.clone(),
+            may_be_unsealed: false,
+        })
+        .collect();
+    let (job_context, received_at) = (context.clone(), context.get_receipt_time());
+    let verdicts = context
+        .platform
+        .run_blocking(work_class, move || {
+            verify_segments(&job_context, &candidates, received_at)
+        })
+        .await;
+
+    let (mut accepted, mut records) = (
+        Vec::with_capacity(uploads.len()),
+        Vec::with_capacity(uploads.len()),
+    );
+    for (upload, verdict) in uploads.into_iter().zip(verdicts) {
+        match context.accept_routine_segment(verdict) {
+            Ok(record) => {
+                accepted.push(upload);
+                records.push(record);
+            }
+            // Findings and registrations wait for the control plane, so they must not hold up the batch.
+            Err(verdict) => {
+                let task_context = context.clone();
+                context.tasks.spawn(async move {
+                    let context = task_context;
+                    match context
+                        .resolve_verdict(
+                            upload.session.robot,
+                            &upload.bytes,
+                            *verdict,
+                            &upload.session.description,
+                        )
+                        .await
+                    {
+                        Ok(record) => {
+                            save_uploads(&context, class, vec![upload], vec![record]).await
+                        }
+                        Err(refusal) => {
+                            upload.refuse(&context, refusal);
+                            release_uploads(&context, class, [upload]);
+                        }
+                    }
+                });
+            }
+        }
+    }
+    save_uploads(&context, class, accepted, records).await;
+}
+
+fn release_uploads(
+    context: &Context,
+    class: UploadClass,
+    uploads: impl IntoIterator<Item = Upload>,
+) {
+    if class == UploadClass::Live {
+        uploads
+            .into_iter()
+            .for_each(|upload| context.ingest.admission.release_live(upload.bytes.len()));
+    }
+}
+
+async fn save_uploads(
+    context: &Arc<Context>,
+    class: UploadClass,
+    uploads: Vec<Upload>,
+    records: Vec<StoredRecord>,
+) {
+    let (priority, lane_stats) = match class {
+        UploadClass::Live => (Priority::Live, &context.stats.live),
+        UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &context.stats.backlog),
+    };
+    let ranges: Vec<_> = records
+        .iter()
+        .map(|record| {
+            (
+                record.get_summary().stream.chain,
+                record.get_summary().range,
+            )
+        })
+        .collect();
+    let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
+        let (upload, (chain, range)) = (&uploads[index], ranges[index]);
+        match outcome {
+            Ok(()) => {
+                lane_stats.count_segment(
+                    range.sequences.get_count(),
+                    upload.bytes.len(),
+                    upload.arrived_at.elapsed(),
+                );
+                upload.send_answer(NodeMessage::Saved {
+                    chain,
+                    range,
+                    is_forked: context.reporter.is_chain_forked(&chain),
+                });
+            }
+            Err(error) => upload.refuse(
+                context,
+                context.create_unavailable_refusal(error.to_string()),
+            ),
+        }
+    };
+    let stragglers = context
+        .write_records(records, priority)
+        .await
+        .wait_for_quorums(answer_upload)
+        .await;
+    let mut stragglers = std::pin::pin!(stragglers);
+    let is_complete = class == UploadClass::Backlog
+        && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers)
+            .await
+            .is_ok();
+    release_uploads(context, class, uploads);
+    if !is_complete {
+        stragglers.await;
+    }
+}
+
+impl Context {
+    /// Verifies and saves a segment that a user, not the robot, delivers.
+    pub async fn submit_segment(
+        self: &Arc<Self>,
+        robot: RobotId,
+        bytes: Bytes,
+        submitted_by: &str,
+    ) -> Result<ChainRange, SubmitError> {
+        let _permit = self.ingest.admission.prioritized.reserve(bytes.len()).await;
+        let candidates = [Candidate {
+            robot,
+            bytes: bytes.clone(),
+            may_be_unsealed: true,
+        }];
+        let (context, received_at) = (self.clone(), self.get_receipt_time());
+        let verdict = self
+            .platform
+            .run_blocking(WorkClass::Repair, move || {
+                verify_segments(&context, &candidates, received_at).remove(0)
+            })
+            .await;
+        let record = self
+            .resolve_verdict(robot, &bytes, verdict, submitted_by)
+            .await
+            .map_err(|refusal| match refusal {
+                Refusal::Invalid { cause } => SubmitError::Invalid(cause),
+                Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. } => {
+                    SubmitError::Unavailable(cause)
+                }
+            })?;
+        let range = record.get_summary().range;
+        self.save_records(vec![record]).await?;
+        Ok(range)
+    }
+}

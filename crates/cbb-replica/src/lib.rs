@@ -1,0 +1,21 @@
+//! The data plane of a node. It accepts robots' segments, verifies them, saves them on two of three
+//! replicas, restores missing copies and issues time. `docs/replication.md` describes the protocol.
+
+mod context;
+mod fencing;
+mod findings;
+mod ingest;
+mod options;
+mod quorum;
+mod recorder_chain;
+mod repair;
+mod replica;
+mod stats;
+mod time;
+
+pub use ingest::{ConnectedRobot, SubmitError};
+pub use options::ReplicaOptions;
+pub use quorum::WriteError;
+pub use repair::MissingCopies;
+pub use replica::{Replica, ReplicaStatus};
+pub use stats::{ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS, LaneStats, Stats};

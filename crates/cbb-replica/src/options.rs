@@ -1,0 +1,35 @@
+//! Settings of the data plane.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+/// Settings of a [`Replica`](crate::Replica).
+#[derive(Debug, Clone)]
+pub struct ReplicaOptions {
+    /// Where refused segments are kept.
+    pub quarantine_directory: PathBuf,
+    /// The greatest error of a node's wall clock while it is synchronized.
+    pub clock_error_bound: Duration,
+    /// How long a live segment that is not urgent may wait for others to share its batch.
+    pub live_batch_interval: Duration,
+    /// Live bytes that may be in progress before robots above their fair share are refused.
+    pub live_budget_bytes: usize,
+    /// Backlog bytes that may be in progress. Further backlog stays unread in its sockets.
+    pub backlog_budget_bytes: usize,
+    /// The time between two comparisons of a shard with its other replicas.
+    pub anti_entropy_interval: Duration,
+}
+
+impl ReplicaOptions {
+    /// Returns the default settings.
+    pub fn new(quarantine_directory: PathBuf) -> Self {
+        Self {
+            quarantine_directory,
+            clock_error_bound: Duration::from_millis(1),
+            live_batch_interval: Duration::from_millis(5),
+            live_budget_bytes: 32 << 20,
+            backlog_budget_bytes: 64 << 20,
+            anti_entropy_interval: Duration::from_secs(2),
+        }
+    }
+}
