@@ -119,8 +119,34 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads an unsigned LEB128 integer.
-    #[inline]
+    #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, FormatError> {
+        const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
+        let word = self
+            .remaining
+            .first_chunk()
+            .map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
+        if word & 0x80 == 0 {
+            self.remaining = &self.remaining[1..];
+            return Ok(word & 0x7f);
+        }
+        // The lengths of longer values are unpredictable, so up to 8 bytes decode without a branch.
+        let final_bits = !word & CONTINUATION_BITS;
+        if final_bits == 0 {
+            let mut reader = self.clone();
+            let result = reader.read_varint_bytewise();
+            *self = reader;
+            return result;
+        }
+        self.remaining = &self.remaining[final_bits.trailing_zeros() as usize / 8 + 1..];
+        let value = word & !CONTINUATION_BITS & (final_bits ^ (final_bits - 1));
+        let value = (value & 0x007f_007f_007f_007f) | (value & 0x7f00_7f00_7f00_7f00) >> 1;
+        let value = (value & 0x0000_3fff_0000_3fff) | (value & 0x3fff_0000_3fff_0000) >> 2;
+        Ok((value & 0x0fff_ffff) | (value >> 32) << 28)
+    }
+
+    #[cold]
+    fn read_varint_bytewise(&mut self) -> Result<u64, FormatError> {
         let mut value = 0;
         for shift in (0..64).step_by(7) {
             let byte = self.read_u8()?;
@@ -133,14 +159,14 @@ impl<'a> Reader<'a> {
     }
 
     /// Reads a zigzag-coded varint.
-    #[inline]
+    #[inline(always)]
     pub fn read_zigzag(&mut self) -> Result<i64, FormatError> {
         self.read_varint()
             .map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
     }
 
     /// Reads a varint that must not exceed `limit`.
-    #[inline]
+    #[inline(always)]
     pub fn read_count(&mut self, field: &'static str, limit: usize) -> Result<usize, FormatError> {
         let count = usize::try_from(self.read_varint()?).unwrap_or(usize::MAX);
         FormatError::check_limit(field, count, limit)?;

@@ -27,26 +27,51 @@ pub struct Salt(pub [u8; 16]);
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SaltSeed(pub [u8; 16]);
 
-fn derive_bytes(domain: u8, secret: &[u8], counter: u64) -> [u8; 16] {
-    *sha256(&[&[domain], secret, &counter.to_le_bytes()])
-        .0
-        .first_chunk()
-        .expect("a digest has 32 bytes")
+/// The domain byte and the salt, which precede a payload in its digest.
+pub(crate) const PAYLOAD_HEAD_BYTES: usize = 17;
+
+#[inline]
+pub(crate) fn build_payload_head(salt: Salt) -> [u8; PAYLOAD_HEAD_BYTES] {
+    let mut head = [PAYLOAD_DOMAIN; PAYLOAD_HEAD_BYTES];
+    head[1..].copy_from_slice(&salt.0);
+    head
+}
+
+#[inline]
+fn truncate_digest(digest: Hash) -> [u8; 16] {
+    *digest.0.first_chunk().expect("a digest has 32 bytes")
+}
+
+impl Salt {
+    /// Returns the salt whose [`SaltSeed::build_salt_input`] has `digest`.
+    #[inline]
+    pub(crate) fn from_digest(digest: Hash) -> Self {
+        Self(truncate_digest(digest))
+    }
 }
 
 impl SaltSeed {
     /// Derives the seed of the run that contains `sequence`. `boot_secret` never leaves the robot.
     pub fn derive(boot_secret: &[u8; 32], sequence: u64) -> Self {
-        Self(derive_bytes(
-            SEED_DOMAIN,
+        let run_index = sequence / SALT_RUN_LENGTH;
+        Self(truncate_digest(sha256(&[
+            &[SEED_DOMAIN],
             boot_secret,
-            sequence / SALT_RUN_LENGTH,
-        ))
+            &run_index.to_le_bytes(),
+        ])))
     }
 
     /// Derives the salt of the entry at `sequence`.
     pub fn derive_salt(&self, sequence: u64) -> Salt {
-        Salt(derive_bytes(SALT_DOMAIN, &self.0, sequence))
+        Salt::from_digest(sha256(&[&self.build_salt_input(sequence)]))
+    }
+
+    #[inline]
+    pub(crate) fn build_salt_input(&self, sequence: u64) -> [u8; 25] {
+        let mut input = [SALT_DOMAIN; 25];
+        input[1..17].copy_from_slice(&self.0);
+        input[17..].copy_from_slice(&sequence.to_le_bytes());
+        input
     }
 }
 
@@ -89,7 +114,7 @@ impl<'a> Payload<'a> {
             Self::Salted { salt, bytes } => (salt, bytes),
             Self::Redacted { digest } => return digest,
         };
-        sha256(&[&[PAYLOAD_DOMAIN], &salt.0, bytes])
+        sha256(&[&build_payload_head(salt), bytes])
     }
 }
 

@@ -1,5 +1,6 @@
 //! SHA-256 of 16 messages at once, one in each 32-bit lane of AVX-512.
 
+use std::arch::asm;
 use std::arch::x86_64::*;
 
 use super::message::BLOCK_BYTES;
@@ -24,6 +25,19 @@ pub fn is_supported() -> bool {
     is_x86_feature_detected!("avx512bw") && is_x86_feature_detected!("bmi2")
 }
 
+/// Adds two vectors, and hides the sum from the optimizer. LLVM otherwise reorders each round's
+/// additions into one dependent chain, which makes the rounds latency-bound.
+#[inline]
+#[target_feature(enable = "avx512bw,bmi2")]
+fn add_in_order(left: __m512i, right: __m512i) -> __m512i {
+    let mut sum = _mm512_add_epi32(left, right);
+    // SAFETY: the template is a comment, so it executes nothing.
+    unsafe {
+        asm!("/* {0} */", inout(zmm_reg) sum, options(pure, nomem, nostack, preserves_flags))
+    };
+    sum
+}
+
 /// Runs round `16 pass + ROUND`. The roles of the state's words rotate instead of their values.
 #[inline]
 #[target_feature(enable = "avx512bw,bmi2")]
@@ -34,7 +48,7 @@ fn run_round<const ROUND: usize>(
 ) {
     let get_index = |role: usize| (role + 16 - ROUND) % 8;
     let [a, b, c, d, e, f, g, h] = std::array::from_fn(|role| state[get_index(role)]);
-    let input = _mm512_add_epi32(
+    let input = add_in_order(
         _mm512_add_epi32(schedule[ROUND], _mm512_set1_epi32(constants[ROUND] as i32)),
         h,
     );
@@ -48,15 +62,18 @@ fn run_round<const ROUND: usize>(
         _mm512_ror_epi32::<13>(a),
         _mm512_ror_epi32::<22>(a),
     );
-    let first = _mm512_add_epi32(
-        _mm512_add_epi32(input, _mm512_ternarylogic_epi32::<CHOOSE>(e, f, g)),
+    // One more addition than FIPS 180-4 has, so that only one follows each of the two sums.
+    let next_e = add_in_order(
+        add_in_order(
+            add_in_order(input, d),
+            _mm512_ternarylogic_epi32::<CHOOSE>(e, f, g),
+        ),
         sum_e,
     );
-    state[get_index(3)] = _mm512_add_epi32(d, first);
-    state[get_index(7)] = _mm512_add_epi32(
-        first,
-        _mm512_add_epi32(sum_a, _mm512_ternarylogic_epi32::<MAJORITY>(a, b, c)),
-    );
+    let majority = _mm512_ternarylogic_epi32::<MAJORITY>(c, b, a);
+    state[get_index(3)] = next_e;
+    state[get_index(7)] =
+        _mm512_add_epi32(add_in_order(majority, _mm512_sub_epi32(next_e, d)), sum_a);
 }
 
 /// Replaces schedule word `ROUND` by the one for 16 rounds later.

@@ -88,25 +88,20 @@ impl HashBackend {
                 unsafe { avx512::advance_chains(group, self.get_minimum_lane_count()) };
             }
         }
-        let mut unfinished = chains
-            .iter_mut()
-            .filter(|chain| !chain.midstates.is_empty());
-        while let Some(longer) = unfinished.next() {
-            let mut shorter = unfinished.next();
+        for chain in chains {
             #[cfg(target_arch = "x86_64")]
             if self.has_sha_ni {
                 // SAFETY: `has_sha_ni` is set only after the features were detected.
-                unsafe { sha_ni::finish_chains(longer, shorter.as_deref_mut()) };
+                unsafe { sha_ni::finish_chain(chain) };
             }
-            longer.finish_portably();
-            shorter.iter_mut().for_each(|chain| chain.finish_portably());
+            chain.finish_portably();
         }
     }
 
     /// Returns the number of active lanes below which one message at a time is faster.
     #[cfg(target_arch = "x86_64")]
     fn get_minimum_lane_count(self) -> usize {
-        if self.has_sha_ni { 6 } else { 2 }
+        if self.has_sha_ni { 5 } else { 2 }
     }
 
     fn compress_messages<const HEAD: usize, const IS_PADDED: bool>(
@@ -170,6 +165,9 @@ fn sort_by_descending_length<const HEAD: usize, const IS_PADDED: bool>(
     let get_bucket = |message: &Message<'_, HEAD>| {
         (BUCKET_COUNT - 1).saturating_sub(message.count_blocks::<IS_PADDED>())
     };
+    if messages.is_sorted_by_key(|message| std::cmp::Reverse(message.count_blocks::<IS_PADDED>())) {
+        return (0..messages.len() as u32).collect();
+    }
     let mut offsets = [0u32; BUCKET_COUNT];
     messages
         .iter()

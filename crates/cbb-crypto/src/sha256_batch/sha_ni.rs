@@ -111,43 +111,19 @@ pub fn compress_pair<'a>(left: &mut Stream<'a>, right: &mut Stream<'a>) {
     }
 }
 
-/// Advances all chains until one of them ends. The previous hash stays in registers.
+/// Computes all remaining hashes of `chain`. The previous hash stays in registers.
 #[target_feature(enable = "sha,ssse3")]
-fn advance_chains<const STREAMS: usize>(chains: [&mut ChainInput<'_>; STREAMS]) {
-    let mut previous_words = chains
-        .each_ref()
-        .map(|chain| swap_bytes::<2>(bytemuck::cast(chain.previous_hash.0)));
-    let mut states = [[_mm_setzero_si128(); 2]; STREAMS];
-    let mut schedules = [[_mm_setzero_si128(); 4]; STREAMS];
-    for _ in 0..chains
-        .iter()
-        .map(|chain| chain.midstates.len())
-        .min()
-        .unwrap_or(0)
-    {
-        for index in 0..STREAMS {
-            let (midstate, [low, high]) = (&chains[index].midstates[0], previous_words[index]);
-            states[index] = load_state(midstate.words);
-            schedules[index] = [
-                low,
-                high,
-                _mm_set_epi32(0, 0, 0, i32::MIN),
-                _mm_set_epi32(midstate.final_bit_length as i32, 0, 0, 0),
-            ];
-        }
-        for (index, state) in compress_blocks(states, schedules).into_iter().enumerate() {
-            previous_words[index] = unload_state(state);
-            chains[index].push_hash(Hash(bytemuck::cast(swap_bytes(previous_words[index]))));
-        }
+pub fn finish_chain(chain: &mut ChainInput<'_>) {
+    let mut previous_words = swap_bytes::<2>(bytemuck::cast(chain.previous_hash.0));
+    for midstate in chain.midstates {
+        let schedule = [
+            previous_words[0],
+            previous_words[1],
+            _mm_set_epi32(0, 0, 0, i32::MIN),
+            _mm_set_epi32(midstate.final_bit_length as i32, 0, 0, 0),
+        ];
+        let [state] = compress_blocks([load_state(midstate.words)], [schedule]);
+        previous_words = unload_state(state);
+        chain.push_hash(Hash(bytemuck::cast(swap_bytes(previous_words))));
     }
-}
-
-/// Computes all remaining hashes of one or two chains.
-#[target_feature(enable = "sha,ssse3")]
-pub fn finish_chains<'a>(left: &mut ChainInput<'a>, right: Option<&mut ChainInput<'a>>) {
-    if let Some(right) = right {
-        advance_chains([left, right]);
-        advance_chains([right]);
-    }
-    advance_chains([left]);
 }

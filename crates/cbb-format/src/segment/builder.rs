@@ -233,17 +233,10 @@ impl SegmentBuilder {
         output.put_slice(&self.previous_hash.0);
         output.put_varint(self.seal_count as u64);
         output.put_slice(&self.seals);
-        let is_header_short = self.headers.len() < MIN_COMPRESSED_HEADER_BYTES;
-        Section::write(
-            &self.headers,
-            if is_header_short {
-                Compression::None
-            } else {
-                compression
-            },
-            &mut output,
-        );
-        Section::write(&self.payloads, compression, &mut output);
+        let zstd_level = compression.get_zstd_level(self.get_uncompressed_length());
+        let header_level = zstd_level.filter(|_| self.headers.len() >= MIN_COMPRESSED_HEADER_BYTES);
+        Section::write(&self.headers, header_level, &mut output);
+        Section::write(&self.payloads, zstd_level, &mut output);
         output.into()
     }
 }

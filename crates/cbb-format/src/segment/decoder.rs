@@ -16,7 +16,7 @@ const FIELD: &str = "header section";
 const MAX_SEGMENT_SUBJECTS: usize = 1 << 18;
 
 #[derive(Debug, Clone, Copy)]
-enum Disclosure {
+pub(super) enum Disclosure {
     Seeded(SaltSeed),
     Salted(Salt),
     /// An index into `DecodedSegment::redacted_digests`.
@@ -33,7 +33,7 @@ pub(super) struct Row {
     subjects: Range<u32>,
     citations: Range<u32>,
     payload: Range<u32>,
-    disclosure: Disclosure,
+    pub disclosure: Disclosure,
 }
 
 /// The entries of one segment. Reuse a value across segments to avoid allocation.
@@ -49,7 +49,7 @@ pub struct DecodedSegment {
     chains: Vec<ChainId>,
     subjects: Vec<Name>,
     citations: Vec<Citation>,
-    redacted_digests: Vec<Hash>,
+    pub(super) redacted_digests: Vec<Hash>,
     header_bytes: Vec<u8>,
     payload_bytes: Vec<u8>,
 }
@@ -60,7 +60,7 @@ fn widen(range: &Range<u32>) -> Range<usize> {
 
 /// Reads a dictionary index and, if it is new, its literal. Returns the index into `values`, whose
 /// first `offset` elements are not part of the dictionary.
-#[inline]
+#[inline(always)]
 fn read_reference<'a, T>(
     reader: &mut Reader<'a>,
     values: &mut Vec<T>,
@@ -113,7 +113,7 @@ impl DecodedSegment {
         result
     }
 
-    #[inline]
+    #[inline(always)]
     fn read_name(&mut self, reader: &mut Reader<'_>) -> Result<u32, FormatError> {
         Ok(read_reference(reader, &mut self.names, 1, |reader| {
             reader.read_name().map(Name::from)
@@ -277,14 +277,18 @@ impl DecodedSegment {
         self.rows.len()
     }
 
-    /// Returns the entry at `index`, counted from the start of the segment.
     #[inline]
+    pub(super) fn get_payload_bytes(&self, row: &Row) -> &[u8] {
+        self.payload_bytes
+            .get(widen(&row.payload))
+            .unwrap_or_default()
+    }
+
+    /// Returns the entry at `index`, counted from the start of the segment.
+    #[inline(always)]
     pub fn get_entry(&self, index: usize) -> Entry<'_> {
         let row = &self.rows[index];
-        let bytes = self
-            .payload_bytes
-            .get(widen(&row.payload))
-            .unwrap_or_default();
+        let bytes = self.get_payload_bytes(row);
         Entry {
             header: row.header,
             event_type: &self.names[row.event_type as usize],

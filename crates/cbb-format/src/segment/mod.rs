@@ -3,6 +3,7 @@
 mod builder;
 mod decoder;
 mod envelope;
+mod hashing;
 mod section;
 mod verification;
 

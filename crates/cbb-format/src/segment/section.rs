@@ -4,23 +4,41 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::BufMut;
+use zstd::zstd_safe;
 
 use crate::FormatError;
 use crate::codec::{Reader, WriteExt};
 
 const CODEC_NONE: u8 = 0;
 const CODEC_ZSTD: u8 = 1;
+/// The size from which [`Compression::BySize`] uses the higher level.
+const LARGE_SEGMENT_BYTES: usize = 32 << 10;
+/// zstd takes its fast copy paths only while this much space remains after the output.
+const OUTPUT_SLACK_BYTES: usize = 64;
 
 /// How a segment is compressed. A section that would not shrink is stored as it is.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Compression {
     None,
-    Zstd { level: i32 },
+    Zstd {
+        level: i32,
+    },
+    /// zstd level -1 for a segment below 32 KiB, and level 1 for a larger one. Level -1 does not
+    /// Huffman-code literals: on live segments it costs up to 7% more bytes and saves up to a third
+    /// of the time on both ends (`journal/compression.md`).
+    #[default]
+    BySize,
 }
 
-impl Default for Compression {
-    fn default() -> Self {
-        Self::Zstd { level: 1 }
+impl Compression {
+    /// Returns the level for a segment of `uncompressed_length` bytes, if it is to be compressed.
+    pub(super) fn get_zstd_level(self, uncompressed_length: usize) -> Option<i32> {
+        match self {
+            Self::None => None,
+            Self::Zstd { level } => Some(level),
+            Self::BySize if uncompressed_length < LARGE_SEGMENT_BYTES => Some(-1),
+            Self::BySize => Some(1),
+        }
     }
 }
 
@@ -39,7 +57,7 @@ pub(super) struct Section {
 
 impl Section {
     /// Appends the descriptor and the stored bytes of a section whose content is `raw`.
-    pub fn write(raw: &[u8], compression: Compression, output: &mut Vec<u8>) {
+    pub fn write(raw: &[u8], zstd_level: Option<i32>, output: &mut Vec<u8>) {
         let mut write_stored = |codec: u8, stored: &[u8]| {
             output.put_u8(codec);
             output.put_varint(raw.len() as u64);
@@ -47,12 +65,12 @@ impl Section {
             output.reserve_exact(stored.len());
             output.put_slice(stored);
         };
-        let Compression::Zstd { level } = compression else {
+        let Some(level) = zstd_level else {
             return write_stored(CODEC_NONE, raw);
         };
         COMPRESSOR.with_borrow_mut(|(compressor, compressed)| {
             compressed.clear();
-            compressed.reserve(zstd::zstd_safe::compress_bound(raw.len()));
+            compressed.reserve(zstd_safe::compress_bound(raw.len()));
             compressor
                 .set_compression_level(level)
                 .expect("zstd clamps the level");
@@ -92,7 +110,7 @@ impl Section {
     }
 
     /// Replaces the contents of `output` with the section's content. The output never exceeds the
-    /// greater of `raw_length` and the buffer's existing capacity.
+    /// buffer's capacity, which grows only as `raw_length` requires.
     pub fn decompress(
         &self,
         segment: &[u8],
@@ -103,10 +121,20 @@ impl Section {
             .get(self.stored.clone())
             .ok_or(FormatError::Truncated { field })?;
         output.clear();
-        output.reserve(self.raw_length);
+        output.reserve(self.raw_length + OUTPUT_SLACK_BYTES);
         if !self.is_compressed {
             output.extend_from_slice(stored);
             return Ok(());
+        }
+        // libzstd also accepts several frames, skippable frames and obsolete formats, which other
+        // verifiers would read differently.
+        let is_one_frame = stored.starts_with(&zstd_safe::MAGICNUMBER.to_le_bytes())
+            && zstd_safe::find_frame_compressed_size(stored) == Ok(stored.len());
+        if !is_one_frame {
+            return Err(FormatError::malformed(
+                field,
+                "it is not exactly one zstd frame",
+            ));
         }
         let expected = self.raw_length;
         match DECOMPRESSOR

@@ -1,11 +1,17 @@
 //! Recomputes a segment's hashes and checks that its entries and seals are consistent.
 
+use super::hashing::{compute_midstates, finish_hashes};
 use super::{DecodedSegment, Segment};
 use crate::system::{self, SystemEvent};
 use crate::{BoundingBox, FormatError, Hash, SealBody};
 
+/// Segments are hashed whenever this many bytes have been decompressed: enough to fill the lanes
+/// with payloads of similar length, and few enough to be still in the second-level cache.
+const HASH_GROUP_BYTES: usize = 192 << 10;
+
 /// Performs [`DecodedSegment::decode`] on each of `segments`, into the element of `outputs` with
-/// the same index, and returns each result.
+/// the same index, and returns each result. A batch of small segments costs less per entry than
+/// the same segments one at a time.
 pub fn decode_batch(
     segments: &[&Segment],
     outputs: &mut [DecodedSegment],
@@ -14,12 +20,31 @@ pub fn decode_batch(
         outputs.len() >= segments.len(),
         "outputs must have an element for each segment"
     );
-    segments
-        .iter()
-        .zip(outputs)
-        .map(|(segment, decoded)| {
-            decoded.decode_unverified(segment)?;
-            decoded.compute_hashes();
+    let mut results: Vec<Result<(), FormatError>> = Vec::with_capacity(segments.len());
+    let mut midstates = Vec::new();
+    let (mut group_start, mut group_bytes) = (0, 0);
+    for (index, segment) in segments.iter().enumerate() {
+        results.push(outputs[index].decode_unverified(segment));
+        group_bytes += segment.get_uncompressed_length();
+        if group_bytes >= HASH_GROUP_BYTES || index + 1 == segments.len() {
+            let group = (group_start..=index).filter(|&index| results[index].is_ok());
+            compute_midstates(
+                &group.map(|index| &outputs[index]).collect::<Vec<_>>(),
+                &mut midstates,
+            );
+            (group_start, group_bytes) = (index + 1, 0);
+        }
+    }
+    let decoded = outputs
+        .iter_mut()
+        .zip(&results)
+        .filter(|(_, result)| result.is_ok());
+    finish_hashes(decoded.map(|(decoded, _)| decoded), &midstates);
+    results
+        .into_iter()
+        .zip(segments.iter().zip(outputs))
+        .map(|(result, (segment, decoded))| {
+            result?;
             decoded.check_seal_hashes(segment)?;
             decoded.decode_system_events()?;
             decoded.check_order()?;
@@ -29,14 +54,6 @@ pub fn decode_batch(
 }
 
 impl DecodedSegment {
-    fn compute_hashes(&mut self) {
-        let mut hash = self.previous_hash;
-        for index in 0..self.rows.len() {
-            hash = self.get_entry(index).compute_hash(&hash);
-            self.hashes.push(hash);
-        }
-    }
-
     fn check_seal_hashes(&self, segment: &Segment) -> Result<(), FormatError> {
         let first = segment.sequences.first;
         let genesis_claim = (first == 0).then_some((0, Hash(segment.chain.0)));
