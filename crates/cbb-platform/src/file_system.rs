@@ -51,6 +51,12 @@ pub trait File: Send + Sync {
 
     /// Makes the contents and length durable. After a failure, earlier writes may be lost.
     fn sync(&self) -> io::Result<()>;
+
+    /// Takes an exclusive lock until this handle is dropped. Returns false if another handle has
+    /// it. Simulated file systems have no other processes, and always grant it.
+    fn try_lock(&self) -> io::Result<bool> {
+        Ok(true)
+    }
 }
 
 /// A tree of files. Creations, renames and removals are durable only after [`FileSystem::sync_directory`].

@@ -1,0 +1,502 @@
+//! Appends entries to a chain and decides where it is sealed. No I/O, signing or compression.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_format::limits::MAX_SEGMENT_SEALS;
+use cbb_format::system::{Anchor, Genesis, SystemEvent};
+use cbb_format::{
+    BoundingBox, ChainId, ChainRange, Compression, Entry, Hash, Header, SALT_RUN_LENGTH, SaltSeed,
+    SealBody, SegmentBuilder, SequenceRange, SigningKey, Token,
+};
+use cbb_platform::{Clock, Platform};
+
+use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
+use crate::time_bounds::TimeBounds;
+use crate::{Event, Receipt, RecordError};
+
+/// Entries that wait for the disk. A stall that outlasts this buffer is an overflow.
+const WRITE_BUFFER_BYTES: u64 = 16 << 20;
+/// The part of the write buffer that only urgent events may use.
+const WRITE_BUFFER_RESERVE_BYTES: u64 = 2 << 20;
+const MAX_SPOOL_RESERVE_BYTES: u64 = 64 << 20;
+/// A larger builder is freed instead of reused.
+const MAX_REUSED_BUILDER_BYTES: usize = 32 << 10;
+
+/// Entries up to a seal, ready to be signed and compressed.
+pub(crate) struct ClosedSegment {
+    builder: SegmentBuilder,
+    seals: Vec<SealBody>,
+    key: SigningKey,
+    descriptor: SegmentDescriptor,
+}
+
+impl ClosedSegment {
+    /// Returns the segment, and the builder for reuse.
+    pub fn encode(mut self) -> (EncodedSegment, SegmentBuilder) {
+        for seal in self.seals {
+            self.builder.push_seal(&seal.sign(&self.key));
+        }
+        let bytes = self.builder.finish(Compression::default());
+        (
+            EncodedSegment {
+                descriptor: self.descriptor,
+                bytes,
+            },
+            self.builder,
+        )
+    }
+}
+
+/// The events refused since the last entry.
+#[derive(Clone, Copy)]
+struct Refusals {
+    count: u64,
+    first_monotonic_time: u64,
+    last_monotonic_time: u64,
+}
+
+/// The head of a chain, and the entries that are not yet in the spool.
+pub(crate) struct ChainWriter {
+    clock: Arc<dyn Clock>,
+    key: SigningKey,
+    boot_secret: [u8; 32],
+    /// The run of sequence numbers that the seed belongs to.
+    salt_seed: (u64, SaltSeed),
+    time_bounds: TimeBounds,
+    /// What a seal of the head would state.
+    head: SealBody,
+    head_hlc: u64,
+    head_wall_time: i64,
+    boot: u32,
+    boot_sequence: u64,
+    next_sequence: u64,
+    durable_count: u64,
+
+    builder: SegmentBuilder,
+    spare_builder: Option<SegmentBuilder>,
+    open_previous_hash: Hash,
+    open_first_monotonic_time: u64,
+    open_seals: Vec<SealBody>,
+    closed_segments: Vec<ClosedSegment>,
+    /// The size of the closed segments that are not yet durable, including those being written.
+    closed_bytes: u64,
+
+    spool_limit_bytes: u64,
+    refusals: Option<Refusals>,
+    refused_event_count: u64,
+    is_shut_down: bool,
+}
+
+impl ChainWriter {
+    fn new(platform: &Platform, key: SigningKey, head: SealBody, spool_limit_bytes: u64) -> Self {
+        Self {
+            clock: platform.clock.clone(),
+            key,
+            boot_secret: platform.generate_random(),
+            salt_seed: (u64::MAX, SaltSeed([0; 16])),
+            time_bounds: TimeBounds::new(0, platform.clock.get_monotonic_time()),
+            boot: head.boot,
+            head,
+            head_hlc: 0,
+            head_wall_time: 0,
+            boot_sequence: 0,
+            next_sequence: 0,
+            durable_count: 0,
+            builder: SegmentBuilder::default(),
+            spare_builder: None,
+            open_previous_hash: Hash::ZERO,
+            open_first_monotonic_time: 0,
+            open_seals: Vec::new(),
+            closed_segments: Vec::new(),
+            closed_bytes: 0,
+            spool_limit_bytes,
+            refusals: None,
+            refused_event_count: 0,
+            is_shut_down: false,
+        }
+    }
+
+    /// Starts a chain with `genesis`, whose public key is that of `key`.
+    pub fn start_chain(
+        platform: &Platform,
+        key: SigningKey,
+        genesis: Genesis,
+        spool_limit_bytes: u64,
+    ) -> Self {
+        let head = SealBody {
+            chain: ChainId::ZERO,
+            sequence: 0,
+            hash: Hash::ZERO,
+            boot: 0,
+            monotonic_time: 0,
+            time_estimate: None,
+            zone: "".into(),
+            zone_since_sequence: 0,
+            zone_since_monotonic_time: 0,
+            bounds: None,
+        };
+        let mut writer = Self::new(platform, key, head, spool_limit_bytes);
+        writer.append_system_event(&SystemEvent::Genesis(genesis));
+        writer
+    }
+
+    /// Continues the chain of `state` in a new boot, after sealing its unsealed tail.
+    pub fn start_boot(
+        platform: &Platform,
+        key: SigningKey,
+        state: &ChainState,
+        spool_limit_bytes: u64,
+    ) -> Self {
+        let last_sealed_sequence = state.last_seal.sequence;
+        let mut writer = Self::new(platform, key, state.last_seal.clone(), spool_limit_bytes);
+        (writer.next_sequence, writer.durable_count) =
+            (last_sealed_sequence + 1, last_sealed_sequence + 1);
+        (writer.head_hlc, writer.head_wall_time) =
+            (state.last_header.hlc, state.last_header.wall_time);
+        if let Some(tail) = &state.tail {
+            for (entry, hash) in tail.iter_entries().zip(tail.get_hashes()) {
+                writer.push_entry(&entry, *hash);
+            }
+        }
+        writer.close_segment();
+        writer.time_bounds = TimeBounds::new(writer.head_hlc, platform.clock.get_monotonic_time());
+        writer.boot = writer.head.boot + 1;
+        writer.boot_sequence = writer.next_sequence;
+        writer.append_system_event(&SystemEvent::Boot {
+            last_sealed_sequence,
+        });
+        writer
+    }
+
+    /// Records a validated `event`. The spool's files take `spool_bytes`.
+    pub fn record_event(
+        &mut self,
+        event: &Event<'_>,
+        spool_bytes: u64,
+    ) -> Result<Receipt, RecordError> {
+        if let Err(error) =
+            self.check_space(event.estimate_stored_bytes(), event.urgent, spool_bytes)
+        {
+            self.count_refusals(1, 0);
+            return Err(error);
+        }
+        self.append_overflow();
+        let token = self.append_event(event);
+        if event.urgent {
+            self.seal_head();
+        }
+        Ok(Receipt {
+            sequence: token.sequence,
+            token,
+        })
+    }
+
+    /// Records a heartbeat, anchor or key entry. A full spool refuses these without counting them.
+    pub fn record_system_event(
+        &mut self,
+        event: &SystemEvent,
+        spool_bytes: u64,
+    ) -> Result<(), RecordError> {
+        self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes)?;
+        self.append_overflow();
+        self.append_system_event(event);
+        Ok(())
+    }
+
+    pub fn record_anchor(&mut self, anchor: Anchor, spool_bytes: u64) -> Result<(), RecordError> {
+        self.record_system_event(&SystemEvent::Anchor(anchor), spool_bytes)?;
+        self.time_bounds.set_anchor(anchor);
+        Ok(())
+    }
+
+    /// Announces `key` under a seal of the current key, and signs with it from then on.
+    pub fn rotate_key(&mut self, key: SigningKey, spool_bytes: u64) -> Result<(), RecordError> {
+        self.record_system_event(
+            &SystemEvent::Key {
+                public_key: key.get_public_key(),
+            },
+            spool_bytes,
+        )?;
+        self.close_segment();
+        self.key = key;
+        Ok(())
+    }
+
+    /// Ends the boot. The spool's reserve always has space for this.
+    pub fn record_shutdown(&mut self) {
+        if !std::mem::replace(&mut self.is_shut_down, true) {
+            self.append_overflow();
+            self.append_system_event(&SystemEvent::Shutdown);
+            self.close_segment();
+        }
+    }
+
+    /// Ends the boot without an entry.
+    pub fn refuse_all_events(&mut self) {
+        self.is_shut_down = true;
+    }
+
+    /// Counts `count` events, the first of them `age_ns` ago, for the next `cbb.overflow` entry.
+    pub fn count_refusals(&mut self, count: u64, age_ns: u64) {
+        if self.is_shut_down || count == 0 {
+            return;
+        }
+        let now = self.clock.get_monotonic_time();
+        let refusals = self.refusals.get_or_insert(Refusals {
+            count: 0,
+            first_monotonic_time: now,
+            last_monotonic_time: now,
+        });
+        refusals.count = refusals.count.saturating_add(count);
+        refusals.first_monotonic_time = refusals
+            .first_monotonic_time
+            .min(now.saturating_sub(age_ns));
+        refusals.last_monotonic_time = now;
+        self.refused_event_count = self.refused_event_count.saturating_add(count);
+    }
+
+    /// Returns the bytes that the spool can still take from events that are not urgent.
+    pub fn get_free_bytes(&self, spool_bytes: u64) -> u64 {
+        (self.spool_limit_bytes - self.get_reserve_bytes())
+            .saturating_sub(spool_bytes + self.get_unwritten_bytes())
+    }
+
+    /// Half of the reserve is for urgent events. The rest is for boot, overflow and shutdown
+    /// entries, and for the copy of one file that rebatching makes.
+    fn get_reserve_bytes(&self) -> u64 {
+        (self.spool_limit_bytes / 8).min(MAX_SPOOL_RESERVE_BYTES)
+    }
+
+    fn check_space(
+        &self,
+        byte_count: u64,
+        is_urgent: bool,
+        spool_bytes: u64,
+    ) -> Result<(), RecordError> {
+        if self.is_shut_down {
+            return Err(RecordError::Closed);
+        }
+        let unwritten_bytes = self.get_unwritten_bytes();
+        let (spool_reserve, buffer_reserve) = match is_urgent {
+            true => (self.get_reserve_bytes() / 2, 0),
+            false => (self.get_reserve_bytes(), WRITE_BUFFER_RESERVE_BYTES),
+        };
+        let used_bytes = spool_bytes + unwritten_bytes;
+        if used_bytes + byte_count + spool_reserve > self.spool_limit_bytes {
+            return Err(RecordError::SpoolFull {
+                used_bytes,
+                limit_bytes: self.spool_limit_bytes,
+            });
+        }
+        // No token may leave the robot before its boot number is durable.
+        let is_boot_durable = self.durable_count > self.boot_sequence;
+        if !is_boot_durable || unwritten_bytes + byte_count + buffer_reserve > WRITE_BUFFER_BYTES {
+            return Err(RecordError::SpoolStalled { unwritten_bytes });
+        }
+        Ok(())
+    }
+
+    fn append_overflow(&mut self) {
+        if let Some(Refusals {
+            count,
+            first_monotonic_time,
+            last_monotonic_time,
+        }) = self.refusals.take()
+        {
+            self.append_system_event(&SystemEvent::Overflow {
+                refused_count: count,
+                first_monotonic_time,
+                last_monotonic_time,
+            });
+        }
+    }
+
+    fn append_system_event(&mut self, event: &SystemEvent) {
+        self.append_event(&Event {
+            event_type: event.get_type(),
+            payload: &event.encode(),
+            ..Event::default()
+        });
+    }
+
+    fn append_event(&mut self, event: &Event<'_>) -> Token {
+        let sequence = self.next_sequence;
+        let mut monotonic_time = self.clock.get_monotonic_time();
+        if self.boot == self.head.boot {
+            monotonic_time = monotonic_time.max(self.head.monotonic_time);
+        }
+        let header = Header {
+            sequence,
+            boot: self.boot,
+            monotonic_time,
+            wall_time: self.clock.get_wall_time(),
+            hlc: self
+                .time_bounds
+                .compute_hlc(self.head_hlc, monotonic_time, event.citations),
+            durable_count: self.durable_count,
+            ..Header::default()
+        };
+        if self.salt_seed.0 != sequence / SALT_RUN_LENGTH {
+            self.salt_seed = (
+                sequence / SALT_RUN_LENGTH,
+                SaltSeed::derive(&self.boot_secret, sequence),
+            );
+        }
+        let current_zone = self.head.zone.clone();
+        let entry = event.to_entry(header, &current_zone, self.salt_seed.1);
+        let hash = entry.compute_hash(&self.head.hash);
+        if sequence == 0 {
+            self.head.chain = ChainId(hash.0);
+        }
+        self.push_entry(&entry, hash);
+        Token::new(self.head.chain, &header, hash)
+    }
+
+    fn push_entry(&mut self, entry: &Entry<'_>, hash: Hash) {
+        let header = &entry.header;
+        if header.sequence == 0 || entry.zone != self.head.zone || header.boot != self.head.boot {
+            // Each stay ends with a seal that covers it.
+            self.seal_head();
+            self.head.zone = entry.zone.into();
+            self.head.boot = header.boot;
+            self.head.zone_since_sequence = header.sequence;
+            self.head.zone_since_monotonic_time = header.monotonic_time;
+            self.head.bounds = None;
+        }
+        if self.builder.get_entry_count() == 0 {
+            self.builder
+                .reset(self.head.chain, header.sequence, self.head.hash);
+            (self.open_previous_hash, self.open_first_monotonic_time) =
+                (self.head.hash, header.monotonic_time);
+        }
+        self.builder.push_entry(entry);
+        (self.head.sequence, self.head.hash, self.head.monotonic_time) =
+            (header.sequence, hash, header.monotonic_time);
+        self.head.bounds = BoundingBox::union(self.head.bounds, header.pose.map(BoundingBox::from));
+        (self.head_hlc, self.head_wall_time) = (header.hlc, header.wall_time);
+        self.next_sequence = header.sequence + 1;
+        // Below the target size, the builder has capacity for every valid entry and two seals.
+        if self.builder.get_uncompressed_length() >= SEGMENT_TARGET_BYTES
+            || self.open_seals.len() + 2 >= MAX_SEGMENT_SEALS
+        {
+            self.close_segment();
+        }
+    }
+
+    fn seal_head(&mut self) {
+        let is_sealed = self
+            .open_seals
+            .last()
+            .is_some_and(|seal| seal.sequence == self.head.sequence);
+        if self.builder.get_entry_count() > 0 && !is_sealed {
+            let time_estimate = self.time_bounds.estimate_time(self.head.monotonic_time);
+            self.open_seals.push(SealBody {
+                time_estimate,
+                ..self.head.clone()
+            });
+        }
+    }
+
+    /// Seals the head, if it is unsealed, and queues the segment that ends there.
+    pub fn close_segment(&mut self) {
+        let Some(descriptor) = self.describe_open_segment() else {
+            return;
+        };
+        self.seal_head();
+        self.closed_bytes += u64::from(descriptor.uncompressed_bytes);
+        self.closed_segments.push(ClosedSegment {
+            builder: std::mem::replace(
+                &mut self.builder,
+                self.spare_builder.take().unwrap_or_default(),
+            ),
+            seals: std::mem::take(&mut self.open_seals),
+            key: self.key.clone(),
+            descriptor,
+        });
+    }
+
+    fn describe_open_segment(&self) -> Option<SegmentDescriptor> {
+        let entry_count = self.builder.get_entry_count() as u64;
+        (entry_count > 0).then(|| SegmentDescriptor {
+            chain: self.head.chain,
+            range: ChainRange {
+                sequences: SequenceRange::new(self.next_sequence - entry_count, self.head.sequence),
+                previous_hash: self.open_previous_hash,
+                last_hash: self.head.hash,
+            },
+            boot: self.head.boot,
+            first_monotonic_time: self.open_first_monotonic_time,
+            last_monotonic_time: self.head.monotonic_time,
+            clock_offset: self.get_clock_offset(),
+            uncompressed_bytes: self.builder.get_uncompressed_length() as u32,
+        })
+    }
+
+    /// Returns the best guess of true time minus monotonic time. It only orders uploads.
+    pub fn get_clock_offset(&self) -> i64 {
+        let estimate = self.time_bounds.estimate_time(self.head.monotonic_time);
+        let time = estimate.map_or(self.head_wall_time, |time| {
+            time.earliest.midpoint(time.latest)
+        });
+        time.wrapping_sub_unsigned(self.head.monotonic_time)
+    }
+
+    /// Returns the entries after the last seal, as a segment without a seal.
+    pub fn encode_tail(&self) -> Option<EncodedSegment> {
+        let descriptor = self.describe_open_segment()?;
+        let bytes: Bytes = self.builder.finish(Compression::None);
+        Some(EncodedSegment { descriptor, bytes })
+    }
+
+    /// Returns the closed segments. The caller reports each with [`ChainWriter::mark_durable`].
+    pub fn take_closed_segments(&mut self) -> Vec<ClosedSegment> {
+        std::mem::take(&mut self.closed_segments)
+    }
+
+    pub fn mark_durable(&mut self, descriptor: &SegmentDescriptor) {
+        self.closed_bytes -= u64::from(descriptor.uncompressed_bytes);
+        self.durable_count = descriptor.range.sequences.last + 1;
+    }
+
+    /// Keeps the buffers of `builder`, so that recording seldom allocates.
+    pub fn reuse_builder(&mut self, mut builder: SegmentBuilder) {
+        if builder.get_uncompressed_length() <= MAX_REUSED_BUILDER_BYTES {
+            builder.reset(ChainId::ZERO, 0, Hash::ZERO);
+            self.spare_builder = Some(builder);
+        }
+    }
+
+    pub fn has_closed_segment(&self) -> bool {
+        !self.closed_segments.is_empty()
+    }
+
+    /// Whether an urgent event, a zone change or the size limit demands a write at once.
+    pub fn is_seal_due(&self) -> bool {
+        self.has_closed_segment() || !self.open_seals.is_empty()
+    }
+
+    pub fn has_unsealed_entry(&self) -> bool {
+        self.builder.get_entry_count() > 0
+    }
+
+    pub fn get_unwritten_bytes(&self) -> u64 {
+        self.closed_bytes + self.builder.get_uncompressed_length() as u64
+    }
+
+    pub fn get_head(&self) -> &SealBody {
+        &self.head
+    }
+
+    pub fn get_key(&self) -> &SigningKey {
+        &self.key
+    }
+
+    pub fn get_durable_count(&self) -> u64 {
+        self.durable_count
+    }
+
+    pub fn get_refused_event_count(&self) -> u64 {
+        self.refused_event_count
+    }
+}

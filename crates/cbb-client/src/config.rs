@@ -1,0 +1,104 @@
+//! The contents of `robot.toml`.
+
+use std::num::NonZeroU64;
+use std::time::Duration;
+
+use cbb_format::{FleetId, Name};
+use cbb_protocol::robot::NodeContact;
+use serde::{Deserialize, Serialize};
+
+const MIN_SPOOL_LIMIT_BYTES: u64 = 64 << 10;
+const MAX_INTERVAL_MS: u64 = 3_600_000;
+
+/// Who the robot is and how it finds its cluster.
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct RobotConfig {
+    pub fleet: FleetId,
+    pub name: Name,
+    #[serde(default)]
+    pub options: RobotOptions,
+    /// Any nodes of the cluster. Each of them names the replicas of the robot's shard.
+    pub nodes: Vec<NodeContact>,
+}
+
+/// The settings of the robot library.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct RobotOptions {
+    /// The limit of the spool's files, reserved space included.
+    pub spool_limit_bytes: u64,
+    /// How often entries are sealed, synced to the spool and sent.
+    pub seal_interval_ms: u64,
+    /// How often an idle robot seals a heartbeat.
+    pub heartbeat_interval_ms: u64,
+    /// How often the unsealed tail is written between seals. 0 turns that off.
+    pub tail_interval_ms: u64,
+    /// Syncs each write of the tail, so that a power cut loses `tail_interval_ms` of events instead
+    /// of `seal_interval_ms`. It is off because it multiplies flash wear; turn it on for storage
+    /// with power-loss protection. See journal/seal-interval.md.
+    pub sync_tail: bool,
+    /// Keeps an idle connection to a second replica, so that failover needs no handshake.
+    pub standby_connection: bool,
+    /// The longest delay between two attempts to connect.
+    pub max_reconnect_delay_ms: u64,
+    /// Caps the upload rate of both lanes together.
+    pub upload_limit_bytes_per_second: Option<NonZeroU64>,
+}
+
+impl Default for RobotOptions {
+    fn default() -> Self {
+        Self {
+            spool_limit_bytes: 4 << 30,
+            seal_interval_ms: 100,
+            heartbeat_interval_ms: 1000,
+            tail_interval_ms: 25,
+            sync_tail: false,
+            standby_connection: true,
+            max_reconnect_delay_ms: 4000,
+            upload_limit_bytes_per_second: None,
+        }
+    }
+}
+
+impl RobotOptions {
+    /// Returns a message that names the first setting outside its range.
+    pub fn validate(&self) -> Result<(), String> {
+        [
+            (
+                "spool_limit_bytes",
+                self.spool_limit_bytes,
+                MIN_SPOOL_LIMIT_BYTES..=1 << 50,
+            ),
+            (
+                "seal_interval_ms",
+                self.seal_interval_ms,
+                1..=MAX_INTERVAL_MS,
+            ),
+            (
+                "heartbeat_interval_ms",
+                self.heartbeat_interval_ms,
+                1..=MAX_INTERVAL_MS,
+            ),
+            (
+                "tail_interval_ms",
+                self.tail_interval_ms,
+                0..=MAX_INTERVAL_MS,
+            ),
+            (
+                "max_reconnect_delay_ms",
+                self.max_reconnect_delay_ms,
+                1..=MAX_INTERVAL_MS,
+            ),
+        ]
+        .into_iter()
+        .find(|(_, value, range)| !range.contains(value))
+        .map_or(Ok(()), |(name, value, range)| {
+            Err(format!("{name}={value} is outside {range:?}"))
+        })
+    }
+
+    pub(crate) fn get_tail_interval(&self) -> Option<Duration> {
+        (self.tail_interval_ms > 0).then(|| Duration::from_millis(self.tail_interval_ms))
+    }
+}

@@ -1,0 +1,42 @@
+//! The robot library: records events into a hash chain, keeps them in a crash-safe spool, and
+//! uploads them until the cluster has saved them. `docs/robot.md` describes its behaviour.
+//!
+//! ```no_run
+//! use std::{sync::Arc, time::Duration};
+//! use cbb_client::{Event, OfflineRobot};
+//!
+//! # async fn example() -> Result<(), cbb_client::ClientError> {
+//! let platform = cbb_platform::Platform::system();
+//! let robot = OfflineRobot::open(platform, "/var/lib/cbb-robot".as_ref())?.start(Arc::new(()));
+//! let receipt = robot.record(&Event { event_type: "brake", ..Event::default() })?;
+//! println!("{}", receipt.token.hash);
+//! robot.shutdown(Duration::from_secs(30)).await?;
+//! # Ok(()) }
+//! ```
+
+mod chain_writer;
+mod config;
+mod directory;
+mod enrollment;
+mod error;
+mod event;
+mod observer;
+mod offline;
+mod robot;
+mod salvage;
+mod shared;
+mod spool;
+mod time_bounds;
+mod uplink;
+mod writer;
+
+pub use cbb_protocol::robot::{Lane, NodeContact};
+pub use config::{RobotConfig, RobotOptions};
+pub use directory::RobotDirectory;
+pub use enrollment::Enrollment;
+pub use error::{ClientError, RecordError};
+pub use event::{Event, Receipt};
+pub use observer::{Observer, RobotStatus};
+pub use offline::OfflineRobot;
+pub use robot::Robot;
+pub use salvage::{SalvagedSegment, SalvagedSpool};

@@ -1,0 +1,176 @@
+//! Starts a boot, and records on the calling thread until the background tasks are started.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use cbb_format::system::{Genesis, SystemEvent};
+use cbb_format::{ChainId, Citation, SigningKey, Token};
+use cbb_platform::Platform;
+
+use crate::chain_writer::ChainWriter;
+use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
+use crate::{
+    ClientError, Event, Observer, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions,
+};
+
+/// An open robot directory without tasks, timers or sockets.
+///
+/// Applications call [`OfflineRobot::start`] at once. Simulators also record into it under a
+/// virtual clock: that writes full-size backlog segments on the calling thread, so it can block.
+pub struct OfflineRobot {
+    pub(crate) platform: Platform,
+    pub(crate) directory: RobotDirectory,
+    pub(crate) config: RobotConfig,
+    pub(crate) identity_key: SigningKey,
+    pub(crate) chain: ChainWriter,
+    pub(crate) index: SpoolIndex,
+    pub(crate) spool: Arc<SpoolDirectory>,
+    pub(crate) spool_writer: SpoolWriter,
+    /// Closed segments whose write failed.
+    pub(crate) unwritten_segments: Vec<EncodedSegment>,
+    pub(crate) is_upload_paused: bool,
+}
+
+impl OfflineRobot {
+    /// Locks the directory at `path`, recovers its spool and durably starts a boot.
+    pub fn open(platform: Platform, path: &Path) -> Result<Self, ClientError> {
+        Self::open_with(platform, path, |_| {})
+    }
+
+    /// Like [`OfflineRobot::open`], after `override_options` has changed those of `robot.toml`.
+    pub fn open_with(
+        platform: Platform,
+        path: &Path,
+        override_options: impl FnOnce(&mut RobotOptions),
+    ) -> Result<Self, ClientError> {
+        let directory = RobotDirectory::new(&platform, path);
+        let mut config = directory.read_config()?;
+        override_options(&mut config.options);
+        config
+            .options
+            .validate()
+            .map_err(|reason| ClientError::from_invalid_file(path, reason))?;
+        let identity_key = directory.read_identity_key()?;
+        let spool = directory.lock_spool()?;
+        let mut contents = SpoolContents::read(&spool)?;
+        contents.repair(&spool)?;
+
+        let limit_bytes = config.options.spool_limit_bytes;
+        let state = contents.chain_state.take();
+        let signing_key = match &state {
+            // A restored or cloned image would otherwise extend a forked chain for ever.
+            Some(state) if spool.is_forked(state.last_seal.chain) => None,
+            Some(state) if state.key_id == identity_key.get_key_id() => Some(identity_key.clone()),
+            Some(state) => directory.read_signing_key(state.key_id)?,
+            None => None,
+        };
+        let chain = if let Some((state, key)) = state.zip(signing_key) {
+            ChainWriter::start_boot(&platform, key, &state, limit_bytes)
+        } else {
+            let predecessor = contents.head.map(|(_, head)| head);
+            tracing::warn!(
+                ?path,
+                ?predecessor,
+                "starting a new chain: the spool is empty or damaged, its chain is forked, or its key is missing"
+            );
+            let genesis = Genesis {
+                fleet: config.fleet,
+                robot: config.name.clone(),
+                public_key: identity_key.get_public_key(),
+                predecessor,
+            };
+            ChainWriter::start_chain(&platform, identity_key.clone(), genesis, limit_bytes)
+        };
+        let mut robot = Self {
+            spool_writer: SpoolWriter::new(spool.clone(), contents.next_file_number, limit_bytes),
+            index: SpoolIndex::new(contents),
+            unwritten_segments: Vec::new(),
+            is_upload_paused: false,
+            platform,
+            directory,
+            config,
+            identity_key,
+            chain,
+            spool,
+        };
+        match robot.flush() {
+            // Only uploading frees space, so the robot starts, and refuses events until then.
+            Err(error) if error.has_io_kind(io::ErrorKind::StorageFull) => Ok(robot),
+            result => result.map(|()| robot),
+        }
+    }
+
+    /// Records `event`, and writes a segment if that fills one.
+    pub fn record(&mut self, event: &Event<'_>) -> Result<Receipt, ClientError> {
+        event.validate()?;
+        let receipt = self
+            .chain
+            .record_event(event, self.index.get_file_bytes())?;
+        self.write_closed_segments()?;
+        Ok(receipt)
+    }
+
+    /// Records the heartbeat that a started robot records when it is idle.
+    pub fn record_heartbeat(&mut self) -> Result<(), ClientError> {
+        self.chain
+            .record_system_event(&SystemEvent::Heartbeat, self.index.get_file_bytes())?;
+        self.write_closed_segments()
+    }
+
+    /// Seals the chain and makes it durable.
+    pub fn flush(&mut self) -> Result<(), ClientError> {
+        self.chain.close_segment();
+        self.write_closed_segments()
+    }
+
+    /// Durably ends the boot.
+    pub fn shutdown(mut self) -> Result<(), ClientError> {
+        self.chain.record_shutdown();
+        self.write_closed_segments()
+    }
+
+    fn write_closed_segments(&mut self) -> Result<(), ClientError> {
+        if !self.chain.has_closed_segment() && self.unwritten_segments.is_empty() {
+            return Ok(());
+        }
+        let closed_segments = self.chain.take_closed_segments();
+        self.unwritten_segments.extend(
+            closed_segments
+                .into_iter()
+                .map(|segment| segment.encode().0),
+        );
+        let (file, length, frames) = self
+            .spool_writer
+            .append_segments(&self.unwritten_segments, None)?;
+        self.index.add_frames(file, length, &frames);
+        for segment in self.unwritten_segments.drain(..) {
+            self.chain.mark_durable(&segment.descriptor);
+        }
+        Ok(())
+    }
+
+    /// Returns `token` with the robot's signature.
+    pub fn sign_token(&self, token: &Token) -> Citation {
+        Citation::sign(*token, self.chain.get_key())
+    }
+
+    /// Returns the chain that this boot extends.
+    pub fn get_chain(&self) -> ChainId {
+        self.chain.get_head().chain
+    }
+
+    /// Makes the started robot record without connecting, until it is resumed.
+    pub fn with_upload_paused(self, is_upload_paused: bool) -> Self {
+        Self {
+            is_upload_paused,
+            ..self
+        }
+    }
+
+    /// Continues this boot with background tasks on the current tokio runtime. `Arc::new(())`
+    /// observes nothing.
+    pub fn start(self, observer: Arc<dyn Observer>) -> Robot {
+        Robot::start(self, observer)
+    }
+}

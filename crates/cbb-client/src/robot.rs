@@ -1,0 +1,342 @@
+//! The handle of a running robot.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cbb_format::{ChainId, Citation, SequenceRange, SequenceSet, SigningKey, Token};
+use cbb_platform::{TaskGroup, WorkClass};
+use cbb_protocol::TlsIdentity;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
+
+use crate::shared::{Recording, Shared, Uplink};
+use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
+use crate::writer::run_writer;
+use crate::{ClientError, Event, Observer, OfflineRobot, Receipt, RecordError, RobotStatus};
+
+/// Above this many unwritten bytes, a producer that can wait should flush.
+const CONGESTED_WRITE_BUFFER_BYTES: u64 = 2 << 20;
+/// How long a shutdown waits for its anchor from a cluster that has saved everything else.
+const ANCHOR_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a shutdown waits for a stalled disk.
+const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// Keeps deadlines representable.
+const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
+
+struct Tasks {
+    writer: TaskGroup,
+    lanes: TaskGroup,
+    /// Completes once every task has ended, and with them the directory's lock.
+    ended: tokio::sync::Mutex<tokio::sync::mpsc::Receiver<()>>,
+}
+
+/// Records events, and uploads them in the background. Clones share one robot.
+///
+/// Dropping the last clone without [`Robot::shutdown`] has the effect of a crash.
+#[derive(Clone)]
+pub struct Robot {
+    shared: Arc<Shared>,
+    tasks: Arc<Tasks>,
+}
+
+impl Robot {
+    pub(crate) fn start(mut robot: OfflineRobot, observer: Arc<dyn Observer>) -> Self {
+        robot.chain.close_segment();
+        let shared = Arc::new(Shared {
+            chain: robot.chain.get_head().chain,
+            identity: TlsIdentity::new(&robot.identity_key),
+            recording: Mutex::new(Recording {
+                chain: robot.chain,
+                spool_bytes: robot.index.get_file_bytes(),
+                is_writer_idle: false,
+                should_close_journal: false,
+                should_stop_writer: false,
+                spool_error: None,
+            }),
+            uplink: Mutex::new(Uplink {
+                index: robot.index,
+                is_paused: robot.is_upload_paused,
+                should_reconnect: false,
+                should_send_holdings: false,
+                live_node: None,
+                replicas: robot.directory.read_replicas(),
+                anchor_needed_after: None,
+                is_forked: false,
+                hedge_count: 0,
+                upload_error: None,
+            }),
+            pacer: Arc::new(Mutex::new(Pacer::new(
+                robot.config.options.upload_limit_bytes_per_second,
+                Instant::now(),
+            ))),
+            sent_bytes: 0.into(),
+            wake_writer: Notify::new(),
+            wake_live_lane: Notify::new(),
+            wake_backlog_lane: Notify::new(),
+            progress: Notify::new(),
+            platform: robot.platform,
+            directory: robot.directory,
+            config: robot.config,
+            observer,
+        });
+        let (running, ended) = tokio::sync::mpsc::channel(1);
+        let tasks = Tasks {
+            writer: TaskGroup::default(),
+            lanes: TaskGroup::default(),
+            ended: ended.into(),
+        };
+        let writer = run_writer(
+            shared.clone(),
+            robot.spool.clone(),
+            robot.spool_writer,
+            robot.unwritten_segments,
+        );
+        tasks.writer.spawn(hold_until_end(running.clone(), writer));
+        tasks.lanes.spawn(run_live_lane(shared.clone()));
+        tasks.lanes.spawn(hold_until_end(
+            running,
+            run_backlog_lane(shared.clone(), robot.spool),
+        ));
+        Self {
+            shared,
+            tasks: Arc::new(tasks),
+        }
+    }
+
+    /// Records `event` in memory, and returns its token. It never waits for disk or network.
+    ///
+    /// An event that is refused for lack of space is counted, and the next entry declares the loss.
+    pub fn record(&self, event: &Event<'_>) -> Result<Receipt, RecordError> {
+        event.validate()?;
+        let mut recording = self.shared.recording.lock();
+        let spool_bytes = recording.spool_bytes;
+        let receipt = recording.chain.record_event(event, spool_bytes)?;
+        let should_wake_writer =
+            std::mem::take(&mut recording.is_writer_idle) || recording.chain.is_seal_due();
+        drop(recording);
+        if should_wake_writer {
+            self.shared.wake_writer.notify_one();
+        }
+        Ok(receipt)
+    }
+
+    /// Declares `event_count` events, the first of them `age` ago, as lost before they reached
+    /// the robot library. That span is then incomplete.
+    pub fn report_dropped_events(&self, event_count: u64, age: Duration) {
+        let age_ns = age.as_nanos().try_into().unwrap_or(u64::MAX);
+        self.shared
+            .recording
+            .lock()
+            .chain
+            .count_refusals(event_count, age_ns);
+    }
+
+    /// Returns `token` with the robot's signature, which proves a fork if the entry is later changed.
+    pub fn sign_token(&self, token: &Token) -> Citation {
+        let key = self.shared.recording.lock().chain.get_key().clone();
+        Citation::sign(*token, &key)
+    }
+
+    /// Seals the chain, and waits until the seal is durable in the spool.
+    pub async fn flush(&self) -> Result<(), ClientError> {
+        self.shared.flush().await
+    }
+
+    /// Waits until the cluster has acknowledged every entry recorded so far.
+    pub async fn wait_until_saved(&self) {
+        self.shared.request_seal();
+        self.shared
+            .wait_until(|| (self.count_unsaved_entries() == 0).then_some(()))
+            .await;
+    }
+
+    /// Replaces the chain's signing key. The identity key, which authenticates connections, stays.
+    pub async fn rotate_key(&self) -> Result<(), ClientError> {
+        let Shared {
+            platform,
+            directory,
+            ..
+        } = &*self.shared;
+        let key = SigningKey::from_seed(platform.generate_random());
+        // The key must be durable before the entry that announces it.
+        let (job_directory, job_key) = (directory.clone(), key.clone());
+        platform
+            .run_blocking(WorkClass::Disk, move || {
+                job_directory.write_signing_key(&job_key)
+            })
+            .await?;
+        let old_key_id = {
+            let recording = &mut *self.shared.recording.lock();
+            let old_key_id = recording.chain.get_key().get_key_id();
+            recording.chain.rotate_key(key, recording.spool_bytes)?;
+            old_key_id
+        };
+        self.flush().await?;
+        let directory = directory.clone();
+        platform
+            .run_blocking(WorkClass::Disk, move || {
+                directory.remove_signing_key(old_key_id)
+            })
+            .await
+    }
+
+    /// Closes the connections and opens none until resumed, or resumes at once.
+    pub fn set_upload_paused(&self, is_paused: bool) {
+        self.shared.uplink.lock().is_paused = is_paused;
+        self.reconnect_now();
+    }
+
+    /// Ends the delay before the next attempt to connect, for example when the radio has a link.
+    pub fn reconnect_now(&self) {
+        self.shared.uplink.lock().should_reconnect = true;
+        self.shared.wake_live_lane.notify_one();
+        self.shared.wake_backlog_lane.notify_one();
+    }
+
+    /// Caps the upload rate of both lanes together. The live lane has precedence.
+    pub fn set_upload_limit(&self, bytes_per_second: Option<NonZeroU64>) {
+        self.shared
+            .pacer
+            .lock()
+            .set_limit(bytes_per_second, Instant::now());
+        self.shared.wake_live_lane.notify_one();
+    }
+
+    /// Fault injection: loses the durable, unsaved segments that overlap `range`, as damage to the
+    /// flash would. Returns the lost sequence numbers, which the cluster reports as a gap.
+    pub fn discard_unsaved(&self, range: SequenceRange) -> SequenceSet {
+        let mut uplink = self.shared.uplink.lock();
+        uplink.should_send_holdings = true;
+        uplink.index.remove_range(self.shared.chain, range)
+    }
+
+    /// Whether events arrive faster than they are written.
+    pub fn is_write_buffer_congested(&self) -> bool {
+        let recording = self.shared.recording.lock();
+        let threshold_bytes =
+            CONGESTED_WRITE_BUFFER_BYTES.min(recording.chain.get_free_bytes(recording.spool_bytes));
+        recording.chain.get_unwritten_bytes() > threshold_bytes
+    }
+
+    /// Returns how many more bytes the spool accepts, apart from its reserve.
+    pub fn get_free_spool_bytes(&self) -> u64 {
+        let recording = self.shared.recording.lock();
+        recording.chain.get_free_bytes(recording.spool_bytes)
+    }
+
+    /// Returns the chain that this boot extends.
+    pub fn get_chain(&self) -> ChainId {
+        self.shared.chain
+    }
+
+    /// The writer indexes a segment before it counts as durable, so reading in this order misses none.
+    fn count_unsaved_entries(&self) -> u64 {
+        let recording = self.shared.recording.lock();
+        let unwritten_count =
+            recording.chain.get_head().sequence + 1 - recording.chain.get_durable_count();
+        drop(recording);
+        unwritten_count + self.shared.uplink.lock().index.get_unsaved_entry_count()
+    }
+
+    /// Returns a snapshot of the robot's state.
+    pub fn get_status(&self) -> RobotStatus {
+        let shared = &self.shared;
+        let unsaved_entry_count = self.count_unsaved_entries();
+        let upload_limit_bytes_per_second = shared.pacer.lock().get_limit().map(NonZeroU64::get);
+        let recording = shared.recording.lock();
+        let (head, spool_error) = (
+            recording.chain.get_head().clone(),
+            recording.spool_error.clone(),
+        );
+        let refused_event_count = recording.chain.get_refused_event_count();
+        drop(recording);
+        let uplink = shared.uplink.lock();
+        RobotStatus {
+            robot: shared.config.name.clone(),
+            chain: head.chain,
+            boot: head.boot,
+            last_sequence: head.sequence,
+            zone: head.zone,
+            is_connected: uplink.live_node.is_some(),
+            node: uplink.live_node.as_ref().map(|node| node.id),
+            is_upload_paused: uplink.is_paused,
+            upload_limit_bytes_per_second,
+            is_forked: uplink.is_forked,
+            unsaved_entry_count,
+            backlog_bytes: uplink.index.get_backlog_bytes(),
+            spool_bytes: uplink.index.get_file_bytes(),
+            spool_limit_bytes: shared.config.options.spool_limit_bytes,
+            refused_event_count,
+            sent_bytes: shared.sent_bytes.load(Ordering::Relaxed),
+            hedge_count: uplink.hedge_count,
+            spool_error,
+            upload_error: uplink.upload_error.clone(),
+        }
+    }
+
+    /// Records a time anchor and a shutdown entry, waits at most `drain_timeout` until everything
+    /// is saved, and releases the directory. While the upload is paused it waits for neither.
+    ///
+    /// Returns whether everything was saved. What was not is durable in the spool.
+    pub async fn shutdown(&self, drain_timeout: Duration) -> Result<bool, ClientError> {
+        let shared = &self.shared;
+        let is_paused = shared.uplink.lock().is_paused;
+        let deadline = Instant::now()
+            + if is_paused {
+                Duration::ZERO
+            } else {
+                drain_timeout.min(MAX_DRAIN_TIMEOUT)
+            };
+        if !is_paused {
+            let _ = timeout_at(deadline, self.wait_for_anchor()).await;
+        }
+        shared.recording.lock().chain.record_shutdown();
+        let _ = timeout_at(deadline, self.wait_until_saved()).await;
+        self.tasks.lanes.stop();
+        shared.recording.lock().should_stop_writer = true;
+        shared.wake_writer.notify_one();
+        let _ = timeout(SHUTDOWN_WRITE_TIMEOUT, self.tasks.ended.lock().await.recv()).await;
+        self.abort();
+
+        let recording = shared.recording.lock();
+        if recording.chain.get_unwritten_bytes() > 0 {
+            let cause = recording.spool_error.clone();
+            return Err(ClientError::SpoolWrite(cause.unwrap_or_else(|| {
+                format!("no write completed within timeout={SHUTDOWN_WRITE_TIMEOUT:?}")
+            })));
+        }
+        drop(recording);
+        Ok(self.count_unsaved_entries() == 0)
+    }
+
+    async fn wait_for_anchor(&self) {
+        let shared = &self.shared;
+        shared.uplink.lock().anchor_needed_after = Some(shared.platform.clock.get_monotonic_time());
+        self.reconnect_now();
+        tokio::select! {
+            biased;
+            () = shared.wait_until(|| shared.uplink.lock().anchor_needed_after.is_none().then_some(())) => {}
+            () = async {
+                self.wait_until_saved().await;
+                tokio::time::sleep(ANCHOR_TIMEOUT).await;
+            } => {}
+        }
+    }
+
+    /// Stops the background tasks as a crash of the process would.
+    pub fn abort(&self) {
+        self.tasks.writer.stop();
+        self.tasks.lanes.stop();
+        self.shared.recording.lock().chain.refuse_all_events();
+        self.shared.uplink.lock().live_node = None;
+    }
+}
+
+/// Drops `guard` after `task` has completed or been dropped.
+async fn hold_until_end<T>(guard: T, task: impl Future<Output = ()>) {
+    task.await;
+    drop(guard);
+}

@@ -1,0 +1,69 @@
+//! Reads the spool of a wrecked robot, without its keys and without changing any file.
+
+use std::path::Path;
+
+use bytes::Bytes;
+use cbb_format::{ChainId, SequenceRange};
+use cbb_platform::Platform;
+
+use crate::ClientError;
+use crate::spool::{SpoolContents, SpoolDirectory};
+
+/// One segment of a spool.
+#[derive(Debug, Clone)]
+pub struct SalvagedSegment {
+    pub chain: ChainId,
+    pub sequences: SequenceRange,
+    /// `None` if the stored bytes are damaged.
+    pub bytes: Option<Bytes>,
+}
+
+/// The contents of a robot directory's spool.
+pub struct SalvagedSpool {
+    directory: SpoolDirectory,
+    contents: SpoolContents,
+}
+
+impl SalvagedSpool {
+    /// Scans the spool of the robot directory at `path`.
+    pub fn open(platform: &Platform, path: &Path) -> Result<Self, ClientError> {
+        let directory = SpoolDirectory::new(platform.file_system.clone(), path, None);
+        let contents = SpoolContents::read(&directory)?;
+        if contents.head.is_none() {
+            return Err(ClientError::from_invalid_file(
+                path,
+                "it has no spool with a readable segment",
+            ));
+        }
+        Ok(Self {
+            directory,
+            contents,
+        })
+    }
+
+    /// Reads the sealed segments in the order of recording, also those that were acknowledged.
+    pub fn iter_sealed_segments(
+        &self,
+    ) -> impl Iterator<Item = Result<SalvagedSegment, ClientError>> {
+        self.contents.files.iter().flat_map(move |(name, file)| {
+            file.frames.iter().map(move |frame| {
+                let bytes = self.directory.read_segment(*name, frame)?;
+                Ok(SalvagedSegment {
+                    chain: frame.descriptor.chain,
+                    sequences: frame.descriptor.range.sequences,
+                    bytes,
+                })
+            })
+        })
+    }
+
+    /// Returns the entries after the last seal, as a segment without a seal.
+    pub fn get_unsealed_tail(&self) -> Option<SalvagedSegment> {
+        let tail = self.contents.chain_state.as_ref()?.tail.as_ref()?;
+        Some(SalvagedSegment {
+            chain: tail.get_chain(),
+            sequences: tail.get_range().sequences,
+            bytes: self.contents.tail_bytes.clone(),
+        })
+    }
+}

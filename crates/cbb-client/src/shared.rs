@@ -1,0 +1,101 @@
+//! The state that a robot's handle and tasks share.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+
+use cbb_format::ChainId;
+use cbb_platform::Platform;
+use cbb_protocol::TlsIdentity;
+use cbb_protocol::robot::NodeContact;
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+
+use crate::chain_writer::ChainWriter;
+use crate::spool::SpoolIndex;
+use crate::uplink::Pacer;
+use crate::{ClientError, Observer, RobotConfig, RobotDirectory};
+
+/// What a record call locks. It is never held during I/O, signing or compression.
+pub(crate) struct Recording {
+    pub chain: ChainWriter,
+    /// The size of the spool's files.
+    pub spool_bytes: u64,
+    /// The writer sleeps until the next heartbeat, so the next event must wake it.
+    pub is_writer_idle: bool,
+    pub should_close_journal: bool,
+    /// The writer must make the acknowledgements durable, and end.
+    pub should_stop_writer: bool,
+    pub spool_error: Option<String>,
+}
+
+/// What the lanes share.
+pub(crate) struct Uplink {
+    pub index: SpoolIndex,
+    pub is_paused: bool,
+    pub should_reconnect: bool,
+    pub should_send_holdings: bool,
+    /// The node of the live lane.
+    pub live_node: Option<NodeContact>,
+    /// The replicas of the robot's shard, in order of preference.
+    pub replicas: Vec<NodeContact>,
+    /// An anchor that is requested after this monotonic time is needed at once.
+    pub anchor_needed_after: Option<u64>,
+    pub is_forked: bool,
+    pub hedge_count: u64,
+    pub upload_error: Option<String>,
+}
+
+pub(crate) struct Shared {
+    pub platform: Platform,
+    pub directory: RobotDirectory,
+    pub config: RobotConfig,
+    pub chain: ChainId,
+    pub identity: TlsIdentity,
+    pub observer: Arc<dyn Observer>,
+    /// No code holds two of these three locks at once.
+    pub recording: Mutex<Recording>,
+    pub uplink: Mutex<Uplink>,
+    pub pacer: Arc<Mutex<Pacer>>,
+    pub sent_bytes: AtomicU64,
+    pub wake_writer: Notify,
+    pub wake_live_lane: Notify,
+    pub wake_backlog_lane: Notify,
+    /// Notifies all waiters of a write, an acknowledgement or an anchor.
+    pub progress: Notify,
+}
+
+impl Shared {
+    /// Waits until `check`, which is evaluated after all progress, returns a value.
+    pub async fn wait_until<T>(&self, mut check: impl FnMut() -> Option<T>) -> T {
+        loop {
+            let progress = self.progress.notified();
+            if let Some(value) = check() {
+                return value;
+            }
+            progress.await;
+        }
+    }
+
+    /// Seals the head now, and returns the number of entries that will then be durable.
+    pub fn request_seal(&self) -> u64 {
+        let mut recording = self.recording.lock();
+        recording.chain.close_segment();
+        let entry_count = recording.chain.get_head().sequence + 1;
+        drop(recording);
+        self.wake_writer.notify_one();
+        entry_count
+    }
+
+    /// Seals the head, and waits until it is durable or the write fails.
+    pub async fn flush(&self) -> Result<(), ClientError> {
+        let entry_count = self.request_seal();
+        self.wait_until(|| {
+            let recording = self.recording.lock();
+            if recording.chain.get_durable_count() >= entry_count {
+                return Some(Ok(()));
+            }
+            Some(Err(ClientError::SpoolWrite(recording.spool_error.clone()?)))
+        })
+        .await
+    }
+}

@@ -1,0 +1,465 @@
+//! The spool's unsaved segments, and which lane sends each. No I/O.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_format::{
+    ChainId, ChainRange, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, TimeInterval,
+};
+use cbb_protocol::robot::Holdings;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::{FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolContents};
+
+/// A segment that has waited this long for the live lane becomes backlog.
+const MAX_LIVE_AGE: Duration = Duration::from_secs(2);
+/// The limit of segments that are kept in memory for the live lane.
+const MAX_LIVE_BYTES: usize = 4 << 20;
+/// Widens a prioritized window by the error of the clock offset, and by the distance to the
+/// entries that bracket it.
+const WINDOW_MARGIN_NS: i64 = 3 * NANOSECONDS_PER_SECOND;
+const MAX_WINDOW_COUNT: usize = 64;
+/// Fewer segments than this are not worth rewriting.
+const MIN_REBATCHED_SEGMENT_COUNT: usize = 4;
+
+/// The ranges of each chain that the cluster has acknowledged.
+#[derive(Debug, Clone, Default, Serialize, Deserialize)]
+pub(crate) struct SavedRanges(BTreeMap<ChainId, SequenceSet>);
+
+impl SavedRanges {
+    pub fn encode(&self) -> Vec<u8> {
+        postcard::to_stdvec(self).expect("ranges are serializable")
+    }
+
+    pub fn merge(&mut self, other: Self) {
+        for (chain, ranges) in other.0 {
+            ranges
+                .get_ranges()
+                .iter()
+                .for_each(|range| self.insert(chain, *range));
+        }
+    }
+
+    fn insert(&mut self, chain: ChainId, range: SequenceRange) {
+        self.0.entry(chain).or_default().insert(range);
+    }
+
+    fn covers(&self, descriptor: &SegmentDescriptor) -> bool {
+        self.0
+            .get(&descriptor.chain)
+            .is_some_and(|ranges| ranges.covers(descriptor.range.sequences))
+    }
+}
+
+/// The position of a segment in the spool. Keys are in the order of recording.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct SegmentKey {
+    pub file: FileName,
+    offset: u64,
+}
+
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+enum UploadState {
+    /// In the live queue.
+    Live,
+    Backlog,
+    /// Sent on the backlog lane.
+    InFlight,
+    /// Backlog that a node refused, and when to send it again.
+    Deferred(Instant),
+}
+
+struct IndexedSegment {
+    frame: Frame,
+    state: UploadState,
+}
+
+/// A segment as a lane sends it.
+#[derive(Debug, Clone)]
+pub(crate) struct Upload {
+    pub key: SegmentKey,
+    pub chain: ChainId,
+    pub range: ChainRange,
+    pub bytes: Bytes,
+    pub is_expedited: bool,
+}
+
+struct LiveSegment {
+    upload: Upload,
+    sealed_at: Instant,
+    is_in_flight: bool,
+}
+
+#[derive(Default)]
+pub(crate) struct SpoolIndex {
+    segments: BTreeMap<SegmentKey, IndexedSegment>,
+    file_lengths: BTreeMap<FileName, u64>,
+    /// The files without an unsaved segment.
+    saved_files: BTreeSet<FileName>,
+    head_file: Option<FileName>,
+    /// Files below this number have been considered for rebatching.
+    next_rebatch_number: u64,
+    rebatching_file: Option<FileName>,
+    saved_ranges: SavedRanges,
+    /// The unsaved entries and the number of sealed entries of each chain.
+    chains: BTreeMap<ChainId, (SequenceSet, u64)>,
+    live_queue: VecDeque<LiveSegment>,
+    live_bytes: usize,
+    unsaved_bytes: u64,
+    file_bytes: u64,
+    windows: VecDeque<TimeInterval>,
+}
+
+impl SpoolIndex {
+    /// Indexes the unsaved segments of `contents` as backlog.
+    pub fn new(contents: SpoolContents) -> Self {
+        let mut index = Self {
+            saved_ranges: contents.saved_ranges,
+            ..Self::default()
+        };
+        for (name, file) in contents.files {
+            index.add_frames(name, file.length, &file.frames);
+        }
+        index.head_file = contents.head.map(|(name, _)| name);
+        index
+    }
+
+    /// Adds the durable `frames` of `file`, whose length is now `file_length`, as backlog.
+    pub fn add_frames(&mut self, file: FileName, file_length: u64, frames: &[Frame]) {
+        self.file_bytes += file_length - self.file_lengths.insert(file, file_length).unwrap_or(0);
+        for frame in frames {
+            let sequences = frame.descriptor.range.sequences;
+            let (held, sealed_count) = self.chains.entry(frame.descriptor.chain).or_default();
+            *sealed_count = (sequences.last + 1).max(*sealed_count);
+            self.head_file = self.head_file.max(Some(file));
+            if !self.saved_ranges.covers(&frame.descriptor) {
+                held.insert(sequences);
+                self.unsaved_bytes += u64::from(frame.body_bytes);
+                let segment = IndexedSegment {
+                    frame: *frame,
+                    state: UploadState::Backlog,
+                };
+                self.segments.insert(
+                    SegmentKey {
+                        file,
+                        offset: frame.offset,
+                    },
+                    segment,
+                );
+            }
+        }
+        self.update_saved_files(file);
+    }
+
+    /// Moves a segment that was just added to the live lane.
+    pub fn queue_live(
+        &mut self,
+        file: FileName,
+        frame: &Frame,
+        bytes: Bytes,
+        is_expedited: bool,
+        now: Instant,
+    ) {
+        let key = SegmentKey {
+            file,
+            offset: frame.offset,
+        };
+        self.set_state(key, UploadState::Live);
+        self.live_bytes += bytes.len();
+        let SegmentDescriptor { chain, range, .. } = frame.descriptor;
+        let upload = Upload {
+            key,
+            chain,
+            range,
+            bytes,
+            is_expedited,
+        };
+        self.live_queue.push_back(LiveSegment {
+            upload,
+            sealed_at: now,
+            is_in_flight: false,
+        });
+    }
+
+    /// Makes backlog of unsent live segments that are too old or too many.
+    pub fn expire_live_segments(&mut self, now: Instant) {
+        while let Some(segment) = self.live_queue.iter().find(|segment| !segment.is_in_flight)
+            && (self.live_bytes > MAX_LIVE_BYTES || now > segment.sealed_at + MAX_LIVE_AGE)
+        {
+            self.set_state(segment.upload.key, UploadState::Backlog);
+        }
+    }
+
+    /// Returns the oldest live segment that is not in flight, and marks it as in flight.
+    pub fn take_live_upload(&mut self) -> Option<Upload> {
+        let segment = self
+            .live_queue
+            .iter_mut()
+            .find(|segment| !segment.is_in_flight)?;
+        segment.is_in_flight = true;
+        Some(segment.upload.clone())
+    }
+
+    /// Makes each live segment for which `should_resend` is true available for sending again.
+    pub fn requeue_live_segments(&mut self, should_resend: impl Fn(SegmentKey) -> bool) {
+        (self.live_queue.iter_mut())
+            .for_each(|segment| segment.is_in_flight &= !should_resend(segment.upload.key));
+    }
+
+    fn set_state(&mut self, key: SegmentKey, state: UploadState) {
+        let Some(segment) = self.segments.get_mut(&key) else {
+            return;
+        };
+        if std::mem::replace(&mut segment.state, state) == UploadState::Live
+            && let Some(index) = self
+                .live_queue
+                .iter()
+                .position(|segment| segment.upload.key == key)
+            && let Some(segment) = self.live_queue.remove(index)
+        {
+            self.live_bytes -= segment.upload.bytes.len();
+        }
+    }
+
+    /// Makes a segment backlog that is not sent before `retry_at`.
+    pub fn defer_segment(&mut self, key: SegmentKey, retry_at: Instant) {
+        self.set_state(key, UploadState::Deferred(retry_at));
+    }
+
+    /// Forgets a segment. Unless it is saved, the robot's holdings then declare it missing.
+    pub fn remove_segment(&mut self, key: SegmentKey) -> Option<SegmentDescriptor> {
+        self.set_state(key, UploadState::Backlog);
+        let frame = self.segments.remove(&key)?.frame;
+        self.update_saved_files(key.file);
+        self.unsaved_bytes -= u64::from(frame.body_bytes);
+        let (held, _) = self.chains.get_mut(&frame.descriptor.chain)?;
+        held.remove(frame.descriptor.range.sequences);
+        Some(frame.descriptor)
+    }
+
+    /// Discards a segment that the cluster has acknowledged. Returns false if it was already gone.
+    pub fn mark_saved(&mut self, key: SegmentKey) -> bool {
+        let descriptor = self.remove_segment(key);
+        descriptor
+            .inspect(|saved| self.saved_ranges.insert(saved.chain, saved.range.sequences))
+            .is_some()
+    }
+
+    /// Forgets the segments of `chain` that overlap `range`, and returns their sequence numbers.
+    pub fn remove_range(&mut self, chain: ChainId, range: SequenceRange) -> SequenceSet {
+        let overlaps = |descriptor: &SegmentDescriptor| {
+            descriptor.chain == chain && descriptor.range.sequences.intersect(&range).is_some()
+        };
+        let keys: Vec<_> = (self.segments.iter())
+            .filter(|(_, segment)| overlaps(&segment.frame.descriptor))
+            .map(|(key, _)| *key)
+            .collect();
+        keys.into_iter()
+            .filter_map(|key| self.remove_segment(key))
+            .map(|removed| removed.range.sequences)
+            .collect()
+    }
+
+    /// Sends the segments that overlap `window` before other backlog.
+    pub fn prioritize_window(&mut self, window: TimeInterval) {
+        let window = TimeInterval {
+            earliest: window.earliest.saturating_sub(WINDOW_MARGIN_NS),
+            latest: window.latest.saturating_add(WINDOW_MARGIN_NS),
+        };
+        if !self.windows.contains(&window) {
+            self.windows.truncate(MAX_WINDOW_COUNT - 1);
+            self.windows.push_back(window);
+        }
+    }
+
+    /// Returns the next backlog segment and whether it is prioritized, and marks it as in flight.
+    /// `get_clock_offset` converts a segment's monotonic times to true time.
+    pub fn take_backlog_segment(
+        &mut self,
+        now: Instant,
+        get_clock_offset: impl Fn(&SegmentDescriptor) -> i64,
+    ) -> Option<(SegmentKey, Frame, bool)> {
+        let (key, segment) = loop {
+            let window = self.windows.front().copied();
+            let is_in_window = |descriptor: &SegmentDescriptor| {
+                window.is_none_or(|window| {
+                    let offset = get_clock_offset(descriptor);
+                    let earliest = offset.wrapping_add_unsigned(descriptor.first_monotonic_time);
+                    window.overlaps(&TimeInterval {
+                        earliest,
+                        latest: offset.wrapping_add_unsigned(descriptor.last_monotonic_time),
+                    })
+                })
+            };
+            let mut candidates = self
+                .segments
+                .iter()
+                .filter(|(_, segment)| match segment.state {
+                    UploadState::Backlog => true,
+                    UploadState::Deferred(retry_at) => retry_at <= now,
+                    UploadState::Live | UploadState::InFlight => false,
+                });
+            match candidates.find(|(_, segment)| is_in_window(&segment.frame.descriptor)) {
+                Some((key, segment)) => break (*key, segment.frame),
+                None => self.windows.pop_front()?,
+            };
+        };
+        self.set_state(key, UploadState::InFlight);
+        Some((key, segment, !self.windows.is_empty()))
+    }
+
+    /// Returns when a backlog segment can next be taken, if there is any that is not in flight.
+    pub fn get_next_backlog_time(&self, now: Instant) -> Option<Instant> {
+        let mut earliest = None;
+        for segment in self.segments.values() {
+            match segment.state {
+                UploadState::Backlog => return Some(now),
+                UploadState::Deferred(retry_at) => {
+                    earliest = Some(retry_at.min(earliest.unwrap_or(retry_at)))
+                }
+                UploadState::Live | UploadState::InFlight => {}
+            }
+        }
+        earliest
+    }
+
+    fn iter_file(&self, file: FileName) -> impl Iterator<Item = (&SegmentKey, &IndexedSegment)> {
+        self.segments.range(
+            SegmentKey { file, offset: 0 }..=SegmentKey {
+                file,
+                offset: u64::MAX,
+            },
+        )
+    }
+
+    fn is_worth_rebatching(&self, file: FileName) -> bool {
+        let is_small = |segment: &IndexedSegment| {
+            (segment.frame.descriptor.uncompressed_bytes as usize) < SEGMENT_TARGET_BYTES / 4
+        };
+        let mut small_segments = self
+            .iter_file(file)
+            .filter(|(_, segment)| segment.state != UploadState::Live && is_small(segment));
+        !file.is_rebatched
+            && small_segments
+                .nth(MIN_REBATCHED_SEGMENT_COUNT - 1)
+                .is_some()
+    }
+
+    /// Whether the open journal should be closed so that its backlog can be rebatched.
+    pub fn should_close_journal(&self) -> bool {
+        self.head_file
+            .is_some_and(|file| self.is_worth_rebatching(file))
+    }
+
+    /// Returns a closed journal of small backlog segments. The caller reports the result with
+    /// [`SpoolIndex::finish_rebatch`], and takes no backlog segment until then.
+    pub fn start_rebatch(&mut self) -> Option<(FileName, Vec<Frame>)> {
+        loop {
+            let start = FileName {
+                number: self.next_rebatch_number,
+                is_rebatched: false,
+            };
+            let file = *self.file_lengths.range(start..).next()?.0;
+            let is_being_sent = |segment: &IndexedSegment| {
+                matches!(segment.state, UploadState::Live | UploadState::InFlight)
+            };
+            if Some(file) >= self.head_file
+                || self
+                    .iter_file(file)
+                    .any(|(_, segment)| is_being_sent(segment))
+            {
+                return None;
+            }
+            self.next_rebatch_number = file.number + 1;
+            if self.is_worth_rebatching(file) {
+                self.rebatching_file = Some(file);
+                return Some((
+                    file,
+                    self.iter_file(file)
+                        .map(|(_, segment)| segment.frame)
+                        .collect(),
+                ));
+            }
+        }
+    }
+
+    /// Replaces the journal by the length and frames of its `.backlog` file, if that was written.
+    pub fn finish_rebatch(&mut self, replacement: Option<(u64, Vec<Frame>)>) {
+        let (Some(journal), Some((length, frames))) = (self.rebatching_file.take(), replacement)
+        else {
+            return;
+        };
+        for key in self
+            .iter_file(journal)
+            .map(|(key, _)| *key)
+            .collect::<Vec<_>>()
+        {
+            self.remove_segment(key);
+        }
+        self.remove_file(journal);
+        self.add_frames(
+            FileName {
+                is_rebatched: true,
+                ..journal
+            },
+            length,
+            &frames,
+        );
+    }
+
+    /// Returns the files before the head's that hold no unsaved segment.
+    pub fn list_removable_files(&self) -> Vec<FileName> {
+        let is_removable =
+            |file: &FileName| Some(*file) < self.head_file && Some(*file) != self.rebatching_file;
+        self.saved_files
+            .iter()
+            .copied()
+            .filter(is_removable)
+            .collect()
+    }
+
+    fn update_saved_files(&mut self, file: FileName) {
+        if self.iter_file(file).next().is_none() {
+            self.saved_files.insert(file);
+        } else {
+            self.saved_files.remove(&file);
+        }
+    }
+
+    pub fn remove_file(&mut self, file: FileName) {
+        self.saved_files.remove(&file);
+        self.file_bytes -= self.file_lengths.remove(&file).unwrap_or(0);
+    }
+
+    /// Returns the declarations for `current_chain` and for earlier chains with unsaved entries.
+    pub fn list_holdings(&self, current_chain: ChainId) -> Vec<Holdings> {
+        (self.chains.iter())
+            .filter(|(chain, (held, _))| **chain == current_chain || !held.is_empty())
+            .map(|(chain, (held, sealed_count))| Holdings {
+                chain: *chain,
+                sealed_count: *sealed_count,
+                held: held.clone(),
+                acknowledged: self.saved_ranges.0.get(chain).cloned().unwrap_or_default(),
+                backlog_bytes: self.get_backlog_bytes(),
+            })
+            .collect()
+    }
+
+    pub fn get_saved_ranges(&self) -> &SavedRanges {
+        &self.saved_ranges
+    }
+
+    pub fn get_file_bytes(&self) -> u64 {
+        self.file_bytes
+    }
+
+    pub fn get_backlog_bytes(&self) -> u64 {
+        self.unsaved_bytes - self.live_bytes as u64
+    }
+
+    pub fn get_unsaved_entry_count(&self) -> u64 {
+        self.chains.values().map(|(held, _)| held.get_count()).sum()
+    }
+}

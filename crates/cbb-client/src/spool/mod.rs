@@ -1,0 +1,140 @@
+//! The crash-safe, bounded log of segments that the cluster has not yet acknowledged.
+//!
+//! Sealed segments are appended and synced to numbered `.journal` files. A journal that is left
+//! with many small unsaved segments is replaced by a `.backlog` file of large ones. A file is
+//! removed when all its segments are acknowledged, unless it holds the chain's head.
+
+mod frame;
+mod index;
+mod rebatch;
+mod recovery;
+mod writer;
+
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_format::ChainId;
+use cbb_platform::{File, FileSystem, OpenMode};
+
+use crate::ClientError;
+pub(crate) use frame::{EncodedSegment, Frame, SegmentDescriptor};
+pub(crate) use index::{SavedRanges, SegmentKey, SpoolIndex, Upload};
+pub(crate) use rebatch::rebatch_file;
+pub(crate) use recovery::{ChainState, SpoolContents};
+pub(crate) use writer::SpoolWriter;
+
+/// The uncompressed size at which a segment is closed.
+pub(crate) const SEGMENT_TARGET_BYTES: usize = 256 << 10;
+/// The unsealed tail is written to these in turn, so a torn write leaves the previous copy.
+const TAIL_FILE_NAMES: [&str; 2] = ["0.tail", "1.tail"];
+
+/// Names one file of segments. Numbers increase with the age of the chain.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct FileName {
+    pub number: u64,
+    pub is_rebatched: bool,
+}
+
+impl FileName {
+    fn parse(name: &str) -> Option<Self> {
+        let (number, extension) = name.split_once('.')?;
+        let is_rebatched = match extension {
+            "journal" => false,
+            "backlog" => true,
+            _ => return None,
+        };
+        let file_name = Self {
+            number: number.parse().ok()?,
+            is_rebatched,
+        };
+        (file_name.to_string() == name).then_some(file_name)
+    }
+}
+
+impl std::fmt::Display for FileName {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        let extension = if self.is_rebatched {
+            "backlog"
+        } else {
+            "journal"
+        };
+        write!(formatter, "{:012}.{extension}", self.number)
+    }
+}
+
+/// The `spool` directory of a robot directory.
+pub(crate) struct SpoolDirectory {
+    file_system: Arc<dyn FileSystem>,
+    path: PathBuf,
+    /// Keeps the robot directory locked while any job can still touch the spool.
+    _lock: Option<Arc<dyn File>>,
+}
+
+impl SpoolDirectory {
+    pub fn new(
+        file_system: Arc<dyn FileSystem>,
+        robot_directory: &Path,
+        lock: Option<Arc<dyn File>>,
+    ) -> Self {
+        Self {
+            file_system,
+            path: robot_directory.join("spool"),
+            _lock: lock,
+        }
+    }
+
+    /// Runs `operation` on the path of the file `name`, and adds that path to its error.
+    fn access_file<T>(
+        &self,
+        name: impl ToString,
+        operation: impl FnOnce(&dyn FileSystem, &Path) -> io::Result<T>,
+    ) -> Result<T, ClientError> {
+        let path = self.path.join(name.to_string());
+        operation(&*self.file_system, &path).map_err(ClientError::from_io(&path))
+    }
+
+    /// Returns the body of `frame`, or `None` if it is damaged or its file is missing.
+    pub fn read_segment(
+        &self,
+        name: FileName,
+        frame: &Frame,
+    ) -> Result<Option<Bytes>, ClientError> {
+        self.access_file(name, |file_system, path| {
+            match file_system.open(path, OpenMode::Read) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+                file => frame.read_body(&*file?),
+            }
+        })
+    }
+
+    /// Removes a file. The removal need not be durable: segments that return are duplicates.
+    pub fn remove_file(&self, name: impl ToString) -> Result<(), ClientError> {
+        self.access_file(name, |file_system, path| {
+            match file_system.remove_file(path) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+                result => result,
+            }
+        })
+    }
+
+    /// Durably notes that the cluster holds conflicting entries of `chain`.
+    pub fn mark_forked(&self, chain: ChainId) -> Result<(), ClientError> {
+        self.access_file(format!("{chain}.forked"), |file_system, path| {
+            file_system.replace_file(path, &[])
+        })
+    }
+
+    pub fn is_forked(&self, chain: ChainId) -> bool {
+        self.file_system
+            .open(&self.path.join(format!("{chain}.forked")), OpenMode::Read)
+            .is_ok()
+    }
+
+    fn sync(&self) -> Result<(), ClientError> {
+        self.file_system
+            .sync_directory(&self.path)
+            .map_err(ClientError::from_io(&self.path))
+    }
+}

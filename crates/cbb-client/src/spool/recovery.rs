@@ -1,0 +1,284 @@
+//! Reads a spool after a crash, and removes what a torn write left.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use bytes::Bytes;
+use cbb_format::system::{ChainHead, SystemEvent};
+use cbb_format::{DecodedSegment, Header, KeyId, SealBody, Segment};
+use cbb_platform::OpenMode;
+
+use super::frame::{FrameKind, read_frame, scan_frames};
+use super::{FileName, Frame, SavedRanges, SpoolDirectory, TAIL_FILE_NAMES};
+use crate::ClientError;
+
+/// Where the newest chain ends.
+pub(crate) struct ChainState {
+    pub last_seal: SealBody,
+    pub last_header: Header,
+    /// The key that signs the next seal.
+    pub key_id: KeyId,
+    /// The entries after the last seal.
+    pub tail: Option<DecodedSegment>,
+}
+
+pub(crate) struct ScannedFile {
+    pub length: u64,
+    /// The frames of its segments, without those of a torn write.
+    pub frames: Vec<Frame>,
+    /// Where the remains of a torn write start.
+    torn_offset: Option<u64>,
+}
+
+/// What a spool holds.
+#[derive(Default)]
+pub(crate) struct SpoolContents {
+    pub files: BTreeMap<FileName, ScannedFile>,
+    pub saved_ranges: SavedRanges,
+    /// `None` if the spool is empty, or if the last durable segment is damaged. The chain cannot be
+    /// continued then, because a seal that it no longer knows may have left the robot.
+    pub chain_state: Option<ChainState>,
+    /// The last entry that an intact frame header names, and its file.
+    pub head: Option<(FileName, ChainHead)>,
+    pub tail_bytes: Option<Bytes>,
+    pub next_file_number: u64,
+    /// The intact frames of the last write, whose sync may not have succeeded.
+    unconfirmed_frames: Vec<(FileName, Frame)>,
+    /// The remains of an interrupted rebatch.
+    obsolete_files: Vec<String>,
+}
+
+fn decode_segment(bytes: Bytes) -> Option<(Segment, DecodedSegment)> {
+    let segment = Segment::parse(bytes).ok()?;
+    let mut decoded = DecodedSegment::default();
+    decoded.decode(&segment).ok()?;
+    Some((segment, decoded))
+}
+
+impl SpoolContents {
+    /// Reads the spool without changing it.
+    pub fn read(directory: &SpoolDirectory) -> Result<Self, ClientError> {
+        let mut contents = Self::default();
+        let Some(last_frame) = contents.scan_files(directory)? else {
+            return Ok(contents);
+        };
+        contents.check_last_write(directory, &last_frame)?;
+        contents.read_chain_state(directory, &last_frame)?;
+        Ok(contents)
+    }
+
+    /// Returns the last frame with a valid header.
+    fn scan_files(&mut self, directory: &SpoolDirectory) -> Result<Option<Frame>, ClientError> {
+        let names = match directory.file_system.list_directory(&directory.path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Vec::new(),
+            names => names.map_err(ClientError::from_io(&directory.path))?,
+        };
+        let mut last_frame = None;
+        for text in names {
+            let Some(name) = FileName::parse(&text) else {
+                if text
+                    .strip_suffix(".tmp")
+                    .and_then(FileName::parse)
+                    .is_some()
+                {
+                    self.obsolete_files.push(text);
+                }
+                continue;
+            };
+            // A `.backlog` file sorts before the journal that it replaces.
+            if self.files.contains_key(&FileName {
+                is_rebatched: true,
+                ..name
+            }) {
+                self.obsolete_files.push(text);
+                continue;
+            }
+            self.next_file_number = self.next_file_number.max(name.number + 1);
+            let scanned_file = directory.access_file(name, |file_system, path| {
+                let file = file_system.open(path, OpenMode::Read)?;
+                let length = file.get_length()?;
+                let mut frames = scan_frames(&*file, length)?;
+                last_frame = frames.last().copied().or(last_frame);
+                for frame in frames.extract_if(.., |frame| frame.kind == FrameKind::SavedRanges) {
+                    if let Some(Ok(ranges)) = frame
+                        .read_body(&*file)?
+                        .map(|body| postcard::from_bytes(&body))
+                    {
+                        self.saved_ranges.merge(ranges);
+                    }
+                }
+                frames.shrink_to_fit();
+                Ok(ScannedFile {
+                    length,
+                    frames,
+                    torn_offset: None,
+                })
+            })?;
+            self.files.insert(name, scanned_file);
+        }
+        Ok(last_frame)
+    }
+
+    /// Keeps the longest intact prefix of the last write. Its sectors may have reached the flash
+    /// in any order, and none of its seals has left the robot unless all of them are intact.
+    fn check_last_write(
+        &mut self,
+        directory: &SpoolDirectory,
+        last_frame: &Frame,
+    ) -> Result<(), ClientError> {
+        let is_in_last_write = |frame: &Frame| {
+            frame.descriptor.chain == last_frame.descriptor.chain
+                && frame.descriptor.range.sequences.first >= last_frame.durable_count
+        };
+        let mut next_sequence = last_frame.durable_count;
+        for (name, file) in &mut self.files {
+            let Some(start_index) = file.frames.iter().position(is_in_last_write) else {
+                continue;
+            };
+            for index in start_index..file.frames.len() {
+                let frame = file.frames[index];
+                let sequences = frame.descriptor.range.sequences;
+                if sequences.first > next_sequence
+                    || directory.read_segment(*name, &frame)?.is_none()
+                {
+                    file.torn_offset = Some(frame.offset);
+                    file.frames.truncate(index);
+                    break;
+                }
+                next_sequence = next_sequence.max(sequences.last + 1);
+                self.unconfirmed_frames.push((*name, frame));
+            }
+        }
+        Ok(())
+    }
+
+    fn read_chain_state(
+        &mut self,
+        directory: &SpoolDirectory,
+        last_frame: &Frame,
+    ) -> Result<(), ClientError> {
+        let last_chain = last_frame.descriptor.chain;
+        let frames = || {
+            (self.files.iter())
+                .flat_map(|(name, file)| file.frames.iter().map(move |frame| (*name, frame)))
+        };
+        // A chain whose genesis entry was torn never existed, so its predecessor is the newest.
+        let Some((_, newest_frame)) = frames().next_back() else {
+            return Ok(());
+        };
+        let chain = newest_frame.descriptor.chain;
+        let (name, frame) = (frames().filter(|(_, frame)| frame.descriptor.chain == chain))
+            .max_by_key(|(_, frame)| frame.descriptor.range.sequences.last)
+            .expect("the newest frame matches");
+        let range = frame.descriptor.range;
+        self.head = Some((
+            name,
+            ChainHead {
+                chain,
+                sequence: range.sequences.last,
+                hash: range.last_hash,
+            },
+        ));
+        let durable_count = if chain == last_chain {
+            range.sequences.last + 1
+        } else {
+            0
+        };
+        if durable_count < last_frame.durable_count {
+            return Ok(());
+        }
+        let Some((segment, decoded)) = directory
+            .read_segment(name, frame)?
+            .and_then(decode_segment)
+        else {
+            return Ok(());
+        };
+        let Some(seal) = segment.get_final_seal() else {
+            return Ok(());
+        };
+        let key_id = match decoded.get_system_events().last() {
+            Some((_, SystemEvent::Key { public_key })) => public_key.get_id(),
+            _ => seal.key_id,
+        };
+        let tail = read_tail(directory, &seal.body)?;
+        self.tail_bytes = tail
+            .as_ref()
+            .map(|(segment, _)| segment.get_bytes().clone());
+        self.chain_state = Some(ChainState {
+            last_seal: seal.body.clone(),
+            last_header: *decoded.get_header(decoded.get_entry_count() - 1),
+            key_id,
+            tail: tail.map(|(_, decoded)| decoded),
+        });
+        Ok(())
+    }
+
+    /// Makes the files durably equal to what [`SpoolContents::read`] returned. The previous process
+    /// may have died before a sync, or seen one fail, and its writes may exist only in the page cache.
+    pub fn repair(&mut self, directory: &SpoolDirectory) -> Result<(), ClientError> {
+        directory
+            .file_system
+            .create_directories(&directory.path)
+            .map_err(ClientError::from_io(&directory.path))?;
+        for (name, frame) in &self.unconfirmed_frames {
+            directory.access_file(name, |file_system, path| {
+                let file = file_system.open(path, OpenMode::Write)?;
+                let mut bytes = vec![0; (frame.get_end_offset() - frame.offset) as usize];
+                file.read_exact_at(&mut bytes, frame.offset)?;
+                file.write_all_at(&bytes, frame.offset)
+            })?;
+        }
+        // Only the newest journals, from the head's file on, can have unsynced changes.
+        let first_unsynced = (self
+            .files
+            .iter()
+            .filter(|(_, file)| file.torn_offset.is_some())
+            .map(|(name, _)| *name))
+        .chain(self.unconfirmed_frames.iter().map(|(name, _)| *name))
+        .chain(self.head.map(|(name, _)| name))
+        .min();
+        for (name, scanned_file) in self
+            .files
+            .iter_mut()
+            .filter(|(name, _)| Some(**name) >= first_unsynced)
+        {
+            directory.access_file(name, |file_system, path| {
+                let file = file_system.open(path, OpenMode::Write)?;
+                if let Some(offset) = scanned_file.torn_offset {
+                    file.set_length(offset)?;
+                    scanned_file.length = offset;
+                }
+                file.sync()
+            })?;
+        }
+        // A `.backlog` file must be durable before its journal is removed.
+        directory.sync()?;
+        self.obsolete_files
+            .iter()
+            .try_for_each(|name| directory.remove_file(name))
+    }
+}
+
+/// Returns the longer of the tail's copies that continue `last_seal`.
+fn read_tail(
+    directory: &SpoolDirectory,
+    last_seal: &SealBody,
+) -> Result<Option<(Segment, DecodedSegment)>, ClientError> {
+    let mut tails = Vec::new();
+    for name in TAIL_FILE_NAMES {
+        let body = directory.access_file(name, |file_system, path| {
+            let file = match file_system.open(path, OpenMode::Read) {
+                Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(None),
+                file => file?,
+            };
+            read_frame(&*file, 0)?.map_or(Ok(None), |frame| frame.read_body(&*file))
+        })?;
+        tails.extend(
+            body.and_then(decode_segment)
+                .filter(|(segment, _)| segment.previous_hash == last_seal.hash),
+        );
+    }
+    Ok(tails
+        .into_iter()
+        .max_by_key(|(segment, _)| segment.sequences.last))
+}

@@ -1,0 +1,168 @@
+//! Appends to the spool. Every method blocks on the disk.
+
+use std::sync::Arc;
+
+use cbb_platform::{File, OpenMode};
+
+use super::frame::{FrameBuffer, FrameKind};
+use super::{
+    EncodedSegment, FileName, Frame, SavedRanges, SegmentDescriptor, SpoolDirectory,
+    TAIL_FILE_NAMES,
+};
+use crate::ClientError;
+
+/// The size at which a journal is closed, in all but small spools.
+const JOURNAL_TARGET_BYTES: u64 = 1 << 20;
+/// Limits the memory that rebatching a journal of highly compressible data takes.
+const JOURNAL_UNCOMPRESSED_BYTES: u64 = 16 << 20;
+
+struct Journal {
+    name: FileName,
+    file: Arc<dyn File>,
+    length: u64,
+    uncompressed_bytes: u64,
+}
+
+pub(crate) struct SpoolWriter {
+    directory: Arc<SpoolDirectory>,
+    journal: Option<Journal>,
+    next_file_number: u64,
+    journal_limit_bytes: u64,
+    /// The last durable segment of the current chain.
+    head: Option<SegmentDescriptor>,
+    tail_files: [Option<Arc<dyn File>>; 2],
+    next_tail_index: usize,
+}
+
+impl SpoolWriter {
+    pub fn new(
+        directory: Arc<SpoolDirectory>,
+        next_file_number: u64,
+        spool_limit_bytes: u64,
+    ) -> Self {
+        Self {
+            directory,
+            journal: None,
+            next_file_number,
+            journal_limit_bytes: JOURNAL_TARGET_BYTES.min(spool_limit_bytes / 32),
+            head: None,
+            tail_files: [None, None],
+            next_tail_index: 0,
+        }
+    }
+
+    /// Makes the next append start a new journal.
+    pub fn close_journal(&mut self) {
+        self.journal = None;
+    }
+
+    /// Durably appends consecutive `segments`, after `saved_ranges` if given. Returns the file,
+    /// its new length and each segment's frame. After an error, call it again with the same segments.
+    pub fn append_segments(
+        &mut self,
+        segments: &[EncodedSegment],
+        saved_ranges: Option<&SavedRanges>,
+    ) -> Result<(FileName, u64, Vec<Frame>), ClientError> {
+        let mut journal = match self.journal.take() {
+            Some(journal) => journal,
+            None => self.create_journal()?,
+        };
+        let durable_count = match (segments.first(), &self.head) {
+            (Some(segment), _) => segment.descriptor.range.sequences.first,
+            (None, head) => head.map_or(0, |head| head.range.sequences.last + 1),
+        };
+        let mut buffer = FrameBuffer::new(journal.length, durable_count);
+        let head = segments
+            .last()
+            .map(|segment| segment.descriptor)
+            .or(self.head);
+        if let (Some(saved_ranges), Some(head)) = (saved_ranges, &head) {
+            buffer.push_frame(FrameKind::SavedRanges, head, &saved_ranges.encode());
+        }
+        let frames = (segments.iter())
+            .map(|segment| {
+                buffer.push_frame(FrameKind::Segment, &segment.descriptor, &segment.bytes)
+            })
+            .collect();
+        if let Err(error) = self.write_durably(&journal, &buffer.bytes) {
+            // After a failed sync the file's pages cannot be trusted, so the retry uses a new file.
+            // If this clean-up fails too, the frames that remain are duplicates of the retry's.
+            match journal.length {
+                0 => drop(self.directory.remove_file(journal.name)),
+                length => drop(journal.file.set_length(length)),
+            }
+            return Err(error);
+        }
+        self.head = head;
+        journal.length += buffer.bytes.len() as u64;
+        journal.uncompressed_bytes += segments
+            .iter()
+            .map(|segment| u64::from(segment.descriptor.uncompressed_bytes))
+            .sum::<u64>();
+        let result = (journal.name, journal.length, frames);
+        if journal.length < self.journal_limit_bytes
+            && journal.uncompressed_bytes < JOURNAL_UNCOMPRESSED_BYTES
+        {
+            self.journal = Some(journal);
+        }
+        Ok(result)
+    }
+
+    fn create_journal(&mut self) -> Result<Journal, ClientError> {
+        let name = FileName {
+            number: self.next_file_number,
+            is_rebatched: false,
+        };
+        self.next_file_number += 1;
+        let file = self.directory.access_file(name, |file_system, path| {
+            file_system.open(path, OpenMode::Write)
+        })?;
+        Ok(Journal {
+            name,
+            file,
+            length: 0,
+            uncompressed_bytes: 0,
+        })
+    }
+
+    fn write_durably(&self, journal: &Journal, bytes: &[u8]) -> Result<(), ClientError> {
+        if let Err(error) = journal
+            .file
+            .write_all_at(bytes, journal.length)
+            .and_then(|()| journal.file.sync())
+        {
+            return self.directory.access_file(journal.name, |_, _| Err(error));
+        }
+        // Power loss can remove a new file until its directory is synced.
+        if journal.length == 0 {
+            self.directory.sync()?;
+        }
+        Ok(())
+    }
+
+    /// Overwrites the older copy of the unsealed tail. Without `should_sync` it stays in the page
+    /// cache, where it survives a crash of the process at almost no wear of the flash.
+    pub fn write_tail(
+        &mut self,
+        tail: &EncodedSegment,
+        should_sync: bool,
+    ) -> Result<(), ClientError> {
+        let mut buffer = FrameBuffer::new(0, tail.descriptor.range.sequences.first);
+        buffer.push_frame(FrameKind::Segment, &tail.descriptor, &tail.bytes);
+        let index = self.next_tail_index;
+        self.next_tail_index ^= 1;
+        let directory = &self.directory;
+        directory.access_file(TAIL_FILE_NAMES[index], |file_system, path| {
+            let file = match &self.tail_files[index] {
+                Some(file) => file,
+                None => {
+                    let file = file_system.open(path, OpenMode::Write)?;
+                    file_system.sync_directory(&directory.path)?;
+                    self.tail_files[index].insert(file)
+                }
+            };
+            file.write_all_at(&buffer.bytes, 0)?;
+            if should_sync { file.sync() } else { Ok(()) }
+        })
+    }
+}

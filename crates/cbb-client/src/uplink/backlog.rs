@@ -1,0 +1,343 @@
+//! The backlog lane: rebatches closed journals, and uploads them under the node's credit and the pacer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_platform::WorkClass;
+use cbb_protocol::robot::{Lane, NodeContact, NodeMessage};
+use parking_lot::Mutex;
+use tokio::time::{Instant, sleep, sleep_until, timeout};
+
+use super::link::{Link, report_failure};
+use super::paced_stream::PacedNetwork;
+use crate::shared::Shared;
+use crate::spool::{SegmentDescriptor, SpoolDirectory, Upload, rebatch_file};
+
+/// A node that owes an answer and sends nothing for this long is asked for the time.
+const PING_DELAY: Duration = Duration::from_secs(2);
+/// The connection is half-open if that request is not answered within this time.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(20);
+/// The same, if the live lane has already left this node.
+const SUSPECTED_SILENCE_TIMEOUT: Duration = Duration::from_secs(1);
+/// A node that answers no segment for this long has lost an answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(120);
+/// Keeps a connection that waits for a retry time below the node's idle timeout.
+const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
+/// After refusing everything for this long, a node is replaced by the next replica.
+const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
+const RECONNECT_DELAY: Duration = Duration::from_millis(500);
+const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
+/// How long the upload waits for the journal to be closed, so that it can be rebatched first.
+const JOURNAL_CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+/// Small segments are limited by their number, since each costs a node a signature check.
+const MAX_UNANSWERED_SEGMENTS: usize = 256;
+
+struct BacklogLane {
+    shared: Arc<Shared>,
+    spool: Arc<SpoolDirectory>,
+}
+
+pub(crate) async fn run_backlog_lane(shared: Arc<Shared>, spool: Arc<SpoolDirectory>) {
+    let lane = BacklogLane {
+        shared: shared.clone(),
+        spool,
+    };
+    let mut failed_node = None;
+    loop {
+        let (live_node, next_time) = {
+            let uplink = shared.uplink.lock();
+            (
+                uplink.live_node.clone(),
+                uplink.index.get_next_backlog_time(Instant::now()),
+            )
+        };
+        // A long queue of journals, as after a restart, must not delay the connection.
+        match live_node.zip(next_time) {
+            Some((live_node, next_time)) if next_time <= Instant::now() => {
+                let node = lane.choose_node(live_node, failed_node.take());
+                if let Err(error) = Box::pin(lane.upload_backlog(node.clone())).await {
+                    report_failure(&shared, &node, &error);
+                    failed_node = Some(node);
+                    sleep(RECONNECT_DELAY.mul_f64(shared.platform.generate_random())).await;
+                }
+            }
+            _ if lane.rebatch_next_journal().await => {}
+            Some((_, next_time)) => {
+                drop(tokio::time::timeout_at(next_time, shared.wake_backlog_lane.notified()).await)
+            }
+            None => shared.wake_backlog_lane.notified().await,
+        }
+    }
+}
+
+/// The state of one backlog connection.
+struct Session {
+    link: Box<Link>,
+    credit_bytes: usize,
+    last_progress: Arc<Mutex<Instant>>,
+    saved_at: Instant,
+}
+
+impl BacklogLane {
+    /// Returns the live lane's node, which is known to answer, or the replica after `failed_node`.
+    fn choose_node(&self, live_node: NodeContact, failed_node: Option<NodeContact>) -> NodeContact {
+        let replicas = &self.shared.uplink.lock().replicas;
+        match replicas
+            .iter()
+            .position(|replica| replica.id == live_node.id)
+        {
+            Some(index) if failed_node.is_some_and(|failed| failed.id == live_node.id) => {
+                let distance = 1 + usize::from(self.shared.platform.generate_random::<bool>());
+                replicas[(index + distance) % replicas.len()].clone()
+            }
+            _ => live_node,
+        }
+    }
+
+    /// Returns whether there was a journal to rebatch.
+    async fn rebatch_next_journal(&self) -> bool {
+        let (journal, frames, saved_ranges) = {
+            let index = &mut self.shared.uplink.lock().index;
+            let Some((journal, frames)) = index.start_rebatch() else {
+                return false;
+            };
+            (journal, frames, index.get_saved_ranges().clone())
+        };
+        let spool = self.spool.clone();
+        let job = move || rebatch_file(&spool, journal, &frames, &saved_ranges);
+        let result = self
+            .shared
+            .platform
+            .run_blocking(WorkClass::Disk, job)
+            .await;
+        let replacement = result.inspect_err(
+            |error| tracing::warn!(%error, "cannot rebatch a journal; it is sent as it is"),
+        );
+        self.shared
+            .uplink
+            .lock()
+            .index
+            .finish_rebatch(replacement.ok());
+        self.shared.progress.notify_waiters();
+        true
+    }
+
+    /// Uploads over one connection until nothing is left to send.
+    async fn upload_backlog(&self, node: NodeContact) -> io::Result<()> {
+        let shared = &*self.shared;
+        let should_close_journal = shared.uplink.lock().index.should_close_journal();
+        if should_close_journal {
+            shared.recording.lock().should_close_journal = true;
+            let closed = shared
+                .wait_until(|| (!shared.uplink.lock().index.should_close_journal()).then_some(()));
+            shared.request_seal();
+            let _ = timeout(JOURNAL_CLOSE_TIMEOUT, closed).await;
+        }
+        let last_progress = Arc::new(Mutex::new(Instant::now()));
+        let mut platform = shared.platform.clone();
+        platform.network = Arc::new(PacedNetwork {
+            network: platform.network,
+            pacer: shared.pacer.clone(),
+            last_progress: last_progress.clone(),
+        });
+        let link = tokio::select! {
+            biased;
+            link = Link::connect(shared, &platform, node.clone(), Lane::Backlog) => link?,
+            () = self.wait_until_suspected(&node) => return Err(io::ErrorKind::TimedOut.into()),
+        };
+        let mut session = Session {
+            link,
+            credit_bytes: 0,
+            last_progress,
+            saved_at: Instant::now(),
+        };
+        shared.pacer.lock().set_backlog_active(true);
+        shared.wake_live_lane.notify_one();
+        let result = self.run_session(&mut session).await;
+        shared.pacer.lock().set_backlog_active(false);
+        let mut uplink = shared.uplink.lock();
+        for segment in &session.link.unanswered {
+            uplink.index.defer_segment(segment.key, Instant::now());
+        }
+        uplink.should_send_holdings = true;
+        result
+    }
+
+    /// Completes when the live lane, which was on `node`, has left it for some time.
+    async fn wait_until_suspected(&self, node: &NodeContact) {
+        if self.is_suspected(node) {
+            return std::future::pending().await;
+        }
+        while !self.is_suspected(node) {
+            sleep(SUSPECTED_SILENCE_TIMEOUT).await;
+        }
+        sleep(SUSPECTED_SILENCE_TIMEOUT).await;
+    }
+
+    fn is_suspected(&self, node: &NodeContact) -> bool {
+        self.shared
+            .uplink
+            .lock()
+            .live_node
+            .as_ref()
+            .is_none_or(|live_node| live_node.id != node.id)
+    }
+
+    async fn run_session(&self, session: &mut Session) -> io::Result<()> {
+        let shared = &*self.shared;
+        let mut timer = std::pin::pin!(sleep_until(Instant::now()));
+        loop {
+            let now = Instant::now();
+            let link = &session.link;
+            let has_credit = link.unanswered.is_empty()
+                || (link.get_unanswered_bytes() < session.credit_bytes
+                    && link.unanswered.len() < MAX_UNANSWERED_SEGMENTS);
+            if shared.uplink.lock().is_paused {
+                return Ok(());
+            }
+            // The next segment is chosen as late as possible, so that a prioritized window is next.
+            if has_credit && link.is_flushed() && now >= link.retry_at {
+                if let Some(upload) = self.read_next_segment().await {
+                    shared
+                        .pacer
+                        .lock()
+                        .start_segment(upload.bytes.len(), upload.is_expedited);
+                    session.link.send_segment(shared, upload, Instant::now());
+                } else if session.link.unanswered.is_empty() {
+                    return Ok(());
+                }
+            }
+            let deadline = self.check_liveness(session, Instant::now())?;
+            if timer.is_elapsed() || deadline < timer.deadline() {
+                timer.as_mut().reset(deadline);
+            }
+            let message = tokio::select! {
+                biased;
+                message = session.link.exchange_frames() => message?,
+                () = shared.wake_backlog_lane.notified() => None,
+                () = &mut timer => None,
+            };
+            if let Some(message) = message {
+                self.handle_message(session, &message)?;
+            }
+        }
+    }
+
+    fn handle_message(&self, session: &mut Session, message: &NodeMessage) -> io::Result<()> {
+        let now = Instant::now();
+        if session
+            .link
+            .handle_answer(&self.shared, message, now)
+            .is_some()
+        {
+            session.saved_at = now;
+        }
+        match message {
+            NodeMessage::Credit { window_bytes } => session.credit_bytes = *window_bytes as usize,
+            NodeMessage::Placement { replicas, .. }
+                if replicas
+                    .iter()
+                    .all(|replica| replica.id != session.link.node.id) =>
+            {
+                return Err(io::Error::other("it is not a replica of the robot's shard"));
+            }
+            NodeMessage::Refused { .. }
+                if session.link.retry_at > now
+                    && now > session.saved_at + REFUSAL_TIMEOUT
+                    && self.is_suspected(&session.link.node) =>
+            {
+                return Err(io::Error::other("it refuses the segments of both lanes"));
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Fails if the connection is dead, and returns when to check again. Time spent waiting for
+    /// the pacer does not count against the node.
+    fn check_liveness(&self, session: &mut Session, now: Instant) -> io::Result<Instant> {
+        let (link, last_progress) = (&mut session.link, *session.last_progress.lock());
+        let silence = link
+            .silent_since
+            .map_or(Duration::ZERO, |since| now - since.max(last_progress));
+        let is_suspected = link.time_request.is_some() && self.is_suspected(&link.node);
+        let silence_timeout = if is_suspected {
+            SUSPECTED_SILENCE_TIMEOUT + self.shared.pacer.lock().get_queueing_delay() * 4
+        } else {
+            SILENCE_TIMEOUT
+        };
+        let is_answer_lost = link.is_flushed()
+            && link
+                .unanswered
+                .front()
+                .is_some_and(|oldest| now > oldest.sent_at.max(link.answered_at) + ANSWER_TIMEOUT);
+        if silence > silence_timeout || is_answer_lost {
+            return Err(io::ErrorKind::TimedOut.into());
+        }
+        let is_idle = now > link.time_requested_at.max(last_progress) + KEEP_ALIVE_INTERVAL;
+        if link.time_request.is_none() && (silence > PING_DELAY || is_idle) {
+            link.request_time(&self.shared, now);
+        }
+        let check_at = now + SUSPECTED_SILENCE_TIMEOUT / 2;
+        Ok(if link.retry_at > now {
+            link.retry_at.min(check_at)
+        } else {
+            check_at
+        })
+    }
+
+    async fn read_next_segment(&self) -> Option<Upload> {
+        let shared = &*self.shared;
+        loop {
+            self.rebatch_next_journal().await;
+            // This boot's anchor also dates the segments that were sealed before it arrived.
+            let (boot, clock_offset) = {
+                let chain = &shared.recording.lock().chain;
+                (chain.get_head().boot, chain.get_clock_offset())
+            };
+            let get_clock_offset = |segment: &SegmentDescriptor| match (segment.chain, segment.boot)
+                == (shared.chain, boot)
+            {
+                true => clock_offset,
+                false => segment.clock_offset,
+            };
+            let (key, frame, is_expedited) = shared
+                .uplink
+                .lock()
+                .index
+                .take_backlog_segment(Instant::now(), get_clock_offset)?;
+            let SegmentDescriptor { chain, range, .. } = frame.descriptor;
+            let spool = self.spool.clone();
+            let result = shared
+                .platform
+                .run_blocking(WorkClass::Disk, move || {
+                    spool.read_segment(key.file, &frame)
+                })
+                .await;
+            let mut uplink = shared.uplink.lock();
+            match result {
+                Ok(Some(bytes)) => {
+                    return Some(Upload {
+                        key,
+                        chain,
+                        range,
+                        bytes,
+                        is_expedited,
+                    });
+                }
+                Ok(None) => {
+                    tracing::error!(file = %key.file, sequences = %range.sequences, "a segment in the spool is damaged; its entries are lost");
+                    uplink.index.remove_segment(key);
+                    shared.progress.notify_waiters();
+                }
+                Err(error) => {
+                    tracing::warn!(%error, "cannot read a segment from the spool");
+                    uplink
+                        .index
+                        .defer_segment(key, Instant::now() + READ_RETRY_DELAY);
+                }
+            }
+        }
+    }
+}

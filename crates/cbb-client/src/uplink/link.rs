@@ -1,0 +1,285 @@
+//! One connection to a node, and the segments on it that are not yet answered.
+
+use std::collections::VecDeque;
+use std::io;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cbb_format::{ChainId, ChainRange};
+use cbb_platform::Platform;
+use cbb_protocol::robot::{
+    self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Writer,
+};
+use tokio::time::{Instant, timeout};
+
+use crate::shared::Shared;
+use crate::spool::{SegmentKey, Upload};
+
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
+/// An invalid segment is never discarded: the fault may have been in transit or in the node.
+const INVALID_RETRY_DELAY: Duration = Duration::from_secs(60);
+const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
+
+pub(super) struct SentSegment {
+    pub key: SegmentKey,
+    chain: ChainId,
+    range: ChainRange,
+    /// The node's indexes of its copies.
+    indexes: std::ops::Range<u64>,
+    pub byte_count: usize,
+    pub sent_at: Instant,
+}
+
+pub(super) struct Link {
+    pub node: NodeContact,
+    lane: Lane,
+    reader: Reader,
+    writer: Writer,
+    is_flushed: bool,
+    sent_count: u64,
+    pub unanswered: VecDeque<SentSegment>,
+    /// Since when the node has been silent although it owes an answer.
+    pub silent_since: Option<Instant>,
+    /// When the node last answered a segment, or the connection was opened.
+    pub answered_at: Instant,
+    /// The node is unavailable for segments before this time.
+    pub retry_at: Instant,
+    /// The monotonic time and the instant of the unanswered time request.
+    pub time_request: Option<(u64, Instant)>,
+    pub time_requested_at: Instant,
+}
+
+impl Link {
+    /// Connects to `node` through the network of `platform`.
+    pub async fn connect(
+        shared: &Shared,
+        platform: &Platform,
+        node: NodeContact,
+        lane: Lane,
+    ) -> io::Result<Box<Self>> {
+        // Boxed, so that the lanes' tasks do not keep space for a handshake.
+        let connection = Box::pin(robot::connect(
+            platform,
+            &shared.identity,
+            &node,
+            shared.config.fleet,
+            lane,
+        ));
+        let (reader, writer) = timeout(CONNECT_TIMEOUT, connection).await??;
+        let now = Instant::now();
+        Ok(Box::new(Self {
+            node,
+            lane,
+            reader,
+            writer,
+            is_flushed: true,
+            sent_count: 0,
+            unanswered: VecDeque::new(),
+            // A node answers `Hello`.
+            silent_since: Some(now),
+            answered_at: now,
+            retry_at: now,
+            time_request: None,
+            time_requested_at: now,
+        }))
+    }
+
+    pub fn send_message(&mut self, message: &RobotMessage) {
+        self.writer.queue_frame(message, None);
+        self.is_flushed = false;
+    }
+
+    pub fn request_time(&mut self, shared: &Shared, now: Instant) {
+        let monotonic_time = shared.platform.clock.get_monotonic_time();
+        self.send_message(&RobotMessage::TimeRequest { monotonic_time });
+        (self.time_request, self.time_requested_at) = (Some((monotonic_time, now)), now);
+        self.silent_since.get_or_insert(now);
+    }
+
+    pub fn send_segment(&mut self, shared: &Shared, upload: Upload, now: Instant) {
+        let Upload {
+            key,
+            chain,
+            range,
+            bytes,
+            is_expedited,
+        } = upload;
+        let (first_index, byte_count) = (self.sent_count, bytes.len());
+        shared
+            .observer
+            .intercept_segment(bytes, self.lane, &mut |bytes| {
+                shared
+                    .sent_bytes
+                    .fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                self.writer
+                    .queue_frame(&RobotMessage::Segment { is_expedited }, Some(bytes));
+                self.sent_count += 1;
+            });
+        self.is_flushed = false;
+        self.silent_since.get_or_insert(now);
+        let indexes = first_index..self.sent_count;
+        self.unanswered.push_back(SentSegment {
+            key,
+            chain,
+            range,
+            indexes,
+            byte_count,
+            sent_at: now,
+        });
+    }
+
+    pub fn is_flushed(&self) -> bool {
+        self.is_flushed
+    }
+
+    pub fn get_unanswered_bytes(&self) -> usize {
+        self.unanswered
+            .iter()
+            .map(|segment| segment.byte_count)
+            .sum()
+    }
+
+    pub fn has_sent(&self, key: SegmentKey) -> bool {
+        self.unanswered.iter().any(|segment| segment.key == key)
+    }
+
+    /// Returns the node's next message, or `None` once all queued frames are written. Cancel safe.
+    pub async fn exchange_frames(&mut self) -> io::Result<Option<NodeMessage>> {
+        let frame = tokio::select! {
+            biased;
+            // Reading comes first, so that a node's reason for closing is not lost to a write error.
+            frame = self.reader.read_frame() => frame?,
+            result = self.writer.flush(), if !self.is_flushed => {
+                self.is_flushed = true;
+                return result.map(|()| None);
+            }
+        };
+        match frame.decode()? {
+            NodeMessage::Rejected { cause } => Err(io::Error::other(format!(
+                "the node rejected the robot: {cause}"
+            ))),
+            message => Ok(Some(message)),
+        }
+    }
+
+    /// Applies the answer to a segment, if `message` is one, and returns that segment if it is saved.
+    ///
+    /// Only an acknowledgement of exactly the chain, sequence numbers and hashes that were sent
+    /// discards a segment.
+    pub fn handle_answer(
+        &mut self,
+        shared: &Shared,
+        message: &NodeMessage,
+        now: Instant,
+    ) -> Option<SentSegment> {
+        let mut saved_segment = None;
+        match message {
+            NodeMessage::Saved {
+                chain,
+                range,
+                is_forked,
+            } => {
+                saved_segment =
+                    self.take_unanswered(now, |sent| (&sent.chain, &sent.range) == (chain, range));
+                if let Some(segment) = &saved_segment {
+                    self.discard_segment(shared, segment, *is_forked);
+                }
+            }
+            NodeMessage::Refused { index, refusal, .. } => {
+                if let Some(segment) =
+                    self.take_unanswered(now, |sent| sent.indexes.contains(index))
+                {
+                    self.handle_refusal(shared, &segment, refusal, now);
+                }
+            }
+            NodeMessage::Time { .. } => self.time_request = None,
+            NodeMessage::Prioritize { window } => {
+                shared.uplink.lock().index.prioritize_window(*window);
+                shared.wake_backlog_lane.notify_one();
+            }
+            _ => {}
+        }
+        self.silent_since =
+            (!self.unanswered.is_empty() || self.time_request.is_some()).then_some(now);
+        saved_segment
+    }
+
+    fn take_unanswered(
+        &mut self,
+        now: Instant,
+        is_match: impl Fn(&SentSegment) -> bool,
+    ) -> Option<SentSegment> {
+        let index = self.unanswered.iter().position(is_match)?;
+        self.answered_at = now;
+        self.unanswered.remove(index)
+    }
+
+    fn discard_segment(&self, shared: &Shared, segment: &SentSegment, is_forked: bool) {
+        let mut uplink = shared.uplink.lock();
+        let is_new = uplink.index.mark_saved(segment.key);
+        uplink.upload_error = None;
+        let is_new_fork = is_forked
+            && segment.chain == shared.chain
+            && !std::mem::replace(&mut uplink.is_forked, true);
+        drop(uplink);
+        if is_new_fork {
+            tracing::error!(chain = %shared.chain, "the cluster holds conflicting entries of this chain; the next boot starts a new one");
+        }
+        if is_new {
+            shared
+                .observer
+                .on_saved(segment.chain, &segment.range, self.lane);
+            shared.progress.notify_waiters();
+        }
+    }
+
+    fn handle_refusal(
+        &mut self,
+        shared: &Shared,
+        segment: &SentSegment,
+        refusal: &Refusal,
+        now: Instant,
+    ) {
+        let add_jitter = |retry_after_ms: u32| {
+            let delay = Duration::from_millis(retry_after_ms.into())
+                .clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            now + delay.mul_f64(1.0 + shared.platform.generate_random::<f64>() / 2.0)
+        };
+        let (cause, retry_at) = match refusal {
+            Refusal::Unavailable {
+                cause,
+                retry_after_ms,
+            } => {
+                self.retry_at = add_jitter(*retry_after_ms);
+                (cause, now)
+            }
+            Refusal::Deferred {
+                cause,
+                retry_after_ms,
+            } => (cause, add_jitter(*retry_after_ms)),
+            Refusal::Invalid { cause } => {
+                tracing::error!(node = %self.node.id, sequences = %segment.range.sequences, cause, "a node refused a segment as invalid");
+                (cause, now + INVALID_RETRY_DELAY)
+            }
+        };
+        let mut uplink = shared.uplink.lock();
+        uplink.upload_error = Some(format!(
+            "node={} refused sequences={}: {cause}",
+            self.node.id, segment.range.sequences
+        ));
+        if self.lane == Lane::Live && retry_at == now {
+            uplink.index.requeue_live_segments(|key| key == segment.key);
+        } else {
+            uplink.index.defer_segment(segment.key, retry_at);
+            shared.wake_backlog_lane.notify_one();
+        }
+    }
+}
+
+/// Notes that the connection to `node` failed, for the status.
+pub(super) fn report_failure(shared: &Shared, node: &NodeContact, error: &io::Error) {
+    tracing::debug!(node = %node.id, address = node.address, %error, "a connection failed");
+    shared.uplink.lock().upload_error =
+        Some(format!("node={} at {}: {error}", node.id, node.address));
+}

@@ -1,0 +1,509 @@
+//! The live lane: sends each new segment to one replica, and changes to a standby replica when an
+//! answer is late. It also fetches the time anchors and measures the round trip for the pacer.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_format::system::Anchor;
+use cbb_platform::WorkClass;
+use cbb_protocol::robot::{NodeContact, NodeMessage, RobotMessage};
+use tokio::time::{Instant, sleep_until};
+
+use super::connector::{Connector, Demand};
+use super::link::Link;
+use crate::shared::Shared;
+
+const ANCHOR_INTERVAL: Duration = Duration::from_secs(2);
+/// The delay after a node had no confirmed time.
+const ANCHOR_RETRY_DELAY: Duration = Duration::from_millis(200);
+const STANDBY_PING_INTERVAL: Duration = Duration::from_secs(20);
+const HOLDINGS_INTERVAL: Duration = Duration::from_secs(3);
+/// A time request that is due within this time shares the write of a segment.
+const COALESCING_TIME: Duration = Duration::from_millis(50);
+const MIN_HEDGE_DELAY: Duration = Duration::from_millis(75);
+const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
+/// After a hedge, the lane returns to a more preferred replica no sooner than this.
+const RETURN_DELAY: Duration = Duration::from_secs(10);
+/// A connection is half-open if the node owes an answer and sends nothing for this long, plus
+/// four hedge delays and the transfer time.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(3);
+/// A connection that answers time requests but no segment for this long has lost an answer.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
+/// The rate, in bytes per second, below which a link counts as dead.
+const MIN_TRANSFER_RATE: f64 = 32e3;
+/// The rate, in bytes per second, below which a large segment counts as late.
+const HEDGE_TRANSFER_RATE: f64 = 500e3;
+const MAX_UNANSWERED_BYTES: usize = 2 << 20;
+/// A link that is this far behind gets no more segments. They become backlog instead.
+const MAX_UNANSWERED_AGE: Duration = Duration::from_secs(5);
+
+/// The smoothed acknowledgement latency and its variation, as in RFC 6298.
+struct LatencyEstimate {
+    mean: Duration,
+    variation: Duration,
+}
+
+impl LatencyEstimate {
+    fn add_sample(&mut self, latency: Duration) {
+        self.variation = (self.variation * 3 + self.mean.abs_diff(latency)) / 4;
+        self.mean = (self.mean * 7 + latency) / 8;
+    }
+
+    fn get_hedge_delay(&self) -> Duration {
+        (self.mean + self.variation * 4).clamp(MIN_HEDGE_DELAY, MAX_HEDGE_DELAY)
+    }
+}
+
+struct LiveLane {
+    shared: Arc<Shared>,
+    /// The primary link, then the standby. There is a standby only while there is a primary.
+    links: [Option<Box<Link>>; 2],
+    connector: Connector,
+    latency: LatencyEstimate,
+    placement_epoch: u64,
+    anchor_at: Instant,
+    /// The first anchor after an outage is sealed at once, since it dates the backlog.
+    should_seal_anchor: bool,
+    probed_at: Instant,
+    /// Whether the anchor that a shutdown waits for has been requested before.
+    has_requested_final_anchor: bool,
+    holdings_at: Option<Instant>,
+    return_at: Instant,
+}
+
+pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
+    let now = Instant::now();
+    let mut lane = LiveLane {
+        links: [None, None],
+        connector: Connector::new(&shared),
+        latency: LatencyEstimate {
+            mean: Duration::from_millis(50),
+            variation: Duration::from_millis(40),
+        },
+        placement_epoch: 0,
+        anchor_at: now,
+        should_seal_anchor: true,
+        probed_at: now,
+        has_requested_final_anchor: false,
+        holdings_at: None,
+        return_at: now,
+        shared: shared.clone(),
+    };
+    let mut timer = std::pin::pin!(sleep_until(now));
+    loop {
+        let deadline = lane.drive(Instant::now());
+        if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
+            timer.as_mut().reset(deadline);
+        }
+        let [primary, standby] = &mut lane.links;
+        tokio::select! {
+            biased;
+            result = exchange_frames(primary) => lane.handle_result(0, result),
+            result = exchange_frames(standby) => lane.handle_result(1, result),
+            link = lane.connector.join_attempt(&shared) => lane.add_link(link),
+            () = shared.wake_live_lane.notified() => {}
+            () = &mut timer, if deadline.is_some() => {}
+        }
+    }
+}
+
+async fn exchange_frames(link: &mut Option<Box<Link>>) -> io::Result<NodeMessage> {
+    let Some(link) = link else {
+        return std::future::pending().await;
+    };
+    loop {
+        if let Some(message) = link.exchange_frames().await? {
+            return Ok(message);
+        }
+    }
+}
+
+/// The earliest time at which the lane has something to do.
+struct Deadline {
+    now: Instant,
+    earliest: Option<Instant>,
+}
+
+impl Deadline {
+    /// Returns whether `time` has come. If not, the lane wakes then.
+    fn is_due(&mut self, time: Instant) -> bool {
+        if time > self.now {
+            self.earliest = Some(self.earliest.map_or(time, |earliest| earliest.min(time)));
+        }
+        time <= self.now
+    }
+}
+
+impl LiveLane {
+    /// Does everything that is due, and returns when to call again.
+    fn drive(&mut self, now: Instant) -> Option<Instant> {
+        let mut uplink = self.shared.uplink.lock();
+        let (is_paused, should_reconnect) = (
+            uplink.is_paused,
+            std::mem::take(&mut uplink.should_reconnect),
+        );
+        drop(uplink);
+        if is_paused {
+            (self.links, self.connector) = ([None, None], Connector::new(&self.shared));
+            self.announce_primary(now);
+            return None;
+        }
+        if should_reconnect {
+            self.connector.reset_backoff(now);
+        }
+        let mut deadline = Deadline {
+            now,
+            earliest: None,
+        };
+        if self.should_change_primary(&mut deadline) {
+            self.links.swap(0, 1);
+            self.return_at = now + RETURN_DELAY;
+            self.announce_primary(now);
+        }
+        self.send_holdings(&mut deadline);
+        let has_sent = self.send_segments(&mut deadline);
+        self.send_time_requests(has_sent, &mut deadline);
+        // What was just sent has deadlines too.
+        if self.close_dead_link(&mut deadline) || self.should_change_primary(&mut deadline) {
+            return Some(now);
+        }
+        let linked_nodes = [0, 1].map(|slot| self.links[slot].as_ref().map(|link| link.node.id));
+        let demand = self.get_demand(&mut deadline);
+        self.connector
+            .drive(&self.shared, demand, linked_nodes, now)
+            .into_iter()
+            .chain(deadline.earliest)
+            .min()
+    }
+
+    fn get_demand(&self, deadline: &mut Deadline) -> Demand {
+        match &self.links {
+            [None, _] => Demand::Primary,
+            [Some(primary), None]
+                if self.is_late(primary, deadline) || primary.retry_at > deadline.now =>
+            {
+                Demand::Primary
+            }
+            [_, None] if self.shared.config.options.standby_connection => Demand::Standby,
+            links
+                if links
+                    .iter()
+                    .flatten()
+                    .all(|link| self.get_rank(&link.node) != Some(0)) =>
+            {
+                Demand::Preferred
+            }
+            _ => Demand::None,
+        }
+    }
+
+    /// Returns the position of `node` in the order of preference.
+    fn get_rank(&self, node: &NodeContact) -> Option<usize> {
+        self.shared
+            .uplink
+            .lock()
+            .replicas
+            .iter()
+            .position(|replica| replica.id == node.id)
+    }
+
+    fn is_late(&self, link: &Link, deadline: &mut Deadline) -> bool {
+        let oldest = match link.unanswered.front() {
+            Some(segment) => Some(
+                segment.sent_at
+                    + Duration::from_secs_f64(segment.byte_count as f64 / HEDGE_TRANSFER_RATE),
+            ),
+            None => link.time_request.map(|(_, sent_at)| sent_at),
+        };
+        oldest.is_some_and(|oldest| deadline.is_due(oldest + self.latency.get_hedge_delay()))
+    }
+
+    /// A hedge is a change of primary: the old link stays open, and its answers still count. The
+    /// standby must owe nothing, so a cluster that is slow everywhere gets no more than two copies.
+    fn should_change_primary(&self, deadline: &mut Deadline) -> bool {
+        let [Some(primary), Some(standby)] = &self.links else {
+            return false;
+        };
+        if standby.silent_since.is_some() || !deadline.is_due(standby.retry_at) {
+            return false;
+        }
+        if self.is_late(primary, deadline) || primary.retry_at > deadline.now {
+            return true;
+        }
+        primary.silent_since.is_none()
+            && deadline.now >= self.return_at
+            && self.get_rank(&standby.node) < self.get_rank(&primary.node)
+    }
+
+    /// Publishes a change of the primary link, and sends it everything that is not yet saved.
+    fn announce_primary(&mut self, now: Instant) {
+        let primary = self.links[0].as_deref();
+        let mut uplink = self.shared.uplink.lock();
+        let is_hedge = self.links[1]
+            .as_ref()
+            .is_some_and(|standby| standby.silent_since.is_some() || standby.retry_at > now);
+        uplink.hedge_count += u64::from(is_hedge);
+        uplink
+            .index
+            .requeue_live_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
+        if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none()
+        {
+            (self.anchor_at, self.should_seal_anchor) = (now, true);
+        }
+        uplink.should_send_holdings = true;
+        drop(uplink);
+        self.shared.wake_backlog_lane.notify_one();
+    }
+
+    fn send_holdings(&mut self, deadline: &mut Deadline) {
+        let Some(primary) = &mut self.links[0] else {
+            return;
+        };
+        let mut uplink = self.shared.uplink.lock();
+        uplink.index.expire_live_segments(deadline.now);
+        let has_backlog = uplink.index.get_backlog_bytes() > 0;
+        let is_due = self
+            .holdings_at
+            .map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));
+        if std::mem::take(&mut uplink.should_send_holdings) || is_due {
+            for holdings in uplink.index.list_holdings(self.shared.chain) {
+                primary.send_message(&RobotMessage::Holdings(holdings));
+            }
+            self.holdings_at = has_backlog.then_some(deadline.now + HOLDINGS_INTERVAL);
+            if has_backlog {
+                self.shared.wake_backlog_lane.notify_one();
+            }
+        }
+    }
+
+    fn send_segments(&mut self, deadline: &mut Deadline) -> bool {
+        let (Some(primary), now) = (&mut self.links[0], deadline.now) else {
+            return false;
+        };
+        let mut has_sent = false;
+        while deadline.is_due(
+            primary
+                .retry_at
+                .max(self.shared.pacer.lock().get_live_send_time()),
+        ) && primary.get_unanswered_bytes() < MAX_UNANSWERED_BYTES
+            && primary
+                .unanswered
+                .front()
+                .is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE)
+        {
+            let Some(upload) = self.shared.uplink.lock().index.take_live_upload() else {
+                break;
+            };
+            self.shared
+                .pacer
+                .lock()
+                .consume_live_bytes(upload.bytes.len(), now);
+            primary.send_segment(&self.shared, upload, now);
+            has_sent = true;
+        }
+        has_sent
+    }
+
+    fn send_time_requests(&mut self, has_sent_segment: bool, deadline: &mut Deadline) {
+        let ([primary, standby], now) = (&mut self.links, deadline.now);
+        if let Some(standby) = standby
+            && standby.time_request.is_none()
+            && deadline.is_due(standby.time_requested_at + STANDBY_PING_INTERVAL)
+        {
+            standby.request_time(&self.shared, now);
+        }
+        let Some(primary) = primary else { return };
+        let probe_at = self
+            .shared
+            .pacer
+            .lock()
+            .get_probe_interval()
+            .map(|interval| self.probed_at + interval);
+        if let Some((_, sent_at)) = primary.time_request {
+            // A late reply is already a lower bound on the queueing delay.
+            if probe_at.is_some_and(|probe_at| deadline.is_due(probe_at + COALESCING_TIME)) {
+                self.shared.pacer.lock().add_late_probe(now - sent_at, now);
+                self.probed_at = now;
+            }
+            return;
+        }
+        let mut request_at =
+            probe_at.map_or(self.anchor_at, |probe_at| probe_at.min(self.anchor_at));
+        let is_anchor_needed = self.shared.uplink.lock().anchor_needed_after.is_some();
+        if is_anchor_needed {
+            let is_retry = self.has_requested_final_anchor;
+            request_at = request_at.min(if is_retry {
+                self.probed_at + ANCHOR_RETRY_DELAY
+            } else {
+                now
+            });
+        }
+        if (has_sent_segment && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at)
+        {
+            primary.request_time(&self.shared, now);
+            self.probed_at = now;
+            self.has_requested_final_anchor = is_anchor_needed;
+        }
+    }
+
+    fn close_dead_link(&mut self, deadline: &mut Deadline) -> bool {
+        let hedge_delay = self.latency.get_hedge_delay();
+        let get_timeout_end = |link: &Link| {
+            let oldest = link.unanswered.front();
+            let transfer_seconds =
+                oldest.map_or(0.0, |segment| segment.byte_count as f64 / MIN_TRANSFER_RATE);
+            let allowance = hedge_delay * 4 + Duration::from_secs_f64(transfer_seconds);
+            let silence_end = link.silent_since.map(|since| since + SILENCE_TIMEOUT);
+            let answer_end =
+                oldest.map(|segment| segment.sent_at.max(link.answered_at) + ANSWER_TIMEOUT);
+            silence_end
+                .into_iter()
+                .chain(answer_end)
+                .min()
+                .map(|end| end + allowance)
+        };
+        let slot = (0..2).find(|&slot| {
+            self.links[slot]
+                .as_deref()
+                .and_then(get_timeout_end)
+                .is_some_and(|end| deadline.is_due(end))
+        });
+        slot.inspect(|&slot| self.close_link(slot, &io::ErrorKind::TimedOut.into(), deadline.now))
+            .is_some()
+    }
+
+    fn close_link(&mut self, slot: usize, error: &io::Error, now: Instant) {
+        let Some(link) = self.links[slot].take() else {
+            return;
+        };
+        self.connector
+            .report_failure(&self.shared, link.node, error, now);
+        if slot == 0 {
+            self.links.swap(0, 1);
+            self.announce_primary(now);
+        }
+    }
+
+    fn add_link(&mut self, link: Option<Box<Link>>) {
+        let Some(link) = link else { return };
+        let rank = self.get_rank(&link.node);
+        match &self.links {
+            [None, _] => {
+                self.links[0] = Some(link);
+                self.announce_primary(Instant::now());
+            }
+            [_, Some(standby)] if rank.is_none() || rank > self.get_rank(&standby.node) => {}
+            _ => self.links[1] = Some(link),
+        }
+    }
+
+    fn handle_result(&mut self, slot: usize, result: io::Result<NodeMessage>) {
+        let now = Instant::now();
+        let Some(link) = &mut self.links[slot] else {
+            return;
+        };
+        let message = match result {
+            Ok(message) => message,
+            Err(error) => return self.close_link(slot, &error, now),
+        };
+        let time_request = link.time_request;
+        if let Some(segment) = link.handle_answer(&self.shared, &message, now) {
+            // The answer of a node that was paused says nothing about the current primary.
+            let latency = now - segment.sent_at;
+            self.latency.add_sample(if slot == 0 {
+                latency
+            } else {
+                latency.min(self.latency.get_hedge_delay() * 2)
+            });
+            self.connector.report_success(&link.node);
+            if let Some(other_link) = &mut self.links[1 - slot] {
+                other_link.unanswered.retain(|sent| sent.key != segment.key);
+            }
+        }
+        match (message, time_request) {
+            (NodeMessage::Placement { epoch, replicas }, _) => {
+                self.handle_placement(epoch, replicas, now)
+            }
+            (
+                NodeMessage::Time {
+                    request_monotonic_time,
+                    time,
+                },
+                Some((expected, sent_at)),
+            ) if request_monotonic_time == expected => {
+                if slot == 0 {
+                    self.shared.pacer.lock().add_round_trip(now - sent_at, now);
+                }
+                let reply_monotonic_time = self.shared.platform.clock.get_monotonic_time();
+                let anchor = time.map(|(beacon, node_time)| Anchor {
+                    beacon,
+                    request_monotonic_time,
+                    reply_monotonic_time,
+                    node_time,
+                });
+                self.handle_anchor(anchor, now);
+            }
+            _ => {}
+        }
+    }
+
+    fn handle_anchor(&mut self, anchor: Option<Anchor>, now: Instant) {
+        let needed_after = self.shared.uplink.lock().anchor_needed_after;
+        let is_needed = needed_after
+            .zip(anchor)
+            .is_some_and(|(time, anchor)| anchor.request_monotonic_time >= time);
+        if !is_needed && now + COALESCING_TIME < self.anchor_at {
+            return;
+        }
+        let is_recorded = anchor.is_some_and(|anchor| {
+            let recording = &mut *self.shared.recording.lock();
+            recording
+                .chain
+                .record_anchor(anchor, recording.spool_bytes)
+                .is_ok()
+        });
+        self.anchor_at = now
+            + if is_recorded {
+                ANCHOR_INTERVAL
+            } else {
+                ANCHOR_RETRY_DELAY
+            };
+        if is_recorded && is_needed {
+            self.shared.uplink.lock().anchor_needed_after = None;
+            self.shared.progress.notify_waiters();
+        } else if is_recorded && std::mem::take(&mut self.should_seal_anchor) {
+            self.shared.request_seal();
+        }
+    }
+
+    fn handle_placement(&mut self, epoch: u64, replicas: Vec<NodeContact>, now: Instant) {
+        if epoch >= self.placement_epoch && !replicas.is_empty() {
+            self.placement_epoch = epoch;
+            if std::mem::replace(&mut self.shared.uplink.lock().replicas, replicas.clone())
+                != replicas
+            {
+                let directory = self.shared.directory.clone();
+                // The file is a cache, and `robot.toml` names nodes that know the placement.
+                drop(
+                    self.shared
+                        .platform
+                        .run_blocking(WorkClass::Disk, move || directory.write_replicas(replicas)),
+                );
+                self.connector.reset_backoff(now);
+            }
+        }
+        for slot in [1, 0] {
+            if self.links[slot]
+                .as_ref()
+                .is_some_and(|link| self.get_rank(&link.node).is_none())
+            {
+                self.close_link(
+                    slot,
+                    &io::Error::other("it is not a replica of the robot's shard"),
+                    now,
+                );
+            }
+        }
+    }
+}

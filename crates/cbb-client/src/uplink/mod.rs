@@ -1,0 +1,12 @@
+//! Uploads the spool over two lanes, each on its own connections.
+
+mod backlog;
+mod connector;
+mod link;
+mod live;
+mod paced_stream;
+mod pacer;
+
+pub(crate) use backlog::run_backlog_lane;
+pub(crate) use live::run_live_lane;
+pub(crate) use pacer::Pacer;
