@@ -155,6 +155,17 @@ impl Member {
         loop {
             tenure.wait_for_round(&self).await;
             let state = self.get_state();
+            // A former voter whose vote is higher than the leader's refuses deltas. An election overtakes it.
+            let own_vote = self.log.lock().vote;
+            if self
+                .liveness
+                .get_highest_vote()
+                .zip(own_vote)
+                .is_some_and(|(other, own)| other.leader_id > own.leader_id)
+            {
+                self.transfer_leadership(|_| true).await;
+                continue;
+            }
             let mut health = tenure.assess_health(&self, &state);
             health
                 .live

@@ -14,6 +14,7 @@ use tokio::time::{Instant, MissedTickBehavior};
 
 use crate::member::Member;
 use crate::messages::Ping;
+use crate::raft::Vote;
 
 const PING_INTERVAL: Duration = Duration::from_millis(400);
 /// A watched node that has been silent for this long is not live.
@@ -28,6 +29,8 @@ struct Contacts {
     watched: BTreeMap<NodeId, Instant>,
     /// The nodes whose last ping said that they can vote.
     recovered: BTreeSet<NodeId>,
+    /// The highest vote that a ping has carried.
+    highest_vote: Option<Vote>,
     last_append: Option<Instant>,
 }
 
@@ -41,7 +44,16 @@ impl Liveness {
     }
 
     pub fn record_ping(&self, node: NodeId, ping: Ping) {
-        let recovered = &mut self.0.lock().recovered;
+        let Contacts {
+            recovered,
+            highest_vote,
+            ..
+        } = &mut *self.0.lock();
+        *highest_vote = highest_vote
+            .iter()
+            .copied()
+            .chain(ping.vote)
+            .max_by_key(|vote| vote.leader_id);
         match ping.can_vote {
             true => recovered.insert(node),
             false => recovered.remove(&node),
@@ -66,6 +78,10 @@ impl Liveness {
             .lock()
             .last_append
             .is_some_and(|time| time.elapsed() < APPEND_TIMEOUT)
+    }
+
+    pub fn get_highest_vote(&self) -> Option<Vote> {
+        self.0.lock().highest_vote
     }
 
     pub fn can_vote(&self, node: NodeId) -> bool {
@@ -125,16 +141,18 @@ impl Member {
             }
             let mut peers = shard_peers.clone();
             peers.extend(self.get_leader());
+            if !self.has_leader() {
+                // One of them may be a leader that this node does not know or does not follow.
+                peers.extend(self.list_other_voters());
+            }
             peers.remove(&self.id);
             self.liveness.watch_nodes(&peers);
             for node in peers.into_iter().filter(|node| awaited.insert(*node)) {
-                let ping = self.call(
-                    node,
-                    Ping {
-                        can_vote: self.gate.check_open().is_ok(),
-                    },
-                    LIVENESS_TIMEOUT,
-                );
+                let ping = Ping {
+                    can_vote: self.gate.check_open().is_ok(),
+                    vote: self.log.lock().vote,
+                };
+                let ping = self.call(node, ping, LIVENESS_TIMEOUT);
                 pings.push(async move {
                     // `call` records the contact if the ping succeeds.
                     let _ = ping.await;

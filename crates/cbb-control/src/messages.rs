@@ -16,6 +16,7 @@ use crate::ControlStatus;
 use crate::encoding::{decode, encode};
 use crate::outbox::LossDeclaration;
 use crate::raft::{CommandResults, LogId, Proposal, StoredMembership, Types, Vote};
+use crate::recovery::Floor;
 use crate::transport::Transport;
 
 /// Why a request got no response. Every request may be retried.
@@ -144,8 +145,8 @@ pub(crate) struct Probe;
 /// What a node has promised and stored in Raft.
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct RaftPosition {
-    pub vote: Option<Vote>,
-    pub last_log_id: Option<LogId>,
+    pub stored: Floor,
+    pub floor: Floor,
     pub membership: StoredMembership,
     pub version: u64,
     pub loss_declarations: Vec<LossDeclaration>,
@@ -163,6 +164,7 @@ pub(crate) struct ConfirmVersion;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping {
     pub can_vote: bool,
+    pub vote: Option<Vote>,
 }
 
 /// Reads the receiver's version and its uncommitted findings, optionally those of one robot.

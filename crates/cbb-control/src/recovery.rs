@@ -7,13 +7,14 @@
 //! itself included. Until then it neither votes nor acknowledges entries.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::NodeId;
 use futures::future::join_all;
 use openraft::raft::{StreamAppendError, VoteRequest, VoteResponse};
 use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
 
 use crate::journal::Journal;
 use crate::member::Member;
@@ -27,17 +28,30 @@ const MAX_PROBE_INTERVAL: Duration = Duration::from_millis(250);
 /// The delay between the first candidacies of two voters that recover together.
 const ELECTION_STAGGER: Duration = Duration::from_millis(150);
 
-/// The highest vote and log id that this node can have acknowledged before its start.
-#[derive(Clone, Copy)]
-struct Floor {
+/// The highest vote and log id that a node has acknowledged, or can have before its start.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub(crate) struct Floor {
     vote: Option<Vote>,
     last_log_id: Option<LogId>,
+}
+
+impl Floor {
+    fn merge(self, other: Self) -> Self {
+        Self {
+            vote: self
+                .vote
+                .into_iter()
+                .chain(other.vote)
+                .max_by_key(|vote| vote.leader_id),
+            last_log_id: self.last_log_id.max(other.last_log_id),
+        }
+    }
 }
 
 /// Decides whether this node may take part in a Raft quorum.
 pub(crate) struct VotingGate {
     log: Arc<Journal<Log>>,
-    floor: OnceLock<Floor>,
+    floor: Mutex<Option<Floor>>,
     awaited_peers: Mutex<Vec<NodeId>>,
 }
 
@@ -45,14 +59,17 @@ impl VotingGate {
     pub fn new(log: Arc<Journal<Log>>) -> Self {
         Self {
             log,
-            floor: OnceLock::new(),
+            floor: Mutex::default(),
             awaited_peers: Mutex::default(),
         }
     }
 
     /// Returns the voters that have not answered while recovery is waiting.
     pub fn list_awaited_peers(&self) -> Vec<NodeId> {
-        self.awaited_peers.lock().clone()
+        match *self.floor.lock() {
+            Some(_) => Vec::new(),
+            None => self.awaited_peers.lock().clone(),
+        }
     }
 
     pub fn check_open(&self) -> Result<(), RpcError> {
@@ -64,8 +81,7 @@ impl VotingGate {
             return Err(RpcError::new("the node cannot write its Raft log"));
         }
         self.floor
-            .get()
-            .copied()
+            .lock()
             .ok_or_else(|| RpcError::new("the node is recovering after its start"))
     }
 
@@ -110,18 +126,16 @@ impl VotingGate {
     }
 }
 
-/// Whether the voters in `answered` meet every quorum of `membership` in a node other than `own_id`,
-/// if the voters for which `is_lost` holds are counted as having answered.
+/// Whether every quorum of `membership` has a voter that is neither `own_id` nor in `silent_peers`.
 fn covers_every_quorum(
     membership: &StoredMembership,
     own_id: NodeId,
-    answered: impl Fn(NodeId) -> bool,
-    is_lost: impl Fn(NodeId) -> bool,
+    silent_peers: &[NodeId],
 ) -> bool {
     let covers = |voters: &BTreeSet<NodeId>| {
         let unknown_count = voters
             .iter()
-            .filter(|id| **id == own_id || !(answered(**id) || is_lost(**id)))
+            .filter(|id| **id == own_id || silent_peers.contains(id))
             .count();
         let is_sole_voter = voters.len() == 1 && voters.contains(&own_id);
         is_sole_voter || unknown_count <= voters.len() / 2
@@ -131,37 +145,37 @@ fn covers_every_quorum(
 
 impl Member {
     pub fn get_position(&self) -> RaftPosition {
-        let floor = self.gate.floor.get();
         let (vote, last_log_id) = {
             let log = self.log.lock();
             (log.vote, log.get_last_id())
         };
         RaftPosition {
-            // What this node may have forgotten counts too, or two restarts in a row could lose it.
-            vote: vote
-                .into_iter()
-                .chain(floor.and_then(|floor| floor.vote))
-                .max_by_key(|vote| vote.leader_id),
-            last_log_id: last_log_id.max(floor.and_then(|floor| floor.last_log_id)),
+            stored: Floor { vote, last_log_id },
+            floor: self.gate.floor.lock().unwrap_or_default(),
             membership: StoredMembership::clone(&self.get_membership()),
             version: self.get_state().version,
             loss_declarations: self.outbox.lock().list_declarations(),
         }
     }
 
-    /// Probes the voters until the gate can open.
+    /// Probes the voters until the gate is open and the log has reached the floor.
     pub async fn recover(self: Arc<Self>) {
         let mut interval = MIN_PROBE_INTERVAL;
-        let mut positions = BTreeMap::new();
-        let floor = loop {
-            if let Some(floor) = self.probe_voters(&mut positions).await {
+        // The seeds know the present voters if all the voters on this node's disk have left.
+        let mut peers: BTreeSet<NodeId> = self
+            .seeds
+            .iter()
+            .copied()
+            .chain(self.list_other_voters())
+            .collect();
+        let mut floor = loop {
+            if let Some(floor) = self.probe_voters(&mut peers).await {
                 break floor;
             }
             tokio::time::sleep(interval).await;
             interval = (interval * 2).min(MAX_PROBE_INTERVAL);
         };
-        self.gate.floor.get_or_init(|| floor);
-        self.gate.awaited_peers.lock().clear();
+        *self.gate.floor.lock() = Some(floor);
         tracing::info!(
             version = self.get_state().version,
             "the control plane has recovered"
@@ -178,27 +192,24 @@ impl Member {
                 let _ = self.raft.trigger().elect(true).await;
             }
         }
+
+        // The floor may be an uncommitted entry that its only holder loses later, which no candidate
+        // could then reach. Any later probe that covers every quorum is as valid as the first.
+        while self.log.lock().get_last_id() < floor.last_log_id {
+            tokio::time::sleep(PROBE_TIMEOUT).await;
+            if let Some(later) = self.probe_voters(&mut peers).await {
+                floor.last_log_id = floor.last_log_id.min(later.last_log_id);
+                *self.gate.floor.lock() = Some(floor);
+            }
+        }
+        *self.gate.floor.lock() = Some(Floor {
+            last_log_id: None,
+            ..floor
+        });
     }
 
-    /// Adds the answers of the newest known voters to `positions`, and returns the floor if they suffice.
-    async fn probe_voters(&self, positions: &mut BTreeMap<NodeId, RaftPosition>) -> Option<Floor> {
-        let get_newest_membership = |positions: &BTreeMap<NodeId, RaftPosition>| {
-            // A longer log overrides the uncommitted membership entries of a shorter one.
-            let newest = positions
-                .values()
-                .max_by_key(|position| (position.last_log_id, *position.membership.log_id()));
-            newest
-                .map(|position| position.membership.clone())
-                .unwrap_or_default()
-        };
-        positions.insert(self.id, self.get_position());
-        let mut peers: BTreeSet<NodeId> = get_newest_membership(positions).voter_ids().collect();
-        // The seeds know the present voters if all the voters on this node's disk have left.
-        peers.extend(
-            self.list_other_voters()
-                .into_iter()
-                .chain(self.seeds.iter().copied()),
-        );
+    /// Probes `peers`, adds the voters that they name, and returns the floor if the answers suffice.
+    async fn probe_voters(&self, peers: &mut BTreeSet<NodeId>) -> Option<Floor> {
         peers.remove(&self.id);
         let answers = join_all(
             peers
@@ -206,43 +217,46 @@ impl Member {
                 .map(|peer| self.call(*peer, Probe, PROBE_TIMEOUT)),
         )
         .await;
-        for (peer, position) in peers.into_iter().zip(answers) {
-            let Ok(position) = position else { continue };
-            for declaration in &position.loss_declarations {
-                self.save_loss_declaration(declaration.clone()).await;
-            }
-            positions.insert(peer, position);
+        let answers = peers
+            .iter()
+            .zip(answers)
+            .filter_map(|(peer, answer)| Some((*peer, answer.ok()?)));
+        let positions: BTreeMap<NodeId, RaftPosition> =
+            answers.chain([(self.id, self.get_position())]).collect();
+        for declaration in positions
+            .values()
+            .flat_map(|position| &position.loss_declarations)
+        {
+            self.save_loss_declaration(declaration.clone()).await;
         }
+        // A later log overrides the uncommitted membership entries of an earlier one.
+        let newest = positions
+            .values()
+            .max_by_key(|position| (position.stored.last_log_id, *position.membership.log_id()))?;
+        peers.extend(newest.membership.voter_ids());
 
-        let membership = get_newest_membership(positions);
         // An old state may still list a node as lost that has since returned.
         let version = self.get_state().version;
         let is_state_current = positions
             .values()
             .all(|position| position.version <= version);
-        let is_lost = |node| is_state_current && self.is_declared_lost(node);
-        if !covers_every_quorum(
-            &membership,
-            self.id,
-            |node| positions.contains_key(&node),
-            is_lost,
-        ) {
-            *self.gate.awaited_peers.lock() = membership
-                .voter_ids()
-                .filter(|node| !positions.contains_key(node) && !is_lost(*node))
-                .collect();
+        let awaited_peers: Vec<NodeId> = (newest.membership.voter_ids())
+            .filter(|node| {
+                !positions.contains_key(node) && !(is_state_current && self.is_declared_lost(*node))
+            })
+            .collect();
+        self.gate.awaited_peers.lock().clone_from(&awaited_peers);
+        if !covers_every_quorum(&newest.membership, self.id, &awaited_peers) {
             return None;
         }
-        Some(Floor {
-            vote: positions
-                .values()
-                .filter_map(|position| position.vote)
-                .max_by_key(|vote| vote.leader_id),
-            last_log_id: positions
-                .values()
-                .filter_map(|position| position.last_log_id)
-                .max(),
-        })
+        // A peer's floor stands for entries that the peer may have lost and a silent voter may hold.
+        let peer_floors = positions
+            .iter()
+            .filter(|(node, _)| **node != self.id && !awaited_peers.is_empty());
+        let stored = positions.values().map(|position| position.stored);
+        stored
+            .chain(peer_floors.map(|(_, position)| position.floor))
+            .reduce(Floor::merge)
     }
 
     pub async fn handle_append(

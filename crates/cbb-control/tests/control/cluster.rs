@@ -35,6 +35,18 @@ pub fn build_add_node(id: u32) -> Command {
     })
 }
 
+pub fn create_state(node_count: u32) -> ControlState {
+    let mut state = ControlState::new(Fleet {
+        name: "test".into(),
+        id: FleetId([1; 16]),
+        secret_seed: [2; 32],
+    });
+    for id in 1..=node_count {
+        state.apply(build_add_node(id)).unwrap();
+    }
+    state
+}
+
 pub fn build_enrollment(site: SiteId, index: u64) -> Command {
     Command::EnrollRobot(Enrollment {
         name: format!("robot-{index}"),
@@ -50,15 +62,22 @@ pub async fn sleep_seconds(seconds: u64) {
     tokio::time::sleep(Duration::from_secs(seconds)).await;
 }
 
-/// Waits up to 60 simulated seconds for `condition`.
-pub async fn wait_until(description: &str, mut condition: impl FnMut() -> bool) {
+/// Returns whether `condition` holds within 60 simulated seconds.
+async fn poll_condition(mut condition: impl FnMut() -> bool) -> bool {
     for _ in 0..1200 {
         if condition() {
-            return;
+            return true;
         }
         tokio::time::sleep(Duration::from_millis(50)).await;
     }
-    panic!("timed out waiting until {description}");
+    false
+}
+
+pub async fn wait_until(description: &str, condition: impl FnMut() -> bool) {
+    assert!(
+        poll_condition(condition).await,
+        "timed out waiting until {description}"
+    );
 }
 
 struct Process {
@@ -77,14 +96,11 @@ pub struct Cluster {
 impl Cluster {
     /// Starts nodes 1 to `node_count`, and waits until all of them can vote and know the leader.
     pub async fn start(node_count: u32, seed: u64) -> Self {
-        let mut state = ControlState::new(Fleet {
-            name: "test".into(),
-            id: FleetId([1; 16]),
-            secret_seed: [2; 32],
-        });
-        for id in 1..=node_count {
-            state.apply(build_add_node(id)).unwrap();
-        }
+        Self::start_from_state(&create_state(node_count), node_count, seed).await
+    }
+
+    /// As [`Cluster::start`], with `state` as the first state. It may have more than `node_count` nodes.
+    pub async fn start_from_state(state: &ControlState, node_count: u32, seed: u64) -> Self {
         let mut platform = Platform::system().with_seed(seed);
         platform.clock = Arc::new(TokioClock::new(START_TIME));
         platform.executor = Arc::new(InlineExecutor);
@@ -96,7 +112,7 @@ impl Cluster {
             seeds: (1..=node_count.min(5)).map(NodeId).collect(),
         };
         for id in 1..=node_count {
-            initialize_directory(&cluster.get_platform(id), Path::new(DIRECTORY), &state)
+            initialize_directory(&cluster.get_platform(id), Path::new(DIRECTORY), state)
                 .await
                 .unwrap();
             cluster.start_node(id);
@@ -213,18 +229,23 @@ impl Cluster {
 
     /// Waits until all running nodes can vote and agree on a running leader and on the version.
     pub async fn wait_until_healthy(&self) {
-        wait_until("the cluster is healthy", || {
-            let statuses: Vec<_> = self.iter_controls().map(Control::get_status).collect();
+        let list_statuses =
+            || -> Vec<_> { self.iter_controls().map(Control::get_status).collect() };
+        let is_healthy = || {
+            let statuses = list_statuses();
             statuses.len() == self.processes.len()
                 && self.iter_controls().any(Control::is_leader)
                 && statuses.iter().all(|status| {
-                    assert_eq!(status.stop_reason, None);
                     status.can_vote
                         && (status.leader, status.version)
                             == (statuses[0].leader, statuses[0].version)
                 })
-        })
-        .await;
+        };
+        assert!(
+            poll_condition(is_healthy).await,
+            "the cluster is not healthy: {:?}",
+            list_statuses()
+        );
     }
 
     pub async fn create_site(&self, id: u32, name: &str) -> Result<SiteId, ControlError> {

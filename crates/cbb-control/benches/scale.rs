@@ -1,0 +1,304 @@
+//! Measures the control plane with 1,000 nodes and 1,000,000 robots on one machine.
+//!
+//! A thousand copies of a million robots do not fit into memory, so there are two parts. The first
+//! runs five voters with the full registry. The second runs all nodes with the full shard map, in
+//! which one heavy robot stands for the robots of each shard.
+//!
+//! Run it with `cargo bench -p cbb-control --bench scale`.
+
+#[allow(dead_code)]
+#[path = "../tests/control/cluster.rs"]
+mod cluster;
+#[path = "../tests/control/network.rs"]
+mod network;
+
+use std::collections::BTreeMap;
+use std::time::Instant;
+
+use cbb_format::{ChainId, NodeId, SiteId};
+use cbb_platform::MemoryFileSystem;
+use cbb_registry::placement::{ClusterHealth, PlacementSettings, plan_changes};
+use cbb_registry::{Command, ControlState, Enrollment, NewSite, Outcome};
+use cluster::*;
+
+const NODE_COUNT: u32 = 1000;
+const ROBOT_COUNT: u64 = 1_000_000;
+const SITE_SIZES: [u64; 8] = [4000, 1500, 800, 500, 400, 250, 150, 80];
+const STEADY_SECONDS: u64 = 20;
+
+fn measure<T>(label: &str, operation: impl FnOnce() -> T) -> T {
+    let start = Instant::now();
+    let result = operation();
+    println!("{label}: {:.3?}", start.elapsed());
+    result
+}
+
+fn read_resident_megabytes() -> u64 {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap();
+    let line = status
+        .lines()
+        .find_map(|line| line.strip_prefix("VmRSS:"))
+        .unwrap();
+    line.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1000
+}
+
+fn create_site(state: &mut ControlState) -> SiteId {
+    let command = Command::CreateSite(NewSite::new(format!("site-{}", state.sites.iter().len())));
+    let Ok(Outcome::Site(site)) = state.apply(command) else {
+        panic!("cannot create a site")
+    };
+    site
+}
+
+fn build_robot(site: SiteId, index: u64) -> Enrollment {
+    let Command::EnrollRobot(enrollment) = build_enrollment(site, index) else {
+        unreachable!()
+    };
+    Enrollment {
+        chain: Some(ChainId(enrollment.public_key.0)),
+        ..enrollment
+    }
+}
+
+fn build_full_registry() -> ControlState {
+    let mut state = create_state(NODE_COUNT);
+    let mut enrollments = Vec::new();
+    for size in SITE_SIZES.iter().cycle() {
+        let first = enrollments.len() as u64;
+        if first == ROBOT_COUNT {
+            break;
+        }
+        let site = create_site(&mut state);
+        enrollments
+            .extend((first..ROBOT_COUNT.min(first + size)).map(|index| build_robot(site, index)));
+    }
+    let resident_before = read_resident_megabytes();
+    measure("apply all enrolments", || {
+        for enrollment in &enrollments {
+            state
+                .apply(Command::EnrollRobot(enrollment.clone()))
+                .unwrap();
+        }
+    });
+    println!(
+        "sites: {}, shards: {}",
+        state.sites.iter().len(),
+        state.shards.iter().len()
+    );
+    println!(
+        "memory of the state: {} MB",
+        read_resident_megabytes() - resident_before
+    );
+    measure("look up every robot and its shard by key", || {
+        for enrollment in &enrollments {
+            let robot = state
+                .robots
+                .get_by_public_key(&enrollment.public_key)
+                .unwrap();
+            assert!(state.shards.get(robot.shard).is_some());
+        }
+    });
+    state
+}
+
+fn measure_placement(state: &ControlState) {
+    let loads: Vec<u64> = state
+        .nodes
+        .iter()
+        .map(|node| state.shards.get_node_load(node.id).replica_load)
+        .collect();
+    let mean = loads.iter().sum::<u64>() as f64 / loads.len() as f64;
+    println!(
+        "highest node load after enrolment: {:.2} x mean",
+        *loads.iter().max().unwrap() as f64 / mean
+    );
+    let mut health = ClusterHealth {
+        live: state.nodes.iter().map(|node| node.id).collect(),
+        ..Default::default()
+    };
+    let plan = measure("plan with all nodes live", || plan_changes(state, &health));
+    println!("commands in that plan: {}", plan.len());
+    health.live.remove(&NodeId(500));
+    health.dead.insert(NodeId(500));
+    measure("plan with one node dead", || plan_changes(state, &health));
+}
+
+async fn measure_voters(state: &ControlState) {
+    let snapshot = measure("encode a snapshot", || postcard::to_stdvec(state).unwrap());
+    println!("snapshot size: {} MB", snapshot.len() / 1_000_000);
+    let mut cluster = Cluster::start_from_state(state, 5, 1).await;
+    for (label, disk) in [
+        ("its disk", cluster.copy_disk(2)),
+        ("an empty disk", MemoryFileSystem::default()),
+    ] {
+        cluster.crash_node(2);
+        sleep_seconds(1).await;
+        cluster.disks.insert(2, disk);
+        let start = Instant::now();
+        cluster.start_node(2);
+        wait_until("the node has a state", || cluster.find_control(2).is_some()).await;
+        println!(
+            "start of a node with {label}: {:.3?} of processing",
+            start.elapsed()
+        );
+        cluster.wait_until_healthy().await;
+    }
+}
+
+/// Returns a state with the sites and shard loads of `full`, and one robot per shard.
+fn build_shard_map(full: &ControlState) -> ControlState {
+    let mut state = create_state(NODE_COUNT);
+    let settings = PlacementSettings {
+        replacement_grace_seconds: 10,
+        ..full.settings
+    };
+    // The smallest limit gives each robot its own shard.
+    state
+        .apply(Command::SetPlacementSettings(PlacementSettings {
+            min_shard_load: 1,
+            max_shard_load: 1,
+            ..settings
+        }))
+        .unwrap();
+    full.sites.iter().for_each(|_| _ = create_site(&mut state));
+    for shard in full.shards.iter() {
+        let enrollment = Enrollment {
+            load: shard.load as u32,
+            ..build_robot(shard.site, shard.id.0.into())
+        };
+        state.apply(Command::EnrollRobot(enrollment)).unwrap();
+        let copy = state.shards.get(shard.id).unwrap().clone();
+        state
+            .apply(Command::SetShardReplicas {
+                shard: copy.id,
+                expected_epoch: copy.epoch,
+                replicas: shard.replicas,
+            })
+            .unwrap();
+        let epoch = state.shards.get(shard.id).unwrap().epoch;
+        for node in shard.replicas {
+            state
+                .apply(Command::ShardCopied {
+                    shard: shard.id,
+                    epoch,
+                    node,
+                })
+                .unwrap();
+        }
+    }
+    state
+        .apply(Command::SetPlacementSettings(settings))
+        .unwrap();
+    state
+}
+
+fn print_traffic(cluster: &Cluster, seconds: f64) {
+    let mut totals = BTreeMap::<NodeId, [u64; 3]>::new();
+    for ((sender, _), (message_count, byte_count)) in &cluster.network.links.lock().traffic {
+        let [messages, bytes, peers] = totals.entry(*sender).or_default();
+        (*messages, *bytes, *peers) = (*messages + message_count, *bytes + byte_count, *peers + 1);
+    }
+    let mut totals: Vec<_> = totals.into_values().collect();
+    totals.sort_unstable();
+    for (label, [messages, bytes, peers]) in [
+        ("median", totals[totals.len() / 2]),
+        ("busiest", totals[totals.len() - 1]),
+    ] {
+        let rates = [messages, bytes].map(|count| count as f64 / seconds);
+        println!(
+            "{label} node sends {:.0} messages/s and {:.0} B/s to {peers} peers",
+            rates[0], rates[1]
+        );
+    }
+}
+
+async fn measure_all_nodes(state: &ControlState) {
+    let mut cluster = Cluster::start_from_state(state, NODE_COUNT, 2).await;
+    wait_until("placement has settled", || {
+        let state = cluster.get_control(1).get_state();
+        let health = ClusterHealth {
+            live: state.nodes.iter().map(|node| node.id).collect(),
+            ..Default::default()
+        };
+        state.shards.iter().all(|shard| shard.is_fully_copied())
+            && plan_changes(&state, &health).is_empty()
+    })
+    .await;
+
+    cluster.network.links.lock().traffic.clear();
+    let (start, simulated_start) = (Instant::now(), tokio::time::Instant::now());
+    let mut max_delay = Default::default();
+    for second in 0..STEADY_SECONDS {
+        let proposed_at = tokio::time::Instant::now();
+        cluster
+            .create_site(NODE_COUNT, &format!("new-{second}"))
+            .await
+            .unwrap();
+        let version = cluster.get_control(NODE_COUNT).get_state().version;
+        for control in cluster.iter_controls() {
+            control.wait_for_version(version).await;
+        }
+        max_delay = proposed_at.elapsed().max(max_delay);
+        tokio::time::sleep_until(proposed_at + std::time::Duration::from_secs(1)).await;
+    }
+    let seconds = simulated_start.elapsed().as_secs_f64();
+    println!("longest time from a proposal to all {NODE_COUNT} nodes: {max_delay:?} simulated");
+    println!(
+        "processing per node and second: {:.3?}",
+        start.elapsed().div_f64(seconds) / NODE_COUNT
+    );
+    print_traffic(&cluster, seconds);
+
+    let leader = cluster.get_leader();
+    let shard_count = cluster
+        .get_control(leader)
+        .get_state()
+        .shards
+        .iter_node(NodeId(leader))
+        .count();
+    cluster.crash_node(leader);
+    let crashed_at = tokio::time::Instant::now();
+    cluster
+        .create_site(NODE_COUNT, "after the crash")
+        .await
+        .unwrap();
+    println!(
+        "first commit after the leader's crash: {:?} simulated",
+        crashed_at.elapsed()
+    );
+    wait_until("the node is replaced", || {
+        cluster
+            .get_control(NODE_COUNT)
+            .get_state()
+            .shards
+            .iter_node(NodeId(leader))
+            .next()
+            .is_none()
+    })
+    .await;
+    println!(
+        "its {shard_count} shards reassigned, with a grace period of 10 s: {:?} simulated",
+        crashed_at.elapsed()
+    );
+    cluster.assert_convergence().await;
+}
+
+fn main() {
+    // `cargo test --all-targets` runs benchmarks without this argument.
+    if !std::env::args().any(|argument| argument == "--bench") {
+        return;
+    }
+    let create_runtime = || {
+        tokio::runtime::Builder::new_current_thread()
+            .enable_time()
+            .start_paused(true)
+            .build()
+            .unwrap()
+    };
+    let full = build_full_registry();
+    measure_placement(&full);
+    create_runtime().block_on(measure_voters(&full));
+    let shard_map = build_shard_map(&full);
+    drop(full);
+    create_runtime().block_on(measure_all_nodes(&shard_map));
+}
