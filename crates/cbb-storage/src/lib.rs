@@ -29,6 +29,8 @@ mod shared;
 mod stats;
 mod store;
 mod streams;
+#[cfg(feature = "testing")]
+pub mod testing;
 
 pub use branching::Fork;
 pub use config::StoreConfig;

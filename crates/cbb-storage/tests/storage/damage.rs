@@ -1,0 +1,179 @@
+use std::path::Path;
+use std::time::Duration;
+
+use cbb_format::codec::compute_checksum;
+use cbb_platform::{FileSystem, MemoryFileSystem};
+use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
+use cbb_storage::{DamageKind, Priority, Store, StoreConfig, StoreError};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::support::*;
+
+async fn create_filled_disk() -> (MemoryFileSystem, [TestChain; 3]) {
+    let disk = MemoryFileSystem::default();
+    let chains = [1, 2, 3].map(|robot| TestChain::generate(robot, 600));
+    let store = open_store(&disk).await;
+    insert_chains(&store, &chains).await;
+    store.close().await;
+    (disk, chains)
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_damaged_block_is_not_served_and_can_be_refilled() {
+    let (disk, chains) = create_filled_disk().await;
+    let store = open_store(&disk).await;
+    disk.flip_bit(&list_files(&disk, "data")[3].0, 1000);
+    let result = read_stream(&store, &chains[0].stream).await;
+    assert!(matches!(result, Err(StoreError::Corrupt { .. })));
+    let report = store.take_damage_reports().try_recv().unwrap();
+    let (stream, lost) = report.ranges[0];
+    assert_eq!((report.kind, stream), (DamageKind::Block, chains[0].stream));
+    let expected = [
+        chains[0].get_range(0, lost.first - 1),
+        chains[0].get_range(lost.last + 1, 599),
+    ];
+    assert_eq!(store.get_ranges(&stream), expected);
+
+    let store = open_store(&disk.cut_power(1)).await;
+    assert_eq!(store.get_ranges(&stream), expected);
+    insert_chains(&store, &chains).await;
+    assert_complete(&store, &chains).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_in_an_unindexed_bulk_file_is_handled_too() {
+    let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 10));
+    let store = open_store(&disk).await;
+    insert_one(&store, chain.build_record(0, 9), Priority::Bulk).await;
+    disk.flip_bit(&list_files(&disk, "data")[0].0, 500);
+    assert!(matches!(
+        read_stream(&store, &chain.stream).await,
+        Err(StoreError::Corrupt { .. })
+    ));
+    assert_eq!(store.get_ranges(&chain.stream), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn any_damaged_or_missing_index_or_manifest_is_rebuilt_without_loss() {
+    let (original, chains) = create_filled_disk().await;
+    let mut files = list_files(&original, "index");
+    files.push(("/store/MANIFEST".into(), 100));
+    for (path, length) in files {
+        for offset in [Some(10), Some(length - 30), Some(length - 1), None] {
+            let disk = original.copy_after_power_loss(0);
+            match offset {
+                Some(offset) => disk.flip_bit(&path, offset),
+                None => disk.remove_file(&path).unwrap(),
+            }
+            let store = open_store(&disk).await;
+            assert_complete(&store, &chains).await;
+            store.scrub(|_| ()).await.unwrap();
+            let kinds = take_damage_kinds(&store);
+            assert!(
+                matches!(kinds[..], [DamageKind::Index | DamageKind::Manifest]),
+                "{path:?}: {kinds:?}"
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn corruption_in_the_middle_of_a_log_is_reported_and_later_records_survive() {
+    for (priority, extension) in [(Priority::Live, "log"), (Priority::Bulk, "data")] {
+        // Each record is one frame of 4,096 bytes. The offsets hit a header and a record.
+        for offset in [4096 + 5, 4096 + 500] {
+            let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 40));
+            let store = open_store(&disk).await;
+            for record in chain.build_records(10) {
+                insert_one(&store, record, priority).await;
+            }
+            let disk = disk.cut_power(1);
+            disk.flip_bit(&list_files(&disk, extension)[0].0, offset);
+            let store = open_store(&disk).await;
+            assert_eq!(take_damage_kinds(&store), [DamageKind::Log]);
+            assert_eq!(
+                store.get_ranges(&chain.stream),
+                [chain.get_range(0, 9), chain.get_range(20, 39)]
+            );
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_missing_log_is_reported() {
+    let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 10));
+    let store = open_store(&disk).await;
+    insert_one(&store, chain.build_record(0, 9), Priority::Live).await;
+    tokio::time::sleep(Duration::from_secs(2)).await;
+    let disk = disk.cut_power(1);
+    disk.remove_file(&list_files(&disk, "log")[0].0).unwrap();
+    assert_eq!(
+        take_damage_kinds(&open_store(&disk).await),
+        [DamageKind::MissingFile]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_background_scrubber_finds_damage_that_nobody_reads() {
+    let (disk, _) = create_filled_disk().await;
+    let store = open_store(&disk).await;
+    let files = list_files(&disk, "data");
+    disk.flip_bit(&files[1].0, 1000);
+    disk.remove_file(&files[4].0).unwrap();
+    tokio::time::sleep(Duration::from_secs(700)).await;
+    assert_eq!(
+        take_damage_kinds(&store),
+        [DamageKind::Block, DamageKind::MissingFile]
+    );
+}
+
+#[tokio::test(start_paused = true)]
+async fn after_random_damage_the_ranges_match_the_readable_records() {
+    let (original, chains) = create_filled_disk().await;
+    for seed in 0..60 {
+        println!("seed={seed}");
+        let (mut random, disk) = (
+            StdRng::seed_from_u64(seed),
+            original.copy_after_power_loss(0),
+        );
+        let running_store = match seed % 2 {
+            0 => Some(open_store(&disk).await),
+            _ => None,
+        };
+        for _ in 0..random.random_range(1..20) {
+            let (path, length) = disk.list_files().choose(&mut random).unwrap().clone();
+            match random.random_ratio(1, 3) {
+                true => disk.remove_file(&path).unwrap(),
+                false => disk.flip_bit(&path, random.random_range(0..length)),
+            }
+        }
+        let store = match running_store {
+            Some(store) => store,
+            None => open_store(&disk).await,
+        };
+        store.scrub(|_| ()).await.unwrap();
+        for chain in &chains {
+            assert_consistent(&store, chain).await;
+        }
+        insert_chains(&store, &chains).await;
+        assert_complete(&store, &chains).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_a_newer_format_version_without_changing_anything() {
+    let (disk, _) = create_filled_disk().await;
+    let version = 99_u32.to_le_bytes();
+    let manifest = [compute_checksum(&version).to_le_bytes(), version].concat();
+    disk.replace_file(Path::new("/store/MANIFEST"), &manifest)
+        .unwrap();
+    let files = disk.list_files();
+    let result = Store::open(create_memory_platform(&disk, 1), StoreConfig::new("/store")).await;
+    assert!(matches!(
+        result,
+        Err(StoreError::UnsupportedVersion { actual: 99, .. })
+    ));
+    assert_eq!(disk.list_files(), files);
+}

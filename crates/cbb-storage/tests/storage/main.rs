@@ -1,0 +1,8 @@
+//! Tests of the store on a simulated disk, and on the real one.
+
+mod crashes;
+mod damage;
+mod disk_faults;
+mod inserts;
+mod reads;
+mod support;
