@@ -1,6 +1,8 @@
 //! One module per subcommand. Each has `Arguments` and `run`.
 
+mod agent;
 mod bootstrap;
+mod bridge;
 mod cluster;
 mod completions;
 mod discover;
@@ -21,6 +23,8 @@ pub enum Command {
     Cluster(cluster::Arguments),
     Site(site::Arguments),
     Robot(robot::Arguments),
+    Agent(agent::Arguments),
+    Bridge(bridge::Arguments),
     Findings(findings::Arguments),
     TrustRoot(trust_root::Arguments),
     Init(bootstrap::InitArguments),
@@ -35,6 +39,12 @@ pub enum Command {
 pub fn run_command(command: Command, context: &Context) -> CommandResult {
     let runtime = match &command {
         Command::Node(_) => node::build_runtime(context)?,
+        // A robot has few cores and little memory to spare.
+        Command::Agent(_) | Command::Bridge(_) => {
+            initialize_logging("warn", false);
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(1).enable_all().build()?
+        }
         _ => {
             initialize_logging("warn", false);
             tokio::runtime::Runtime::new()?
@@ -50,6 +60,8 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
     match command {
         Command::Cluster(arguments) => cluster::run(arguments, context).await,
         Command::Site(arguments) => site::run(arguments, context).await,
+        Command::Agent(arguments) => agent::run(arguments).await,
+        Command::Bridge(arguments) => bridge::run(arguments).await,
         Command::Robot(arguments) => robot::run(arguments, context).await,
         Command::Findings(arguments) => findings::run(arguments, context).await,
         Command::TrustRoot(arguments) => trust_root::run(arguments, context).await,

@@ -2,6 +2,7 @@
 
 mod invite;
 mod life_cycle;
+mod replay;
 mod roster;
 
 use crate::context::Context;
@@ -21,6 +22,7 @@ enum Command {
     Move(life_cycle::MoveArguments),
     Revoke(life_cycle::RevokeArguments),
     Retire(life_cycle::RetireArguments),
+    Replay(replay::Arguments),
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
@@ -29,6 +31,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         Command::List(arguments) => life_cycle::run_list(arguments, context).await,
         Command::Move(arguments) => life_cycle::run_move(arguments, context).await,
         Command::Revoke(arguments) => life_cycle::run_revoke(arguments, context).await,
+        Command::Replay(arguments) => replay::run(arguments).await,
         Command::Retire(arguments) => life_cycle::run_retire(arguments, context).await,
     }
 }

@@ -1,0 +1,362 @@
+//! A client of the agent's socket that a stalled or absent agent never blocks.
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, Weak};
+use std::time::{Duration, Instant};
+
+use parking_lot::{Mutex, MutexGuard};
+use rustix::event::{PollFd, PollFlags, Timespec};
+use rustix::net::{self, AddressFamily, SendFlags, SocketAddrUnix, SocketFlags, SocketType};
+use serde::Serialize;
+
+use crate::AgentError;
+use crate::lines::LineSplitter;
+use crate::messages::{Command, Response, append_line};
+
+/// The limit of requests that wait for a stalled or restarting agent.
+const SEND_BUFFER_BYTES: usize = 16 << 20;
+/// The interval at which buffered requests are retried and commands are polled.
+const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+
+struct Request {
+    id: u64,
+    line: Vec<u8>,
+    /// The events that are lost if the agent never executes this request.
+    event_count: u64,
+    /// When the first of them happened.
+    event_time: Instant,
+}
+
+struct Connection {
+    path: PathBuf,
+    stream: Option<UnixStream>,
+    splitter: LineSplitter,
+    unsent: VecDeque<Request>,
+    unsent_bytes: usize,
+    /// How much of the first unsent request has been written.
+    written_bytes: usize,
+    unanswered: VecDeque<Request>,
+    next_request_id: u64,
+    /// The requests whose callers are waiting, with their responses.
+    awaited: Vec<(u64, Option<Response>)>,
+    /// The events that were lost and not yet reported, and when the first of them happened.
+    dropped_events: Option<(u64, Instant)>,
+    has_retry_thread: bool,
+}
+
+pub(crate) struct AgentClient {
+    connection: Arc<Mutex<Connection>>,
+    response_timeout: Duration,
+}
+
+impl AgentClient {
+    pub(crate) fn connect(path: &Path, response_timeout: Duration) -> Result<Self, AgentError> {
+        let stream = connect_stream(path).map_err(|cause| AgentError::Socket {
+            path: path.into(),
+            cause,
+        })?;
+        let connection = Connection {
+            path: path.into(),
+            stream: Some(stream),
+            splitter: LineSplitter::default(),
+            unsent: VecDeque::new(),
+            unsent_bytes: 0,
+            written_bytes: 0,
+            unanswered: VecDeque::new(),
+            next_request_id: 0,
+            awaited: Vec::new(),
+            dropped_events: None,
+            has_retry_thread: false,
+        };
+        Ok(Self {
+            connection: Arc::new(Mutex::new(connection)),
+            response_timeout,
+        })
+    }
+
+    /// Sends one event. Returns `None` if it is queued but not answered within the response
+    /// timeout. While earlier requests are unanswered, it does not wait at all.
+    pub(crate) fn send_event(
+        &self,
+        request: &impl Serialize,
+    ) -> Result<Option<Response>, AgentError> {
+        let mut connection = self.connection.lock();
+        connection.exchange_messages();
+        let can_wait = connection.is_idle();
+        let id = connection.enqueue_request(request, 1)?;
+        connection.awaited.push((id, None));
+        let deadline = Instant::now()
+            + if can_wait {
+                self.response_timeout
+            } else {
+                Duration::ZERO
+            };
+        connection.write_or_disconnect();
+        while !connection.is_idle() && connection.wait_for_socket(deadline) {
+            connection.exchange_messages();
+        }
+        let response = connection.take_response(id);
+        self.start_retry_thread(&mut connection)?;
+        Ok(response)
+    }
+
+    /// Sends `command` and waits for its response, without holding up other threads' events.
+    pub(crate) fn send_command(
+        &self,
+        command: &Command,
+        timeout: Duration,
+    ) -> Result<Response, AgentError> {
+        let start = Instant::now();
+        let mut connection = self.connection.lock();
+        let id = connection.enqueue_request(command, 0)?;
+        connection.awaited.push((id, None));
+        loop {
+            connection.exchange_messages();
+            let is_answered = connection
+                .awaited
+                .iter()
+                .any(|(key, response)| *key == id && response.is_some());
+            if is_answered || start.elapsed() >= timeout {
+                self.start_retry_thread(&mut connection)?;
+                return connection
+                    .take_response(id)
+                    .ok_or(AgentError::Timeout(timeout));
+            }
+            MutexGuard::unlocked(&mut connection, || std::thread::sleep(RETRY_INTERVAL));
+        }
+    }
+
+    pub(crate) fn report_dropped_events(&self, event_count: u64) -> Result<(), AgentError> {
+        let mut connection = self.connection.lock();
+        count_dropped_events(&mut connection.dropped_events, event_count, Instant::now());
+        self.start_retry_thread(&mut connection)
+    }
+
+    /// Delivers what is buffered even if the caller records nothing more.
+    fn start_retry_thread(&self, connection: &mut Connection) -> Result<(), AgentError> {
+        if !connection.is_idle() && !connection.has_retry_thread {
+            let weak_connection = Arc::downgrade(&self.connection);
+            let builder = std::thread::Builder::new().name("cbb-agent-retry".into());
+            builder.spawn(move || retry_until_idle(&weak_connection))?;
+            connection.has_retry_thread = true;
+        }
+        Ok(())
+    }
+}
+
+fn retry_until_idle(connection: &Weak<Mutex<Connection>>) {
+    loop {
+        std::thread::sleep(RETRY_INTERVAL);
+        let Some(connection) = connection.upgrade() else {
+            return;
+        };
+        let mut connection = connection.lock();
+        connection.exchange_messages();
+        if connection.is_idle() {
+            connection.has_retry_thread = false;
+            return;
+        }
+    }
+}
+
+fn count_dropped_events(
+    dropped_events: &mut Option<(u64, Instant)>,
+    event_count: u64,
+    event_time: Instant,
+) {
+    if event_count > 0 {
+        let (count, first_time) = dropped_events.unwrap_or((0, event_time));
+        *dropped_events = Some((
+            count.saturating_add(event_count),
+            first_time.min(event_time),
+        ));
+    }
+}
+
+/// Connects without blocking, also when the agent's accept queue is full.
+fn connect_stream(path: &Path) -> io::Result<UnixStream> {
+    let flags = SocketFlags::NONBLOCK | SocketFlags::CLOEXEC;
+    let socket = net::socket_with(AddressFamily::UNIX, SocketType::STREAM, flags, None)?;
+    net::connect(&socket, &SocketAddrUnix::new(path)?)?;
+    Ok(socket.into())
+}
+
+impl Connection {
+    fn is_idle(&self) -> bool {
+        self.unsent.is_empty() && self.unanswered.is_empty() && self.dropped_events.is_none()
+    }
+
+    fn enqueue_request(
+        &mut self,
+        request: &impl Serialize,
+        event_count: u64,
+    ) -> Result<u64, AgentError> {
+        if self.unsent_bytes >= SEND_BUFFER_BYTES {
+            count_dropped_events(&mut self.dropped_events, event_count, Instant::now());
+            return Err(AgentError::SendBufferFull {
+                limit_bytes: SEND_BUFFER_BYTES,
+            });
+        }
+        self.enqueue_drop_report();
+        Ok(self.push_request(request, event_count, Instant::now()))
+    }
+
+    fn enqueue_drop_report(&mut self) {
+        if let Some((event_count, event_time)) = self.dropped_events.take() {
+            let age_ms = event_time.elapsed().as_millis() as u64 + 1;
+            self.push_request(
+                &Command::ReportDroppedEvents {
+                    event_count,
+                    age_ms,
+                },
+                event_count,
+                event_time,
+            );
+        }
+    }
+
+    fn push_request(
+        &mut self,
+        request: &impl Serialize,
+        event_count: u64,
+        event_time: Instant,
+    ) -> u64 {
+        let mut line = Vec::with_capacity(1024);
+        append_line(&mut line, request);
+        self.unsent_bytes += line.len();
+        self.next_request_id += 1;
+        self.unsent.push_back(Request {
+            id: self.next_request_id,
+            line,
+            event_count,
+            event_time,
+        });
+        self.next_request_id
+    }
+
+    fn take_response(&mut self, id: u64) -> Option<Response> {
+        let index = self.awaited.iter().position(|(key, _)| *key == id)?;
+        self.awaited.swap_remove(index).1
+    }
+
+    /// Reads and writes as much as the socket allows without blocking.
+    fn exchange_messages(&mut self) {
+        if !self.unanswered.is_empty() && self.read_responses().is_err() {
+            self.disconnect();
+        }
+        if self.unsent.is_empty() {
+            self.enqueue_drop_report();
+        }
+        self.write_or_disconnect();
+    }
+
+    fn write_or_disconnect(&mut self) {
+        if self.stream.is_none() {
+            self.stream = connect_stream(&self.path).ok();
+        }
+        if self.write_requests().is_err() {
+            // The responses that precede the end of the stream are valid.
+            let _ = self.read_responses();
+            self.disconnect();
+        }
+    }
+
+    /// The agent may or may not have recorded the unanswered events. Sending them again could
+    /// record them twice, so they are reported as dropped.
+    fn disconnect(&mut self) {
+        self.stream = None;
+        self.splitter = LineSplitter::default();
+        self.written_bytes = 0;
+        for request in self.unanswered.drain(..) {
+            count_dropped_events(
+                &mut self.dropped_events,
+                request.event_count,
+                request.event_time,
+            );
+        }
+    }
+
+    fn write_requests(&mut self) -> io::Result<()> {
+        let Some(stream) = &self.stream else {
+            return Ok(());
+        };
+        while let Some(request) = self.unsent.front_mut() {
+            // A C host process may not ignore SIGPIPE.
+            match net::send(
+                stream,
+                &request.line[self.written_bytes..],
+                SendFlags::NOSIGNAL,
+            ) {
+                Ok(length) => self.written_bytes += length,
+                Err(rustix::io::Errno::AGAIN) => break,
+                Err(error) => return Err(error.into()),
+            }
+            if self.written_bytes == request.line.len() {
+                self.written_bytes = 0;
+                self.unsent_bytes -= std::mem::take(&mut request.line).len();
+                self.unanswered.extend(self.unsent.pop_front());
+            }
+        }
+        Ok(())
+    }
+
+    fn read_responses(&mut self) -> io::Result<()> {
+        let Some(stream) = &mut self.stream else {
+            return Ok(());
+        };
+        let mut buffer = [0; 4096];
+        while !self.unanswered.is_empty() {
+            let mut input = match stream.read(&mut buffer) {
+                Ok(0) => return Err(io::ErrorKind::UnexpectedEof.into()),
+                Ok(length) => &buffer[..length],
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) => return Err(error),
+            };
+            while let Some(line) = self.splitter.read_line(&mut input) {
+                let response = serde_json::from_slice(line.map_err(io::Error::other)?)?;
+                let request = self
+                    .unanswered
+                    .pop_front()
+                    .ok_or(io::ErrorKind::InvalidData)?;
+                match self.awaited.iter_mut().find(|(id, _)| *id == request.id) {
+                    Some((_, slot)) => *slot = Some(response),
+                    // The caller was told that the event is queued, so its refusal is a loss.
+                    None if matches!(
+                        response,
+                        Response::Error {
+                            overflow: false,
+                            ..
+                        }
+                    ) =>
+                    {
+                        count_dropped_events(
+                            &mut self.dropped_events,
+                            request.event_count,
+                            request.event_time,
+                        );
+                    }
+                    None => {}
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// Waits until the socket is ready. Returns `false` at `deadline` or without a socket.
+    fn wait_for_socket(&self, deadline: Instant) -> bool {
+        let remaining = deadline.saturating_duration_since(Instant::now());
+        let (Some(stream), Ok(timeout)) = (&self.stream, Timespec::try_from(remaining)) else {
+            return false;
+        };
+        let events = if self.unsent.is_empty() {
+            PollFlags::IN
+        } else {
+            PollFlags::OUT
+        };
+        !remaining.is_zero()
+            && rustix::event::poll(&mut [PollFd::new(stream, events)], Some(&timeout)) != Ok(0)
+    }
+}

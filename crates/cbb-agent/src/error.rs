@@ -1,0 +1,53 @@
+use std::io;
+use std::path::PathBuf;
+use std::time::Duration;
+
+use cbb_client::{ClientError, RecordError};
+
+/// A failure of the agent or of one of its clients.
+#[derive(Debug, thiserror::Error)]
+pub enum AgentError {
+    /// The robot directory or its spool cannot be used.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+    /// The robot library refused the event.
+    #[error(transparent)]
+    Record(#[from] RecordError),
+    /// The agent answered a request with this error.
+    #[error("{0}")]
+    Refused(String),
+    /// The agent refused an event for lack of space, with this error.
+    #[error("{0}")]
+    AgentOverflow(String),
+    /// The agent's socket cannot be bound or connected to.
+    #[error("cannot use the agent socket {path:?}: {cause}")]
+    Socket {
+        /// The path of the socket.
+        path: PathBuf,
+        /// The operating system's error.
+        cause: io::Error,
+    },
+    /// The agent is stalled or absent, and the client's buffer is full. The event is counted.
+    #[error("the agent is not reading and the send buffer is full: limit_bytes={limit_bytes}")]
+    SendBufferFull {
+        /// The size of the buffer.
+        limit_bytes: usize,
+    },
+    /// The operation did not finish in time.
+    #[error("the recorder did not answer within timeout={0:?}")]
+    Timeout(Duration),
+    /// Reading the input, writing the output or starting a thread failed.
+    #[error(transparent)]
+    Io(#[from] io::Error),
+}
+
+impl AgentError {
+    /// Whether a valid event was refused for lack of space. Its span is marked incomplete.
+    pub fn is_overflow(&self) -> bool {
+        match self {
+            Self::Record(error) => error.is_overflow(),
+            Self::SendBufferFull { .. } | Self::AgentOverflow(_) => true,
+            _ => false,
+        }
+    }
+}

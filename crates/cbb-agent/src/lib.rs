@@ -1,0 +1,24 @@
+//! Routes from robot software into the robot library, `cbb_client`.
+//!
+//! - [`serve_stdio`] and [`SocketServer`] serve the JSON Lines protocol of [`messages`].
+//! - [`Recorder`] is the blocking interface behind the C and Python bindings. It embeds the
+//!   library or talks to an agent's socket.
+//! - `replay` reads MCAP recordings, and `vda5050` observes a fleet's MQTT traffic.
+
+mod client;
+mod error;
+mod lines;
+pub mod messages;
+mod recorder;
+#[cfg(feature = "mcap")]
+pub mod replay;
+mod session;
+mod socket;
+mod stdio;
+#[cfg(feature = "vda5050")]
+pub mod vda5050;
+
+pub use error::AgentError;
+pub use recorder::{DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder};
+pub use socket::SocketServer;
+pub use stdio::{SavedRanges, serve_stdio};

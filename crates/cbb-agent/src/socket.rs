@@ -1,0 +1,132 @@
+//! The agent as a service on a Unix socket.
+
+use std::fs::{self, Permissions};
+use std::io;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use cbb_client::Robot;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::{UnixListener, UnixStream};
+use tokio::task::JoinSet;
+
+use crate::AgentError;
+use crate::messages::{Response, append_line};
+use crate::session::{Peer, READ_BUFFER_BYTES, Session};
+
+const MAX_CONNECTION_COUNT: usize = 256;
+/// The agent's user and group may record.
+const SOCKET_MODE: u32 = 0o660;
+const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+
+/// A bound agent socket. Dropping it removes the socket file.
+pub struct SocketServer {
+    listener: UnixListener,
+    path: PathBuf,
+}
+
+impl SocketServer {
+    /// Binds `path`, replacing a socket that no process listens on.
+    pub fn bind(path: &Path) -> Result<Self, AgentError> {
+        let listener = bind_listener(path).map_err(|cause| AgentError::Socket {
+            path: path.into(),
+            cause,
+        })?;
+        Ok(Self {
+            listener,
+            path: path.into(),
+        })
+    }
+
+    /// Serves connections until `stop` completes, and then closes them.
+    pub async fn serve(self, robot: &Robot, stop: impl Future<Output = ()>) {
+        let mut connections = JoinSet::new();
+        let mut stop = std::pin::pin!(stop);
+        loop {
+            let accepted = tokio::select! {
+                accepted = self.listener.accept() => accepted,
+                Some(_) = connections.join_next() => continue,
+                () = &mut stop => break,
+            };
+            match accepted {
+                Ok((stream, _)) if connections.len() < MAX_CONNECTION_COUNT => {
+                    connections.spawn(serve_connection(stream, robot.clone()));
+                }
+                Ok((stream, _)) => refuse_connection(stream).await,
+                Err(error) => {
+                    tracing::warn!(%error, "cannot accept a connection");
+                    tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
+                }
+            }
+        }
+        connections.shutdown().await;
+    }
+}
+
+impl Drop for SocketServer {
+    fn drop(&mut self) {
+        // A file that remains is replaced by the next `bind`.
+        let _ = fs::remove_file(&self.path);
+    }
+}
+
+fn bind_listener(path: &Path) -> io::Result<UnixListener> {
+    let is_socket = fs::symlink_metadata(path).is_ok_and(|file| file.file_type().is_socket());
+    if is_socket
+        && let Err(error) = std::os::unix::net::UnixStream::connect(path)
+        && error.kind() == io::ErrorKind::ConnectionRefused
+    {
+        fs::remove_file(path)?;
+    }
+    let listener = UnixListener::bind(path)?;
+    fs::set_permissions(path, Permissions::from_mode(SOCKET_MODE))?;
+    Ok(listener)
+}
+
+async fn refuse_connection(mut stream: UnixStream) {
+    let error = format!("the agent has too many connections: limit={MAX_CONNECTION_COUNT}");
+    let mut line = Vec::new();
+    append_line(
+        &mut line,
+        &Response::Error {
+            error,
+            overflow: false,
+        },
+    );
+    // The line fits the empty socket buffer, and a client that is gone needs no answer.
+    let _ = stream.write_all(&line).await;
+}
+
+async fn serve_connection(mut stream: UnixStream, robot: Robot) -> io::Result<()> {
+    let credentials = stream.peer_cred()?;
+    let process_id = credentials.pid().unwrap_or(0);
+    let process_name = match fs::read_to_string(format!("/proc/{process_id}/comm")) {
+        Ok(name) => name.trim_end().replace(char::is_control, "?"),
+        Err(_) => "unknown".to_owned(),
+    };
+    let peer = Peer {
+        process_name,
+        process_id,
+        user_id: credentials.uid(),
+    };
+    let mut session = Session::new(robot, Some(peer));
+    let mut buffer = vec![0; READ_BUFFER_BYTES];
+    let mut lines = Vec::new();
+    let mut is_client_reading = true;
+    loop {
+        let length = stream.read(&mut buffer).await?;
+        let input = if length == 0 {
+            b"\n"
+        } else {
+            &buffer[..length]
+        };
+        session.handle_input(input, &mut lines).await;
+        // The requests of a client that has exited are still recorded.
+        is_client_reading = is_client_reading && stream.write_all(&lines).await.is_ok();
+        lines.clear();
+        if length == 0 {
+            return Ok(());
+        }
+    }
+}

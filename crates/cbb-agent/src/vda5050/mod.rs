@@ -1,0 +1,9 @@
+//! Observes VDA 5050 (2.x and 3.x) traffic on an MQTT broker.
+//!
+//! Every entry is in the bridge's own chain and has the flag `observed`: a vehicle signed none of it.
+
+mod mapper;
+mod subscriber;
+
+pub use mapper::{MapError, MessageMapper};
+pub use subscriber::{BridgeOptions, run_bridge};

@@ -1,0 +1,214 @@
+//! `cbb agent`: the robot library behind JSON Lines, and the commands that control it.
+
+use std::num::NonZeroU64;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_agent::messages::Command;
+use cbb_agent::{
+    DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, serve_stdio,
+};
+use cbb_client::{ClientError, OfflineRobot, Robot};
+use cbb_platform::Platform;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::exit::{BadInput, CommandResult, ExitStatus};
+use crate::output::{escape_control_characters, print_json};
+
+const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
+
+/// Record a robot's events from stdin or from a Unix socket
+#[derive(clap::Args)]
+#[command(
+    args_conflicts_with_subcommands = true,
+    subcommand_negates_reqs = true,
+    group = clap::ArgGroup::new("input").required(true),
+    after_help = "\
+Examples:
+  echo '{\"type\": \"brake\", \"zone\": \"dock-7\"}' | cbb agent --robot-dir /tmp/cart-1 --stdio
+  cbb agent --robot-dir /var/lib/cbb-robot --socket /run/cbb/agent.sock
+  cbb agent status"
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    control: Option<Control>,
+    /// The directory that `cbb robot enroll` created
+    #[arg(long = "robot-dir", value_name = "DIR", required = true)]
+    robot_directory: Option<PathBuf>,
+    /// Read one event per line from stdin, until it ends
+    #[arg(long, group = "input")]
+    stdio: bool,
+    /// Serve the robot's processes on this Unix socket, until SIGTERM or SIGINT
+    #[arg(long, value_name = "PATH", group = "input")]
+    socket: Option<PathBuf>,
+    #[command(flatten)]
+    upload: UploadArguments,
+}
+
+/// The options of each command that runs the robot library.
+#[derive(clap::Args)]
+pub struct UploadArguments {
+    /// Record without connecting; a later run uploads the spool
+    #[arg(long)]
+    offline: bool,
+    /// How long to wait at the end until everything is saved; then exit 3
+    #[arg(long, value_name = "SECONDS", default_value = "30", value_parser = parse_seconds)]
+    drain_timeout: Duration,
+    /// Cap the upload rate [default: from robot.toml]
+    #[arg(long, value_name = "BYTES_PER_SECOND")]
+    upload_limit: Option<NonZeroU64>,
+    /// Limit the spool's size [default: from robot.toml]
+    #[arg(long, value_name = "BYTES")]
+    spool_limit: Option<u64>,
+}
+
+#[derive(clap::Subcommand)]
+enum Control {
+    /// Print a running agent's status as JSON
+    Status(SocketArgument),
+    /// Stop uploading; recording continues
+    Pause(SocketArgument),
+    /// Upload again
+    Resume(SocketArgument),
+    /// Cap the upload rate, or remove the cap
+    Limit {
+        /// Leave out to remove the cap
+        bytes_per_second: Option<NonZeroU64>,
+        #[command(flatten)]
+        socket: SocketArgument,
+    },
+    /// Seal the chain, and wait until the seal is durable in the spool
+    Flush(SocketArgument),
+    /// Replace the chain's signing key
+    RotateKey(SocketArgument),
+}
+
+#[derive(clap::Args)]
+struct SocketArgument {
+    /// The agent's socket
+    #[arg(long, value_name = "PATH", default_value = DEFAULT_SOCKET_PATH)]
+    socket: PathBuf,
+}
+
+fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
+    Ok(Duration::try_from_secs_f64(text.parse()?)?)
+}
+
+/// Marks a directory that is not a valid robot directory as the user's error.
+pub fn classify_client_error(error: ClientError) -> anyhow::Error {
+    match error {
+        ClientError::NotEnrolled(_) | ClientError::InvalidFile { .. } => {
+            BadInput::new(error).into()
+        }
+        error => error.into(),
+    }
+}
+
+/// Returns a future that completes on SIGTERM or SIGINT, which no longer end the process.
+pub fn listen_for_termination() -> std::io::Result<impl Future<Output = ()>> {
+    let (mut terminate, mut interrupt) = (
+        signal(SignalKind::terminate())?,
+        signal(SignalKind::interrupt())?,
+    );
+    Ok(async move {
+        tokio::select! {
+            _ = terminate.recv() => {}
+            _ = interrupt.recv() => {}
+        }
+    })
+}
+
+impl UploadArguments {
+    /// Starts a boot of the robot in `robot_directory`.
+    pub fn open_robot(&self, robot_directory: &Path) -> anyhow::Result<OfflineRobot> {
+        let robot = OfflineRobot::open_with(Platform::system(), robot_directory, |options| {
+            options.upload_limit_bytes_per_second =
+                self.upload_limit.or(options.upload_limit_bytes_per_second);
+            options.spool_limit_bytes = self.spool_limit.unwrap_or(options.spool_limit_bytes);
+        });
+        Ok(robot
+            .map_err(classify_client_error)?
+            .with_upload_paused(self.offline))
+    }
+
+    /// Shuts `robot` down, and returns the exit status.
+    pub async fn shut_down(&self, robot: &Robot) -> CommandResult {
+        let is_saved = robot.shutdown(self.drain_timeout).await?;
+        Ok(self.report_drain(robot, is_saved))
+    }
+
+    fn report_drain(&self, robot: &Robot, is_saved: bool) -> ExitStatus {
+        let status = robot.get_status();
+        if is_saved || (self.offline && status.is_upload_paused) {
+            return ExitStatus::Success;
+        }
+        eprintln!(
+            "error: {} entries are not saved after drain_timeout={:?}, and stay in the spool; {}",
+            status.unsaved_entry_count,
+            self.drain_timeout,
+            escape_control_characters(
+                status
+                    .upload_error
+                    .as_deref()
+                    .unwrap_or("no node has refused them")
+            )
+        );
+        ExitStatus::Incomplete
+    }
+}
+
+pub async fn run(arguments: Arguments) -> CommandResult {
+    if let Some(control) = arguments.control {
+        return control_agent(control);
+    }
+    let (upload, stop) = (arguments.upload, listen_for_termination()?);
+    // The socket is bound first, so that a wrong path does not leave an unclean boot in the chain.
+    let server = arguments
+        .socket
+        .as_deref()
+        .map(SocketServer::bind)
+        .transpose()?;
+    let robot = upload.open_robot(
+        &arguments
+            .robot_directory
+            .expect("clap requires it without a subcommand"),
+    )?;
+    if let Some(server) = server {
+        let robot = robot.start(Arc::new(()));
+        // On a worker thread, a request is served without a hand-over between threads.
+        let served_robot = robot.clone();
+        tokio::spawn(async move { server.serve(&served_robot, stop).await }).await?;
+        return upload.shut_down(&robot).await;
+    }
+    let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
+    let robot = robot.start(saved_ranges.clone());
+    let (input, output) = (tokio::io::stdin(), tokio::io::stdout());
+    let is_saved = serve_stdio(
+        &robot,
+        &saved_ranges,
+        input,
+        output,
+        stop,
+        upload.drain_timeout,
+    )
+    .await?;
+    Ok(upload.report_drain(&robot, is_saved))
+}
+
+fn control_agent(control: Control) -> CommandResult {
+    let (command, SocketArgument { socket }) = match control {
+        Control::Status(socket) => (Command::GetStatus {}, socket),
+        Control::Pause(socket) => (Command::PauseUpload {}, socket),
+        Control::Resume(socket) => (Command::ResumeUpload {}, socket),
+        Control::Limit {
+            bytes_per_second,
+            socket,
+        } => (Command::SetUploadLimit { bytes_per_second }, socket),
+        Control::Flush(socket) => (Command::Flush {}, socket),
+        Control::RotateKey(socket) => (Command::RotateKey {}, socket),
+    };
+    let recorder = Recorder::connect(&socket, None, DEFAULT_RESPONSE_TIMEOUT)?;
+    print_json(&recorder.execute_command(command, COMMAND_TIMEOUT)?)?;
+    Ok(ExitStatus::Success)
+}

@@ -1,0 +1,95 @@
+//! `cbb bridge`: records the traffic of machines that do not run the robot library.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::Context;
+use cbb_agent::vda5050::{BridgeOptions, run_bridge};
+use cbb_agent::{AgentError, Recorder};
+
+use super::agent::{classify_client_error, listen_for_termination};
+use crate::exit::{BadInput, CommandResult, ExitStatus};
+
+const DRAIN_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// Record the traffic of machines that do not run the robot library
+#[derive(clap::Args)]
+pub struct Arguments {
+    #[command(subcommand)]
+    protocol: Protocol,
+}
+
+#[derive(clap::Subcommand)]
+enum Protocol {
+    /// Observe VDA 5050 vehicles on an MQTT broker, until SIGTERM or SIGINT
+    #[command(after_help = "\
+Examples:
+  cbb robot enroll vda-bridge --site plant --robot-dir /var/lib/cbb-bridge
+  cbb bridge vda5050 --robot-dir /var/lib/cbb-bridge --host broker.plant.example")]
+    Vda5050(Vda5050Arguments),
+}
+
+#[derive(clap::Args)]
+struct Vda5050Arguments {
+    /// The directory of the bridge, which is enrolled like a robot
+    #[arg(long = "robot-dir", value_name = "DIR")]
+    robot_directory: PathBuf,
+    /// The broker's host name or address
+    #[arg(long)]
+    host: String,
+    /// The broker's port [default: 1883, or 8883 with --ca-file]
+    #[arg(long)]
+    port: Option<u16>,
+    /// Use TLS, and trust the PEM certificates in this file
+    #[arg(long, value_name = "FILE")]
+    ca_file: Option<PathBuf>,
+    /// The MQTT user; the password is read from CBB_MQTT_PASSWORD
+    #[arg(long)]
+    user: Option<String>,
+    /// The first level of the topics; may repeat
+    #[arg(long = "interface", value_name = "NAME", default_values = ["uagv", "vda5050"])]
+    interfaces: Vec<String>,
+}
+
+pub async fn run(arguments: Arguments) -> CommandResult {
+    let Protocol::Vda5050(arguments) = arguments.protocol;
+    let ca_certificates = (arguments.ca_file.as_ref())
+        .map(|path| std::fs::read(path).with_context(|| format!("cannot read --ca-file {path:?}")))
+        .transpose()
+        .map_err(BadInput::new)?;
+    let password = std::env::var("CBB_MQTT_PASSWORD").unwrap_or_default();
+    let options = BridgeOptions {
+        host: arguments.host,
+        port: arguments.port.unwrap_or(if ca_certificates.is_some() {
+            8883
+        } else {
+            1883
+        }),
+        client_id: format!(
+            "cbb-{:016x}",
+            cbb_platform::Platform::system().generate_random::<u64>()
+        ),
+        credentials: arguments.user.map(|user| (user, password)),
+        ca_certificates,
+        interfaces: arguments.interfaces,
+    };
+    let stop = listen_for_termination()?;
+    // The recorder has its own runtime, which can be started and stopped only where blocking is allowed.
+    let recorder =
+        tokio::task::block_in_place(|| Recorder::open(&arguments.robot_directory, None, false));
+    let recorder = recorder.map_err(|error| match error {
+        AgentError::Client(error) => classify_client_error(error),
+        error => error.into(),
+    })?;
+    let result = tokio::select! {
+        error = run_bridge(options, &recorder) => Err(error),
+        () = stop => Ok(()),
+    };
+    let is_saved = tokio::task::block_in_place(move || recorder.close(DRAIN_TIMEOUT))?;
+    result?;
+    Ok(if is_saved {
+        ExitStatus::Success
+    } else {
+        ExitStatus::Incomplete
+    })
+}
