@@ -161,12 +161,22 @@ pub struct QueryRequest {
 pub struct ExportRequest {
     /// What to export.
     pub selection: SelectionRequest,
+    /// Withholds the payloads of these event types; their salted digests stay in the proof.
+    #[serde(default)]
+    pub redacted_types: Vec<String>,
+    /// Withholds the payloads of these robots.
+    #[serde(default)]
+    pub redacted_robots: Vec<String>,
 }
 
 impl ExportRequest {
     /// Exports `selection` with every payload.
     pub fn new(selection: SelectionRequest) -> Self {
-        Self { selection }
+        Self {
+            selection,
+            redacted_types: Vec::new(),
+            redacted_robots: Vec::new(),
+        }
     }
 }
 

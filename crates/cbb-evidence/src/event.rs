@@ -55,6 +55,12 @@ impl<'a> Event<'a> {
         self.id
     }
 
+    /// The mean uncompressed size of the entries of this entry's segment, for sizing buffers.
+    #[inline]
+    pub fn estimate_length(&self) -> usize {
+        self.segment.segment.get_uncompressed_length() / self.segment.decoded.get_entry_count()
+    }
+
     /// The robot's name.
     pub fn robot(&self) -> &'a str {
         &self.robot.record.name

@@ -129,7 +129,7 @@ pub struct Summary {
     pub max_unmerged_hlc: u64,
     pub payload_bytes: u64,
     pub types: NameHashSet,
-    /// The types of the `retained` entries.
+    /// The type and source of each `retained` entry, hashed together.
     pub retained_types: NameHashSet,
     pub zones: NameHashSet,
     pub subjects: NameHashSet,
@@ -188,7 +188,7 @@ impl Summary {
                 .flags
                 .insert_if(header.flags.retained, SummaryFlags::RETAINED);
             if header.flags.retained {
-                let hash = NameHash::new(entry.event_type);
+                let hash = NameHash::new(&[entry.event_type, entry.source].join("\0"));
                 insert_names(&mut summary.retained_types, [hash].into_iter());
             }
             summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));

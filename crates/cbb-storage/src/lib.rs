@@ -5,6 +5,7 @@
 //! then gains an index, and indexes are merged into one search tree per stream. `docs/storage.md`
 //! describes the files.
 
+mod anchors;
 mod block;
 mod branching;
 mod buffer_pool;

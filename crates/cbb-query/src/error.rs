@@ -1,0 +1,34 @@
+//! Why a query has no answer.
+
+/// A refused or failed query.
+#[derive(Debug, thiserror::Error)]
+pub enum QueryError {
+    /// The request is malformed.
+    #[error("{0}")]
+    InvalidInput(String),
+    /// The request names a site, robot, zone or event that the cluster does not know.
+    #[error("{0}")]
+    NotFound(String),
+    /// The result does not fit the node's memory limit for queries.
+    #[error(
+        "the result needs at least {} MiB of memory, and the limit is {} MiB: \
+         shorten the window, select fewer robots, or use `cbb search`",
+        .required_bytes >> 20,
+        .limit_bytes >> 20
+    )]
+    TooLarge {
+        /// The estimate at which the query stopped.
+        required_bytes: u64,
+        /// [`QueryOptions::memory_bytes`](crate::QueryOptions::memory_bytes).
+        limit_bytes: u64,
+    },
+    /// This node cannot answer now. Retry, also on another node.
+    #[error("{0}")]
+    Unavailable(String),
+    /// A replica set changed or a replica failed during the query. The engine retries it.
+    #[error("the replicas changed during the query: {0}")]
+    Interrupted(String),
+    /// Stored data failed verification.
+    #[error("stored data failed verification: {0}")]
+    Evidence(#[from] cbb_evidence::EvidenceError),
+}

@@ -1,0 +1,157 @@
+//! Reads a robot's records from one replica, and saves those that no quorum was seen to hold.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cbb_evidence::EvidenceSegment;
+use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_platform::WorkClass;
+
+use crate::QueryError;
+use crate::hedge::collect_replies;
+use crate::messages::ReadRecords;
+use crate::plan::{RobotPlan, Session};
+
+/// How long a page is awaited from one replica before another is asked too.
+const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(200);
+/// How long a quorum write of one page is awaited. Past it, the entries are reported as not saved.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
+/// The memory of one decoded entry in an answer, beside its compressed bytes.
+pub(crate) const DECODED_ENTRY_BYTES: u64 = 200;
+
+/// What was read of one robot.
+pub(crate) struct Fetched {
+    pub(crate) segments: Vec<EvidenceSegment>,
+    /// Whether a quorum was surveyed and everything that it holds was read.
+    pub(crate) is_available: bool,
+}
+
+/// The records of one response.
+struct Page {
+    records: Vec<StoredRecord>,
+    /// What the request asked for, and later pages must supply.
+    remainder: SequenceSet,
+}
+
+impl Session {
+    /// Reads the records of `plan`, and charges their memory to the query.
+    pub(crate) async fn fetch_segments(&self, plan: &RobotPlan) -> Result<Fetched, QueryError> {
+        let mut is_available = plan.is_available;
+        let mut can_repair = plan.is_available;
+        // A record can straddle two portions. It is saved only if both say so.
+        let mut segments = BTreeMap::new();
+        for (stream, portion) in &plan.portions {
+            let mut holders = portion.holders.clone();
+            self.sort_by_preference(&mut holders);
+            let mut sequences = portion.sequences.clone();
+            while !sequences.is_empty() {
+                let Some(page) = self.read_page(&mut holders, *stream, sequences).await else {
+                    if !self.is_last_attempt {
+                        let cause =
+                            format!("nodes {holders:?} did not serve robot {}", plan.robot.name);
+                        return Err(QueryError::Interrupted(cause));
+                    }
+                    is_available = false;
+                    break;
+                };
+                self.reservation
+                    .consume(page.records.iter().map(estimate_memory).sum())
+                    .await?;
+                if !portion.is_saved && can_repair {
+                    can_repair = self.repair_records(page.records.clone()).await;
+                }
+                let is_saved = portion.is_saved || can_repair;
+                for record in &page.records {
+                    (segments.entry((*stream, record.get_summary().range)))
+                        .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
+                        .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));
+                }
+                sequences = page.remainder;
+            }
+        }
+        Ok(Fetched {
+            segments: segments.into_values().collect(),
+            is_available,
+        })
+    }
+
+    /// Reads the first page of `sequences`, and moves the holder that served it to the front.
+    async fn read_page(
+        &self,
+        holders: &mut [NodeId],
+        stream: StreamKey,
+        sequences: SequenceSet,
+    ) -> Option<Page> {
+        let request = &ReadRecords { stream, sequences };
+        let call = |node: NodeId| async move {
+            let result = self.read_page_from(node, request).await;
+            result.inspect_err(|cause| tracing::debug!(%node, robot = %stream.robot, cause, "page read failed")).ok()
+        };
+        let (node, page) = collect_replies(holders, 1, PAGE_HEDGE_DELAY, call, |_| true)
+            .await
+            .pop()?;
+        holders.sort_by_key(|holder| *holder != node);
+        Some(page)
+    }
+
+    async fn read_page_from(&self, node: NodeId, request: &ReadRecords) -> Result<Page, String> {
+        let call = self.engine.mesh.call_with_attachment(
+            node,
+            request,
+            Vec::new(),
+            self.get_call_timeout(node),
+        );
+        let (response, bytes) = call.await.map_err(|error| error.to_string())?;
+        let next_sequence = response?.unwrap_or(u64::MAX);
+        self.engine
+            .stats
+            .read_bytes
+            .fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let parse = self
+            .engine
+            .platform
+            .run_blocking(WorkClass::Query, move || StoredRecord::parse_all(&bytes));
+        let records = parse.await.map_err(|error| error.to_string())?;
+
+        // A replica that lost the range after the survey must not make it look absent.
+        let received: SequenceSet = records
+            .iter()
+            .map(|record| record.get_summary().range.sequences)
+            .collect();
+        let later = [SequenceRange::new(next_sequence, u64::MAX)]
+            .into_iter()
+            .collect();
+        let remainder = request.sequences.intersect(&later);
+        match request
+            .sequences
+            .subtract(&remainder)
+            .subtract(&received)
+            .get_ranges()
+        {
+            [] if remainder == request.sequences => Err("the page is empty".into()),
+            [] => Ok(Page { records, remainder }),
+            [missing, ..] => Err(format!("the page lacks sequences {missing}")),
+        }
+    }
+
+    /// Writes `records` to a quorum, and returns whether that succeeded.
+    async fn repair_records(&self, records: Vec<StoredRecord>) -> bool {
+        let record_count = records.len() as u64;
+        let result =
+            tokio::time::timeout(REPAIR_TIMEOUT, self.engine.replica.save_records(records)).await;
+        let is_saved = matches!(result, Ok(Ok(_)));
+        if is_saved {
+            self.engine
+                .stats
+                .repaired_record_count
+                .fetch_add(record_count, Ordering::Relaxed);
+        }
+        is_saved
+    }
+}
+
+fn estimate_memory(record: &StoredRecord) -> u64 {
+    record.get_length() as u64
+        + record.get_summary().range.sequences.get_count() * DECODED_ENTRY_BYTES
+}

@@ -1,0 +1,199 @@
+//! Gathers the evidence of a selection.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cbb_evidence::{Answer, Selection, list_missing_targets};
+use cbb_format::{FindingKind, NameHash, SequenceRange, Token};
+use cbb_registry::{Robot, Site};
+use futures::future::try_join_all;
+
+use crate::QueryError;
+use crate::loader::{EntrySet, Loader};
+use crate::messages::{FindZone, Need};
+use crate::plan::Session;
+
+/// Cited ancestors are followed this many citations deep while the evidence is small.
+const MAX_CONTEXT_DEPTH: u8 = 16;
+/// With more loaded entries, context is not followed any deeper.
+const MAX_ENTRIES_FOR_DEEPER_CONTEXT: usize = 20_000;
+/// The most rounds of reading citation targets. Unmerged citations can need more than the depth.
+const MAX_CONTEXT_ROUNDS: usize = 64;
+
+impl Session {
+    /// Checks that the cluster knows every name in `selection`, and returns its site.
+    pub(crate) async fn resolve_selection(
+        &self,
+        selection: &Selection,
+    ) -> Result<&Site, QueryError> {
+        selection
+            .validate()
+            .map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        let site = self.state.sites.get_by_name(&selection.site);
+        let site =
+            site.ok_or_else(|| QueryError::NotFound(format!("unknown site {:?}", selection.site)))?;
+        for name in &selection.robots {
+            let robot = self.find_robot(name)?;
+            if !robot.site_history.iter().any(|stay| stay.site == site.id) {
+                return Err(QueryError::NotFound(format!(
+                    "robot {name:?} has never been in site {:?}",
+                    site.name
+                )));
+            }
+        }
+        for zone in selection
+            .zones
+            .iter()
+            .filter(|zone| !site.zones.contains(*zone))
+        {
+            if !self.can_have_zone(site, zone).await? {
+                return Err(QueryError::NotFound(format!(
+                    "unknown zone {zone:?}: neither the map of site {:?} nor any saved event names it",
+                    site.name
+                )));
+            }
+        }
+        Ok(site)
+    }
+
+    pub(crate) fn find_robot(&self, name: &str) -> Result<&Arc<Robot>, QueryError> {
+        let robot = self.state.robots.get_by_name(name);
+        robot.ok_or_else(|| {
+            QueryError::NotFound(format!(
+                "unknown robot {name:?}; `cbb robot list` shows the robots"
+            ))
+        })
+    }
+
+    /// Returns false only if a quorum of every shard confirms that no entry names `zone`.
+    async fn can_have_zone(&self, site: &Site, zone: &str) -> Result<bool, QueryError> {
+        let robots = self
+            .state
+            .robots
+            .iter_site(site.id)
+            .map(|robot| (robot.clone(), ()));
+        let reads = self
+            .group_by_shard(robots)
+            .into_iter()
+            .map(|(shard, robots)| {
+                let robots = robots.iter().map(|(robot, ())| robot.id).collect();
+                self.read_quorum(
+                    shard,
+                    FindZone {
+                        robots,
+                        zone: NameHash::new(zone),
+                    },
+                )
+            });
+        let quorums = try_join_all(reads).await?;
+        Ok(quorums.iter().any(|quorum| {
+            !quorum.is_quorum || quorum.replies.iter().any(|(_, is_found)| *is_found)
+        }))
+    }
+
+    /// Answers `selection`.
+    pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
+        let site = self.resolve_selection(selection).await?;
+        let mut loader = Loader::new(self, site, selection.clone());
+        let mut plans = self
+            .plan_reads(&loader.scope, self.list_window_needs(site, selection))
+            .await?;
+        let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
+        plans.retain(|plan| {
+            !plan.portions.is_empty()
+                || named_robots.is_empty()
+                || named_robots.contains(&plan.robot.name)
+        });
+        loader.load_plans(plans).await?;
+
+        // Summaries show only some clock readings, so decoding can widen the intervals.
+        let widened = loader
+            .robots
+            .iter()
+            .filter(|(_, robot)| robot.has_clock_anomaly() && !robot.is_covered());
+        let widened = widened
+            .filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
+        let plans = self.plan_reads(&loader.scope, widened.collect()).await?;
+        loader.load_plans(plans).await?;
+
+        load_context(&mut loader).await?;
+        let answer = loader.finish().await?;
+        self.prioritize_backlog(&answer);
+        Ok(answer)
+    }
+
+    fn list_window_needs(&self, site: &Site, selection: &Selection) -> Vec<(Arc<Robot>, Need)> {
+        let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
+        let get_need = |robot: &Robot| {
+            if !named_robots.is_empty() && !named_robots.contains(&robot.name) {
+                return Need::Bystander;
+            }
+            let is_forked = self
+                .state
+                .findings
+                .iter_robot(robot.id)
+                .any(|record| record.finding.kind == FindingKind::Fork);
+            Need::Window {
+                accepts_seals: robot.chains.len() == 1 && !is_forked,
+            }
+        };
+        let robots = self.state.robots.iter_site(site.id);
+        let robots =
+            robots.filter(|robot| robot.was_in_site(site.id, selection.from, selection.to));
+        robots
+            .map(|robot| (robot.clone(), get_need(robot)))
+            .collect()
+    }
+
+    /// Asks the robots that still hold a part of the window to upload it first.
+    fn prioritize_backlog(&self, answer: &Answer) {
+        use cbb_evidence::Reason::{BacklogPending, NotSealed};
+        let summary = answer.get_summary();
+        let spans = summary
+            .incomplete
+            .iter()
+            .filter(|span| matches!(span.reason, BacklogPending | NotSealed));
+        let robots: BTreeSet<_> = spans
+            .filter_map(|span| Some(self.state.robots.get_by_name(&span.robot)?.id))
+            .collect();
+        if !robots.is_empty() {
+            self.engine.prioritize(
+                robots.into_iter().collect(),
+                answer.get_header().selection.window(),
+            );
+        }
+    }
+}
+
+/// Reads the targets of the result's citations, and sets the depth to which they were followed.
+async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryError> {
+    let mut requested: BTreeSet<Token> = BTreeSet::new();
+    for _ in 0..MAX_CONTEXT_ROUNDS {
+        let mut entries = EntrySet::default();
+        for token in loader.inspect_robots(list_missing_targets).await? {
+            if requested.insert(token) {
+                entries.insert(
+                    token.chain,
+                    SequenceRange::new(token.sequence, token.sequence),
+                    token.boot,
+                );
+            }
+        }
+        if !entries.is_empty() {
+            loader.load_entries(entries).await?;
+            continue;
+        }
+        let entry_count: usize = loader
+            .robots
+            .values()
+            .map(|robot| robot.get_entry_count())
+            .sum();
+        if loader.header.context_depth == MAX_CONTEXT_DEPTH
+            || entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT
+        {
+            break;
+        }
+        Arc::make_mut(&mut loader.header).context_depth += 1;
+    }
+    Ok(())
+}

@@ -1,0 +1,26 @@
+//! Answers investigations from the replicas.
+//!
+//! The node that receives a query *surveys* a quorum of each shard's replicas for what they hold,
+//! reads the data from one of them, saves what only one holds, and evaluates the result with
+//! `cbb-evidence`, as the offline verifier does.
+
+mod engine;
+mod error;
+mod fetch;
+mod gather;
+mod hedge;
+mod loader;
+mod memory;
+mod messages;
+mod plan;
+mod presence;
+mod reconcile;
+mod render;
+mod response;
+mod service;
+mod survey;
+
+pub use engine::{QueryEngine, QueryOptions, QueryStats};
+pub use error::QueryError;
+pub use render::{JsonLayout, QueryResult, encode_json};
+pub use response::Body;

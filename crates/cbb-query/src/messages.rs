@@ -1,0 +1,186 @@
+//! The requests that a coordinating node sends to replicas.
+
+use cbb_causality::{Area, Circle, ClockPolicy, Window};
+use cbb_format::{ChainId, ChainRange, Hash, NameHash, RobotId, SequenceSet, ShardId, StreamKey};
+use cbb_protocol::{MeshLane, Rpc};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::presence::{Presence, PresenceProof};
+
+/// A read whose answer says what is absent, so that it needs a quorum of each replica set.
+pub(crate) trait QuorumRead: Serialize + DeserializeOwned + Send + Sync + 'static {
+    const METHOD: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + Sync + 'static;
+
+    /// Returns the robots that the read concerns.
+    fn list_robots(&self) -> Vec<RobotId>;
+}
+
+/// A [`QuorumRead`] with the shard map that the coordinator used.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ShardRequest<R> {
+    pub(crate) shard: ShardId,
+    pub(crate) epoch: u64,
+    pub(crate) state_version: u64,
+    pub(crate) read: R,
+}
+
+/// A replica's answer to a [`ShardRequest`].
+#[derive(Serialize, Deserialize)]
+pub(crate) enum ShardResponse<T> {
+    /// Unless `is_up_to_date`, what `reply` omits is unknown, not absent.
+    Answered { is_up_to_date: bool, reply: T },
+    /// The shard map changed in `state_version` or earlier.
+    NewerEpoch { state_version: u64 },
+    /// The read needs more entries than [`Scope::max_entry_count`].
+    TooLarge { entry_count: u64 },
+    /// The replica cannot answer, for the given cause.
+    Failed(String),
+}
+
+impl<R: QuorumRead> Rpc for ShardRequest<R> {
+    const METHOD: &'static str = R::METHOD;
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = ShardResponse<R::Reply>;
+}
+
+/// The parts of a selection that replicas need.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Scope {
+    pub(crate) window: Window,
+    pub(crate) zones: Vec<String>,
+    pub(crate) circle: Option<Circle>,
+    /// The robots that the selection names; empty if it names none.
+    pub(crate) subjects: Vec<NameHash>,
+    pub(crate) clock_error_bound_ns: i64,
+    /// The number of entries that fill the coordinator's query memory.
+    pub(crate) max_entry_count: u64,
+}
+
+impl Scope {
+    pub(crate) fn get_area(&self) -> Area<'_> {
+        Area {
+            zones: &self.zones,
+            circle: self.circle,
+        }
+    }
+
+    pub(crate) fn get_clock_policy(&self, enrolled_at: i64) -> ClockPolicy {
+        ClockPolicy::new(self.clock_error_bound_ns, enrolled_at)
+    }
+}
+
+/// What a query needs of one robot.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Need {
+    /// The window with its brackets, anchors and retained entries. If `accepts_seals`, seals may
+    /// replace it when the robot was elsewhere or silent.
+    Window { accepts_seals: bool },
+    /// Everything between the window's proven bounds.
+    ProvenWindow,
+    /// The window, if it has entries that name a selected robot or whose `hlc` hides an edge.
+    Bystander,
+    /// These entries, with the time anchors around them.
+    Entries(Vec<ChainNeed>),
+}
+
+/// Some entries of one chain.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ChainNeed {
+    pub(crate) chain: ChainId,
+    pub(crate) sequences: SequenceSet,
+    /// The earliest boot that the entries are expected in. If the chain ends before them in a
+    /// later boot, its last entry is needed to show that they were lost.
+    pub(crate) min_boot: u32,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct RobotNeed {
+    pub(crate) robot: RobotId,
+    pub(crate) enrolled_at: i64,
+    pub(crate) need: Need,
+}
+
+/// Asks what a replica holds of some robots, and which of it a query needs.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Survey {
+    pub(crate) scope: Scope,
+    pub(crate) robots: Vec<RobotNeed>,
+}
+
+/// One replica's view of one stream.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StreamSurvey {
+    pub(crate) stream: StreamKey,
+    pub(crate) ranges: Vec<ChainRange>,
+    pub(crate) needed: SequenceSet,
+    /// The uncompressed size of the payloads of `needed`, as far as the index tells.
+    pub(crate) payload_bytes: u64,
+    /// The seals that can replace `needed`, because the robot contributes no event to the result.
+    pub(crate) presence: Option<Presence>,
+}
+
+impl QuorumRead for Survey {
+    const METHOD: &'static str = "query.survey";
+    /// The streams of each robot, in the order of the request.
+    type Reply = Vec<Vec<StreamSurvey>>;
+
+    fn list_robots(&self) -> Vec<RobotId> {
+        self.robots.iter().map(|need| need.robot).collect()
+    }
+}
+
+/// Asks whether any of `robots` has ever recorded an entry in `zone`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindZone {
+    pub(crate) robots: Vec<RobotId>,
+    pub(crate) zone: NameHash,
+}
+
+impl QuorumRead for FindZone {
+    const METHOD: &'static str = "query.find_zone";
+    type Reply = bool;
+
+    fn list_robots(&self) -> Vec<RobotId> {
+        self.robots.clone()
+    }
+}
+
+/// Asks whether a replica holds each of these entries.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ContainsEntries(pub(crate) Vec<(StreamKey, u64, Hash)>);
+
+impl Rpc for ContainsEntries {
+    const METHOD: &'static str = "query.contains_entries";
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = Result<Vec<bool>, String>;
+}
+
+/// Asks for the seals that a survey proposed, each with its robot's enrolment time.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadPresence {
+    pub(crate) scope: Scope,
+    pub(crate) streams: Vec<(StreamKey, i64, Presence)>,
+}
+
+impl Rpc for ReadPresence {
+    const METHOD: &'static str = "query.read_presence";
+    const LANE: MeshLane = MeshLane::Query;
+    /// `None` where the seals turn out to prove nothing.
+    type Response = Result<Vec<Option<PresenceProof>>, String>;
+}
+
+/// Asks for one page of the records that overlap `sequences`. They come as the attachment.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadRecords {
+    pub(crate) stream: StreamKey,
+    pub(crate) sequences: SequenceSet,
+}
+
+impl Rpc for ReadRecords {
+    const METHOD: &'static str = "query.read_records";
+    const LANE: MeshLane = MeshLane::Query;
+    /// The sequence at which the next page starts.
+    type Response = Result<Option<u64>, String>;
+}

@@ -1,0 +1,183 @@
+//! Encodes an answer in parallel, as JSON or as a bundle.
+
+use std::io;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_evidence::{Answer, BundleWriter, ExportInfo, Section, encode_robot_section};
+use cbb_platform::{Platform, WorkClass};
+use cbb_tlog::LogProofs;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::OwnedSemaphorePermit;
+
+use crate::engine::Engine;
+use crate::memory::Reservation;
+use crate::response::Body;
+
+/// The most encoding jobs of one response that run or wait to be sent.
+const MAX_CONCURRENT_JOBS: usize = 8;
+/// About how much JSON one job produces.
+const JOB_BYTES: usize = 2 << 20;
+/// About how much JSON an event has beside its payload.
+const EVENT_JSON_BYTES: usize = 512;
+/// The most memory that the encoding jobs of one response hold, with ordinary payloads.
+pub(crate) const MAX_ENCODING_BYTES: u64 = (2 * MAX_CONCURRENT_JOBS * JOB_BYTES) as u64;
+
+/// The layout of a JSON result. Both put each event on a line of its own.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum JsonLayout {
+    /// One object with the summary's fields and `events`.
+    Document,
+    /// A line with `{"summary": ...}`, then one line per event.
+    Lines,
+}
+
+/// An answer, with the memory that it is charged for.
+struct ChargedAnswer {
+    answer: Answer,
+    _reservation: Reservation,
+}
+
+impl AsRef<Answer> for ChargedAnswer {
+    fn as_ref(&self) -> &Answer {
+        &self.answer
+    }
+}
+
+/// An answer that has not been encoded yet. It counts against the node's limits until its body ends.
+pub struct QueryResult {
+    engine: Arc<Engine>,
+    charged: Arc<ChargedAnswer>,
+    slot: OwnedSemaphorePermit,
+}
+
+impl QueryResult {
+    pub(crate) fn new(
+        engine: Arc<Engine>,
+        answer: Answer,
+        reservation: Reservation,
+        slot: OwnedSemaphorePermit,
+    ) -> Self {
+        Self {
+            engine,
+            charged: Arc::new(ChargedAnswer {
+                answer,
+                _reservation: reservation,
+            }),
+            slot,
+        }
+    }
+
+    /// Returns the answer.
+    pub fn get_answer(&self) -> &Answer {
+        &self.charged.answer
+    }
+
+    /// Starts streaming the answer as JSON.
+    pub fn into_json(self, layout: JsonLayout) -> Body {
+        let source = encode_json(self.engine.platform.clone(), self.charged, layout);
+        self.engine.responder.start_body(source, self.slot)
+    }
+
+    /// Starts streaming the answer's bundle, signed with the recorder's key.
+    pub fn into_bundle(self, export: ExportInfo, log_proofs: LogProofs) -> Body {
+        let key = self.engine.control.get_state().fleet.derive_recorder_key();
+        let platform = self.engine.platform.clone();
+        let sections = encode_sections(
+            platform.clone(),
+            self.charged.clone(),
+            Arc::new(export.clone()),
+        );
+        let charged = self.charged;
+        let finish = move |writer: BundleWriter| {
+            let job = move || writer.finish(&charged.answer, export, &log_proofs, &key);
+            platform.run_blocking(WorkClass::Query, job)
+        };
+        let writer = BundleWriter::new();
+        let preamble = stream::iter([Ok(writer.start())]);
+        let rest = stream::try_unfold(Some((writer, sections, finish)), |state| async move {
+            let Some((mut writer, mut sections, finish)) = state else {
+                return Ok(None);
+            };
+            Ok(Some(match sections.try_next().await? {
+                Some(section) => (writer.add(section), Some((writer, sections, finish))),
+                None => (finish(writer).await, None),
+            }))
+        });
+        self.engine
+            .responder
+            .start_body(preamble.chain(rest), self.slot)
+    }
+}
+
+fn encode_sections(
+    platform: Platform,
+    charged: Arc<ChargedAnswer>,
+    export: Arc<ExportInfo>,
+) -> stream::BoxStream<'static, io::Result<Section>> {
+    let robots = charged.answer.get_robots().iter().enumerate();
+    let indexes: Vec<usize> = robots
+        .filter(|(_, robot)| robot.get_entry_count() > 0)
+        .map(|(index, _)| index)
+        .collect();
+    let encode = move |index| {
+        let (charged, export) = (charged.clone(), export.clone());
+        platform.run_blocking(WorkClass::Query, move || {
+            encode_robot_section(&charged.answer, index, &export.redaction)
+        })
+    };
+    let sections = stream::iter(indexes)
+        .map(encode)
+        .buffered(MAX_CONCURRENT_JOBS);
+    sections
+        .filter_map(async |section| section.map_err(io::Error::other).transpose())
+        .boxed()
+}
+
+/// Encodes an answer as JSON on the query pool of `platform`.
+pub fn encode_json<A>(platform: Platform, answer: Arc<A>, layout: JsonLayout) -> Body
+where
+    A: AsRef<Answer> + Send + Sync + 'static,
+{
+    let summary = serde_json::to_string((*answer).as_ref().get_summary())
+        .expect("the summary has string keys");
+    let event_count = (*answer).as_ref().len();
+    let (prefix, separator, suffix): (String, &[u8], &[u8]) = match layout {
+        JsonLayout::Document => (
+            format!("{},\"events\":[\n", &summary[..summary.len() - 1]),
+            b",\n",
+            b"\n]}\n",
+        ),
+        JsonLayout::Lines => (
+            format!("{{\"summary\":{summary}}}\n"),
+            b"\n",
+            if event_count > 0 { b"\n" } else { b"" },
+        ),
+    };
+    let (splitter, mut start) = (answer.clone(), 0);
+    let jobs = std::iter::from_fn(move || {
+        let answer = (*splitter).as_ref();
+        let (mut end, mut byte_count) = (start, 0);
+        while end < event_count && byte_count < JOB_BYTES {
+            byte_count += EVENT_JSON_BYTES + answer.get_event(end).estimate_length() * 4 / 3;
+            end += 1;
+        }
+        (start < end).then(|| (std::mem::replace(&mut start, end)..end, byte_count))
+    });
+    let encode = move |(positions, byte_count): (std::ops::Range<usize>, usize)| {
+        let answer = answer.clone();
+        platform.run_blocking(WorkClass::Query, move || {
+            let mut output = Vec::with_capacity(byte_count + byte_count / 4);
+            (*answer)
+                .as_ref()
+                .write_json(positions, separator, &mut output)
+                .map_err(io::Error::other)?;
+            Ok(Bytes::from(output))
+        })
+    };
+    let events = stream::iter(jobs).map(encode).buffered(MAX_CONCURRENT_JOBS);
+    stream::iter([Ok(prefix.into())])
+        .chain(events)
+        .chain(stream::iter([Ok(Bytes::from_static(suffix))]))
+        .boxed()
+}
