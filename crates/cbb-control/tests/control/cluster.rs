@@ -270,6 +270,17 @@ impl Cluster {
     /// Waits until the cluster is healthy, and checks that all running nodes hold equal states.
     pub async fn assert_convergence(&self) -> Arc<ControlState> {
         self.wait_until_healthy().await;
+        // A new leader may not have committed its predecessor's entries yet.
+        while self
+            .get_control(self.get_leader())
+            .confirm_version()
+            .await
+            .is_err()
+        {
+            sleep_seconds(1).await;
+            self.wait_until_healthy().await;
+        }
+        self.wait_until_healthy().await;
         let states: Vec<_> = self.iter_controls().map(Control::get_state).collect();
         let encodings: BTreeSet<_> = states
             .iter()
