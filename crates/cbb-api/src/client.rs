@@ -312,22 +312,11 @@ fn is_unavailable(error: &ApiError) -> bool {
     error.get_code() == Some(ErrorCode::Unavailable)
 }
 
-/// Accepts `https` URLs, and `http` URLs of loopback addresses, where the token stays on the machine.
 fn parse_endpoint(text: &str) -> Result<Url, ConfigError> {
-    let is_loopback = |url: &Url| {
-        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        host.parse::<std::net::IpAddr>()
-            .is_ok_and(|address| address.is_loopback())
-    };
-    match Url::parse(text) {
-        Ok(url) if url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)) => {
-            Ok(url)
-        }
-        _ => Err(ConfigError::Value {
-            key: "endpoints",
-            message: format!("{text:?} is not of the form https://HOST:PORT"),
-        }),
-    }
+    crate::external::parse_secure_url(text).map_err(|message| ConfigError::Value {
+        key: "endpoints",
+        message,
+    })
 }
 
 fn build_tls_config(ca_certificate: &str) -> Result<rustls::ClientConfig, ConfigError> {

@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use serde::{Deserialize, Serialize};
 
-use crate::{Secret, read_secret_file};
+use crate::Secret;
 
 const INVITATION_PREFIX: &str = "cbb-invitation-1.";
 
@@ -65,15 +65,21 @@ pub enum ConfigError {
 impl ClientConfig {
     /// Reads and parses the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = read_secret_file(path).map_err(|source| ConfigError::Read {
+        let text = std::fs::read_to_string(path).map_err(|source| ConfigError::Read {
             path: path.to_owned(),
             source,
         })?;
-        toml::from_str(&text).map_err(|error| ConfigError::Parse {
+        let config: Self = toml::from_str(&text).map_err(|error| ConfigError::Parse {
             path: path.to_owned(),
             line_number: find_line_number(&text, &error),
             message: error.message().to_owned(),
-        })
+        })?;
+        if config.token.is_some()
+            && let Err(error) = crate::secret::check_file_mode(path)
+        {
+            tracing::warn!("{}: {error}", path.display());
+        }
+        Ok(config)
     }
 
     /// Encodes the configuration as one line, which is how a one-use token is handed to a

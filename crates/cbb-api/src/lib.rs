@@ -8,6 +8,8 @@ mod response;
 mod secret;
 
 pub mod access;
+pub mod audit;
+pub mod external;
 pub mod findings;
 pub mod nodes;
 pub mod query;

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use cbb_format::{FleetId, NodeId, PublicKey};
+pub use cbb_protocol::robot::NodeContact;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
@@ -39,19 +40,6 @@ pub struct JoinRequest {
     pub public_key: PublicKey,
 }
 
-/// How to reach and authenticate a node.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-pub struct NodeContact {
-    /// The node's id.
-    #[schema(value_type = u32)]
-    pub id: NodeId,
-    /// `HOST:PORT` for robots and nodes.
-    pub address: String,
-    /// The key to pin.
-    #[schema(value_type = String)]
-    pub public_key: PublicKey,
-}
-
 /// The certificate authority of the HTTP API, which every node holds.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CertificateAuthority {
@@ -75,6 +63,7 @@ pub struct Membership {
     /// `HOST:PORT` of its HTTP API, which its certificate names.
     pub api_address: String,
     /// Members from which the control state can be fetched.
+    #[schema(value_type = Vec<Object>)]
     pub seeds: Vec<NodeContact>,
     /// Issues the node's HTTP certificate.
     pub authority: CertificateAuthority,

@@ -81,6 +81,7 @@ pub struct EnrolledRobot {
     #[schema(value_type = u32)]
     pub id: RobotId,
     /// The replicas of its shard.
+    #[schema(value_type = Vec<Object>)]
     pub nodes: Vec<NodeContact>,
 }
 

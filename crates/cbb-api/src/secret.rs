@@ -44,13 +44,18 @@ pub fn write_secret_file(path: &Path, contents: &[u8]) -> io::Result<()> {
     File::open(directory)?.sync_all()
 }
 
-/// Reads `path`, and refuses a file that other users can access.
-pub fn read_secret_file(path: &Path) -> io::Result<String> {
-    let file = File::open(path)?;
-    let mode = file.metadata()?.permissions().mode() & 0o777;
+/// Fails if other users can access `path`.
+pub(crate) fn check_file_mode(path: &Path) -> io::Result<()> {
+    let mode = path.metadata()?.permissions().mode() & 0o777;
     if mode & 0o077 != 0 {
-        let message = format!("it holds a secret but has mode {mode:03o}; run `chmod 600` on it");
+        let message = format!("holds a secret but has mode {mode:03o}; run `chmod 600` on it");
         return Err(io::Error::new(io::ErrorKind::PermissionDenied, message));
     }
-    io::read_to_string(file)
+    Ok(())
+}
+
+/// Reads `path`, and refuses a file that other users can access.
+pub fn read_secret_file(path: &Path) -> io::Result<String> {
+    check_file_mode(path)?;
+    std::fs::read_to_string(path)
 }

@@ -132,6 +132,8 @@ pub struct AuditHead {
     pub node: NodeId,
     /// The number of its entries.
     pub entry_count: u64,
+    /// The length of its file.
+    pub byte_count: u64,
     /// The hash of its last entry.
     pub last_hash: Hash,
     /// The earliest time of its entries.
@@ -151,6 +153,8 @@ pub enum AccessCommand {
     UseToken { digest: Hash, public_key: PublicKey },
     /// Advances the head of an audit chain. A head never moves backwards or changes its hash.
     AdvanceAuditHead(AuditHead),
+    /// Records that the webhook has accepted this many findings. The count never decreases.
+    AdvanceWebhookCursor(u64),
 }
 
 /// The tables of tokens and audit heads.
@@ -160,6 +164,8 @@ pub struct Access {
     pub tokens: OrdMap<Hash, Arc<AccessToken>>,
     /// The audit heads by chain.
     pub audit_heads: OrdMap<Hash, AuditHead>,
+    /// The number of findings that the webhook has accepted.
+    pub webhook_cursor: u64,
 }
 
 impl Access {
@@ -180,6 +186,10 @@ impl Access {
                         token.name
                     )));
                 }
+                Ok(())
+            }
+            AccessCommand::AdvanceWebhookCursor(count) => {
+                self.webhook_cursor = self.webhook_cursor.max(count);
                 Ok(())
             }
             AccessCommand::AdvanceAuditHead(head) => {

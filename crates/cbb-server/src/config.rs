@@ -1,9 +1,13 @@
 //! `node.toml`: one node's settings. `deploy/node.toml` documents each key.
 
+use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
 use std::path::{Path, PathBuf};
 
+use cbb_api::Secret;
+use cbb_api::access::Role;
+use cbb_api::external::{Url, parse_secure_url};
 use serde::Deserialize;
 
 /// The contents of `node.toml`. Relative paths start at the file's directory.
@@ -22,6 +26,10 @@ pub struct NodeConfig {
     pub worker_threads: Option<NonZeroUsize>,
     /// The HTTP API.
     pub http: HttpConfig,
+    /// Login through an OpenID Connect provider.
+    pub oidc: Option<OidcConfig>,
+    /// Delivery of new findings.
+    pub webhook: Option<WebhookConfig>,
     /// Logging.
     #[serde(default)]
     pub log: LogConfig,
@@ -68,6 +76,75 @@ impl Default for HttpLimits {
             request_burst: const { NonZeroU32::new(2000).unwrap() },
             request_bytes: const { NonZeroUsize::new(32 << 20).unwrap() },
         }
+    }
+}
+
+/// The `[oidc]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OidcConfig {
+    /// The provider's issuer URL, exactly as its tokens spell it.
+    pub issuer: String,
+    /// The public client that is registered there, and the audience of its ID tokens.
+    pub client_id: String,
+    /// The scopes that `cbb login` requests.
+    #[serde(default = "OidcConfig::get_default_scopes")]
+    pub scopes: Vec<String>,
+    /// The claim that names the user.
+    #[serde(default = "OidcConfig::get_default_name_claim")]
+    pub name_claim: String,
+    /// The claim that lists the user's groups.
+    #[serde(default = "OidcConfig::get_default_groups_claim")]
+    pub groups_claim: String,
+    /// Roles; the first entry that matches a user applies.
+    pub grants: Vec<OidcGrant>,
+}
+
+impl OidcConfig {
+    fn get_default_scopes() -> Vec<String> {
+        vec!["openid".to_owned(), "email".to_owned()]
+    }
+
+    fn get_default_name_claim() -> String {
+        "email".to_owned()
+    }
+
+    fn get_default_groups_claim() -> String {
+        "groups".to_owned()
+    }
+}
+
+/// One `[[oidc.grants]]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OidcGrant {
+    /// The groups whose members get the role.
+    #[serde(default)]
+    pub groups: Vec<String>,
+    /// The users who get it.
+    #[serde(default)]
+    pub users: Vec<String>,
+    /// The role.
+    pub role: Role,
+    /// The sites that it applies to; by default all.
+    #[serde(default)]
+    pub sites: BTreeSet<String>,
+}
+
+/// The `[webhook]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WebhookConfig {
+    /// Where findings are posted. It often holds a secret, so it is never logged.
+    pub url: Secret,
+    /// A file with the key that signs each request.
+    pub secret_file: Option<PathBuf>,
+}
+
+impl WebhookConfig {
+    pub(crate) fn parse_url(&self) -> Result<Url, NodeConfigError> {
+        parse_secure_url(self.url.expose_text())
+            .map_err(|cause| NodeConfigError::for_key("webhook.url", cause))
     }
 }
 
@@ -171,7 +248,15 @@ impl NodeConfig {
             NodeConfigError::for_key(key, format!("{}{fix}", error.inner().message()))
         })?;
         let required_paths = [&mut config.identity_file, &mut config.data_directory];
-        for path in required_paths.into_iter().chain(&mut config.pid_file) {
+        let webhook_secret_file = config
+            .webhook
+            .as_mut()
+            .and_then(|webhook| webhook.secret_file.as_mut());
+        for path in required_paths
+            .into_iter()
+            .chain(&mut config.pid_file)
+            .chain(webhook_secret_file)
+        {
             *path = base_directory.join(&*path);
         }
         config.validate()?;
@@ -189,6 +274,24 @@ impl NodeConfig {
                 "identity_file",
                 "is inside `data_directory`; move it out, so that the node can rejoin after losing that disk",
             ));
+        }
+        self.webhook
+            .as_ref()
+            .map(WebhookConfig::parse_url)
+            .transpose()?;
+        if let Some(oidc) = &self.oidc {
+            parse_secure_url(&oidc.issuer)
+                .map_err(|cause| NodeConfigError::for_key("oidc.issuer", cause))?;
+            if let Some(index) = oidc
+                .grants
+                .iter()
+                .position(|grant| grant.groups.is_empty() && grant.users.is_empty())
+            {
+                return Err(NodeConfigError::for_key(
+                    &format!("oidc.grants[{index}]"),
+                    "applies to nobody; add `groups` or `users`",
+                ));
+            }
         }
         if self.http.listen_address == self.listen_address {
             return Err(NodeConfigError::for_key(

@@ -56,22 +56,13 @@ impl NodeIdentity {
     }
 }
 
-/// Returns how to reach and authenticate `node`.
-pub(crate) fn build_contact(node: &cbb_registry::Node) -> NodeContact {
-    NodeContact {
-        id: node.id,
-        address: node.address.clone(),
-        public_key: node.key.public_key,
-    }
-}
-
 /// Returns the members from which a node with an empty data directory fetches the control state.
 pub(crate) fn list_seeds(state: &ControlState) -> Vec<NodeContact> {
     state
         .nodes
         .iter_members()
         .take(MAX_SEED_COUNT)
-        .map(|node| build_contact(node))
+        .map(|node| cbb_control::get_contact(node))
         .collect()
 }
 

@@ -1,6 +1,7 @@
 //! One recorder node: its configuration, the assembly of its components, and
 //! the HTTP API.
 
+pub mod audit;
 pub mod bootstrap;
 mod certificates;
 pub mod config;
@@ -13,6 +14,7 @@ pub mod pid_file;
 pub mod process;
 mod status;
 mod trust_root;
+mod webhook;
 
 pub use credentials::create_node_credential;
 pub use identity::{IdentityFile, NodeIdentity};

@@ -6,11 +6,13 @@ use std::sync::Arc;
 use cbb_control::{Control, ControlOptions};
 use cbb_format::NodeId;
 use cbb_platform::{Platform, TaskGroup};
-use cbb_protocol::{Mesh, Peer};
+use cbb_protocol::Mesh;
 
+use crate::audit::AuditLog;
 use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
 use crate::identity::list_seeds;
+use crate::webhook::Webhook;
 use crate::{IdentityFile, NodeIdentity};
 
 /// A node could not start.
@@ -41,6 +43,8 @@ pub struct Node {
     pub mesh: Mesh,
     /// The registry and the shard map.
     pub control: Control,
+    /// The log of who did what.
+    pub audit: AuditLog,
     pub(crate) tasks: TaskGroup,
 }
 
@@ -63,11 +67,7 @@ impl Node {
             NodeConfigError::for_listener("listen_address", config.listen_address, error)
         })?;
         let seeds = &identity.membership.seeds;
-        mesh.set_peers(seeds.iter().map(|seed| Peer {
-            id: seed.id,
-            address: seed.address.clone(),
-            public_keys: vec![seed.public_key],
-        }));
+        mesh.set_peers(seeds.iter().cloned());
         let control_options = ControlOptions::new(
             id,
             config.get_control_directory(),
@@ -88,6 +88,17 @@ impl Node {
             identity,
         ));
         let tasks = TaskGroup::default();
+        let audit = AuditLog::start(
+            platform.clone(),
+            mesh.clone(),
+            control.clone(),
+            config.data_directory.join("audit"),
+            key.clone(),
+            &tasks,
+        );
+        if let Some(webhook) = &config.webhook {
+            tasks.spawn(Webhook::new(webhook)?.deliver_findings(control.clone()));
+        }
         tasks.spawn(keep_membership_current(control.clone(), identity.clone()));
         Ok(Arc::new(Self {
             id,
@@ -96,6 +107,7 @@ impl Node {
             platform,
             mesh,
             control,
+            audit,
             tasks,
         }))
     }

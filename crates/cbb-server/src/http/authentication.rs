@@ -89,6 +89,9 @@ async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Princi
             sites: Default::default(),
         });
     }
+    if let Some(oidc) = state.oidc.as_ref().filter(|_| credential.contains('.')) {
+        return oidc.verify_id_token(credential).await;
+    }
     let token = find_token(state, credential).await?;
     match &token.grant {
         Grant::Api { role, sites } => Ok(Principal {
@@ -118,7 +121,16 @@ pub(super) async fn authenticate_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let principal = identify_caller(&state, request.headers()).await?;
+    let principal = identify_caller(&state, request.headers())
+        .await
+        .map_err(|mut error| {
+            let oidc = state
+                .oidc
+                .as_ref()
+                .filter(|_| error.0.code == ErrorCode::Unauthenticated);
+            error.0.login = oidc.map(|oidc| Box::new(oidc.get_login_settings()));
+            error
+        })?;
     check_rate(&state, &principal.name)?;
     let route = format!("{} {}", request.method(), request.uri().path());
     request.extensions_mut().insert(principal.clone());

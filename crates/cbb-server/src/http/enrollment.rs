@@ -19,7 +19,6 @@ use utoipa_axum::routes;
 use super::authentication::OneUseToken;
 use super::lookup::{find_robot, find_site, get_site_name};
 use super::{AppState, HttpError, Json, Principal};
-use crate::identity::build_contact;
 
 /// Robots per command, which bounds the size of a Raft entry.
 const ROBOTS_PER_COMMAND: usize = 500;
@@ -140,7 +139,7 @@ fn describe_enrolled_robot(state: &ControlState, name: &str) -> Result<EnrolledR
         .filter_map(|node| state.nodes.get(*node));
     Ok(EnrolledRobot {
         id: robot.id,
-        nodes: nodes.map(|node| build_contact(node)).collect(),
+        nodes: nodes.map(|node| cbb_control::get_contact(node)).collect(),
     })
 }
 

@@ -2,7 +2,7 @@
 
 use std::fmt::Display;
 
-use axum::http::StatusCode;
+use axum::http::{StatusCode, header};
 use axum::response::{IntoResponse, Response};
 use cbb_api::{ErrorBody, ErrorCode};
 use cbb_control::ControlError;
@@ -71,6 +71,11 @@ impl IntoResponse for HttpError {
         }
         let status = StatusCode::from_u16(self.0.code.to_http_status())
             .unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
-        (status, axum::Json(self.0)).into_response()
+        let header = match self.0.code {
+            ErrorCode::Unauthenticated => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
+            ErrorCode::RateLimited | ErrorCode::Unavailable => Some([(header::RETRY_AFTER, "1")]),
+            _ => None,
+        };
+        (status, header, axum::Json(self.0)).into_response()
     }
 }

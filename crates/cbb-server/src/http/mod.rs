@@ -1,5 +1,6 @@
 //! The HTTP API: one module per route group.
 
+mod audit;
 mod authentication;
 mod enrollment;
 mod error;
@@ -9,6 +10,7 @@ mod fleet;
 mod health;
 mod listener;
 pub mod lookup;
+mod oidc;
 mod openapi;
 mod principal;
 mod robots;
@@ -56,6 +58,7 @@ fn build_one_use_token_routes() -> OpenApiRouter<AppState> {
 /// Returns the routes that need an API token or a login.
 fn build_authenticated_routes() -> OpenApiRouter<AppState> {
     let groups = [
+        audit::build_routes(),
         enrollment::build_routes(),
         findings::build_routes(),
         fleet::build_routes(),

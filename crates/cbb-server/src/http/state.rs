@@ -7,8 +7,10 @@ use cbb_registry::{Command, ControlState, Outcome};
 use governor::{DefaultKeyedRateLimiter, Quota};
 use serde::Serialize;
 
+use super::oidc::OidcVerifier;
 use super::{HttpError, Principal};
 use crate::Node;
+use crate::audit::Act;
 
 /// How long a read waits for the leader before it uses the cached state.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
@@ -20,6 +22,7 @@ pub struct AppState {
     pub node: Arc<Node>,
     /// Request rates by user name. Only authenticated names enter it.
     pub(super) rate_limiter: Arc<DefaultKeyedRateLimiter<String>>,
+    pub(super) oidc: Option<Arc<OidcVerifier>>,
 }
 
 impl AppState {
@@ -28,6 +31,11 @@ impl AppState {
         let quota = Quota::per_second(limits.requests_per_second).allow_burst(limits.request_burst);
         Self {
             rate_limiter: Arc::new(DefaultKeyedRateLimiter::keyed(quota)),
+            oidc: node
+                .config
+                .oidc
+                .clone()
+                .map(|config| Arc::new(OidcVerifier::new(config))),
             node,
         }
     }
@@ -49,12 +57,23 @@ impl AppState {
     /// authorization and before the act, and refuse the act if it fails.
     pub async fn record_audit(
         &self,
-        _principal: &Principal,
-        _action: &str,
-        _site: Option<&str>,
-        _details: &(impl Serialize + Sync),
+        principal: &Principal,
+        action: &str,
+        site: Option<&str>,
+        details: &(impl Serialize + Sync),
     ) -> Result<(), HttpError> {
-        Ok(())
+        let act = Act {
+            user: principal.name.clone(),
+            role: principal.role.as_str().to_owned(),
+            action: action.to_owned(),
+            site: site.map(str::to_owned),
+            details: serde_json::to_value(details).map_err(HttpError::internal)?,
+        };
+        self.node
+            .audit
+            .record_act(act)
+            .await
+            .map_err(HttpError::unavailable)
     }
 
     /// Audits and then proposes `command`. A command that the current state refuses is not audited as an act.

@@ -10,16 +10,29 @@ use crate::exit::{CommandResult, ExitStatus};
 /// Update the endpoints in client.toml after nodes have joined or left
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  cbb discover --config /etc/cbb/client.toml")]
-pub struct Arguments {}
+pub struct Arguments {
+    /// Write a copy without the credential instead, for someone who will use `cbb login`
+    #[arg(long, value_name = "FILE")]
+    output: Option<std::path::PathBuf>,
+}
 
-pub async fn run(_: Arguments, context: &Context) -> CommandResult {
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let config = context.load_config()?;
     let FleetInfo { endpoints, .. } = Client::new(&config)?.get_json(FLEET_PATH).await?;
     let config = ClientConfig {
         endpoints,
         ..config
     };
-    write_client_config(context.get_config_path()?, &config)?;
+    match &arguments.output {
+        Some(path) => write_client_config(
+            path,
+            &ClientConfig {
+                token: None,
+                ..config.clone()
+            },
+        )?,
+        None => write_client_config(context.get_config_path()?, &config)?,
+    }
     println!("{}", config.endpoints.join("\n"));
     Ok(ExitStatus::Success)
 }

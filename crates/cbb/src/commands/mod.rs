@@ -1,12 +1,14 @@
 //! One module per subcommand. Each has `Arguments` and `run`.
 
 mod agent;
+mod audit;
 mod bootstrap;
 mod bridge;
 mod cluster;
 mod completions;
 mod discover;
 mod findings;
+mod login;
 mod node;
 mod robot;
 mod site;
@@ -31,6 +33,8 @@ pub enum Command {
     Join(bootstrap::JoinArguments),
     Node(node::Arguments),
     Token(token::Arguments),
+    Login(login::Arguments),
+    Audit(audit::Arguments),
     Discover(discover::Arguments),
     Completions(completions::Arguments),
 }
@@ -69,6 +73,8 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Join(arguments) => bootstrap::run_join(arguments, context).await,
         Command::Node(arguments) => node::run(arguments, context).await,
         Command::Token(arguments) => token::run(arguments, context).await,
+        Command::Login(arguments) => login::run(arguments, context).await,
+        Command::Audit(arguments) => audit::run(arguments, context).await,
         Command::Discover(arguments) => discover::run(arguments, context).await,
         Command::Completions(arguments) => completions::run(arguments, context).await,
     }

@@ -1,0 +1,69 @@
+//! The audit log.
+
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+/// `GET` an [`AuditList`], with an [`AuditFilter`] as query parameters.
+pub const AUDIT_PATH: &str = "/v1/audit";
+/// The number of entries listed unless `limit` says otherwise.
+pub const DEFAULT_AUDIT_LIMIT: usize = 1000;
+/// The most entries in one response.
+pub const MAX_AUDIT_LIMIT: usize = 100_000;
+
+/// Selects entries.
+#[derive(Clone, Debug, Default, Deserialize, IntoParams)]
+#[serde(deny_unknown_fields)]
+#[into_params(parameter_in = Query)]
+pub struct AuditFilter {
+    /// Only entries from this RFC 3339 time on.
+    pub from: Option<String>,
+    /// Only entries up to this RFC 3339 time.
+    pub to: Option<String>,
+    /// Only this user's entries.
+    pub user: Option<String>,
+    /// Only this action, or the actions that start with it and a dot.
+    pub action: Option<String>,
+    /// Only entries that concern this site.
+    pub site: Option<String>,
+    /// How many of the newest matching entries to return.
+    pub limit: Option<usize>,
+}
+
+/// One recorded request. It is written before the act, which may then have failed.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntryInfo {
+    /// The time on the node that served the request.
+    pub time: String,
+    /// Who made the request.
+    pub user: String,
+    /// With which role.
+    pub role: String,
+    /// Such as `query`, `export` or `robot.revoke`.
+    pub action: String,
+    /// The site that it concerns, if it is a single one.
+    pub site: Option<String>,
+    /// The parameters of the act.
+    #[schema(value_type = Object)]
+    pub details: serde_json::Value,
+    /// The node that served it.
+    pub node: String,
+    /// The id of the chain that holds the entry.
+    pub chain: String,
+    /// Its position there, from 0.
+    pub sequence: u64,
+    /// Its hash.
+    pub hash: String,
+    /// Whether the control plane has recorded a head that covers it, after which removal is evident.
+    pub committed: bool,
+}
+
+/// Verified entries of the audit log.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditList {
+    /// The entries, oldest first.
+    pub entries: Vec<AuditEntryInfo>,
+    /// Whether older entries may match too, beyond `limit`.
+    pub truncated: bool,
+    /// Why entries may be missing: each names a chain without an intact copy, or too many unreachable nodes.
+    pub problems: Vec<String>,
+}

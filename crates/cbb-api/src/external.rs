@@ -1,0 +1,150 @@
+//! HTTP requests to servers outside the cluster: an OpenID Connect provider or a webhook.
+
+use std::net::IpAddr;
+use std::time::Duration;
+
+pub use reqwest::Url;
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+
+use crate::error::describe_root_cause;
+
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_RESPONSE_BYTES: usize = 1 << 20;
+/// How much of an error response a message quotes.
+const QUOTED_CHARACTER_COUNT: usize = 200;
+
+/// A request to an outside server failed. The message names the host only, because a URL may hold a secret.
+#[derive(Debug, thiserror::Error)]
+#[error("request to {host} failed: {cause}")]
+pub struct ExternalError {
+    host: String,
+    cause: String,
+}
+
+impl ExternalError {
+    fn new(url: &Url, cause: impl ToString) -> Self {
+        Self {
+            host: url.origin().ascii_serialization(),
+            cause: cause.to_string(),
+        }
+    }
+}
+
+/// Accepts an `https` URL, or an `http` URL of a loopback address, where a credential stays on the machine.
+pub fn parse_secure_url(text: &str) -> Result<Url, String> {
+    let is_loopback = |url: &Url| {
+        let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
+        host.parse::<IpAddr>()
+            .is_ok_and(|address| address.is_loopback())
+    };
+    match Url::parse(text) {
+        Ok(url) if url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)) => {
+            Ok(url)
+        }
+        _ => Err("expected a URL that starts with https://, or with http://127.0.0.1".to_owned()),
+    }
+}
+
+/// The parts of an OpenID Connect discovery document that login uses.
+#[derive(Debug, Deserialize)]
+pub struct ProviderMetadata {
+    /// The issuer that ID tokens name.
+    pub issuer: String,
+    /// Where the user's browser signs in.
+    pub authorization_endpoint: String,
+    /// Where an authorization code is exchanged.
+    pub token_endpoint: String,
+    /// Where the provider's public keys are.
+    pub jwks_uri: String,
+}
+
+/// A client that trusts the operating system's certificate store, or `SSL_CERT_FILE`, and follows no redirect.
+#[derive(Clone)]
+pub struct ExternalClient(reqwest::Client);
+
+impl ExternalClient {
+    /// Creates a client.
+    pub fn new() -> Result<Self, reqwest::Error> {
+        // It fails only if a provider is installed already.
+        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        let builder = reqwest::Client::builder()
+            .timeout(REQUEST_TIMEOUT)
+            .redirect(reqwest::redirect::Policy::none());
+        builder.build().map(Self)
+    }
+
+    /// Returns a `POST` request to pass to [`Self::fetch_bytes`] or [`Self::fetch_json`].
+    pub fn build_post(&self, url: &Url) -> reqwest::RequestBuilder {
+        self.0.post(url.clone())
+    }
+
+    /// Sends `request`, whose URL is `url`, and returns the body of a successful response.
+    pub async fn fetch_bytes(
+        url: &Url,
+        request: reqwest::RequestBuilder,
+    ) -> Result<Vec<u8>, ExternalError> {
+        let convert = |error: reqwest::Error| {
+            ExternalError::new(url, describe_root_cause(&error.without_url()))
+        };
+        let mut response = request.send().await.map_err(convert)?;
+        let mut body = Vec::new();
+        while let Some(chunk) = response.chunk().await.map_err(convert)? {
+            body.extend_from_slice(&chunk);
+            if body.len() > MAX_RESPONSE_BYTES {
+                return Err(ExternalError::new(
+                    url,
+                    format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"),
+                ));
+            }
+        }
+        if !response.status().is_success() {
+            let quoted: String = String::from_utf8_lossy(&body)
+                .chars()
+                .take(QUOTED_CHARACTER_COUNT)
+                .collect();
+            return Err(ExternalError::new(
+                url,
+                format!("status {}: {quoted:?}", response.status()),
+            ));
+        }
+        Ok(body)
+    }
+
+    /// Like [`Self::fetch_bytes`], and parses the body as JSON.
+    pub async fn fetch_json<T: DeserializeOwned>(
+        url: &Url,
+        request: reqwest::RequestBuilder,
+    ) -> Result<T, ExternalError> {
+        serde_json::from_slice(&Self::fetch_bytes(url, request).await?)
+            .map_err(|error| ExternalError::new(url, error))
+    }
+
+    /// Sends `GET url` and parses the JSON response.
+    pub async fn get_json<T: DeserializeOwned>(&self, url: &Url) -> Result<T, ExternalError> {
+        Self::fetch_json(url, self.0.get(url.clone())).await
+    }
+
+    /// Fetches the discovery document of `issuer`, and checks that it describes that issuer.
+    pub async fn discover_provider(&self, issuer: &str) -> Result<ProviderMetadata, ExternalError> {
+        let text = format!(
+            "{}/.well-known/openid-configuration",
+            issuer.trim_end_matches('/')
+        );
+        let url = parse_secure_url(&text).map_err(|cause| ExternalError {
+            host: issuer.to_owned(),
+            cause,
+        })?;
+        let metadata: ProviderMetadata = self.get_json(&url).await?;
+        if metadata.issuer != issuer {
+            return Err(ExternalError::new(
+                &url,
+                format!(
+                    "the provider calls itself {:?}, but oidc.issuer is {issuer:?}",
+                    metadata.issuer
+                ),
+            ));
+        }
+        Ok(metadata)
+    }
+}

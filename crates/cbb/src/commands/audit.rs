@@ -1,0 +1,88 @@
+//! `cbb audit`.
+
+use cbb_api::Request;
+use cbb_api::audit::{AUDIT_PATH, AuditEntryInfo, AuditList, DEFAULT_AUDIT_LIMIT};
+
+use crate::context::Context;
+use crate::exit::{CommandResult, ExitStatus};
+use crate::output::{ListFormat, escape_control_characters, print_json, print_table, shorten_time};
+
+/// How much of an entry's details the table shows.
+const DETAILS_CHARACTER_COUNT: usize = 160;
+
+/// Verify and list the audit log of queries, exports, holds and administrative acts
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  cbb audit --action export
+  cbb audit --user alice --from 2027-01-01T00:00:00Z --format json
+
+Exits with status 3 if entries were changed or removed, or cannot be reached.")]
+pub struct Arguments {
+    /// Only entries from this RFC 3339 time on
+    #[arg(long, value_name = "TIME")]
+    from: Option<String>,
+    /// Only entries up to this RFC 3339 time
+    #[arg(long, value_name = "TIME")]
+    to: Option<String>,
+    /// Only this user's entries
+    #[arg(long, value_name = "NAME")]
+    user: Option<String>,
+    /// Only this action, such as export, robot or robot.revoke
+    #[arg(long)]
+    action: Option<String>,
+    /// Only entries that concern this site
+    #[arg(long)]
+    site: Option<String>,
+    /// How many of the newest matching entries to list
+    #[arg(long, value_name = "N", default_value_t = DEFAULT_AUDIT_LIMIT)]
+    limit: usize,
+    #[arg(long, value_enum, default_value_t)]
+    format: ListFormat,
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    let request = Request::get(AUDIT_PATH)
+        .with_parameter("from", arguments.from)
+        .with_parameter("to", arguments.to)
+        .with_parameter("user", arguments.user)
+        .with_parameter("action", arguments.action)
+        .with_parameter("site", arguments.site)
+        .with_parameter("limit", Some(arguments.limit));
+    let list: AuditList = context.create_client()?.fetch_json(&request).await?;
+    match arguments.format {
+        ListFormat::Json => print_json(&list)?,
+        ListFormat::Table => print_table(
+            ["TIME", "USER", "ACTION", "SITE", "NODE", "DETAILS"],
+            list.entries.into_iter().map(format_row),
+        )?,
+    }
+    if list.truncated {
+        eprintln!(
+            "These are the newest {} entries; use --limit or --to for older ones.",
+            arguments.limit
+        );
+    }
+    for problem in &list.problems {
+        eprintln!("incomplete: {}", escape_control_characters(problem));
+    }
+    Ok(if list.problems.is_empty() {
+        ExitStatus::Success
+    } else {
+        ExitStatus::Incomplete
+    })
+}
+
+fn format_row(entry: AuditEntryInfo) -> [String; 6] {
+    let mut details = entry.details.to_string();
+    if let Some((index, _)) = details.char_indices().nth(DETAILS_CHARACTER_COUNT) {
+        details.replace_range(index.., "...");
+    }
+    [
+        shorten_time(&entry.time),
+        entry.user,
+        entry.action,
+        entry.site.unwrap_or("-".to_owned()),
+        entry.node,
+        details,
+    ]
+}
