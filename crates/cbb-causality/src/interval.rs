@@ -86,6 +86,8 @@ pub enum TimeBasis {
     Estimated,
     /// The robot's wall clock, within the site's error bound.
     WallClock,
+    /// The recorder's statement about an entry whose anchors are not in the evidence.
+    Attested,
 }
 
 impl TimeBasis {
@@ -95,6 +97,7 @@ impl TimeBasis {
             Self::Proven => "proven",
             Self::Estimated => "estimated",
             Self::WallClock => "wall_clock",
+            Self::Attested => "attested",
         }
     }
 }
@@ -115,7 +118,7 @@ impl EntryTime {
     pub fn without_wall_clock(&self) -> Interval {
         match self.basis {
             TimeBasis::WallClock => self.proven,
-            TimeBasis::Proven | TimeBasis::Estimated => self.interval,
+            TimeBasis::Proven | TimeBasis::Estimated | TimeBasis::Attested => self.interval,
         }
     }
 }

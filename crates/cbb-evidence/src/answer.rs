@@ -1,5 +1,7 @@
 //! The result of evaluating a selection: ordered events and coverage.
 
+use std::sync::OnceLock;
+
 use cbb_causality::{Dependency, DependencySource, Lane, sort_causally};
 
 use crate::citation::LaneTable;
@@ -24,6 +26,8 @@ pub struct Answer {
     /// The listed entries, in causal order.
     listed: Vec<EventId>,
     summary: AnswerSummary,
+    /// For each robot: whether a bundle holds it as excerpts. Computed at the first export.
+    pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
 }
 
 /// Authenticates `evidence` and answers its selection.
@@ -61,32 +65,34 @@ pub fn assemble(
         .map(|lane| list_dependencies(&robots, &table, lane))
         .collect();
     let order = sort_causally(&list_lanes(&robots, &dependencies));
-    let listed: Vec<EventId> = order
-        .nodes
-        .iter()
-        .copied()
-        .filter(|&id| listings.get(id) != Listing::Omitted)
-        .collect();
-    let event_count = listed
-        .iter()
-        .filter(|&&id| listings.get(id) == Listing::Result)
-        .count();
     let summary = AnswerSummary {
-        event_count,
-        context_count: listed.len() - event_count,
         is_order_confirmed: order.conflicts.is_empty(),
         ..AnswerSummary::new(&header, &robots)
     };
-    Ok(Answer {
+    let (loaded, listed, excerpted_robots) = (order.nodes, Vec::new(), OnceLock::new());
+    let mut answer = Answer {
         header,
         robots,
         table,
         listings,
         dependencies,
-        loaded: order.nodes,
+        loaded,
         listed,
         summary,
-    })
+        excerpted_robots,
+    };
+    for step in answer.check_path()? {
+        answer.listings.set(step, Listing::Result);
+    }
+    for &id in &answer.loaded {
+        match answer.listings.get(id) {
+            Listing::Omitted => continue,
+            Listing::Result => answer.summary.event_count += 1,
+            Listing::Context | Listing::OuterContext => answer.summary.context_count += 1,
+        }
+        answer.listed.push(id);
+    }
+    Ok(answer)
 }
 
 fn list_lanes<'a>(

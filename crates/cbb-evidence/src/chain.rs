@@ -168,9 +168,7 @@ impl Linker<'_> {
         let (branch, is_linked) = match current {
             Some(branch) => (branch, true),
             None => {
-                let previous_hash = row
-                    .checked_sub(1)
-                    .map_or(segment.previous_hash, |row| decoded.get_hashes()[row]);
+                let previous_hash = self.segments[location.segment as usize].get_previous_hash(row);
                 let predecessor = header
                     .sequence
                     .checked_sub(1)

@@ -109,6 +109,11 @@ impl LaneTable {
         self.first_lanes[robot_index] + branch_index as u32
     }
 
+    /// Returns the index of the robot that has `chain`.
+    pub fn find_robot(&self, chain: &ChainId) -> Option<usize> {
+        self.robots_by_chain.get(chain).map(|&index| index as usize)
+    }
+
     /// Looks up the target of `token`. A target that is not loaded is `Pending`.
     pub fn resolve<'a>(&self, robots: &'a [DecodedRobot], token: &'a Token) -> EventCitation<'a> {
         let Some(&robot_index) = self.robots_by_chain.get(&token.chain) else {

@@ -10,7 +10,7 @@ use crate::chain::Branch;
 use crate::{DecodedRobot, EvidenceError, EvidenceHeader, Incomplete};
 
 /// The outcome for a robot that the selection must account for.
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Coverage {
     /// Whether the robot is known to have been in the selected area.
     pub is_selected: bool,

@@ -39,6 +39,12 @@ pub enum EvidenceError {
     /// Presence seals show neither an absence nor a silence.
     #[error("presence seals of robot {robot:?} are invalid: {reason}")]
     InvalidPresence { robot: String, reason: &'static str },
+    /// Excerpts are malformed, or stand where sealed segments are needed.
+    #[error("excerpts of robot {robot:?} are invalid: {reason}")]
+    InvalidExcerpt { robot: String, reason: &'static str },
+    /// The entries do not form the stated hash path.
+    #[error("the order cannot be proven: {0}")]
+    InvalidPath(String),
     /// Two records have the same robot or the same chain.
     #[error("{0} is listed twice")]
     Duplicate(String),

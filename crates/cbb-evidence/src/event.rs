@@ -50,6 +50,10 @@ impl<'a> Event<'a> {
         self.segment.decoded.get_entry(self.row)
     }
 
+    pub(crate) fn get_segment_index(&self) -> u32 {
+        self.branch.locations[self.id.index as usize].segment
+    }
+
     /// The entry's id within its answer.
     pub fn id(&self) -> EventId {
         self.id

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
-use crate::{FindingRecord, RobotRecord, Selection, SiteRecord};
+use crate::{EntryReference, FindingRecord, Interval, RobotRecord, Selection, SiteRecord};
 
 /// Everything that is needed to answer one selection.
 #[derive(Clone, Debug)]
@@ -35,6 +35,8 @@ pub struct EvidenceHeader {
     pub is_fork_absence_confirmed: bool,
     /// The number of citation steps from the result for which targets were looked up.
     pub context_depth: u8,
+    /// For a proof of order in place of a selection: the steps of the hash path, the earliest first.
+    pub path: Vec<EntryReference>,
 }
 
 /// The evidence about one robot.
@@ -92,6 +94,8 @@ pub struct EvidenceSegment {
     pub class: StreamClass,
     /// Whether a quorum of replicas holds the segment.
     pub is_saved: bool,
+    /// For an excerpt, which is one context entry without a seal: its time, as the recorder states it.
+    pub attested_time: Option<Interval>,
 }
 
 impl EvidenceSegment {
@@ -104,6 +108,19 @@ impl EvidenceSegment {
             earlier_receipts: Vec::new(),
             class: summary.stream.class,
             is_saved,
+            attested_time: None,
+        }
+    }
+
+    pub(crate) fn new_excerpt(bytes: Bytes, time: Interval, is_saved: bool) -> Self {
+        let class = StreamClass::Sealed;
+        Self {
+            bytes,
+            received_at: i64::MAX,
+            earlier_receipts: Vec::new(),
+            class,
+            is_saved,
+            attested_time: Some(time),
         }
     }
 }

@@ -12,9 +12,11 @@ mod coverage;
 mod error;
 mod event;
 mod evidence;
+mod excerpt;
 mod executor;
 mod json;
 mod listing;
+mod path;
 mod payload;
 mod records;
 mod registry;
@@ -27,8 +29,9 @@ mod trust_root;
 
 pub use answer::{Answer, assemble, evaluate};
 pub use bundle::{
-    BundleWriter, Claims, ExportInfo, Manifest, Redaction, Roster, Section, VerifiedBundle,
-    encode_robot_section, verify_bundle, write_bundle,
+    BundleContents, BundleWriter, Claims, ExportInfo, LogRange, Manifest, RangeStatus, Redaction,
+    Report, Roster, RosterStatus, Section, Statement, VerifiedBundle, encode_robot_section,
+    read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
 pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind,
@@ -43,6 +46,7 @@ pub use evidence::{
 pub use executor::{Executor, Serial, Threads};
 pub use json::{EventWriter, format_time};
 pub use listing::list_missing_targets;
+pub use path::EntryReference;
 pub use payload::PayloadReader;
 pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotRecord, SiteRecord};
 pub use robot::{DecodedRobot, decode_robot};

@@ -94,7 +94,7 @@ impl Listings {
         self.lanes[id.lane as usize][id.index as usize]
     }
 
-    fn set(&mut self, id: EventId, listing: Listing) {
+    pub fn set(&mut self, id: EventId, listing: Listing) {
         self.lanes[id.lane as usize][id.index as usize] = listing;
     }
 }

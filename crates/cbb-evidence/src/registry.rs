@@ -35,6 +35,7 @@ impl EvidenceHeader {
             is_registry_confirmed: false,
             is_fork_absence_confirmed: false,
             context_depth: 1,
+            path: Vec::new(),
         }
     }
 }

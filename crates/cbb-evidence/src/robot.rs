@@ -96,13 +96,29 @@ impl DecodedRobot {
         header: &EvidenceHeader,
         segments: Vec<EvidenceSegment>,
     ) -> Result<(), EvidenceError> {
-        let decoder = SegmentDecoder {
+        let segments = self.create_decoder(header).decode_all(segments, &Serial)?;
+        self.segments.extend(segments);
+        self.relink(header)
+    }
+
+    pub(crate) fn create_decoder<'a>(&'a self, header: &'a EvidenceHeader) -> SegmentDecoder<'a> {
+        SegmentDecoder {
             header,
             record: &self.record,
             options: self.options,
-        };
-        self.segments.extend(decoder.decode_all(segments, &Serial)?);
-        self.relink(header)
+        }
+    }
+
+    /// Returns whether coverage or results depend on the robot's segments. Otherwise they give
+    /// only context, which the citing entries' hashes authenticate.
+    pub(crate) fn is_accountable(&self, header: &EvidenceHeader) -> bool {
+        (self.coverage.is_some() && self.presence_seals.is_empty())
+            || self
+                .indexes
+                .iter()
+                .any(|index| !index.with_subjects.is_empty())
+            || !header.path.is_empty()
+            || (self.is_selected() && !self.segments.is_empty())
     }
 
     /// Returns the registry's state for the robot.
@@ -147,11 +163,15 @@ impl DecodedRobot {
                 field: "branches",
                 limit: MAX_BRANCHES,
             })?;
-        estimate_branch_times(
-            &mut self.branches,
-            &self.segments,
-            &self.record.get_clock_policy(&header.site),
-        );
+        if self.has_excerpts() {
+            self.apply_attested_times()?;
+        } else {
+            estimate_branch_times(
+                &mut self.branches,
+                &self.segments,
+                &self.record.get_clock_policy(&header.site),
+            );
+        }
         self.apply_selection(header)
     }
 

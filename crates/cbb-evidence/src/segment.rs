@@ -5,11 +5,12 @@ use std::cell::RefCell;
 use cbb_crypto::{SignedMessage, verify_batch};
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    AnchorSummary, DecodedSegment, KeyId, PublicKey, Seal, Segment, StreamClass, decode_batch,
+    AnchorSummary, DecodedSegment, Hash, KeyId, PublicKey, Seal, Segment, StreamClass, decode_batch,
 };
 
 use crate::{
-    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, Receipt, RobotRecord,
+    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, Interval, Receipt,
+    RobotRecord,
 };
 
 /// A task decodes this many uncompressed bytes at once, so that its buffers stay in the L2 cache.
@@ -30,12 +31,56 @@ pub(crate) struct LoadedSegment {
     pub receipts: Vec<Receipt>,
     /// The anchor entries whose beacon a node of the fleet signed.
     pub anchors: Vec<AnchorSummary>,
+    /// Set for an excerpt.
+    pub attested_time: Option<Interval>,
 }
 
 impl LoadedSegment {
+    /// Returns the input that this segment was decoded from.
+    pub fn to_evidence(&self) -> EvidenceSegment {
+        let mut earlier_receipts = self.receipts.clone();
+        let received_at = earlier_receipts
+            .pop()
+            .map_or(i64::MAX, |receipt| receipt.received_at);
+        let Self {
+            class,
+            is_saved,
+            attested_time,
+            ..
+        } = *self;
+        EvidenceSegment {
+            bytes: self.segment.get_bytes().clone(),
+            received_at,
+            earlier_receipts,
+            class,
+            is_saved,
+            attested_time,
+        }
+    }
+
+    /// Returns the hash of the entry before the one at `row`.
+    #[inline]
+    pub fn get_previous_hash(&self, row: usize) -> Hash {
+        row.checked_sub(1)
+            .map_or(self.segment.previous_hash, |row| {
+                self.decoded.get_hashes()[row]
+            })
+    }
+
+    /// Returns whether the entry at `sequence`, which may be the one just before the segment, has `hash`.
+    pub fn commits_to(&self, sequence: u64, hash: Hash) -> bool {
+        let row = sequence
+            .saturating_add(1)
+            .checked_sub(self.segment.sequences.first);
+        row.is_some_and(|row| {
+            sequence <= self.segment.sequences.last && self.get_previous_hash(row as usize) == hash
+        })
+    }
+
     /// Returns the number of leading entries that a seal of this segment covers.
     pub fn get_sealed_count(&self) -> usize {
         match self.segment.seals.last() {
+            _ if self.attested_time.is_some() => self.decoded.get_entry_count(),
             Some(seal) if self.class != StreamClass::Unsealed => {
                 (seal.body.sequence - self.segment.sequences.first) as usize + 1
             }
@@ -115,6 +160,7 @@ impl SegmentDecoder<'_> {
             is_saved: input.is_saved,
             receipts,
             anchors: Vec::new(),
+            attested_time: input.attested_time,
         })
     }
 

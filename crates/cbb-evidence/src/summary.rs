@@ -73,6 +73,13 @@ pub(crate) fn serialize_time<S: Serializer>(time: &i64, serializer: S) -> Result
     serializer.serialize_str(&format_time(*time))
 }
 
+pub(crate) fn serialize_optional_time<S: Serializer>(
+    time: &Option<i64>,
+    serializer: S,
+) -> Result<S::Ok, S::Error> {
+    time.map(format_time).serialize(serializer)
+}
+
 impl AnswerSummary {
     /// Sets every field that does not depend on the order. `robots` are sorted by name.
     pub(crate) fn new(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Self {

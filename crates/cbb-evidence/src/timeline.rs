@@ -53,8 +53,7 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<A
         // leaves out every anchor entry.
         if let Some(seal) = loaded
             .segment
-            .seals
-            .last()
+            .get_final_seal()
             .filter(|_| loaded.class != StreamClass::Unsealed)
             && let Some(estimate) = seal.body.time_estimate
         {

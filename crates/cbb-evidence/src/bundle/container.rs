@@ -26,6 +26,8 @@ pub(super) enum SectionKind {
     LogProofs = 3,
     /// The signed manifest.
     Manifest = 4,
+    /// The excerpts of one robot.
+    Excerpts = 5,
 }
 
 /// One encoded section of a bundle.

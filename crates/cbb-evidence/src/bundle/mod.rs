@@ -1,15 +1,21 @@
 //! The bundle file: evidence in sections, and a signed manifest that lists their digests.
 
 mod container;
+mod log_alignment;
+mod log_junction;
 mod manifest;
 mod rebatch;
+mod report;
 mod robot_section;
 mod roster;
 mod verifier;
 mod writer;
 
 pub use container::Section;
+pub use log_alignment::LogRange;
+pub use log_junction::RangeStatus;
 pub use manifest::{Claims, ExportInfo, Manifest, Redaction};
-pub use roster::Roster;
-pub use verifier::{VerifiedBundle, verify_bundle};
-pub use writer::{BundleWriter, encode_robot_section, write_bundle};
+pub use report::{Report, Statement};
+pub use roster::{Roster, RosterStatus};
+pub use verifier::{BundleContents, VerifiedBundle, read_bundle, verify_bundle};
+pub use writer::{BundleWriter, encode_robot_section, write_bundle, write_unchecked_bundle};

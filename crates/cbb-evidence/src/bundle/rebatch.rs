@@ -202,6 +202,7 @@ impl GroupWriter {
             earlier_receipts,
             class: first.class,
             is_saved: first.is_saved,
+            attested_time: None,
         })
     }
 

@@ -9,12 +9,14 @@ use cbb_format::{FormatError, Seal, StreamClass};
 use serde::{Deserialize, Serialize};
 
 use super::container::{Section, SectionKind, read_compressed, write_compressed};
+use super::log_junction::get_class_code;
 use crate::{
-    DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Receipt, RobotEvidence,
+    Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Interval, Receipt, RobotEvidence,
     RobotRecord,
 };
 
 const SEGMENTS_FIELD: &str = "a segments section";
+const EXCERPTS_FIELD: &str = "an excerpts section";
 const REGISTRY_FIELD: &str = "the registry section";
 /// The classes, in the order of their codes.
 const CLASSES: [StreamClass; 3] = [
@@ -32,12 +34,7 @@ pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) 
     Section::new(SectionKind::Segments, capacity, |output| {
         output.put_varint(robot_index as u64);
         for segment in segments {
-            output.put_u8(
-                CLASSES
-                    .iter()
-                    .position(|&class| class == segment.class)
-                    .expect("every class has a code") as u8,
-            );
+            output.put_u8(get_class_code(segment.class));
             output.put_u8(segment.is_saved.into());
             output.put_i64_le(segment.received_at);
             output.put_varint(segment.earlier_receipts.len() as u64);
@@ -62,16 +59,7 @@ pub(super) fn decode_segments(
     robots: &mut [RobotEvidence],
 ) -> Result<(), FormatError> {
     let mut reader = Reader::new(SEGMENTS_FIELD, body);
-    let robot_index = reader.read_varint()?;
-    let robot = usize::try_from(robot_index)
-        .ok()
-        .and_then(|index| robots.get_mut(index));
-    let robot = robot.ok_or_else(|| {
-        FormatError::malformed(
-            SEGMENTS_FIELD,
-            format!("robot_index={robot_index} is out of range"),
-        )
-    })?;
+    let robot = read_robot(&mut reader, robots)?;
     while !reader.get_remaining().is_empty() {
         let code = reader.read_u8()?;
         let class = *CLASSES
@@ -96,9 +84,64 @@ pub(super) fn decode_segments(
             earlier_receipts,
             class,
             is_saved,
+            attested_time: None,
         });
     }
     Ok(())
+}
+
+/// Encodes the `excerpts` of the robot at `robot_index`. They are too small to compress singly.
+pub(super) fn encode_excerpts(robot_index: usize, excerpts: &[EvidenceSegment]) -> Section {
+    let mut content = Vec::new();
+    content.put_varint(robot_index as u64);
+    for excerpt in excerpts {
+        let time = excerpt.attested_time.unwrap_or(Interval::UNBOUNDED);
+        content.put_u8(excerpt.is_saved.into());
+        content.put_i64_le(time.earliest);
+        content.put_zigzag(time.latest.wrapping_sub(time.earliest));
+        content.put_varint(excerpt.bytes.len() as u64);
+        content.put_slice(&excerpt.bytes);
+    }
+    Section::new(SectionKind::Excerpts, 0, |output| {
+        write_compressed(&content, output)
+    })
+}
+
+/// Adds the excerpts in the `body` of an excerpts section to their robot.
+pub(super) fn decode_excerpts(
+    body: &[u8],
+    robots: &mut [RobotEvidence],
+) -> Result<(), FormatError> {
+    let content = Bytes::from(read_compressed(EXCERPTS_FIELD, body)?);
+    let mut reader = Reader::new(EXCERPTS_FIELD, &content);
+    let robot = read_robot(&mut reader, robots)?;
+    while !reader.get_remaining().is_empty() {
+        let (is_saved, earliest) = (reader.read_bool()?, reader.read_i64()?);
+        let time = Interval::new(earliest, earliest.wrapping_add(reader.read_zigzag()?));
+        let length = reader.read_count("excerpt length in bytes", MAX_SEGMENT_BYTES)?;
+        robot.segments.push(EvidenceSegment::new_excerpt(
+            content.slice_ref(reader.read_bytes(length)?),
+            time,
+            is_saved,
+        ));
+    }
+    Ok(())
+}
+
+fn read_robot<'a>(
+    reader: &mut Reader<'_>,
+    robots: &'a mut [RobotEvidence],
+) -> Result<&'a mut RobotEvidence, FormatError> {
+    let robot_index = reader.read_varint()?;
+    let robot = usize::try_from(robot_index)
+        .ok()
+        .and_then(|index| robots.get_mut(index));
+    robot.ok_or_else(|| {
+        FormatError::malformed(
+            "a section",
+            format!("robot_index={robot_index} is out of range"),
+        )
+    })
 }
 
 #[derive(Serialize, Deserialize)]
@@ -120,7 +163,7 @@ struct RobotDocument {
 }
 
 /// Encodes everything of the evidence except its segments.
-pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Section {
+pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[RobotEvidence]) -> Section {
     let encode_seal = |seal: &Seal| {
         let mut bytes = Vec::new();
         seal.write(&mut bytes);

@@ -6,9 +6,24 @@ use cbb_format::PublicKey;
 use cbb_tlog::LogProofs;
 
 use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
-use super::robot_section::{decode_registry, decode_segments};
-use super::{Claims, Manifest};
-use crate::{Answer, DecodeOptions, Executor, TrustRoot, VerifyError, evaluate};
+use super::log_junction::check_ranges;
+use super::robot_section::{decode_excerpts, decode_registry, decode_segments};
+use super::roster::check_rosters;
+use super::{Claims, Manifest, RangeStatus, RosterStatus};
+use crate::{Answer, DecodeOptions, Evidence, Executor, TrustRoot, VerifyError, evaluate};
+
+/// What a recorder signed. Nothing in it has been evaluated.
+#[derive(Clone, Debug)]
+pub struct BundleContents {
+    /// The robots' data and the registry's state.
+    pub evidence: Evidence,
+    /// The proofs from the transparency log.
+    pub log_proofs: LogProofs,
+    /// The recorder's statement.
+    pub manifest: Manifest,
+    /// The recorder key that signed the manifest.
+    pub signer: PublicKey,
+}
 
 /// An authentic bundle.
 #[derive(Clone, Debug)]
@@ -19,16 +34,19 @@ pub struct VerifiedBundle {
     pub manifest: Manifest,
     /// The recorder key that signed the manifest.
     pub signer: PublicKey,
+    /// When each range that the answer depends on was logged and witnessed.
+    pub ranges: Vec<RangeStatus>,
+    /// The logged roster, if the bundle has one that is recent enough.
+    pub roster: Option<RosterStatus>,
 }
 
-/// Verifies the bundle in `file`. Seals are checked whatever `options.verify_seals` is.
-pub fn verify_bundle(
-    file: Bytes,
+/// Checks the manifest's signature and the digests of the sections, and decodes the sections.
+pub fn read_bundle(
+    file: &Bytes,
     trust_root: &TrustRoot,
-    options: DecodeOptions,
     executor: &impl Executor,
-) -> Result<VerifiedBundle, VerifyError> {
-    let mut sections = split_sections(&file)?;
+) -> Result<BundleContents, VerifyError> {
+    let mut sections = split_sections(file)?;
     let (manifest, signer) =
         Manifest::verify(&pop_body(&mut sections, SectionKind::Manifest)?, trust_root)?;
     let digests = executor.map(sections.iter().collect(), |section| sha256(&[section]));
@@ -40,8 +58,7 @@ pub fn verify_bundle(
             .count();
         return Err(VerifyError::SectionMismatch { index });
     }
-
-    let _log_proofs = LogProofs::decode(&read_compressed(
+    let log_proofs = LogProofs::decode(&read_compressed(
         "the log proofs",
         &pop_body(&mut sections, SectionKind::LogProofs)?,
     )?)?;
@@ -53,11 +70,35 @@ pub fn verify_bundle(
         });
     }
     for section in &sections {
-        decode_segments(
-            &get_body(section, SectionKind::Segments)?,
-            &mut evidence.robots,
-        )?;
+        match get_body(section, SectionKind::Excerpts) {
+            Ok(body) => decode_excerpts(&body, &mut evidence.robots)?,
+            Err(_) => decode_segments(
+                &get_body(section, SectionKind::Segments)?,
+                &mut evidence.robots,
+            )?,
+        }
     }
+    Ok(BundleContents {
+        evidence,
+        log_proofs,
+        manifest,
+        signer,
+    })
+}
+
+/// Verifies the bundle in `file`. Seals are checked whatever `options.verify_seals` is.
+pub fn verify_bundle(
+    file: Bytes,
+    trust_root: &TrustRoot,
+    options: DecodeOptions,
+    executor: &impl Executor,
+) -> Result<VerifiedBundle, VerifyError> {
+    let BundleContents {
+        evidence,
+        log_proofs,
+        manifest,
+        signer,
+    } = read_bundle(&file, trust_root, executor)?;
     let answer = evaluate(
         evidence,
         DecodeOptions {
@@ -66,6 +107,7 @@ pub fn verify_bundle(
         },
         executor,
     )?;
+    answer.check_excerpts()?;
     manifest.claims.check(&Claims::new(answer.get_summary()))?;
     let redaction = &manifest.export.redaction;
     if let Some(event) = answer.events().find(|event| {
@@ -76,9 +118,50 @@ pub fn verify_bundle(
             sequence: event.sequence(),
         });
     }
-    Ok(VerifiedBundle {
+
+    let log = log_proofs.verify(&trust_root.log)?;
+    let ranges = check_ranges(&answer, &log.ranges)?;
+    // A roster from before the end of the window lacks the robots that came later. If the window
+    // had not ended at export, the roster must at least be as recent as the data.
+    let last_receipt = ranges.iter().filter_map(|range| range.received_at).max();
+    let roster_time = answer
+        .header
+        .selection
+        .to
+        .min(last_receipt.unwrap_or(manifest.export.exported_at));
+    let roster = check_rosters(&answer, &log.rosters, roster_time)?;
+    let bundle = VerifiedBundle {
         answer,
         manifest,
         signer,
-    })
+        ranges,
+        roster,
+    };
+    bundle.check_witness_threshold(trust_root.log.witness_threshold)?;
+    Ok(bundle)
+}
+
+impl VerifiedBundle {
+    /// With a threshold, nothing may be unwitnessed: a forger would otherwise just drop the proofs.
+    fn check_witness_threshold(&self, threshold: usize) -> Result<(), VerifyError> {
+        let has_roster = !self.answer.header.path.is_empty()
+            || self
+                .roster
+                .as_ref()
+                .is_some_and(|roster| roster.witnessed_before.is_some());
+        let subject = match self
+            .ranges
+            .iter()
+            .find(|range| range.witnessed_before.is_none())
+        {
+            _ if threshold == 0 => return Ok(()),
+            Some(range) => format!(
+                "range {} to {} of robot {:?}",
+                range.first_sequence, range.last_sequence, range.robot
+            ),
+            None if has_roster => return Ok(()),
+            None => "the list of the site's robots at the end of the window".to_owned(),
+        };
+        Err(VerifyError::Unwitnessed { subject, threshold })
+    }
 }

@@ -6,9 +6,9 @@ use cbb_tlog::LogProofs;
 
 use super::container::{Section, SectionKind, get_preamble, write_compressed};
 use super::rebatch::rebatch_segments;
-use super::robot_section::{encode_registry, encode_segments};
-use super::{Claims, ExportInfo, Manifest, Redaction};
-use crate::{Answer, EvidenceError, Executor};
+use super::robot_section::{encode_excerpts, encode_registry, encode_segments};
+use super::{BundleContents, Claims, ExportInfo, Manifest, Redaction};
+use crate::{Answer, EvidenceError, EvidenceSegment, Executor, RobotEvidence};
 
 /// Encodes the segments of the robot at `robot_index` of [`Answer::get_robots`], if it has any.
 ///
@@ -18,13 +18,28 @@ pub fn encode_robot_section(
     robot_index: usize,
     redaction: &Redaction,
 ) -> Result<Option<Section>, EvidenceError> {
-    let segments = rebatch_segments(answer, robot_index, redaction).map_err(|cause| {
-        EvidenceError::InvalidSegment {
-            robot: answer.robots[robot_index].record.name.clone(),
-            cause,
-        }
+    let is_excerpted = answer
+        .excerpted_robots
+        .get_or_init(|| answer.choose_excerpted_robots())[robot_index];
+    let segments = if is_excerpted {
+        answer.extract_excerpts(robot_index, redaction)
+    } else {
+        rebatch_segments(answer, robot_index, redaction)
+    };
+    let segments = segments.map_err(|cause| EvidenceError::InvalidSegment {
+        robot: answer.robots[robot_index].record.name.clone(),
+        cause,
     })?;
-    Ok((!segments.is_empty()).then(|| encode_segments(robot_index, &segments)))
+    Ok(encode_section(robot_index, &segments))
+}
+
+fn encode_section(robot_index: usize, segments: &[EvidenceSegment]) -> Option<Section> {
+    let encode = if segments.first()?.attested_time.is_some() {
+        encode_excerpts
+    } else {
+        encode_segments
+    };
+    Some(encode(robot_index, segments))
 }
 
 /// Produces a bundle in pieces: [`start`](Self::start), [`add`](Self::add) for each robot's
@@ -60,7 +75,14 @@ impl BundleWriter {
         log_proofs: &LogProofs,
         key: &SigningKey,
     ) -> Bytes {
-        let registry = encode_registry(&answer.header, &answer.robots);
+        let robots = answer.robots.iter().map(|robot| RobotEvidence {
+            presence_seals: robot.presence_seals.clone(),
+            is_continuous: robot.is_continuous,
+            is_available: robot.is_available,
+            findings: robot.findings.clone(),
+            ..RobotEvidence::new(robot.record.clone())
+        });
+        let registry = encode_registry(&answer.header, &robots.collect::<Vec<_>>());
         self.finish_with_claims(
             registry,
             Claims::new(answer.get_summary()),
@@ -114,4 +136,32 @@ pub fn write_bundle(
     );
     pieces.push(writer.finish(answer, export, log_proofs, key));
     Ok(pieces.concat())
+}
+
+/// Signs `contents` as they are, without evaluating them. This is what a forger who holds the
+/// recorder's `key` can do, so it serves to test verifiers.
+pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Vec<u8> {
+    let BundleContents {
+        evidence,
+        log_proofs,
+        manifest,
+        ..
+    } = contents;
+    let mut writer = BundleWriter::new();
+    let mut pieces = vec![writer.start()];
+    let sections = evidence
+        .robots
+        .iter()
+        .enumerate()
+        .filter_map(|(index, robot)| encode_section(index, &robot.segments));
+    pieces.extend(sections.map(|section| writer.add(section)));
+    let registry = encode_registry(&evidence.header, &evidence.robots);
+    pieces.push(writer.finish_with_claims(
+        registry,
+        manifest.claims.clone(),
+        manifest.export.clone(),
+        log_proofs,
+        key,
+    ));
+    pieces.concat()
 }

@@ -14,6 +14,7 @@ mod robot;
 mod site;
 mod token;
 mod trust_root;
+mod verify;
 
 use crate::context::Context;
 use crate::exit::CommandResult;
@@ -27,6 +28,7 @@ pub enum Command {
     Robot(robot::Arguments),
     Agent(agent::Arguments),
     Bridge(bridge::Arguments),
+    Verify(verify::Arguments),
     Findings(findings::Arguments),
     TrustRoot(trust_root::Arguments),
     Init(bootstrap::InitArguments),
@@ -67,6 +69,7 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Agent(arguments) => agent::run(arguments).await,
         Command::Bridge(arguments) => bridge::run(arguments).await,
         Command::Robot(arguments) => robot::run(arguments, context).await,
+        Command::Verify(arguments) => verify::run(arguments, context).await,
         Command::Findings(arguments) => findings::run(arguments, context).await,
         Command::TrustRoot(arguments) => trust_root::run(arguments, context).await,
         Command::Init(arguments) => bootstrap::run_init(arguments, context).await,

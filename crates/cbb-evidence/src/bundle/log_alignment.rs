@@ -1,0 +1,209 @@
+//! Prepares a robot's evidence for export with proofs from the transparency log.
+//!
+//! A leaf commits to the hash and the seal at its end, so each run must end where a leaf ends.
+//! The exporter asks the log for [`DecodedRobot::list_log_ranges`], fetches
+//! [`DecodedRobot::list_leaf_remainders`], and then calls [`DecodedRobot::align_with_log`].
+
+use cbb_format::{
+    ChainId, Compression, DecodedSegment, FormatError, Seal, SegmentBuilder, SequenceRange,
+    StreamClass,
+};
+use cbb_tlog::RangeLeaf;
+
+use super::log_junction::{Run, get_class_code, get_leaf_sequences};
+use crate::segment::LoadedSegment;
+use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, Interval};
+
+/// Entries of one stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogRange {
+    /// The stream's chain.
+    pub chain: ChainId,
+    /// The stream's class.
+    pub class: StreamClass,
+    /// The entries.
+    pub sequences: SequenceRange,
+    /// The span of their receipt times; unbounded for a presence seal.
+    pub received: Interval,
+}
+
+impl DecodedRobot {
+    /// Returns the ranges for which a bundle needs proofs: its runs, and its presence seals.
+    pub fn list_log_ranges(&self, header: &EvidenceHeader) -> Vec<LogRange> {
+        let seals = self.presence_seals.iter().map(|seal| LogRange {
+            chain: seal.body.chain,
+            class: StreamClass::Sealed,
+            sequences: SequenceRange::new(seal.body.sequence, seal.body.sequence),
+            received: Interval::UNBOUNDED,
+        });
+        let runs = if self.is_accountable(header) {
+            Run::list(&self.segments)
+        } else {
+            Vec::new()
+        };
+        let runs = runs.iter().map(|run| {
+            let times = || {
+                run.iter()
+                    .flat_map(|loaded| &loaded.receipts)
+                    .map(|receipt| receipt.received_at)
+            };
+            let received = Interval::new(
+                times().min().unwrap_or(i64::MIN),
+                times().max().unwrap_or(i64::MAX),
+            );
+            LogRange {
+                chain: run.chain,
+                class: run.class,
+                sequences: run.sequences,
+                received,
+            }
+        });
+        seals.chain(runs).collect()
+    }
+
+    /// Returns the entries between the end of each run and the end of the leaf that it ends in.
+    pub fn list_leaf_remainders(
+        &self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+    ) -> Vec<LogRange> {
+        let runs = self
+            .list_log_ranges(header)
+            .into_iter()
+            .skip(self.presence_seals.len());
+        runs.filter_map(|run| {
+            let leaf_end = find_leaf_end(leaves, run.chain, run.class, run.sequences.last)?;
+            (leaf_end > run.sequences.last).then(|| LogRange {
+                sequences: SequenceRange::new(run.sequences.last + 1, leaf_end),
+                ..run
+            })
+        })
+        .collect()
+    }
+
+    /// Returns the sequence of the seal that should replace the last presence seal, if that one is
+    /// inside a leaf. The other presence seals end a stay or precede a hole, so they end leaves.
+    pub fn find_presence_leaf_end(&self, leaves: &[RangeLeaf]) -> Option<u64> {
+        let last = &self.presence_seals.last()?.body;
+        find_leaf_end(leaves, last.chain, StreamClass::Sealed, last.sequence)
+            .filter(|&end| end > last.sequence)
+    }
+
+    /// Replaces the last presence seal with a later `seal`, if that gives the same coverage.
+    /// Returns whether it did.
+    pub fn replace_last_presence_seal(&mut self, header: &EvidenceHeader, seal: Seal) -> bool {
+        let Some(last) = self.presence_seals.last_mut() else {
+            return false;
+        };
+        let replaced = std::mem::replace(last, seal);
+        match crate::coverage::assess_coverage(self, header) {
+            Ok(coverage) if coverage == self.coverage => true,
+            _ => {
+                self.presence_seals.pop();
+                self.presence_seals.push(replaced);
+                false
+            }
+        }
+    }
+
+    /// Adds the `remainders`, cut at the end of their leaves, and raises each receipt that is
+    /// earlier than the logged one. Replicas can hold different receipts of a resent segment.
+    pub fn align_with_log(
+        &mut self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+        remainders: Vec<EvidenceSegment>,
+    ) -> Result<(), EvidenceError> {
+        let missing = self.list_leaf_remainders(header, leaves);
+        let decoded = self
+            .create_decoder(header)
+            .decode_all(remainders, &crate::Serial)?;
+        let mut cut = Vec::new();
+        for loaded in decoded {
+            let (chain, sequences) = (loaded.segment.chain, loaded.segment.sequences);
+            let is_needed = |range: &&LogRange| {
+                (range.chain, range.class) == (chain, loaded.class)
+                    && range.sequences.intersect(&sequences).is_some()
+            };
+            match missing
+                .iter()
+                .filter(is_needed)
+                .map(|range| range.sequences.last)
+                .max()
+            {
+                Some(leaf_end) if leaf_end < sequences.last => {
+                    let result = truncate_segment(&loaded, leaf_end);
+                    cut.push(result.map_err(|cause| EvidenceError::InvalidSegment {
+                        robot: self.record.name.clone(),
+                        cause,
+                    })?);
+                }
+                Some(_) => self.segments.push(loaded),
+                None => {}
+            }
+        }
+        let cut = self
+            .create_decoder(header)
+            .decode_all(cut, &crate::Serial)?;
+        self.segments.extend(cut);
+        for loaded in &mut self.segments {
+            let stream = (loaded.segment.chain.0, get_class_code(loaded.class));
+            for receipt in &mut loaded.receipts {
+                let covering = leaves.iter().filter(|leaf| {
+                    get_leaf_sequences(leaf).contains(receipt.sequence)
+                        && (leaf.chain, leaf.class) == stream
+                });
+                receipt.received_at = covering
+                    .map(|leaf| leaf.first_received_ns)
+                    .fold(receipt.received_at, i64::max);
+            }
+        }
+        self.relink(header)
+    }
+}
+
+/// Returns the nearest end of a leaf that contains `sequence`.
+fn find_leaf_end(
+    leaves: &[RangeLeaf],
+    chain: ChainId,
+    class: StreamClass,
+    sequence: u64,
+) -> Option<u64> {
+    let stream = (chain.0, get_class_code(class));
+    let covering = leaves.iter().filter(|leaf| {
+        get_leaf_sequences(leaf).contains(sequence) && (leaf.chain, leaf.class) == stream
+    });
+    covering.map(|leaf| leaf.last_sequence).min()
+}
+
+/// Returns the entries of `loaded` up to `last_sequence`. Archived segments span several leaves.
+fn truncate_segment(
+    loaded: &LoadedSegment,
+    last_sequence: u64,
+) -> Result<EvidenceSegment, FormatError> {
+    let segment = &loaded.segment;
+    let mut decoded = DecodedSegment::default();
+    decoded.decode_unverified(segment)?;
+    let mut builder = SegmentBuilder::new(
+        segment.chain,
+        segment.sequences.first,
+        segment.previous_hash,
+    );
+    decoded
+        .iter_entries()
+        .take_while(|entry| entry.header.sequence <= last_sequence)
+        .for_each(|entry| builder.push_entry(&entry));
+    segment
+        .seals
+        .iter()
+        .take_while(|seal| seal.body.sequence <= last_sequence)
+        .for_each(|seal| builder.push_seal(seal));
+    let mut truncated = EvidenceSegment {
+        bytes: builder.finish(Compression::default()),
+        ..loaded.to_evidence()
+    };
+    truncated
+        .earlier_receipts
+        .retain(|receipt| receipt.sequence < last_sequence);
+    Ok(truncated)
+}

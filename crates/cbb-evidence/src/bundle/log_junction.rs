@@ -1,0 +1,322 @@
+//! Checks the junction of the chains and the transparency log: that the leaves which the proofs
+//! authenticate commit to the very entries, seals and receipts that the answer depends on.
+
+use std::collections::BTreeMap;
+
+use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
+use cbb_tlog::{LoggedRange, RangeLeaf};
+use serde::Serialize;
+
+use crate::segment::LoadedSegment;
+use crate::summary::serialize_optional_time;
+use crate::{Answer, DecodedRobot, Reason, VerifyError};
+
+/// When a run of hash-linked entries, or one presence seal, entered the transparency log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RangeStatus {
+    /// The robot's name.
+    pub robot: String,
+    /// The chain.
+    pub chain: ChainId,
+    /// The first entry.
+    pub first_sequence: u64,
+    /// The last entry.
+    pub last_sequence: u64,
+    /// Whether a signed checkpoint commits to the entries, their last seal and their receipts.
+    #[serde(rename = "logged")]
+    pub is_logged: bool,
+    /// When the recorder received the last of the entries, according to the log.
+    #[serde(serialize_with = "serialize_optional_time")]
+    pub received_at: Option<i64>,
+    /// The time by which enough trusted witnesses had cosigned all of it.
+    #[serde(serialize_with = "serialize_optional_time")]
+    pub witnessed_before: Option<i64>,
+    /// The time by which a trusted RFC 3161 authority had timestamped all of it.
+    #[serde(serialize_with = "serialize_optional_time")]
+    pub timestamped_before: Option<i64>,
+}
+
+/// Returns the code of `class` in leaves and in segments sections.
+pub(super) fn get_class_code(class: StreamClass) -> u8 {
+    match class {
+        StreamClass::Sealed => 0,
+        StreamClass::AfterRevocation => 1,
+        StreamClass::Unsealed => 2,
+    }
+}
+
+/// Returns whether `leaf` ends with `seal`.
+pub(super) fn is_seal_logged(leaf: &RangeLeaf, seal: &Seal) -> bool {
+    (leaf.last_sequence, leaf.last_hash) == (seal.body.sequence, seal.body.hash.0)
+        && leaf.seal_digest == cbb_crypto::sha256(&[&seal.get_signed_message()]).0
+}
+
+pub(super) fn get_leaf_sequences(leaf: &RangeLeaf) -> SequenceRange {
+    SequenceRange::new(leaf.first_sequence, leaf.last_sequence)
+}
+
+/// Consecutive segments of one chain and class, each of which continues or overlaps an earlier one.
+pub(super) struct Run<'a> {
+    pub chain: ChainId,
+    pub class: StreamClass,
+    pub sequences: SequenceRange,
+    /// Indexes into `all_segments`, in ascending order of last sequence.
+    pub indexes: Vec<usize>,
+    all_segments: &'a [LoadedSegment],
+}
+
+impl<'a> Run<'a> {
+    /// Groups `segments` so that the last hash of each run commits to all of the run's entries.
+    pub fn list(segments: &'a [LoadedSegment]) -> Vec<Self> {
+        let mut indexes: Vec<usize> = (0..segments.len()).collect();
+        indexes.sort_by_key(|&index| {
+            (
+                segments[index].segment.chain,
+                segments[index].class,
+                segments[index].segment.sequences.last,
+            )
+        });
+        let mut runs: Vec<Self> = Vec::new();
+        for index in indexes.into_iter().rev() {
+            let LoadedSegment {
+                segment,
+                decoded,
+                class,
+                ..
+            } = &segments[index];
+            let last_hash = decoded.get_range().last_hash;
+            let same_stream = runs
+                .iter_mut()
+                .rev()
+                .take_while(|run| (run.chain, run.class) == (segment.chain, *class));
+            let mut successors =
+                same_stream.filter(|run| run.sequences.first <= segment.sequences.last + 1);
+            match successors.find(|run| {
+                run.iter()
+                    .rev()
+                    .any(|later| later.commits_to(segment.sequences.last, last_hash))
+            }) {
+                Some(run) => {
+                    run.sequences.first = run.sequences.first.min(segment.sequences.first);
+                    run.indexes.push(index);
+                }
+                None => runs.push(Self {
+                    chain: segment.chain,
+                    class: *class,
+                    sequences: segment.sequences,
+                    indexes: vec![index],
+                    all_segments: segments,
+                }),
+            }
+        }
+        runs.iter_mut().for_each(|run| run.indexes.reverse());
+        runs.reverse();
+        runs
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &'a LoadedSegment> {
+        self.indexes.iter().map(|&index| &self.all_segments[index])
+    }
+
+    /// Returns whether the last entry of `leaf` is an entry of this run.
+    pub fn is_matched_by(&self, leaf: &RangeLeaf) -> bool {
+        (leaf.chain, leaf.class) == (self.chain.0, get_class_code(self.class))
+            && self.sequences.contains(leaf.last_sequence)
+            && self
+                .iter()
+                .any(|loaded| loaded.commits_to(leaf.last_sequence, Hash(leaf.last_hash)))
+    }
+}
+
+/// Returns the status of every range that the answer depends on.
+pub(super) fn check_ranges(
+    answer: &Answer,
+    logged: &[LoggedRange],
+) -> Result<Vec<RangeStatus>, VerifyError> {
+    let mut by_robot: BTreeMap<usize, Vec<&LoggedRange>> = BTreeMap::new();
+    for range in logged {
+        let chain = ChainId(range.leaf.chain);
+        let robot_index = answer.table.find_robot(&chain);
+        let robot_index = robot_index.ok_or_else(|| {
+            VerifyError::LogMismatch(format!(
+                "a proof is for chain {chain}, which the bundle lacks"
+            ))
+        })?;
+        by_robot.entry(robot_index).or_default().push(range);
+    }
+    let mut statuses = Vec::new();
+    for (robot_index, robot) in answer.robots.iter().enumerate() {
+        let logged = by_robot.remove(&robot_index).unwrap_or_default();
+        logged
+            .iter()
+            .try_for_each(|range| check_leaf(robot, &range.leaf))?;
+        for seal in &robot.presence_seals {
+            let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
+            let at_seal = logged
+                .iter()
+                .filter(|range| (range.leaf.chain, range.leaf.class) == (seal.body.chain.0, 0));
+            let at_seal: Vec<_> = at_seal
+                .filter(|range| range.leaf.last_sequence == sequences.last)
+                .copied()
+                .collect();
+            statuses.push(create_status(
+                robot,
+                seal.body.chain,
+                sequences,
+                &select_by_seal(robot, at_seal, seal)?,
+            ));
+        }
+        if robot.is_accountable(&answer.header) {
+            for run in Run::list(&robot.segments) {
+                statuses.push(check_run(robot, &run, &logged)?);
+            }
+        }
+    }
+    Ok(statuses)
+}
+
+/// Rejects a leaf that is about other entries than the bundle's, or that contradicts them.
+fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError> {
+    let (chain, name) = (ChainId(leaf.chain), &robot.record.name);
+    let (first, last) = (leaf.first_sequence, leaf.last_sequence);
+    let segments = || {
+        robot
+            .segments
+            .iter()
+            .filter(|loaded| loaded.segment.chain == chain)
+    };
+    let seals = || {
+        robot
+            .presence_seals
+            .iter()
+            .map(|seal| &seal.body)
+            .filter(|seal| seal.chain == chain)
+    };
+    let is_relevant = segments().any(|loaded| {
+        loaded
+            .segment
+            .sequences
+            .intersect(&get_leaf_sequences(leaf))
+            .is_some()
+    }) || seals().any(|seal| get_leaf_sequences(leaf).contains(seal.sequence));
+    if !is_relevant {
+        return Err(VerifyError::LogMismatch(format!(
+            "a proof is for entries {first} to {last} of robot {name:?}, which the bundle lacks"
+        )));
+    }
+    let at_end = || segments().filter(|loaded| loaded.segment.sequences.contains(last));
+    let has_entry = at_end().next().is_some() || seals().any(|seal| seal.sequence == last);
+    let is_equal = at_end().any(|loaded| loaded.commits_to(last, Hash(leaf.last_hash)))
+        || seals().any(|seal| (seal.sequence, seal.hash.0) == (last, leaf.last_hash));
+    let is_forked = robot
+        .record
+        .defects
+        .iter()
+        .any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
+    if has_entry && !is_equal && !is_forked && leaf.class == 0 {
+        return Err(VerifyError::LogMismatch(format!(
+            "entry {last} of robot {name:?} was logged with another hash, so its history was rewritten"
+        )));
+    }
+    Ok(())
+}
+
+fn check_run(
+    robot: &DecodedRobot,
+    run: &Run<'_>,
+    logged: &[&LoggedRange],
+) -> Result<RangeStatus, VerifyError> {
+    let matched: Vec<&LoggedRange> = logged
+        .iter()
+        .filter(|range| run.is_matched_by(&range.leaf))
+        .copied()
+        .collect();
+    let mut at_end: Vec<_> = matched
+        .iter()
+        .filter(|range| range.leaf.last_sequence == run.sequences.last)
+        .copied()
+        .collect();
+    let mut groups = Vec::new();
+    for loaded in run.iter() {
+        if let Some(seal) = loaded
+            .segment
+            .get_final_seal()
+            .filter(|seal| seal.body.sequence == run.sequences.last)
+        {
+            at_end = select_by_seal(robot, at_end, seal)?;
+        }
+        for receipt in &loaded.receipts {
+            let covering = || {
+                matched
+                    .iter()
+                    .filter(|range| get_leaf_sequences(&range.leaf).contains(receipt.sequence))
+            };
+            let agreeing: Vec<_> = covering()
+                .filter(|range| range.leaf.first_received_ns <= receipt.received_at)
+                .copied()
+                .collect();
+            if agreeing.is_empty() && covering().next().is_some() {
+                let (sequence, name) = (receipt.sequence, &robot.record.name);
+                return Err(VerifyError::LogMismatch(format!(
+                    "entry {sequence} of robot {name:?} was received later than the bundle states"
+                )));
+            }
+            if groups.last() != Some(&agreeing) {
+                groups.push(agreeing);
+            }
+        }
+    }
+    let mut status = create_status(robot, run.chain, run.sequences, &at_end);
+    for group in groups {
+        let part = create_status(robot, run.chain, run.sequences, &group);
+        let get_later = |left: Option<i64>, right: Option<i64>| Some(left?.max(right?));
+        status.is_logged &= part.is_logged;
+        status.witnessed_before = get_later(status.witnessed_before, part.witnessed_before);
+        status.timestamped_before = get_later(status.timestamped_before, part.timestamped_before);
+    }
+    Ok(status)
+}
+
+/// Keeps the `ranges`, which all end at the entry of `seal`, that were logged with that very seal.
+fn select_by_seal<'a>(
+    robot: &DecodedRobot,
+    mut ranges: Vec<&'a LoggedRange>,
+    seal: &Seal,
+) -> Result<Vec<&'a LoggedRange>, VerifyError> {
+    let was_logged = !ranges.is_empty();
+    ranges.retain(|range| is_seal_logged(&range.leaf, seal));
+    if was_logged && ranges.is_empty() {
+        let (sequence, name) = (seal.body.sequence, &robot.record.name);
+        return Err(VerifyError::LogMismatch(format!(
+            "the seal at entry {sequence} of robot {name:?} is not the one that was logged"
+        )));
+    }
+    Ok(ranges)
+}
+
+/// Describes something that any one of `alternatives` proves.
+fn create_status(
+    robot: &DecodedRobot,
+    chain: ChainId,
+    sequences: SequenceRange,
+    alternatives: &[&LoggedRange],
+) -> RangeStatus {
+    let get_earliest = |get_time: fn(&LoggedRange) -> Option<i64>| {
+        alternatives
+            .iter()
+            .filter_map(|range| get_time(range))
+            .min()
+    };
+    RangeStatus {
+        robot: robot.record.name.clone(),
+        chain,
+        first_sequence: sequences.first,
+        last_sequence: sequences.last,
+        is_logged: !alternatives.is_empty(),
+        received_at: get_earliest(|range| {
+            Some(range.leaf.last_received_ns).filter(|&time| time != i64::MAX)
+        }),
+        witnessed_before: get_earliest(|range| range.attestation.witnessed_before_ns),
+        timestamped_before: get_earliest(|range| range.attestation.timestamped_before_ns),
+    }
+}

@@ -1,0 +1,369 @@
+//! What an authentic bundle proves, what the recorder only attests, and what is missing.
+
+use serde::Serialize;
+
+use super::{RangeStatus, RosterStatus, VerifiedBundle};
+use crate::{CitationStatus, Event, Reason, TimeBasis, format_time};
+
+/// A range that witnesses first saw this long after its receipt is reported as late.
+const LATE_WITNESS_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
+/// The number of robots that one statement names.
+const MAX_NAMED_ROBOTS: usize = 5;
+
+/// One fact about a bundle.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct Statement {
+    /// A stable name for programs.
+    pub code: &'static str,
+    /// The fact in plain words.
+    pub text: String,
+}
+
+/// The conclusions from a [`VerifiedBundle`].
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize)]
+pub struct Report {
+    /// What follows from hashes and signatures.
+    pub proven: Vec<Statement>,
+    /// What only the recorder's signature supports.
+    pub attested: Vec<Statement>,
+    /// What the operator could have rewritten, given the robots' keys.
+    pub unwitnessed: Vec<Statement>,
+    /// What the bundle does not hold.
+    pub missing: Vec<Statement>,
+}
+
+impl VerifiedBundle {
+    /// Draws the conclusions.
+    pub fn create_report(&self) -> Report {
+        let mut report = Report::default();
+        report.describe_events(self);
+        if self.answer.get_header().path.is_empty() {
+            report.describe_coverage(self);
+            report.describe_roster(self.roster.as_ref());
+        }
+        report.describe_ranges(&self.ranges);
+        report
+    }
+}
+
+fn add(statements: &mut Vec<Statement>, code: &'static str, text: String) {
+    statements.push(Statement { code, text });
+}
+
+/// Adds "`text`: `count`." unless `count` is 0.
+fn add_count(statements: &mut Vec<Statement>, code: &'static str, text: &str, count: usize) {
+    if count > 0 {
+        add(statements, code, format!("{text}: {count}."));
+    }
+}
+
+fn format_count(count: usize, noun: &str) -> String {
+    format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
+}
+
+/// Names the first few robots of `ranges`, which are sorted by robot.
+fn name_robots(ranges: &[&RangeStatus]) -> String {
+    let mut names: Vec<&str> = ranges.iter().map(|range| range.robot.as_str()).collect();
+    names.dedup();
+    let shown = names[..names.len().min(MAX_NAMED_ROBOTS)].join(", ");
+    match names.len().saturating_sub(MAX_NAMED_ROBOTS) {
+        0 => shown,
+        other_count => format!("{shown} and {other_count} more"),
+    }
+}
+
+/// Counts over the listed events.
+#[derive(Default)]
+struct EventCounts {
+    unsealed: usize,
+    after_revocation: usize,
+    unsaved: usize,
+    redacted: usize,
+    observed: usize,
+    wall_clock: usize,
+    excerpts: usize,
+    resolved: usize,
+    pending: usize,
+    lost: usize,
+    mismatched: usize,
+}
+
+impl EventCounts {
+    fn add_event(mut self, event: Event<'_>) -> Self {
+        self.unsealed += usize::from(event.is_unsealed());
+        self.after_revocation += usize::from(event.is_after_revocation());
+        self.unsaved += usize::from(!event.is_saved());
+        self.redacted += usize::from(event.is_redacted());
+        self.observed += usize::from(event.header().flags.observed);
+        self.wall_clock += usize::from(event.time_basis() == TimeBasis::WallClock);
+        self.excerpts += usize::from(event.time_basis() == TimeBasis::Attested);
+        for citation in event.citations() {
+            match citation.status {
+                CitationStatus::Resolved => self.resolved += 1,
+                CitationStatus::Pending => self.pending += 1,
+                CitationStatus::LostTail => self.lost += 1,
+                CitationStatus::Mismatch => self.mismatched += 1,
+                CitationStatus::Unchecked => {}
+            }
+        }
+        self
+    }
+}
+
+impl Report {
+    fn describe_events(&mut self, bundle: &VerifiedBundle) {
+        let answer = &bundle.answer;
+        let counts = answer
+            .events()
+            .fold(EventCounts::default(), EventCounts::add_event);
+        let signed_count = answer.len() - counts.unsealed - counts.excerpts;
+        add(
+            &mut self.proven,
+            "unaltered",
+            "No byte of the bundle has changed since the recorder signed it.".to_owned(),
+        );
+        add_count(
+            &mut self.proven,
+            "signed_events",
+            "Events that are exactly as their robots signed them, in each robot's own order",
+            signed_count,
+        );
+        add_count(
+            &mut self.proven,
+            "resolved_citations",
+            "Citations that prove by hash that one event came after another",
+            counts.resolved,
+        );
+        if let (Some(first), Some(last)) = (answer.events().next(), answer.events().next_back())
+            && !answer.get_header().path.is_empty()
+        {
+            let [first, last] = [first, last].map(|event| {
+                format!(
+                    "{}:{} ({})",
+                    event.robot(),
+                    event.sequence(),
+                    event.event_type()
+                )
+            });
+            add(
+                &mut self.proven,
+                "path",
+                format!(
+                    "{first} happened before {last}, by a hash path of {}.",
+                    format_count(answer.len(), "event")
+                ),
+            );
+        }
+
+        let attested = &mut self.attested;
+        add(attested, "time", "Times rest on the recorder's clocks, and between anchors on the robots' monotonic clocks. Only hashes prove order.".to_owned());
+        add_count(
+            attested,
+            "wall_clock",
+            "Events whose time rests on the robot's own wall clock, because their boot has no anchor",
+            counts.wall_clock,
+        );
+        add_count(
+            attested,
+            "excerpts",
+            "Context events that the citing event's hash authenticates, but whose time the recorder states",
+            counts.excerpts,
+        );
+        add_count(
+            attested,
+            "unsealed",
+            "Events that were salvaged without the robot's signature",
+            counts.unsealed,
+        );
+        add_count(
+            attested,
+            "after_revocation",
+            "Events that were signed with a revoked key",
+            counts.after_revocation,
+        );
+        add_count(
+            attested,
+            "unsaved",
+            "Events that only one replica held at export",
+            counts.unsaved,
+        );
+        add_count(
+            attested,
+            "observed",
+            "Events that a bridge observed and signed in place of their sender",
+            counts.observed,
+        );
+
+        let missing = &mut self.missing;
+        add_count(
+            missing,
+            "redacted",
+            "Payloads that the exporter withheld",
+            counts.redacted,
+        );
+        add_count(
+            missing,
+            "pending_citations",
+            "Citations of events that the recorder had not received",
+            counts.pending,
+        );
+        add_count(
+            missing,
+            "lost_citations",
+            "Citations of events that their robot lost in a power cut",
+            counts.lost,
+        );
+        add_count(
+            missing,
+            "mismatched_citations",
+            "Citations that do not match the cited robot's chain",
+            counts.mismatched,
+        );
+    }
+
+    fn describe_coverage(&mut self, bundle: &VerifiedBundle) {
+        let summary = bundle.answer.get_summary();
+        let robots = bundle.answer.get_robots();
+        let by_seals_count = robots
+            .iter()
+            .filter(|robot| robot.is_covered() && !robot.presence_seals.is_empty())
+            .count();
+        let proven = &mut self.proven;
+        add_count(
+            proven,
+            "covered",
+            "Robots with an unbroken signed chain from before the window to after it",
+            summary.covered.len() - by_seals_count,
+        );
+        add_count(
+            proven,
+            "elsewhere",
+            "Robots whose own signatures place them outside the selected area",
+            summary.elsewhere.len(),
+        );
+
+        let attested = &mut self.attested;
+        add_count(
+            attested,
+            "elsewhere_stored",
+            "Robots elsewhere whose entries are not in the bundle, and which the recorder states it holds in full",
+            by_seals_count,
+        );
+        add(attested, "absence", "The recorder holds nothing more for this selection: no other branch of a chain, and nothing for a missing span.".to_owned());
+        add(attested, "outside_order", "Order through robots outside the bundle follows their logical clocks, not hashes in the bundle.".to_owned());
+        for (is_confirmed, code, text) in [
+            (
+                summary.is_registry_confirmed,
+                "registry_unconfirmed",
+                "The recorder could not confirm that its list of robots was current.",
+            ),
+            (
+                summary.is_fork_absence_confirmed,
+                "forks_unconfirmed",
+                "Too few replicas answered to rule out an unknown fork.",
+            ),
+            (
+                summary.is_order_confirmed,
+                "order_unconfirmed",
+                "A logical clock is out of range, so order through omitted events is not guaranteed.",
+            ),
+        ] {
+            if !is_confirmed {
+                add(&mut self.missing, code, text.to_owned());
+            }
+        }
+        for span in &summary.incomplete {
+            let zone = span
+                .last_zone
+                .as_ref()
+                .map(|zone| format!(", last in zone {zone}"))
+                .unwrap_or_default();
+            let (from, to, reason): (_, _, Reason) =
+                (format_time(span.from), format_time(span.to), span.reason);
+            let text = format!(
+                "{} is incomplete from {from} to {to}{zone}: {} ({}).",
+                span.robot,
+                reason.describe(),
+                reason.as_str()
+            );
+            add(&mut self.missing, "incomplete", text);
+        }
+    }
+
+    fn describe_roster(&mut self, roster: Option<&RosterStatus>) {
+        match roster.and_then(|roster| roster.witnessed_before) {
+            Some(time) => add(&mut self.proven, "roster", format!("No robot or finding is left out of the site's list that witnesses saw before {}.", format_time(time))),
+            None => add(&mut self.unwitnessed, "roster", "No witness vouches for the list of the site's robots, so the recorder could have left one out.".to_owned()),
+        }
+    }
+
+    fn describe_ranges(&mut self, ranges: &[RangeStatus]) {
+        let select = |is_selected: fn(&RangeStatus) -> bool| {
+            ranges
+                .iter()
+                .filter(|range| is_selected(range))
+                .collect::<Vec<_>>()
+        };
+        let witnessed = select(|range| range.witnessed_before.is_some());
+        if let Some(time) = witnessed
+            .iter()
+            .filter_map(|range| range.witnessed_before)
+            .max()
+        {
+            let text = format!(
+                "Independent witnesses saw {} before {}. Nobody can have changed them since.",
+                format_count(witnessed.len(), "range"),
+                format_time(time)
+            );
+            add(&mut self.proven, "witnessed", text);
+        }
+        let timestamped = select(|range| range.timestamped_before.is_some());
+        if let Some(time) = timestamped
+            .iter()
+            .filter_map(|range| range.timestamped_before)
+            .max()
+        {
+            let text = format!(
+                "A timestamp authority dated {} before {}.",
+                format_count(timestamped.len(), "range"),
+                format_time(time)
+            );
+            add(&mut self.proven, "timestamped", text);
+        }
+        let is_late =
+            |range: &RangeStatus| {
+                range.witnessed_before.zip(range.received_at).is_some_and(
+                    |(witnessed, received)| witnessed.saturating_sub(received) > LATE_WITNESS_NS,
+                )
+            };
+        for (code, ranges, text) in [
+            (
+                "unlogged",
+                select(|range| !range.is_logged),
+                "Not in the transparency log, so the holder of a robot's key could have rewritten them",
+            ),
+            (
+                "no_witness",
+                select(|range| range.is_logged && range.witnessed_before.is_none()),
+                "In the operator's log, but cosigned by too few trusted witnesses",
+            ),
+            (
+                "late_witness",
+                select(is_late),
+                "First witnessed more than a minute after receipt, and open to rewriting until then",
+            ),
+        ] {
+            if !ranges.is_empty() {
+                add(
+                    &mut self.unwitnessed,
+                    code,
+                    format!(
+                        "{text}: {} of {}.",
+                        format_count(ranges.len(), "range"),
+                        name_robots(&ranges)
+                    ),
+                );
+            }
+        }
+    }
+}
