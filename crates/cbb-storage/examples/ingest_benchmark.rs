@@ -31,6 +31,9 @@ struct Arguments {
     buffered: bool,
 }
 
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 const LIVE_ENTRIES: u64 = 15;
 
 /// Makes records that share one segment, because the store reads only their summaries.
@@ -112,7 +115,7 @@ async fn run_load(
 ) -> (Vec<Duration>, f64) {
     let (start, mut index, mut tasks, mut generator_seconds) = (Instant::now(), 0, Vec::new(), 0.0);
     let window = Arc::new(Semaphore::new(if priority == Priority::Live {
-        100_000
+        30_000
     } else {
         1500
     }));

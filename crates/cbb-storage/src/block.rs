@@ -29,29 +29,53 @@ pub(crate) struct Block {
 }
 
 impl Block {
-    pub fn new(summary: Summary, layer: Layer, record: RecordBytes) -> Self {
+    /// Creates a block of one record.
+    #[inline]
+    pub fn new(layer: Layer, record: StoredRecord) -> Self {
+        let metadata = record.metadata.get_bytes().clone();
         Self {
-            summary,
             layer,
-            metadata_length: record.metadata.len(),
-            length: record.metadata.len() + record.segment.len(),
-            records: smallvec![record],
+            metadata_length: metadata.len(),
+            length: record.get_length(),
+            records: smallvec![RecordBytes {
+                metadata,
+                segment: record.segment
+            }],
+            summary: record.metadata.summary,
         }
     }
 
-    /// Whether a record of `length` bytes continues this block and fits in it.
-    pub fn can_append(&self, summary: &Summary, layer: Layer, length: usize) -> bool {
-        self.summary.range.is_continued_by(&summary.range)
-            && (self.summary.stream, self.layer) == (summary.stream, layer)
-            && self.records.len() < MAX_BLOCK_RECORDS
-            && self.length + length <= MAX_BLOCK_BYTES
+    /// Creates the block of `records`, which were parsed from one.
+    pub fn from_records(layer: Layer, records: Vec<StoredRecord>) -> Self {
+        let blocks = records.into_iter().map(|record| Self::new(layer, record));
+        let append = |mut block: Self, mut next| {
+            block.append(&mut next);
+            block
+        };
+        blocks.reduce(append).expect("a block has a record")
     }
 
-    pub fn append(&mut self, summary: &Summary, record: RecordBytes) {
-        self.summary.merge(summary);
-        self.metadata_length += record.metadata.len();
-        self.length += record.metadata.len() + record.segment.len();
-        self.records.push(record);
+    /// Whether `next` continues this block and fits in it.
+    pub fn can_append(&self, next: &Self) -> bool {
+        self.summary.range.is_continued_by(&next.summary.range)
+            && (self.summary.stream, self.layer) == (next.summary.stream, next.layer)
+            && self.records.len() + next.records.len() <= MAX_BLOCK_RECORDS
+            && self.length + next.length <= MAX_BLOCK_BYTES
+    }
+
+    /// Moves the records of `next`, which continues this block, to its end.
+    pub fn append(&mut self, next: &mut Self) {
+        self.summary.merge(&next.summary);
+        self.metadata_length += next.metadata_length;
+        self.length += next.length;
+        self.records
+            .reserve_exact(MAX_BLOCK_RECORDS.saturating_sub(self.records.len()));
+        self.records.append(&mut next.records);
+    }
+
+    /// Appends `next` if that is possible.
+    pub fn try_append(&mut self, next: &mut Self) -> bool {
+        self.can_append(next).then(|| self.append(next)).is_some()
     }
 
     pub fn write_metadata(&self, output: &mut BytesMut) {
@@ -81,33 +105,6 @@ impl Block {
         self.write_metadata(&mut output);
         output.freeze()
     }
-}
-
-/// Splits `record` into its summary and its encoding.
-pub(crate) fn split_record(record: StoredRecord) -> (Summary, RecordBytes) {
-    let bytes = RecordBytes {
-        metadata: record.metadata.get_bytes().clone(),
-        segment: record.segment,
-    };
-    (record.metadata.summary, bytes)
-}
-
-/// Groups consecutive records into blocks, in the order given.
-pub(crate) fn group_records(
-    records: impl IntoIterator<Item = (Layer, StoredRecord)>,
-) -> Vec<Block> {
-    let mut blocks: Vec<Block> = Vec::new();
-    for (layer, record) in records {
-        let length = record.get_length();
-        let (summary, bytes) = split_record(record);
-        match blocks.last_mut() {
-            Some(block) if block.can_append(&summary, layer, length) => {
-                block.append(&summary, bytes);
-            }
-            _ => blocks.push(Block::new(summary, layer, bytes)),
-        }
-    }
-    blocks
 }
 
 /// Parses and checks the metadata part of a block.

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 
 use bytes::{Buf, BufMut, BytesMut};
 use cbb_platform::DIRECT_IO_ALIGNMENT;
+use rustix::mm::{Advice, madvise};
 
 const CHUNK_BYTES: usize = 16 << 20;
 
@@ -18,6 +19,22 @@ fn align_start(buffer: &mut BytesMut) {
     let padding = buffer.as_ptr().align_offset(DIRECT_IO_ALIGNMENT);
     buffer.put_bytes(0, padding);
     buffer.advance(padding);
+}
+
+/// Huge pages make a direct write pin and map 2 pages per frame instead of 1,024.
+fn allocate_chunk(capacity: usize) -> BytesMut {
+    let mut chunk = BytesMut::with_capacity(capacity);
+    align_start(&mut chunk);
+    // SAFETY: `chunk` owns these bytes, and this advice changes neither their contents nor their
+    // validity. A kernel that refuses it keeps small pages.
+    let _ = unsafe {
+        madvise(
+            chunk.as_mut_ptr().cast(),
+            CHUNK_BYTES,
+            Advice::LinuxHugepage,
+        )
+    };
+    chunk
 }
 
 /// Carves buffers out of large chunks, and reuses a chunk once all its buffers have been dropped.
@@ -48,7 +65,7 @@ impl BufferPool {
         let index = (self.retired.iter_mut()).position(|chunk| chunk.try_reclaim(capacity));
         let mut chunk = index
             .and_then(|index| self.retired.remove(index))
-            .unwrap_or_else(|| BytesMut::with_capacity(capacity));
+            .unwrap_or_else(|| allocate_chunk(capacity));
         align_start(&mut chunk);
         chunk
     }

@@ -6,7 +6,7 @@ use std::time::Duration;
 use cbb_format::{RobotId, SequenceRange, StoredRecord, StreamKey};
 
 use crate::StoreError;
-use crate::block::group_records;
+use crate::block::Block;
 use crate::directory::{FileId, FileKind};
 use crate::flush::{CatalogUpdate, TableWriter};
 use crate::index::{Node, Page, read_all_entries};
@@ -123,8 +123,7 @@ impl Shared {
                     Err(error) => return Ok(Err((entry.clone(), error))),
                 };
                 let layer = entry.get_layer().expect("a block has a layer");
-                let mut block =
-                    group_records(records.into_iter().map(|record| (layer, record))).remove(0);
+                let mut block = Block::from_records(layer, records);
                 block.summary = entry.summary.clone();
                 writer.push(Arc::new(block))?;
             }

@@ -2,14 +2,14 @@
 
 use std::sync::Arc;
 
-use cbb_format::{StoredRecord, SummaryFlags};
+use cbb_format::StoredRecord;
 use futures::{StreamExt, stream};
 
 use crate::branching::{
     Decision, InteriorHashes, MissingHash, choose_branch, compute_hashes, find_conflict,
     read_held_hash,
 };
-use crate::log_writer::{LANE_COUNT, QueuedRecord, choose_lane};
+use crate::log_writer::{LANE_COUNT, choose_lane};
 use crate::ranges::Layer;
 use crate::shared::{Shared, State};
 use crate::{Fork, StoreError};
@@ -46,6 +46,7 @@ impl State {
     }
 
     /// Queues `record` unless it is a duplicate, and raises `tickets` to cover its entries.
+    #[inline]
     fn apply_decision(
         &mut self,
         slot: usize,
@@ -64,17 +65,9 @@ impl State {
             return InsertOutcome::Duplicate;
         }
         stream.accept(decision.branch, summary.range);
-        let (queue, length) = (&mut self.lanes[lane], record.get_length());
-        queue.is_urgent |= summary.flags.intersects(SummaryFlags::URGENT);
-        queue.queued_bytes += length;
-        queue.submitted_count += 1;
-        queue.records.push_back(QueuedRecord {
-            slot,
-            layer,
-            record,
-        });
-        tickets[lane] = queue.submitted_count;
-        self.pending_bytes[lane.min(1)] += length as u64;
+        self.pending_bytes[lane.min(1)] += record.get_length() as u64;
+        self.lanes[lane].push(slot, layer, record);
+        tickets[lane] = self.lanes[lane].submitted_count;
         InsertOutcome::Stored
     }
 }
@@ -144,7 +137,7 @@ impl Shared {
         let mut state = self.state.lock();
         (self.admit(&state, priority)).inspect_err(|_| state.stats.refused_inserts += 1)?;
         let lane = choose_lane(&state.lanes, priority);
-        let was_idle = state.lanes[lane].records.is_empty();
+        let was_idle = state.lanes[lane].is_empty();
         for (index, record) in records.into_iter().enumerate() {
             let summary = record.get_summary();
             let slot = state.streams.get_or_create_slot(&summary.stream);

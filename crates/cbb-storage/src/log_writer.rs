@@ -3,11 +3,11 @@
 use std::collections::VecDeque;
 use std::sync::Arc;
 
-use cbb_format::{ChainRange, StoredRecord};
+use cbb_format::{ChainRange, StoredRecord, SummaryFlags};
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
-use crate::block::{Block, RecordBytes, group_records, split_record};
+use crate::block::{Block, RecordBytes};
 use crate::buffer_pool::BufferPool;
 use crate::directory::{FileId, FileKind, WritableFile};
 use crate::flush::index_log;
@@ -23,39 +23,58 @@ const LIVE_LANE: usize = 0;
 /// Bulk records wait this many commit intervals for a full frame.
 const BULK_INTERVAL_FACTOR: u32 = 3;
 
-pub(crate) struct QueuedRecord {
-    /// The slot of the record's stream.
-    pub slot: usize,
-    pub layer: Layer,
-    pub record: StoredRecord,
+/// The contents of one frame. A summary is large, so a record is moved into its batch and no further.
+#[derive(Default)]
+struct Batch {
+    blocks: Vec<Block>,
+    /// The stream slot, layer and range of each record.
+    ranges: Vec<(usize, Layer, ChainRange)>,
+    byte_count: usize,
 }
 
 /// The records that wait for one lane's writer.
 #[derive(Default)]
 pub(crate) struct LaneQueue {
-    pub records: VecDeque<QueuedRecord>,
-    pub queued_bytes: usize,
+    batches: VecDeque<Batch>,
+    /// A written batch, kept for its allocations.
+    spare_batch: Batch,
+    queued_bytes: usize,
     /// The number of records ever queued.
     pub submitted_count: u64,
-    pub is_urgent: bool,
+    is_urgent: bool,
 }
 
 impl LaneQueue {
+    pub fn is_empty(&self) -> bool {
+        self.batches.is_empty()
+    }
+
     /// Whether the queue must be written without waiting for the commit interval.
     pub fn is_due(&self) -> bool {
         self.is_urgent || self.queued_bytes >= TARGET_FRAME_BYTES
     }
 
-    fn take_batch(&mut self) -> Vec<QueuedRecord> {
-        let (mut batch, mut length) = (Vec::with_capacity(self.records.len().min(4096)), 0);
-        while length < TARGET_FRAME_BYTES
-            && let Some(queued) = self.records.pop_front()
-        {
-            length += queued.record.get_length();
-            batch.push(queued);
+    /// Queues a record of the stream in `slot`.
+    #[inline]
+    pub fn push(&mut self, slot: usize, layer: Layer, record: StoredRecord) {
+        if (self.batches.back()).is_none_or(|batch| batch.byte_count >= TARGET_FRAME_BYTES) {
+            self.batches
+                .push_back(std::mem::take(&mut self.spare_batch));
         }
-        self.queued_bytes -= length;
-        self.is_urgent &= !self.records.is_empty();
+        let batch = self.batches.back_mut().expect("a batch was just added");
+        let (summary, length) = (record.get_summary(), record.get_length());
+        self.is_urgent |= summary.flags.intersects(SummaryFlags::URGENT);
+        self.queued_bytes += length;
+        self.submitted_count += 1;
+        batch.byte_count += length;
+        batch.ranges.push((slot, layer, summary.range));
+        batch.blocks.push(Block::new(layer, record));
+    }
+
+    fn take_batch(&mut self) -> Batch {
+        let batch = self.batches.pop_front().unwrap_or_default();
+        self.queued_bytes -= batch.byte_count;
+        self.is_urgent &= !self.is_empty();
         batch
     }
 }
@@ -117,11 +136,7 @@ impl LogWriter {
         let (is_empty, is_due, flush_through) = {
             let state = self.shared.state.lock();
             let queue = &state.lanes[self.lane];
-            (
-                queue.records.is_empty(),
-                queue.is_due(),
-                state.flush_through,
-            )
+            (queue.is_empty(), queue.is_due(), state.flush_through)
         };
         let (now, config) = (Instant::now(), &self.shared.config);
         let (max_length, interval) = match self.lane {
@@ -205,8 +220,11 @@ impl LogWriter {
             Some(log) => log,
             None => self.create_log().await?,
         };
-        let records = shared.state.lock().lanes[self.lane].take_batch();
-        let batch = Arc::new(Batch::new(records, self.lane));
+        let mut batch = shared.state.lock().lanes[self.lane].take_batch();
+        if self.lane != LIVE_LANE {
+            batch.join_blocks();
+        }
+        let batch = Arc::new(batch);
         let offset = log.length;
         let write_frame = || {
             let (batch, file, pool) = (batch.clone(), log.file.clone(), self.pool.clone());
@@ -228,67 +246,44 @@ impl LogWriter {
     }
 }
 
-/// The contents of one frame.
-struct Batch {
-    blocks: Vec<Block>,
-    /// The stream slot, layer and range of each record.
-    ranges: Vec<(usize, Layer, ChainRange)>,
-}
-
 impl Batch {
-    /// Makes each live record a block of its own, and groups consecutive bulk records.
-    fn new(mut records: Vec<QueuedRecord>, lane: usize) -> Self {
-        let ranges = (records.iter())
-            .map(|queued| (queued.slot, queued.layer, queued.record.get_summary().range))
-            .collect();
-        let blocks = if lane == LIVE_LANE {
-            let create_block = |queued: QueuedRecord| {
-                let (summary, bytes) = split_record(queued.record);
-                Block::new(summary, queued.layer, bytes)
-            };
-            records.into_iter().map(create_block).collect()
-        } else {
-            records.sort_by_cached_key(|queued| {
-                (
-                    queued.slot,
-                    queued.layer,
-                    queued.record.get_summary().range.sequences,
-                )
-            });
-            group_records(
-                records
-                    .into_iter()
-                    .map(|queued| (queued.layer, queued.record)),
+    /// Joins consecutive records, so that a run of small ones needs one index entry.
+    fn join_blocks(&mut self) {
+        self.blocks.sort_by_cached_key(|block| {
+            (
+                block.summary.stream,
+                block.layer,
+                block.summary.range.sequences,
             )
-        };
-        Self { blocks, ranges }
+        });
+        self.blocks.dedup_by(|next, block| block.try_append(next));
     }
 
     /// Makes the records visible to readers, now that `frame` is synced at `offset` of `log`.
-    fn publish(self, shared: &Shared, lane: usize, log: FileId, offset: u64, frame: Frame) {
-        let byte_count: u64 = self.blocks.iter().map(|block| block.length as u64).sum();
-        let (mut live_records, mut bulk_entries) = (Vec::new(), Vec::new());
-        for (block, location) in self.blocks.into_iter().zip(frame.locations) {
+    fn publish(mut self, shared: &Shared, lane: usize, log: FileId, offset: u64, frame: Frame) {
+        let mut bulk_entries = Vec::new();
+        for (block, location) in self.blocks.iter_mut().zip(frame.locations) {
             if lane == LIVE_LANE {
                 // The memtable refers to the frame, and so releases the caller's buffers.
                 let start = (location.offset - offset) as usize;
-                let mut segment = frame.bytes.slice(start..start + block.length);
-                let metadata = segment.split_to(block.metadata_length);
-                live_records.push((block.summary, RecordBytes { metadata, segment }));
+                let middle = start + block.metadata_length;
+                block.records[0] = RecordBytes {
+                    metadata: frame.bytes.slice(start..middle),
+                    segment: frame.bytes.slice(middle..start + block.length),
+                };
             } else {
                 shared.cache_metadata(location, block.encode_metadata());
-                bulk_entries.push(Entry::for_block(&block, location));
+                bulk_entries.push(Entry::for_block(block, location));
             }
         }
         let mut guard = shared.state.lock();
         let state = &mut *guard;
         state.version += 1;
-        let mut live_records = live_records.into_iter();
-        for (slot, layer, range) in &self.ranges {
+        for (index, (slot, layer, range)) in self.ranges.iter().enumerate() {
             let stream = &mut state.streams.slots[*slot];
             stream.confirm(layer.branch, range);
-            if let Some((summary, record)) = live_records.next() {
-                stream.add_live_record(log, *layer, summary, record, state.version);
+            if lane == LIVE_LANE {
+                stream.add_live_block(log, &mut self.blocks[index], state.version);
             }
             state.stats.inserted_entries += range.sequences.get_count();
         }
@@ -301,9 +296,16 @@ impl Batch {
             .open_logs
             .entry(log)
             .and_modify(|log| log.length = length);
-        state.pending_bytes[lane.min(1)] -= byte_count;
+        state.pending_bytes[lane.min(1)] -= self.byte_count as u64;
         state.stats.inserted_records += self.ranges.len() as u64;
-        state.stats.inserted_bytes += byte_count;
+        state.stats.inserted_bytes += self.byte_count as u64;
         state.stats.commit_count += 1;
+        drop(guard);
+        self.blocks.clear();
+        self.ranges.clear();
+        shared.state.lock().lanes[lane].spare_batch = Self {
+            byte_count: 0,
+            ..self
+        };
     }
 }

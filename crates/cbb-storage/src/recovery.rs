@@ -6,7 +6,7 @@ use std::sync::Arc;
 
 use futures::future::try_join_all;
 
-use crate::block::split_record;
+use crate::block::Block;
 use crate::catalog::{Catalog, Manifest};
 use crate::directory::{FileId, FileKind};
 use crate::error::ReadError;
@@ -223,11 +223,13 @@ impl Shared {
         Ok(())
     }
 
-    fn replay_block(&self, block: ScannedBlock) {
+    fn replay_block(&self, scanned: ScannedBlock) {
+        let mut block = Block::from_records(scanned.layer, scanned.records);
         let streams = &mut self.state.lock().streams;
-        for (summary, record) in block.records.into_iter().map(split_record) {
-            let stream = streams.get_or_create(&summary.stream);
-            stream.add_live_record(block.location.file, block.layer, summary, record, 1);
-        }
+        (streams.get_or_create(&block.summary.stream)).add_live_block(
+            scanned.location.file,
+            &mut block,
+            1,
+        );
     }
 }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cbb_format::{ChainRange, StreamKey};
 
-use crate::block::group_records;
+use crate::block::Block;
 use crate::catalog::Catalog;
 use crate::directory::{FileId, FileKind};
 use crate::error::ReadError;
@@ -233,14 +233,8 @@ impl Shared {
         let mut entries = Vec::new();
         self.directory.close_file(id, FileKind::Data);
         let result = scan_file(&self.directory, id, FileKind::Data, |scanned| {
-            let records = scanned
-                .records
-                .into_iter()
-                .map(|record| (scanned.layer, record));
-            entries.push(Entry::for_block(
-                &group_records(records)[0],
-                scanned.location,
-            ));
+            let block = Block::from_records(scanned.layer, scanned.records);
+            entries.push(Entry::for_block(&block, scanned.location));
         })?;
         Ok((entries, result))
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cbb_format::{ChainRange, RobotId, StreamKey, Summary};
 use smallvec::SmallVec;
 
-use crate::block::{Block, RecordBytes};
+use crate::block::Block;
 use crate::catalog::Manifest;
 use crate::directory::FileId;
 use crate::index::{Entry, Node};
@@ -64,25 +64,16 @@ impl Stream {
         self.version = version;
     }
 
-    /// Adds a record that is durable in the write-ahead log `log` to the memtable.
-    pub fn add_live_record(
-        &mut self,
-        log: FileId,
-        layer: Layer,
-        mut summary: Summary,
-        record: RecordBytes,
-        version: u64,
-    ) {
-        self.add_range(0, layer, &mut summary, version);
-        let length = record.metadata.len() + record.segment.len();
+    /// Moves the records of `new_block`, which is durable in the write-ahead log `log`, to the memtable.
+    pub fn add_live_block(&mut self, log: FileId, new_block: &mut Block, version: u64) {
+        self.add_range(0, new_block.layer, &mut new_block.summary, version);
         match self.recent.iter_mut().rfind(|(id, _)| *id == log) {
-            Some((_, Node::Memory(block))) if block.can_append(&summary, layer, length) => {
-                Arc::make_mut(block).append(&summary, record);
+            Some((_, Node::Memory(block))) if block.can_append(new_block) => {
+                Arc::make_mut(block).append(new_block);
             }
-            _ => {
-                let block = Block::new(summary, layer, record);
-                self.recent.push((log, Node::Memory(Arc::new(block))));
-            }
+            _ => self
+                .recent
+                .push((log, Node::Memory(Arc::new(new_block.clone())))),
         }
     }
 
