@@ -7,6 +7,9 @@ use cbb_control::{Control, ControlOptions};
 use cbb_format::NodeId;
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
+use cbb_query::QueryEngine;
+use cbb_replica::Replica;
+use cbb_storage::Store;
 
 use crate::audit::AuditLog;
 use crate::certificates::CertificateError;
@@ -27,6 +30,9 @@ pub enum StartError {
     /// The control plane could not start.
     #[error(transparent)]
     Control(#[from] cbb_control::ControlError),
+    /// The store could not be opened.
+    #[error(transparent)]
+    Store(#[from] cbb_storage::StoreError),
 }
 
 /// The running components of one node.
@@ -43,6 +49,12 @@ pub struct Node {
     pub mesh: Mesh,
     /// The registry and the shard map.
     pub control: Control,
+    /// The segments on this node's disk.
+    pub store: Store,
+    /// Ingest, replication and repair.
+    pub replica: Replica,
+    /// Queries and exports.
+    pub queries: QueryEngine,
     /// The log of who did what.
     pub audit: AuditLog,
     pub(crate) tasks: TaskGroup,
@@ -82,6 +94,26 @@ impl Node {
             return Err(NodeConfigError::for_key("data_directory", message).into());
         }
 
+        let data_directory = &config.data_directory;
+        let store =
+            Store::open(platform.clone(), config.storage.to_options(data_directory)).await?;
+        let replica = Replica::start(
+            platform.clone(),
+            mesh.clone(),
+            control.clone(),
+            store.clone(),
+            key.clone(),
+            config.ingest.to_options(data_directory),
+        );
+        let queries = QueryEngine::start(
+            platform.clone(),
+            mesh.clone(),
+            control.clone(),
+            store.clone(),
+            replica.clone(),
+            config.query.to_options(data_directory),
+        );
+
         let identity = Arc::new(IdentityFile::new(
             platform.clone(),
             config.identity_file.clone(),
@@ -107,6 +139,9 @@ impl Node {
             platform,
             mesh,
             control,
+            store,
+            replica,
+            queries,
             audit,
             tasks,
         }))
@@ -120,14 +155,18 @@ impl Node {
     /// Returns whether the node has caught up with its peers.
     pub fn is_ready(&self) -> bool {
         let status = self.control.get_status();
-        status.can_vote && status.leader.is_some()
+        status.can_vote
+            && status.leader.is_some()
+            && self.replica.get_status().recovering_shards.is_empty()
     }
 
     /// Stops every component, those that accept work first.
     pub async fn shut_down(&self) {
         self.tasks.stop();
+        self.replica.shutdown();
         self.control.shutdown().await;
         self.mesh.shutdown();
+        self.store.close().await;
     }
 }
 

@@ -16,7 +16,7 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
         control_version: node.control.get_state().version,
         cpu_seconds: process::read_cpu_seconds(),
         peak_rss_bytes: process::read_memory_bytes("VmHWM"),
-        stored_bytes: 0,
+        stored_bytes: node.store.get_stats().stored_bytes,
         under_replicated_segments: 0,
     }
 }

@@ -1,5 +1,6 @@
 //! `cbb robot`: one module per subcommand or group of them.
 
+mod enroll;
 mod invite;
 mod life_cycle;
 mod replay;
@@ -17,6 +18,7 @@ pub struct Arguments {
 
 #[derive(clap::Subcommand)]
 enum Command {
+    Enroll(enroll::Arguments),
     Invite(invite::Arguments),
     List(life_cycle::ListArguments),
     Move(life_cycle::MoveArguments),
@@ -27,6 +29,7 @@ enum Command {
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     match arguments.command {
+        Command::Enroll(arguments) => enroll::run(arguments, context).await,
         Command::Invite(arguments) => invite::run(arguments, context).await,
         Command::List(arguments) => life_cycle::run_list(arguments, context).await,
         Command::Move(arguments) => life_cycle::run_move(arguments, context).await,

@@ -1,5 +1,7 @@
 //! `node.toml`: one node's settings. `deploy/node.toml` documents each key.
 
+mod components;
+
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
 use std::num::{NonZeroU32, NonZeroUsize};
@@ -9,6 +11,8 @@ use cbb_api::Secret;
 use cbb_api::access::Role;
 use cbb_api::external::{Url, parse_secure_url};
 use serde::Deserialize;
+
+pub use components::*;
 
 /// The contents of `node.toml`. Relative paths start at the file's directory.
 #[derive(Clone, Debug, Deserialize)]
@@ -26,6 +30,15 @@ pub struct NodeConfig {
     pub worker_threads: Option<NonZeroUsize>,
     /// The HTTP API.
     pub http: HttpConfig,
+    /// Ingest and replication.
+    #[serde(default)]
+    pub ingest: IngestConfig,
+    /// The local store.
+    #[serde(default)]
+    pub storage: StorageConfig,
+    /// Queries and exports.
+    #[serde(default)]
+    pub query: QueryConfig,
     /// Login through an OpenID Connect provider.
     pub oidc: Option<OidcConfig>,
     /// Delivery of new findings.
