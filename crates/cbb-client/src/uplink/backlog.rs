@@ -329,6 +329,8 @@ impl BacklogLane {
                 Ok(None) => {
                     tracing::error!(file = %key.file, sequences = %range.sequences, "a segment in the spool is damaged; its entries are lost");
                     uplink.index.remove_segment(key);
+                    uplink.should_send_holdings = true;
+                    shared.wake_live_lane.notify_one();
                     shared.progress.notify_waiters();
                 }
                 Err(error) => {

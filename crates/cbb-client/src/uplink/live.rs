@@ -160,6 +160,15 @@ impl LiveLane {
             self.links.swap(0, 1);
             self.return_at = now + RETURN_DELAY;
             self.announce_primary(now);
+            // A node answers a time request at once, which tells a slow disk from a dead connection.
+            for link in self
+                .links
+                .iter_mut()
+                .flatten()
+                .filter(|link| link.time_request.is_none())
+            {
+                link.request_time(&self.shared, now);
+            }
         }
         self.send_holdings(&mut deadline);
         let has_sent = self.send_segments(&mut deadline);
@@ -182,6 +191,12 @@ impl LiveLane {
             [None, _] => Demand::Primary,
             [Some(primary), None]
                 if self.is_late(primary, deadline) || primary.retry_at > deadline.now =>
+            {
+                Demand::Primary
+            }
+            [Some(primary), Some(standby)]
+                if self.is_unreachable(primary, deadline)
+                    && self.is_unreachable(standby, deadline) =>
             {
                 Demand::Primary
             }
@@ -217,6 +232,16 @@ impl LiveLane {
             None => link.time_request.map(|(_, sent_at)| sent_at),
         };
         oldest.is_some_and(|oldest| deadline.is_due(oldest + self.latency.get_hedge_delay()))
+    }
+
+    fn is_unreachable(&self, link: &Link, deadline: &mut Deadline) -> bool {
+        let silent_since = link
+            .time_request
+            .map(|(_, sent_at)| sent_at)
+            .max(link.silent_since);
+        link.time_request
+            .and(silent_since)
+            .is_some_and(|since| deadline.is_due(since + self.latency.get_hedge_delay() * 4))
     }
 
     /// A hedge is a change of primary: the old link stays open, and its answers still count. The
@@ -393,7 +418,9 @@ impl LiveLane {
                 self.links[0] = Some(link);
                 self.announce_primary(Instant::now());
             }
-            [_, Some(standby)] if rank.is_none() || rank > self.get_rank(&standby.node) => {}
+            [_, Some(standby)]
+                if standby.time_request.is_none()
+                    && (rank.is_none() || rank > self.get_rank(&standby.node)) => {}
             _ => self.links[1] = Some(link),
         }
     }

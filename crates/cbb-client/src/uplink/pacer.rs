@@ -165,7 +165,9 @@ impl Pacer {
             let elapsed = (now - last_time).max(FAST_PROBE_INTERVAL).as_secs_f64();
             let load = (1.0 + (delay - last_delay) / elapsed).max(0.25);
             let desired_load = (1.0 + (target - delay) / CORRECTION_TIME).max(0.25);
-            (desired_load / load).sqrt().clamp(0.5, 1.25)
+            (desired_load / load)
+                .sqrt()
+                .clamp(0.5, if delay > 2.0 * target { 0.8 } else { 1.25 })
         };
         self.was_rate_limited =
             std::mem::take(&mut self.is_rate_limited) || self.backlog_bucket.0 > now;

@@ -1,0 +1,10 @@
+//! Tests of the robot library on a virtual clock, an in-memory disk and a simulated cluster.
+
+mod chain;
+mod fake_cluster;
+mod fake_network;
+mod fixture;
+mod lanes;
+mod pacing;
+mod power_loss;
+mod spool;

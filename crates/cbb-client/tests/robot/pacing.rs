@@ -1,0 +1,122 @@
+//! Backlog behind a slow shared uplink. All times are virtual, so the bounds are exact.
+
+use std::num::NonZeroU64;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_client::{Robot, RobotOptions};
+use cbb_format::TimeInterval;
+use cbb_platform::Clock;
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep};
+
+use crate::fake_cluster::FakeCluster;
+use crate::fixture::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+const UPLINK_BYTES_PER_SECOND: f64 = 1e6;
+const ROBOT_COUNT: u64 = 12;
+
+async fn start_slow_cluster() -> (FakeCluster, Vec<TestRobot>) {
+    let cluster = FakeCluster::start().await;
+    cluster.network.0.lock().uplink_bytes_per_second = Some(UPLINK_BYTES_PER_SECOND);
+    let options = RobotOptions {
+        tail_interval_ms: 0,
+        ..RobotOptions::default()
+    };
+    let machines = (0..ROBOT_COUNT)
+        .map(|seed| TestRobot::enroll_with(&cluster, seed, options))
+        .collect();
+    (cluster, machines)
+}
+
+fn start_with_backlog(machines: &[TestRobot], duration: Duration) -> Vec<Robot> {
+    machines
+        .iter()
+        .map(|machine| machine.open_with_backlog(duration).start(Arc::new(())))
+        .collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn fills_the_uplink_and_keeps_its_queue_short() {
+    let (cluster, machines) = start_slow_cluster().await;
+    let (robots, start) = (start_with_backlog(&machines, 120 * SECOND), Instant::now());
+    let mut tasks = JoinSet::new();
+    for robot in robots.clone() {
+        tasks.spawn(async move {
+            let mut receipts = Vec::new();
+            while robot.get_status().backlog_bytes > 0 {
+                receipts.extend(record_for(&robot, SECOND / 4).await);
+            }
+            robot.wait_until_saved().await;
+            receipts
+        });
+    }
+    let latencies = list_latencies(&cluster, &tasks.join_all().await.concat());
+    let sent_bytes: u64 = robots
+        .iter()
+        .map(|robot| robot.get_status().sent_bytes)
+        .sum();
+    let saved_bytes: usize = cluster
+        .lock_store()
+        .segments
+        .iter()
+        .map(|(_, segment)| segment.get_bytes().len())
+        .sum();
+    let drain_ratio = start.elapsed().as_secs_f64() / (sent_bytes as f64 / UPLINK_BYTES_PER_SECOND);
+    let p99 = latencies[latencies.len() * 99 / 100];
+    let hedge_count: u64 = robots
+        .iter()
+        .map(|robot| robot.get_status().hedge_count)
+        .sum();
+    println!(
+        "drain_ratio={drain_ratio:.3} p99={p99:?} worst={:?} saved_bytes={saved_bytes} hedge_count={hedge_count}",
+        latencies.last()
+    );
+    assert!(drain_ratio < 1.15 && p99 < Duration::from_millis(500));
+}
+
+#[tokio::test(start_paused = true)]
+async fn yields_the_uplink_to_a_robot_under_investigation() {
+    let (cluster, machines) = start_slow_cluster().await;
+    let now = cluster.clock.get_wall_time();
+    cluster.lock_store().windows.insert(
+        machines[0].public_key,
+        TimeInterval {
+            earliest: 0,
+            latest: now,
+        },
+    );
+    let _others = start_with_backlog(&machines[1..], 200 * SECOND);
+    sleep(5 * SECOND).await;
+    let robot = start_with_backlog(&machines[..1], 500 * SECOND).remove(0);
+    let (start, window_bytes) = (Instant::now(), robot.get_status().backlog_bytes);
+    robot.wait_until_saved().await;
+    let window_ratio =
+        start.elapsed().as_secs_f64() / (window_bytes as f64 / UPLINK_BYTES_PER_SECOND);
+    println!("window_ratio={window_ratio:.3}");
+    assert!(window_ratio < 1.5);
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_both_lanes_under_the_upload_limit() {
+    let cluster = FakeCluster::start().await;
+    let robot = TestRobot::enroll(&cluster, 1)
+        .open_with_backlog(300 * SECOND)
+        .start(Arc::new(()));
+    robot.set_upload_limit(NonZeroU64::new(100_000));
+    let receipts = record_for(&robot, 30 * SECOND).await;
+    let saved_bytes: usize = cluster
+        .lock_store()
+        .segments
+        .iter()
+        .map(|(_, segment)| segment.get_bytes().len())
+        .sum();
+    assert!(
+        (2_500_000..=3_000_000).contains(&saved_bytes),
+        "saved_bytes={saved_bytes}"
+    );
+    robot.set_upload_limit(None);
+    robot.wait_until_saved().await;
+    assert!(*list_latencies(&cluster, &receipts).last().unwrap() < Duration::from_millis(150));
+}
