@@ -189,7 +189,7 @@ fn find_discontinuity(previous: &ChainEntry, entry: &ChainEntry) -> Option<Reaso
 
 impl ChainStatus {
     /// Returns the reason for the absence of `sequences`, or `default` if no cause is known.
-    fn explain_absence(&self, sequences: RangeInclusive<u64>, default: Reason) -> Reason {
+    pub fn explain_absence(&self, sequences: RangeInclusive<u64>, default: Reason) -> Reason {
         if !self.is_available {
             return Reason::ReplicasUnavailable;
         }

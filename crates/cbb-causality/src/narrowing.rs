@@ -6,10 +6,14 @@
 use std::ops::{Range, RangeInclusive};
 
 use cbb_format::{NameHash, Summary, SummaryFlags};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Anchor, Area, ChainEntry, ClockPolicy, Interval, Window, estimate_times, to_signed_time,
 };
+
+/// The number of summaries after a window that are tried for a seal which is certainly after it.
+const MAX_SEAL_CANDIDATES: usize = 8;
 
 /// The result of [`narrow_window`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -110,20 +114,93 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
     }
 }
 
-/// Returns the sequence of the last seal of a proof that the robot was outside `area`, if its
-/// summaries show it covered and absent, with no entry that another robot's result can need.
-///
-/// Fetch that seal, then the seal at each [`get_previous_stay_end`](crate::get_previous_stay_end),
-/// and confirm with [`proves_absence`](crate::proves_absence).
-pub fn find_absence(
+/// The seals that can replace a robot's entries in the evidence.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PresencePlan {
+    /// For an absence: the last seal, to which [`SealClock::get_previous_stay_end`] adds the others.
+    /// For a silence: the seals on each side of the window.
+    ///
+    /// [`SealClock::get_previous_stay_end`]: crate::SealClock::get_previous_stay_end
+    pub sequences: Vec<u64>,
+    /// The seal that dates them, if they have no time estimate.
+    pub reference: Option<u64>,
+    /// True if the robot is covered and was elsewhere; false if nothing is stored in the window.
+    pub is_continuous: bool,
+}
+
+/// Returns the seals that stand for the entries of `narrowed`, if the answer needs none of those.
+/// The seals themselves may fall short, so confirm the plan with a [`SealClock`](crate::SealClock).
+pub fn plan_presence(
     summaries: &[Summary],
     narrowed: &Narrowed,
     window: Window,
+    policy: &ClockPolicy,
     area: &Area<'_>,
-) -> Option<u64> {
-    if !narrowed.is_regular {
+) -> Option<PresencePlan> {
+    // Returns the time of the final seal of a summary, and the reference seal that it depends on.
+    let date_seal = |index: usize| {
+        let last = summaries[index].last;
+        let mut same_boot = summaries[index..]
+            .iter()
+            .take_while(|summary| summary.last.boot == last.boot);
+        let (source, estimate) =
+            same_boot.find_map(|summary| Some((summary, summary.time_estimate?)))?;
+        let time = policy.carry(
+            estimate.into(),
+            to_signed_time(source.last.monotonic_time),
+            to_signed_time(last.monotonic_time),
+        );
+        Some((
+            time,
+            summaries[index]
+                .time_estimate
+                .is_none()
+                .then_some(source.range.sequences.last),
+        ))
+    };
+    let get_sequence = |index: usize| summaries[index].range.sequences.last;
+
+    if is_absent(summaries, narrowed, area) {
+        let candidates = (narrowed.bracketed.end - 1..summaries.len()).take(MAX_SEAL_CANDIDATES);
+        let mut dated = candidates.filter_map(|index| Some((index, date_seal(index)?)));
+        let (index, (_, reference)) = dated.find(|(_, (time, _))| time.is_after(window))?;
+        return Some(PresencePlan {
+            sequences: vec![get_sequence(index)],
+            reference,
+            is_continuous: true,
+        });
+    }
+    if summaries.is_empty() || !narrowed.overlapping.is_empty() {
         return None;
     }
+    let mut plan = PresencePlan {
+        sequences: Vec::new(),
+        reference: None,
+        is_continuous: false,
+    };
+    let after_index = narrowed.overlapping.start;
+    let next_sequence = after_index
+        .checked_sub(1)
+        .map_or(0, |index| get_sequence(index) + 1);
+    if summaries
+        .get(after_index)
+        .is_some_and(|after| after.range.sequences.first == next_sequence)
+    {
+        return None;
+    }
+    for index in after_index.saturating_sub(1)..summaries.len().min(after_index + 1) {
+        let (time, reference) = date_seal(index)?;
+        if time.overlaps(window) {
+            return None;
+        }
+        plan.sequences.push(get_sequence(index));
+        plan.reference = plan.reference.or(reference);
+    }
+    Some(plan)
+}
+
+/// Returns whether the robot is covered and outside `area`, with no entry that a result can need.
+fn is_absent(summaries: &[Summary], narrowed: &Narrowed, area: &Area<'_>) -> bool {
     let run = &summaries[narrowed.bracketed.clone()];
     let is_outside_zones = !area.zones.is_empty()
         && area
@@ -139,45 +216,7 @@ pub fn find_absence(
     let is_needed = run.iter().any(|summary| {
         !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED)
     });
-    if is_needed || !(is_outside_zones || is_outside_circle) {
-        return None;
-    }
-    let mut later = summaries[narrowed.bracketed.end - 1..].iter();
-    later
-        .find(|summary| get_seal_time(summary).is_after(window))
-        .map(|summary| summary.range.sequences.last)
-}
-
-/// Returns the sequences of the seals on each side of `window`, if no stored entry can be inside
-/// it and those seals alone show that. They then replace the segments in the evidence.
-pub fn find_silence(
-    summaries: &[Summary],
-    narrowed: &Narrowed,
-    window: Window,
-) -> Option<Vec<u64>> {
-    if !narrowed.overlapping.is_empty() {
-        return None;
-    }
-    let before = &summaries[narrowed.overlapping.start.checked_sub(1)?];
-    let after = summaries.get(narrowed.overlapping.start);
-    let is_silent = get_seal_time(before).is_before(window)
-        && after.is_none_or(|after| {
-            get_seal_time(after).is_after(window)
-                && before.range.sequences.last + 1 < after.range.sequences.first
-        });
-    is_silent.then(|| {
-        [before]
-            .into_iter()
-            .chain(after)
-            .map(|summary| summary.range.sequences.last)
-            .collect()
-    })
-}
-
-fn get_seal_time(summary: &Summary) -> Interval {
-    summary
-        .time_estimate
-        .map_or(Interval::UNBOUNDED, Interval::from)
+    narrowed.is_regular && !is_needed && (is_outside_zones || is_outside_circle)
 }
 
 /// Returns whether summaries overlap or conflict, so that they are not one ascending list.

@@ -64,48 +64,94 @@ pub fn find_presence_range(times: &[EntryTime], window: Window) -> Range<usize> 
     before_count.saturating_sub(1).min(end)..end
 }
 
-/// Returns the sequence of the last entry of the preceding stay, if a proof of absence that has
-/// `seal` also needs that entry's seal, because the stay of `seal` can have begun in `window`.
-pub fn get_previous_stay_end(seal: &SealBody, window: Window, policy: &ClockPolicy) -> Option<u64> {
-    let sealed_at = seal
-        .time_estimate
-        .map_or(Interval::UNBOUNDED, Interval::from);
-    let [from, to] = [seal.monotonic_time, seal.zone_since_monotonic_time].map(to_signed_time);
-    if policy.carry(sealed_at, from, to).is_before(window) {
-        None
-    } else {
-        seal.zone_since_sequence.checked_sub(1)
-    }
+/// Bounds the times that seals state, without any entry.
+#[derive(Clone, Copy, Debug)]
+pub struct SealClock<'a> {
+    /// The drift bound.
+    pub policy: ClockPolicy,
+    /// A seal with a time estimate. It dates the seals of its boot that have none, which are those
+    /// that the robot made before it first connected.
+    pub reference: Option<&'a SealBody>,
 }
 
-/// Returns whether `seals`, in ascending order, state contiguous stays of one boot that span all of
-/// `window` and are all outside `area`. The caller checks their signatures.
-pub fn proves_absence(
-    seals: &[Seal],
-    window: Window,
-    policy: &ClockPolicy,
-    area: &Area<'_>,
-) -> bool {
-    let (Some(first), Some(last)) = (seals.first(), seals.last()) else {
-        return false;
-    };
-    let is_contiguous = seals.windows(2).all(|pair| {
-        let (previous, next) = (&pair[0].body, &pair[1].body);
-        (previous.chain, previous.boot) == (next.chain, next.boot)
-            && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
-    });
-    let starts_before = get_previous_stay_end(&first.body, window, policy).is_none();
-    let ends_after = last
-        .body
-        .time_estimate
-        .is_some_and(|estimate| Interval::from(estimate).is_after(window));
-    let is_outside_zones =
-        !area.zones.is_empty() && !seals.iter().any(|seal| area.lists_zone(&seal.body.zone));
-    let is_outside_circle = area.circle.is_some_and(|circle| {
-        !seals
-            .iter()
-            .filter_map(|seal| seal.body.bounds)
-            .any(|bounds| circle.intersects(bounds))
-    });
-    is_contiguous && starts_before && ends_after && (is_outside_zones || is_outside_circle)
+impl SealClock<'_> {
+    /// Returns the bounds on the time of the sealed entry.
+    pub fn get_time(&self, seal: &SealBody) -> Interval {
+        self.get_time_at(seal, seal.monotonic_time)
+    }
+
+    fn get_time_at(&self, seal: &SealBody, monotonic_time: u64) -> Interval {
+        let reference = self
+            .reference
+            .filter(|reference| (reference.chain, reference.boot) == (seal.chain, seal.boot));
+        let source = if seal.time_estimate.is_some() {
+            seal
+        } else {
+            reference.unwrap_or(seal)
+        };
+        let estimate = source
+            .time_estimate
+            .map_or(Interval::UNBOUNDED, Interval::from);
+        self.policy.carry(
+            estimate,
+            to_signed_time(source.monotonic_time),
+            to_signed_time(monotonic_time),
+        )
+    }
+
+    /// Returns the sequence of the last entry of the preceding stay, if a proof of absence that has
+    /// `seal` also needs that entry's seal, because the stay of `seal` can have begun in `window`.
+    pub fn get_previous_stay_end(&self, seal: &SealBody, window: Window) -> Option<u64> {
+        let has_begun_before = self
+            .get_time_at(seal, seal.zone_since_monotonic_time)
+            .is_before(window);
+        seal.zone_since_sequence
+            .checked_sub(1)
+            .filter(|_| !has_begun_before)
+    }
+
+    /// Returns whether `seals`, in ascending order, state contiguous stays of one boot that span
+    /// all of `window` and are all outside `area`. The caller checks their signatures.
+    pub fn proves_absence(&self, seals: &[Seal], window: Window, area: &Area<'_>) -> bool {
+        let (Some(first), Some(last)) = (seals.first(), seals.last()) else {
+            return false;
+        };
+        let is_contiguous = seals.windows(2).all(|pair| {
+            let (previous, next) = (&pair[0].body, &pair[1].body);
+            (previous.chain, previous.boot) == (next.chain, next.boot)
+                && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
+        });
+        let spans_window = self.get_previous_stay_end(&first.body, window).is_none()
+            && self.get_time(&last.body).is_after(window);
+        let is_outside_zones =
+            !area.zones.is_empty() && !seals.iter().any(|seal| area.lists_zone(&seal.body.zone));
+        let is_outside_circle = area.circle.is_some_and(|circle| {
+            !seals
+                .iter()
+                .filter_map(|seal| seal.body.bounds)
+                .any(|bounds| circle.intersects(bounds))
+        });
+        is_contiguous && spans_window && (is_outside_zones || is_outside_circle)
+    }
+
+    /// Returns the seals before and after `window`, if `seals` are just those, or one of the two.
+    pub fn split_silence<'s>(
+        &self,
+        seals: &'s [Seal],
+        window: Window,
+    ) -> Option<[Option<&'s SealBody>; 2]> {
+        let before = seals
+            .first()
+            .map(|seal| &seal.body)
+            .filter(|seal| self.get_time(seal).is_before(window));
+        let after = seals
+            .last()
+            .map(|seal| &seal.body)
+            .filter(|seal| self.get_time(seal).is_after(window));
+        let is_ascending = before
+            .zip(after)
+            .is_none_or(|(before, after)| before.sequence < after.sequence);
+        (is_ascending && !seals.is_empty() && before.iter().chain(&after).count() == seals.len())
+            .then_some([before, after])
+    }
 }

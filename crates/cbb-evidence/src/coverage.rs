@@ -1,8 +1,8 @@
 //! Decides whether one robot is selected, and which spans of it are missing.
 
 use cbb_causality::{
-    Area, ChainEntry, ChainStatus, Defect, EntryTime, Interval, MissingSpan, Reason, TimeBasis,
-    Window, find_missing_spans, find_presence_range, proves_absence,
+    Area, ChainEntry, ChainStatus, Defect, EntryTime, MissingSpan, Reason, SealClock, TimeBasis,
+    Window, find_missing_spans, find_presence_range,
 };
 use cbb_format::{BoundingBox, Seal};
 
@@ -190,66 +190,63 @@ impl Assessor<'_> {
         {
             return Err("they are not of the robot's only chain");
         }
-        let get_time = |seal: &Seal| {
-            seal.body
-                .time_estimate
-                .map_or(Interval::UNBOUNDED, Interval::from)
+        let reference = self.robot.reference_seal.as_ref().map(|seal| &seal.body);
+        let clock = SealClock {
+            policy: record.get_clock_policy(&self.header.site),
+            reference,
         };
-        self.coverage.basis = TimeBasis::Estimated;
         let status = self.get_chain_status(0);
-        if self.robot.is_continuous {
-            let last_sequence = seals[seals.len() - 1].body.sequence;
-            if !proves_absence(
-                seals,
-                self.window,
-                &record.get_clock_policy(&self.header.site),
-                &self.area,
-            ) {
-                return Err(
-                    "they do not place the robot outside the selected area for the whole window",
-                );
-            }
-            if status.defects.iter().any(|defect| {
-                defect.reason == Reason::Fork && *defect.sequences.start() <= last_sequence
-            }) {
-                return Err("the chain is forked");
-            }
+        if status
+            .defects
+            .iter()
+            .any(|defect| defect.reason == Reason::Fork)
+        {
+            // The seals show nothing about the other branch.
+            self.add_missing_span(
+                MissingSpan {
+                    reason: Reason::Fork,
+                    span: self.window,
+                    previous_index: None,
+                },
+                "",
+            );
             return Ok(());
         }
+        self.coverage.basis = TimeBasis::Estimated;
+        if self.robot.is_continuous {
+            let is_proven = clock.proves_absence(seals, self.window, &self.area);
+            return is_proven.then_some(()).ok_or(
+                "they do not place the robot outside the selected area for the whole window",
+            );
+        }
 
-        let (before, after) = match seals {
-            [before] => (before, None),
-            [before, after] if before.body.sequence < after.body.sequence => (before, Some(after)),
-            _ => return Err("a silence needs one seal, or two in ascending order"),
-        };
-        if !get_time(before).is_before(self.window)
-            || after.is_some_and(|after| !get_time(after).is_after(self.window))
-        {
-            return Err("they are not on each side of the window");
-        }
-        let entries: Vec<_> = seals
-            .iter()
-            .map(|seal| ChainEntry {
-                sequence: seal.body.sequence,
-                ..ChainEntry::default()
-            })
-            .collect();
-        let times: Vec<_> = seals
-            .iter()
-            .map(|seal| EntryTime {
-                interval: get_time(seal),
-                proven: Interval::UNBOUNDED,
-                basis: TimeBasis::Estimated,
-            })
-            .collect();
-        for span in find_missing_spans(&entries, &times, &status, self.window) {
-            self.add_missing_span(span, &before.body.zone);
-        }
-        let is_in_zone = self.area.zones.is_empty() || self.area.lists_zone(&before.body.zone);
+        let [before, after] = clock
+            .split_silence(seals, self.window)
+            .ok_or("they are not on each side of the window")?;
+        let missing = before.map_or(0, |seal| seal.sequence.saturating_add(1))
+            ..=after.map_or(u64::MAX, |seal| seal.sequence.saturating_sub(1));
+        let reason = status.explain_absence(
+            missing,
+            if after.is_some() {
+                Reason::BacklogPending
+            } else {
+                Reason::NotSealed
+            },
+        );
+        let last_zone = before.map_or("", |seal| &seal.zone);
+        self.add_missing_span(
+            MissingSpan {
+                reason,
+                span: self.window,
+                previous_index: None,
+            },
+            last_zone,
+        );
+        let is_in_zone = self.area.zones.is_empty()
+            || before.is_some_and(|seal| self.area.lists_zone(&seal.zone));
         let is_in_circle = self.area.circle.is_none_or(|circle| {
             before
-                .body
-                .bounds
+                .and_then(|seal| seal.bounds)
                 .is_some_and(|bounds| circle.intersects(bounds))
         });
         self.coverage.is_selected = is_in_zone && is_in_circle;

@@ -49,6 +49,8 @@ pub struct RobotEvidence {
     /// Seals of one chain, in ascending order, that decide the robot's coverage in place of its
     /// segments. They show either that it was elsewhere, or that it was silent.
     pub presence_seals: Vec<Seal>,
+    /// A seal of the same chain that dates those `presence_seals` which have no time estimate.
+    pub reference_seal: Option<Seal>,
     /// Whether the recorder attests that it holds every entry that `presence_seals` span, and that
     /// none is an overflow. If false, the seals are the two sides of a silence.
     pub is_continuous: bool,
@@ -65,6 +67,7 @@ impl RobotEvidence {
             record,
             segments: Vec::new(),
             presence_seals: Vec::new(),
+            reference_seal: None,
             is_continuous: false,
             is_available: true,
             findings: Vec::new(),

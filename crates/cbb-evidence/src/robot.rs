@@ -17,6 +17,7 @@ use crate::{
 pub struct DecodedRobot {
     pub(crate) record: RobotRecord,
     pub(crate) presence_seals: Vec<Seal>,
+    pub(crate) reference_seal: Option<Seal>,
     pub(crate) is_continuous: bool,
     pub(crate) is_available: bool,
     pub(crate) findings: Vec<FindingRecord>,
@@ -62,6 +63,7 @@ impl DecodedRobot {
             record,
             segments,
             presence_seals,
+            reference_seal,
             is_continuous,
             is_available,
             findings,
@@ -71,12 +73,13 @@ impl DecodedRobot {
             record: &record,
             options,
         };
-        decoder.verify_seals(presence_seals.iter())?;
+        decoder.verify_seals(presence_seals.iter().chain(&reference_seal))?;
         let segments = decoder.decode_all(segments, executor)?;
         let (branches, indexes, coverage) = (Vec::new(), Vec::new(), None);
         let mut robot = Self {
             record,
             presence_seals,
+            reference_seal,
             is_continuous,
             is_available,
             findings,
@@ -99,6 +102,11 @@ impl DecodedRobot {
         let segments = self.create_decoder(header).decode_all(segments, &Serial)?;
         self.segments.extend(segments);
         self.relink(header)
+    }
+
+    /// Returns the presence seals and their reference seal.
+    pub(crate) fn list_standalone_seals(&self) -> impl Iterator<Item = &Seal> {
+        self.presence_seals.iter().chain(&self.reference_seal)
     }
 
     pub(crate) fn create_decoder<'a>(&'a self, header: &'a EvidenceHeader) -> SegmentDecoder<'a> {

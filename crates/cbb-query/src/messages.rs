@@ -1,12 +1,12 @@
 //! The requests that a coordinating node sends to replicas.
 
-use cbb_causality::{Area, Circle, ClockPolicy, Window};
+use cbb_causality::{Area, Circle, ClockPolicy, PresencePlan, Window};
 use cbb_format::{ChainId, ChainRange, Hash, NameHash, RobotId, SequenceSet, ShardId, StreamKey};
 use cbb_protocol::{MeshLane, Rpc};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::presence::{Presence, PresenceProof};
+use crate::presence::PresenceProof;
 
 /// A read whose answer says what is absent, so that it needs a quorum of each replica set.
 pub(crate) trait QuorumRead: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -118,7 +118,7 @@ pub(crate) struct StreamSurvey {
     /// The uncompressed size of the payloads of `needed`, as far as the index tells.
     pub(crate) payload_bytes: u64,
     /// The seals that can replace `needed`, because the robot contributes no event to the result.
-    pub(crate) presence: Option<Presence>,
+    pub(crate) presence: Option<PresencePlan>,
 }
 
 impl QuorumRead for Survey {
@@ -161,7 +161,7 @@ impl Rpc for ContainsEntries {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPresence {
     pub(crate) scope: Scope,
-    pub(crate) streams: Vec<(StreamKey, i64, Presence)>,
+    pub(crate) streams: Vec<(StreamKey, i64, PresencePlan)>,
 }
 
 impl Rpc for ReadPresence {

@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_causality::PresencePlan;
 use cbb_format::{NodeId, SequenceSet, StreamKey};
 use cbb_registry::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
 use futures::future::{join_all, try_join_all};
@@ -17,7 +18,7 @@ use crate::messages::{
     ContainsEntries, Need, QuorumRead, ReadPresence, RobotNeed, Scope, ShardRequest, ShardResponse,
     StreamSurvey, Survey,
 };
-use crate::presence::{Presence, PresenceProof};
+use crate::presence::{PresenceProof, is_equivalent};
 use crate::reconcile::{Holding, Portion, has_quorum, list_branch_checks, split_by_holders};
 
 /// How long metadata from two replicas is awaited before the third is asked too.
@@ -94,7 +95,7 @@ impl StreamViews<'_> {
     }
 
     /// Returns the seals that can stand for the stream, if all replicas agree and they are saved.
-    fn find_presence(&self, replica_sets: &[ReplicaSet]) -> Option<&Presence> {
+    fn find_presence(&self, replica_sets: &[ReplicaSet]) -> Option<&PresencePlan> {
         // Replicas choose different seals when their blocks differ, and either choice is a proof.
         let presence = self.views[0].1.presence.as_ref()?;
         let agrees = |view: &StreamSurvey| {
@@ -105,7 +106,7 @@ impl StreamViews<'_> {
             };
             view.presence
                 .as_ref()
-                .is_some_and(|other| other.agrees_with(presence))
+                .is_some_and(|other| is_equivalent(other, presence))
                 && presence.sequences.iter().all(holds)
         };
         let is_holder = |node| self.views.iter().any(|(holder, _)| *holder == node);

@@ -1,8 +1,8 @@
 //! Seals that replace the entries of a robot which was elsewhere or silent during a window.
 
-use cbb_causality::{Narrowed, find_absence, find_silence, get_previous_stay_end, proves_absence};
+use cbb_causality::{PresencePlan, SealClock};
 use cbb_evidence::RobotEvidence;
-use cbb_format::{Seal, StreamKey, Summary};
+use cbb_format::{Seal, StreamKey};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
@@ -13,47 +13,24 @@ use crate::service::{Service, ServiceError};
 const MAX_STAYS: usize = 64;
 const MAX_CONCURRENT_ROBOTS: usize = 16;
 
-/// The seals that a replica proposes from its index alone.
-#[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Presence {
-    /// The last seal of an absence, or the seals around a silence.
-    pub(crate) sequences: Vec<u64>,
-    is_silence: bool,
+/// Whether two replicas' plans have the same meaning. Both say that no entry is needed, but a
+/// replica that lags can see a silence where the other sees an absence.
+pub(crate) fn is_equivalent(left: &PresencePlan, right: &PresencePlan) -> bool {
+    left.is_continuous == right.is_continuous && left.sequences.len() == right.sequences.len()
 }
 
-impl Presence {
-    /// Returns the seals that can replace the entries of `narrowed`, if there are any.
-    pub(crate) fn find(summaries: &[Summary], narrowed: &Narrowed, scope: &Scope) -> Option<Self> {
-        if let Some(sequence) = find_absence(summaries, narrowed, scope.window, &scope.get_area()) {
-            return Some(Self {
-                sequences: vec![sequence],
-                is_silence: false,
-            });
-        }
-        let sequences = find_silence(summaries, narrowed, scope.window)?;
-        Some(Self {
-            sequences,
-            is_silence: true,
-        })
-    }
-
-    /// Whether another replica's proposal has the same meaning. Both say that no entry is needed,
-    /// but one that lags can see a silence where the other sees an absence.
-    pub(crate) fn agrees_with(&self, other: &Self) -> bool {
-        self.is_silence == other.is_silence && self.sequences.len() == other.sequences.len()
-    }
-}
-
-/// The seals of a [`Presence`].
+/// The seals of a [`PresencePlan`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PresenceProof {
     seals: Vec<Seal>,
+    reference: Option<Seal>,
     is_continuous: bool,
 }
 
 impl PresenceProof {
     pub(crate) fn add_to(self, evidence: &mut RobotEvidence) {
         evidence.presence_seals = self.seals;
+        evidence.reference_seal = self.reference;
         evidence.is_continuous = self.is_continuous;
     }
 }
@@ -76,32 +53,40 @@ impl Service {
         scope: &Scope,
         stream: StreamKey,
         enrolled_at: i64,
-        presence: Presence,
+        presence: PresencePlan,
     ) -> Result<Option<PresenceProof>, ServiceError> {
         let mut seals = Vec::new();
-        for sequence in presence.sequences {
+        for sequence in presence.sequences.into_iter().chain(presence.reference) {
             let Some(seal) = self.read_seal(&stream, sequence).await? else {
                 return Ok(None);
             };
             seals.push(seal);
         }
-        if presence.is_silence {
-            return Ok(Some(PresenceProof {
-                seals,
-                is_continuous: false,
-            }));
-        }
-        let policy = scope.get_clock_policy(enrolled_at);
-        while let Some(sequence) = get_previous_stay_end(&seals[0].body, scope.window, &policy) {
+        let reference = presence.reference.and_then(|_| seals.pop());
+        let clock = SealClock {
+            policy: scope.get_clock_policy(enrolled_at),
+            reference: reference.as_ref().map(|seal| &seal.body),
+        };
+        let is_continuous = presence.is_continuous;
+        while is_continuous
+            && let Some(sequence) = seals
+                .first()
+                .and_then(|first| clock.get_previous_stay_end(&first.body, scope.window))
+        {
             match self.read_seal(&stream, sequence).await? {
                 Some(seal) if seals.len() < MAX_STAYS => seals.insert(0, seal),
                 _ => return Ok(None),
             }
         }
-        let is_proven = proves_absence(&seals, scope.window, &policy, &scope.get_area());
+        let is_proven = if is_continuous {
+            clock.proves_absence(&seals, scope.window, &scope.get_area())
+        } else {
+            clock.split_silence(&seals, scope.window).is_some()
+        };
         Ok(is_proven.then_some(PresenceProof {
             seals,
-            is_continuous: true,
+            reference,
+            is_continuous,
         }))
     }
 

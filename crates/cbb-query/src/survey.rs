@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_causality::{Window, narrow_window};
+use cbb_causality::{Window, narrow_window, plan_presence};
 use cbb_format::{
     NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary,
     SummaryFlags,
@@ -12,7 +12,6 @@ use cbb_platform::WorkClass;
 use cbb_storage::StreamStatus;
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
-use crate::presence::Presence;
 use crate::reconcile::overlaps;
 use crate::service::{Service, ServiceError};
 
@@ -259,11 +258,8 @@ fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError
 
 /// Returns what `subject` needs of its located `summaries`, and the first sequence of the window's run.
 fn narrow_stream(scope: &Scope, subject: &Subject, summaries: &[Summary]) -> (StreamSurvey, u64) {
-    let narrowed = narrow_window(
-        summaries,
-        scope.window,
-        &scope.get_clock_policy(subject.enrolled_at),
-    );
+    let policy = scope.get_clock_policy(subject.enrolled_at);
+    let narrowed = narrow_window(summaries, scope.window, &policy);
     let run = &summaries[narrowed.bracketed.clone()];
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
@@ -306,7 +302,15 @@ fn narrow_stream(scope: &Scope, subject: &Subject, summaries: &[Summary]) -> (St
         ranges: status.ranges.clone(),
         payload_bytes: needed_blocks.map(|summary| summary.payload_bytes).sum(),
         presence: accepts_seals
-            .then(|| Presence::find(summaries, &narrowed, scope))
+            .then(|| {
+                plan_presence(
+                    summaries,
+                    &narrowed,
+                    scope.window,
+                    &policy,
+                    &scope.get_area(),
+                )
+            })
             .flatten(),
         needed,
     };

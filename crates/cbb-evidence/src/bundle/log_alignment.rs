@@ -11,6 +11,7 @@ use cbb_format::{
 use cbb_tlog::RangeLeaf;
 
 use super::log_junction::{Run, get_class_code, get_leaf_sequences};
+use crate::coverage::assess_coverage;
 use crate::segment::LoadedSegment;
 use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, Interval};
 
@@ -30,7 +31,7 @@ pub struct LogRange {
 impl DecodedRobot {
     /// Returns the ranges for which a bundle needs proofs: its runs, and its presence seals.
     pub fn list_log_ranges(&self, header: &EvidenceHeader) -> Vec<LogRange> {
-        let seals = self.presence_seals.iter().map(|seal| LogRange {
+        let seals = self.list_standalone_seals().map(|seal| LogRange {
             chain: seal.body.chain,
             class: StreamClass::Sealed,
             sequences: SequenceRange::new(seal.body.sequence, seal.body.sequence),
@@ -70,7 +71,7 @@ impl DecodedRobot {
         let runs = self
             .list_log_ranges(header)
             .into_iter()
-            .skip(self.presence_seals.len());
+            .skip(self.list_standalone_seals().count());
         runs.filter_map(|run| {
             let leaf_end = find_leaf_end(leaves, run.chain, run.class, run.sequences.last)?;
             (leaf_end > run.sequences.last).then(|| LogRange {
@@ -81,29 +82,39 @@ impl DecodedRobot {
         .collect()
     }
 
-    /// Returns the sequence of the seal that should replace the last presence seal, if that one is
-    /// inside a leaf. The other presence seals end a stay or precede a hole, so they end leaves.
-    pub fn find_presence_leaf_end(&self, leaves: &[RangeLeaf]) -> Option<u64> {
-        let last = &self.presence_seals.last()?.body;
-        find_leaf_end(leaves, last.chain, StreamClass::Sealed, last.sequence)
-            .filter(|&end| end > last.sequence)
+    /// Returns the sequences of the seals that should replace presence seals which are inside a leaf.
+    pub fn list_leaf_end_seals(&self, leaves: &[RangeLeaf]) -> Vec<u64> {
+        self.list_standalone_seals()
+            .filter_map(|seal| find_later_leaf_end(leaves, seal))
+            .collect()
     }
 
-    /// Replaces the last presence seal with a later `seal`, if that gives the same coverage.
-    /// Returns whether it did.
-    pub fn replace_last_presence_seal(&mut self, header: &EvidenceHeader, seal: Seal) -> bool {
-        let Some(last) = self.presence_seals.last_mut() else {
-            return false;
-        };
-        let replaced = std::mem::replace(last, seal);
-        match crate::coverage::assess_coverage(self, header) {
-            Ok(coverage) if coverage == self.coverage => true,
-            _ => {
-                self.presence_seals.pop();
-                self.presence_seals.push(replaced);
-                false
+    /// Replaces presence seals with the `seals` at [`Self::list_leaf_end_seals`], if that gives the
+    /// same coverage. Returns whether every presence seal that is in a leaf now ends one.
+    pub fn replace_presence_seals(
+        &mut self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+        seals: &[Seal],
+    ) -> bool {
+        let original = (self.presence_seals.clone(), self.reference_seal.clone());
+        for seal in self
+            .presence_seals
+            .iter_mut()
+            .chain(&mut self.reference_seal)
+        {
+            let leaf_end = find_later_leaf_end(leaves, seal);
+            if let Some(replacement) = seals
+                .iter()
+                .find(|replacement| Some(replacement.body.sequence) == leaf_end)
+            {
+                *seal = replacement.clone();
             }
         }
+        if !assess_coverage(self, header).is_ok_and(|coverage| coverage == self.coverage) {
+            (self.presence_seals, self.reference_seal) = original;
+        }
+        self.list_leaf_end_seals(leaves).is_empty()
     }
 
     /// Adds the `remainders`, cut at the end of their leaves, and raises each receipt that is
@@ -160,6 +171,16 @@ impl DecodedRobot {
         }
         self.relink(header)
     }
+}
+
+fn find_later_leaf_end(leaves: &[RangeLeaf], seal: &Seal) -> Option<u64> {
+    find_leaf_end(
+        leaves,
+        seal.body.chain,
+        StreamClass::Sealed,
+        seal.body.sequence,
+    )
+    .filter(|&end| end > seal.body.sequence)
 }
 
 /// Returns the nearest end of a leaf that contains `sequence`.

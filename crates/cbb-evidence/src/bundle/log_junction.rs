@@ -150,7 +150,7 @@ pub(super) fn check_ranges(
         logged
             .iter()
             .try_for_each(|range| check_leaf(robot, &range.leaf))?;
-        for seal in &robot.presence_seals {
+        for seal in robot.list_standalone_seals() {
             let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
             let at_seal = logged
                 .iter()
@@ -187,8 +187,7 @@ fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError>
     };
     let seals = || {
         robot
-            .presence_seals
-            .iter()
+            .list_standalone_seals()
             .map(|seal| &seal.body)
             .filter(|seal| seal.chain == chain)
     };

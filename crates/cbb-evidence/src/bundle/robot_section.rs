@@ -159,6 +159,7 @@ struct RobotDocument {
     is_continuous: bool,
     /// Base64 of each seal as a segment encodes it. The chain is the robot's first.
     presence_seals: Vec<String>,
+    reference_seal: Option<String>,
     findings: Vec<FindingRecord>,
 }
 
@@ -174,6 +175,7 @@ pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[RobotEvidence])
         is_available: robot.is_available,
         is_continuous: robot.is_continuous,
         presence_seals: robot.presence_seals.iter().map(encode_seal).collect(),
+        reference_seal: robot.reference_seal.as_ref().map(encode_seal),
         findings: robot.findings.clone(),
     });
     let document = RegistryDocument {
@@ -197,6 +199,7 @@ pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
             is_available,
             is_continuous,
             presence_seals,
+            reference_seal,
             findings,
         } = robot;
         let chain = record
@@ -220,6 +223,7 @@ pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
             record,
             segments: Vec::new(),
             presence_seals,
+            reference_seal: reference_seal.as_ref().map(decode_seal).transpose()?,
             is_continuous,
             is_available,
             findings,

@@ -77,6 +77,7 @@ impl BundleWriter {
     ) -> Bytes {
         let robots = answer.robots.iter().map(|robot| RobotEvidence {
             presence_seals: robot.presence_seals.clone(),
+            reference_seal: robot.reference_seal.clone(),
             is_continuous: robot.is_continuous,
             is_available: robot.is_available,
             findings: robot.findings.clone(),
