@@ -101,7 +101,29 @@ fn build_full_registry() -> ControlState {
     state
 }
 
-fn measure_placement(state: &ControlState) {
+/// Reports every running copy as complete, and returns their number.
+fn complete_copies(state: &mut ControlState) -> usize {
+    let shards: Vec<_> = state
+        .shards
+        .iter()
+        .filter(|shard| !shard.is_fully_copied())
+        .cloned()
+        .collect();
+    for shard in &shards {
+        for node in shard.replicas {
+            state
+                .apply(Command::ShardCopied {
+                    shard: shard.id,
+                    epoch: shard.epoch,
+                    node,
+                })
+                .unwrap();
+        }
+    }
+    shards.len()
+}
+
+fn measure_placement(state: &mut ControlState) {
     let loads: Vec<u64> = state
         .nodes
         .iter()
@@ -116,8 +138,17 @@ fn measure_placement(state: &ControlState) {
         live: state.nodes.iter().map(|node| node.id).collect(),
         ..Default::default()
     };
-    let plan = measure("plan with all nodes live", || plan_changes(state, &health));
-    println!("commands in that plan: {}", plan.len());
+    let (mut move_count, mut command_count) = (0, 0);
+    while let plan = plan_changes(state, &health)
+        && !plan.is_empty()
+    {
+        command_count += plan.len();
+        plan.into_iter()
+            .for_each(|command| _ = state.apply(command).unwrap());
+        move_count += complete_copies(state);
+    }
+    println!("commands until placement is idle: {command_count}, of which {move_count} move data");
+    measure("plan with all nodes live", || plan_changes(state, &health));
     health.live.remove(&NodeId(500));
     health.dead.insert(NodeId(500));
     measure("plan with one node dead", || plan_changes(state, &health));
@@ -175,17 +206,8 @@ fn build_shard_map(full: &ControlState) -> ControlState {
                 replicas: shard.replicas,
             })
             .unwrap();
-        let epoch = state.shards.get(shard.id).unwrap().epoch;
-        for node in shard.replicas {
-            state
-                .apply(Command::ShardCopied {
-                    shard: shard.id,
-                    epoch,
-                    node,
-                })
-                .unwrap();
-        }
     }
+    complete_copies(&mut state);
     state
         .apply(Command::SetPlacementSettings(settings))
         .unwrap();
@@ -214,17 +236,6 @@ fn print_traffic(cluster: &Cluster, seconds: f64) {
 
 async fn measure_all_nodes(state: &ControlState) {
     let mut cluster = Cluster::start_from_state(state, NODE_COUNT, 2).await;
-    wait_until("placement has settled", || {
-        let state = cluster.get_control(1).get_state();
-        let health = ClusterHealth {
-            live: state.nodes.iter().map(|node| node.id).collect(),
-            ..Default::default()
-        };
-        state.shards.iter().all(|shard| shard.is_fully_copied())
-            && plan_changes(&state, &health).is_empty()
-    })
-    .await;
-
     cluster.network.links.lock().traffic.clear();
     let (start, simulated_start) = (Instant::now(), tokio::time::Instant::now());
     let mut max_delay = Default::default();
@@ -295,8 +306,8 @@ fn main() {
             .build()
             .unwrap()
     };
-    let full = build_full_registry();
-    measure_placement(&full);
+    let mut full = build_full_registry();
+    measure_placement(&mut full);
     create_runtime().block_on(measure_voters(&full));
     let shard_map = build_shard_map(&full);
     drop(full);

@@ -242,7 +242,8 @@ impl Member {
             .all(|position| position.version <= version);
         let awaited_peers: Vec<NodeId> = (newest.membership.voter_ids())
             .filter(|node| {
-                !positions.contains_key(node) && !(is_state_current && self.is_declared_lost(*node))
+                let is_lost = is_state_current && self.is_declared_lost(*node);
+                !is_lost && !positions.contains_key(node)
             })
             .collect();
         self.gate.awaited_peers.lock().clone_from(&awaited_peers);

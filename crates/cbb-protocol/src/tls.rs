@@ -1,16 +1,18 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250). No certificate and no clock is involved.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, LazyLock};
 
 use cbb_format::{PublicKey, Signature, SigningKey};
 use cbb_platform::BoxedStream;
+use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
 use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
-use rustls::server::AlwaysResolvesServerRawPublicKeys;
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
@@ -160,8 +162,12 @@ impl TlsIdentity {
             )));
         config.alpn_protocols = vec![protocol.to_vec()];
         config.resumption = Resumption::disabled();
-        config.enable_sni = false;
-        let name = ServerName::try_from("cbb").expect("the literal is a valid DNS name");
+        let name = pinned_keys
+            .first()
+            .map(format_server_name)
+            .unwrap_or_default();
+        let name = ServerName::try_from(name)
+            .map_err(|_| io::Error::other("no key of the node is pinned"))?;
         let connecting =
             TlsConnector::from(Arc::new(config)).connect(name, ReadAheadStream::new(stream));
         let mut stream = connecting
@@ -173,18 +179,84 @@ impl TlsIdentity {
             .set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         Ok(stream.into())
     }
+}
+
+/// Returns the name by which a client asks a server for `key`.
+fn format_server_name(key: &PublicKey) -> String {
+    format!("key-{}", key.get_id())
+}
+
+/// A node's keys. It connects with the current one, and answers a client with the one that the client
+/// has pinned, so that a robot that missed a key rotation can still connect.
+pub(crate) struct KeyRing(RwLock<Keys>);
+
+struct Keys {
+    current: SigningKey,
+    identities: BTreeMap<String, TlsIdentity>,
+}
+
+impl Keys {
+    fn new(current: SigningKey, others: &[SigningKey]) -> Self {
+        let identities = others.iter().chain([&current]).map(|key| {
+            (
+                format_server_name(&key.get_public_key()),
+                TlsIdentity::new(key),
+            )
+        });
+        Self {
+            identities: identities.collect(),
+            current,
+        }
+    }
+}
+
+impl std::fmt::Debug for KeyRing {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("KeyRing").finish_non_exhaustive()
+    }
+}
+
+impl ResolvesServerCert for KeyRing {
+    fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
+        let requested = hello
+            .server_name()
+            .and_then(|name| self.0.read().identities.get(name).cloned());
+        Some(requested.unwrap_or_else(|| self.get_identity()).0)
+    }
+
+    fn only_raw_public_keys(&self) -> bool {
+        true
+    }
+}
+
+impl KeyRing {
+    pub fn new(current: SigningKey) -> Self {
+        Self(RwLock::new(Keys::new(current, &[])))
+    }
+
+    pub fn replace(&self, current: SigningKey, others: &[SigningKey]) {
+        *self.0.write() = Keys::new(current, others);
+    }
+
+    pub fn get_key(&self) -> SigningKey {
+        self.0.read().current.clone()
+    }
+
+    /// Returns the identity of the current key.
+    pub fn get_identity(&self) -> TlsIdentity {
+        let keys = self.0.read();
+        keys.identities[&format_server_name(&keys.current.get_public_key())].clone()
+    }
 
     /// Creates the server side for `protocols`.
-    pub(crate) fn create_acceptor(&self, protocols: &[&[u8]]) -> Acceptor {
+    pub fn create_acceptor(self: &Arc<Self>, protocols: &[&[u8]]) -> Acceptor {
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
             .with_client_cert_verifier(Arc::new(KeyVerifier {
                 pinned_keys: Vec::new(),
             }))
-            .with_cert_resolver(Arc::new(AlwaysResolvesServerRawPublicKeys::new(
-                self.0.clone(),
-            )));
+            .with_cert_resolver(self.clone());
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.send_tls13_tickets = 0;
         Acceptor(Arc::new(config).into())

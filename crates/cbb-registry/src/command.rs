@@ -54,7 +54,9 @@ pub enum Command {
     AddNode(NewNode),
     /// Changes the addresses, the failure domain or the labels of a node.
     UpdateNode(NodeUpdate),
-    /// Makes `public_key` the current key of a node. Idempotent.
+    /// Lets a node authenticate with `public_key` besides its current key. Idempotent.
+    AnnounceNodeKey { node: NodeId, public_key: PublicKey },
+    /// Makes the announced `public_key` the current key of a node, and retires the old one. Idempotent.
     RotateNodeKey {
         node: NodeId,
         public_key: PublicKey,
@@ -121,6 +123,7 @@ impl Command {
                 | Self::RetireRobot { .. }
                 | Self::AddNode(_)
                 | Self::UpdateNode(_)
+                | Self::AnnounceNodeKey { .. }
                 | Self::RotateNodeKey { .. }
                 | Self::SetNodeStatus { .. }
         )

@@ -71,6 +71,8 @@ pub struct Node {
     pub key: NodeKey,
     /// The keys that were rotated out, oldest first.
     pub former_keys: Vec<NodeKey>,
+    /// The key to which the node is changing. Peers already accept it.
+    pub next_key: Option<PublicKey>,
     pub failure_domain: String,
     pub labels: Labels,
     pub status: NodeStatus,
@@ -202,13 +204,13 @@ impl Nodes {
         }
     }
 
-    pub(crate) fn add(&mut self, new: NewNode) -> Result<NodeId, CommandError> {
+    pub(crate) fn add(&mut self, id: NodeId, new: NewNode) -> Result<NodeId, CommandError> {
         match self.get_by_name(&new.name) {
             Some(node) if node.key.public_key == new.public_key => return Ok(node.id),
             Some(_) => return Err(CommandError::already_exists("node", new.name)),
             None => {}
         }
-        let id = NodeId(self.by_id.len() as u32 + 1);
+
         let node = Node {
             id,
             name: new.name,
@@ -219,6 +221,7 @@ impl Nodes {
                 since: new.time,
             },
             former_keys: Vec::new(),
+            next_key: None,
             failure_domain: new.failure_domain,
             labels: new.labels,
             status: NodeStatus::Active,
@@ -245,6 +248,17 @@ impl Nodes {
         node.validate()
     }
 
+    pub(crate) fn announce_key(
+        &mut self,
+        id: NodeId,
+        public_key: PublicKey,
+    ) -> Result<(), CommandError> {
+        match self.get_member_mut(id)?.next_key.replace(public_key) {
+            Some(announced) if announced == public_key => Ok(()),
+            _ => self.index_key(id, public_key),
+        }
+    }
+
     pub(crate) fn rotate_key(
         &mut self,
         id: NodeId,
@@ -255,12 +269,18 @@ impl Nodes {
         if node.key.public_key == public_key {
             return Ok(());
         }
+        if node.next_key.take() != Some(public_key) {
+            return Err(CommandError::Conflict(format!(
+                "node {} has not announced key {public_key}",
+                node.name
+            )));
+        }
         let key = NodeKey {
             public_key,
             since: time.max(node.key.since),
         };
         node.former_keys.push(std::mem::replace(&mut node.key, key));
-        self.index_key(id, public_key)
+        Ok(())
     }
 
     pub(crate) fn set_down(

@@ -213,10 +213,6 @@ impl Robots {
         self.by_name.len()
     }
 
-    fn get_next_id(&self) -> RobotId {
-        RobotId(self.by_id.len() as u32 + 1)
-    }
-
     fn insert(&mut self, robot: Robot) {
         let id = robot.id;
         if !robot.is_recorder {
@@ -241,8 +237,7 @@ impl Robots {
             .ok_or_else(|| CommandError::not_found("robot", id))
     }
 
-    pub(crate) fn add_recorder(&mut self, shard: ShardId) -> RobotId {
-        let id = self.get_next_id();
+    pub(crate) fn add_recorder(&mut self, id: RobotId, shard: ShardId) -> RobotId {
         self.insert(Robot {
             id,
             name: format!("{RECORDER_NAME_PREFIX}shard-{}", shard.0),
@@ -350,6 +345,10 @@ impl Robots {
 }
 
 impl ControlState {
+    pub(crate) fn get_next_robot_id(&self) -> RobotId {
+        RobotId(self.get_next_id(self.robots.by_id.len()))
+    }
+
     pub(crate) fn enroll_robot(&mut self, enrollment: Enrollment) -> Result<RobotId, CommandError> {
         let Enrollment {
             name,
@@ -375,7 +374,7 @@ impl ControlState {
             Some(_) => return Err(CommandError::already_exists("robot", name)),
             None => {
                 let shard = self.assign_shard(site, load.into())?;
-                let id = self.robots.get_next_id();
+                let id = self.get_next_robot_id();
                 self.robots.insert(Robot {
                     id,
                     name,

@@ -123,10 +123,6 @@ impl Shards {
             .ok_or_else(|| CommandError::not_found("shard", id))
     }
 
-    fn get_next_id(&self) -> ShardId {
-        ShardId(self.by_id.len() as u32 + 1)
-    }
-
     /// Inserts or replaces `shard`, and keeps the indexes and load totals in step.
     fn store(&mut self, shard: Shard) {
         let shard = Arc::new(shard);
@@ -194,7 +190,8 @@ impl Shards {
 
 impl ControlState {
     pub(crate) fn create_shard(&mut self, site: SiteId, replicas: ReplicaSet) -> ShardId {
-        let id = self.shards.get_next_id();
+        let id = ShardId(self.get_next_id(self.shards.by_id.len()));
+        let recorder_robot = self.get_next_robot_id();
         self.shards.store(Shard {
             id,
             site,
@@ -203,7 +200,7 @@ impl ControlState {
             previous: Vec::new(),
             copied_by: replicas.to_vec(),
             parent: None,
-            recorder_robot: self.robots.add_recorder(id),
+            recorder_robot: self.robots.add_recorder(recorder_robot, id),
             created_version: self.version,
             load: 0,
         });
@@ -282,7 +279,7 @@ impl ControlState {
                 "shard {id} has fewer than 2 robots in service"
             )));
         }
-        let child = self.shards.get_next_id();
+        let child = ShardId(self.get_next_id(self.shards.by_id.len()));
         // Giving each robot, heaviest first, to the lighter half balances the halves.
         robots.sort_unstable_by(|left, right| right.cmp(left));
         let (mut kept_load, mut moved_load) = (0, 0);
@@ -295,10 +292,11 @@ impl ControlState {
             }
         }
         self.shards.change_load(id, moved_load, 0)?;
+        let recorder_robot = self.get_next_robot_id();
         self.shards.store(Shard {
             id: child,
             parent: Some(id),
-            recorder_robot: self.robots.add_recorder(child),
+            recorder_robot: self.robots.add_recorder(recorder_robot, child),
             created_version: self.version,
             load: moved_load,
             ..Shard::clone(&parent)

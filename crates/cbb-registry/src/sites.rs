@@ -196,10 +196,10 @@ impl Sites {
         Ok(())
     }
 
-    pub(crate) fn create(&mut self, new: NewSite) -> Result<SiteId, CommandError> {
+    pub(crate) fn create(&mut self, id: SiteId, new: NewSite) -> Result<SiteId, CommandError> {
         let existing = self.get_by_name(&new.name);
         let mut site = Site {
-            id: existing.map_or(SiteId(self.by_id.len() as u32 + 1), |site| site.id),
+            id: existing.map_or(id, |site| site.id),
             name: new.name,
             time_zone: new.time_zone,
             zones: BTreeSet::new(),
@@ -223,7 +223,7 @@ impl Sites {
                 false => Err(CommandError::already_exists("site", site.name)),
             };
         }
-        let id = site.id;
+
         self.by_name.insert(site.name.clone(), id);
         self.by_id.insert(id, Arc::new(site));
         Ok(id)

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use cbb_format::{FleetId, RobotId, SigningKey};
+use cbb_format::{FleetId, NodeId, RobotId, SigningKey, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::PlacementSettings;
@@ -72,6 +72,8 @@ pub struct ControlState {
     pub retention: Retention,
     /// The head of the transparency log.
     pub transparency: Transparency,
+    /// The restorations from a backup, oldest first.
+    pub restorations: imbl::Vector<Restoration>,
 }
 
 impl ControlState {
@@ -91,6 +93,7 @@ impl ControlState {
             holds: Default::default(),
             retention: Default::default(),
             transparency: Default::default(),
+            restorations: Default::default(),
         }
     }
 
@@ -123,11 +126,17 @@ impl ControlState {
                 let outcomes = commands.into_iter().map(|command| self.dispatch(command));
                 return outcomes.collect::<Result<_, _>>().map(Outcome::Atomic);
             }
-            Command::CreateSite(site) => return self.sites.create(site).map(Outcome::Site),
+            Command::CreateSite(site) => {
+                let id = SiteId(self.get_next_id(self.sites.iter().len()));
+                return self.sites.create(id, site).map(Outcome::Site);
+            }
             Command::EnrollRobot(enrollment) => {
                 return self.enroll_robot(enrollment).map(Outcome::Robot);
             }
-            Command::AddNode(node) => return self.nodes.add(node).map(Outcome::Node),
+            Command::AddNode(node) => {
+                let id = NodeId(self.get_next_id(self.nodes.iter().len()));
+                return self.nodes.add(id, node).map(Outcome::Node);
+            }
             Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
             Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
             Command::UpdateSite(update) => self.update_site(update),
@@ -149,6 +158,9 @@ impl ControlState {
             Command::RetireRobot { robot, time } => self.retire_robot(robot, time),
             Command::SetRobotLoad { robot, load } => self.set_robot_load(robot, load),
             Command::UpdateNode(update) => self.nodes.update(update),
+            Command::AnnounceNodeKey { node, public_key } => {
+                self.nodes.announce_key(node, public_key)
+            }
             Command::RotateNodeKey {
                 node,
                 public_key,

@@ -140,7 +140,8 @@ impl Context {
             now.earliest.abs_diff(beacon.issued.earliest) >= BEACON_INTERVAL_NS as u64
         });
         Some((
-            *latest_beacon.get_or_insert_with(|| Beacon::new(self.node_id, now, &self.key)),
+            *latest_beacon
+                .get_or_insert_with(|| Beacon::new(self.node_id, now, &self.mesh.get_key())),
             now,
         ))
     }

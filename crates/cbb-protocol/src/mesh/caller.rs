@@ -144,7 +144,13 @@ async fn run_link(shared: Arc<Shared>, node: NodeId, lane: MeshLane, link: Arc<L
         .into_values()
         .for_each(|sender| drop(sender.send(Err(error.clone()))));
     tokio::time::sleep(RECONNECT_DELAY).await;
-    shared.links.lock().remove(&(node, lane));
+    let mut links = shared.links.lock();
+    if links
+        .get(&(node, lane))
+        .is_some_and(|current| Arc::ptr_eq(current, &link))
+    {
+        links.remove(&(node, lane));
+    }
 }
 
 async fn exchange_frames(
@@ -155,7 +161,8 @@ async fn exchange_frames(
     let connecting = async {
         let stream = shared.platform.network.connect(&peer.address).await?;
         shared
-            .identity
+            .keys
+            .get_identity()
             .connect(stream, PROTOCOL, &peer.public_keys)
             .await
     };

@@ -25,9 +25,7 @@ const MIN_REQUEST_COST_BYTES: usize = 16 << 10;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
-    let acceptor = shared
-        .identity
-        .create_acceptor(&[PROTOCOL, robot::PROTOCOL]);
+    let acceptor = shared.keys.create_acceptor(&[PROTOCOL, robot::PROTOCOL]);
     let handshakes = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
     while let Ok(permit) = handshakes.clone().acquire_owned().await {
         match listener.accept().await {

@@ -20,7 +20,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use self::caller::Link;
-use crate::{TlsIdentity, TlsStream};
+use crate::TlsStream;
+use crate::tls::KeyRing;
 
 /// The ALPN name of this protocol version.
 const PROTOCOL: &[u8] = b"cbb-node/1";
@@ -94,7 +95,7 @@ type RobotHandler = Arc<dyn Fn(RobotConnection) + Send + Sync>;
 struct Shared {
     platform: Platform,
     node_id: NodeId,
-    identity: TlsIdentity,
+    keys: Arc<KeyRing>,
     address: String,
     peers: RwLock<BTreeMap<NodeId, Peer>>,
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
@@ -143,7 +144,7 @@ impl Mesh {
         let shared = Arc::new(Shared {
             platform,
             node_id,
-            identity: TlsIdentity::new(&key),
+            keys: Arc::new(KeyRing::new(key)),
             address: listener.get_address()?,
             peers: RwLock::default(),
             handlers: RwLock::default(),
@@ -177,6 +178,18 @@ impl Mesh {
     /// Replaces the set of nodes that may be called and that may call this node.
     pub fn set_peers(&self, peers: impl IntoIterator<Item = Peer>) {
         *self.0.peers.write() = peers.into_iter().map(|peer| (peer.id, peer)).collect();
+    }
+
+    /// Makes `current` the key of all later calls. Clients that have pinned one of `others` can still connect.
+    pub fn set_keys(&self, current: SigningKey, others: &[SigningKey]) {
+        self.0.keys.replace(current, others);
+        // Calls in progress finish on their old connections.
+        self.0.links.lock().clear();
+    }
+
+    /// Returns this node's current key.
+    pub fn get_key(&self) -> SigningKey {
+        self.0.keys.get_key()
     }
 
     /// Passes each later robot connection to `handler`.
