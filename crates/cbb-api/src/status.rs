@@ -1,9 +1,15 @@
 //! The status of one node and of the cluster.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-/// `GET` the [`NodeStatus`] of the node that answers.
+/// `GET` the [`ClusterStatus`].
+pub const CLUSTER_STATUS_PATH: &str = "/v1/status";
+/// `POST` to write the answering node's logs to indexed files now.
+pub const FLUSH_PATH: &str = "/v1/node/flush";
+/// `GET` the [`NodeStatus`] of the node that answers; with `copies=true`, including [`NodeStatus::missing_copies`].
 pub const NODE_STATUS_PATH: &str = "/v1/status/node";
 
 /// Whether a node can be used.
@@ -46,6 +52,96 @@ pub struct NodeStatus {
     pub peak_rss_bytes: u64,
     /// Bytes of recorded data on its disk.
     pub stored_bytes: u64,
-    /// Its share of the segments that some replica lacks; the sum over nodes is the cluster's.
-    pub under_replicated_segments: u64,
+    /// Free space on its disk.
+    pub available_bytes: u64,
+    /// When its disk will be full at the net growth of the last day, or since its start.
+    pub days_until_full: Option<f64>,
+    /// Whether two clocks agree, so that it issues time beacons and receipts.
+    pub is_time_confirmed: bool,
+    /// Its shards for which it has not caught up with its peers.
+    pub recovering_shard_count: usize,
+    /// Live events that it has acknowledged, per second over the last ten.
+    pub live_events_per_second: f64,
+    /// Backlog bytes that it has acknowledged, per second over the last ten.
+    pub backlog_bytes_per_second: f64,
+    /// Its share of the citations whose target has not arrived.
+    pub pending_citations: u64,
+    /// Its share of the saved events whose citations are not yet checked.
+    pub unstitched_events: u64,
+    /// Its share of the saved events that are not yet in the transparency log.
+    pub unlogged_events: u64,
+    /// Its share of the data that some replica lacks, if that was requested.
+    pub missing_copies: Option<MissingCopies>,
+    /// What an operator should attend to on this node.
+    pub problems: Vec<String>,
+}
+
+/// Saved data that has fewer than three copies, including what is being replicated at this moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct MissingCopies {
+    /// Runs of consecutive events; each is at least one segment.
+    pub segment_count: u64,
+    /// Events in them.
+    pub event_count: u64,
+}
+
+/// One member of the cluster.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct MemberStatus {
+    /// Its id.
+    pub id: u32,
+    /// Its name.
+    pub name: String,
+    /// Its rack, room or zone.
+    pub failure_domain: String,
+    /// `active`, `draining` or `lost`.
+    pub membership: String,
+    /// Whether it answers and has caught up.
+    pub state: NodeState,
+    /// What it reports, if it answered.
+    pub details: Option<NodeStatus>,
+}
+
+/// The robots in service at one site.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+pub struct SiteStatus {
+    /// The site's name.
+    pub name: String,
+    /// Its robots.
+    pub robot_count: usize,
+    /// Those without a connection to any node that answered.
+    pub offline_robot_count: usize,
+    /// The names of the first few of those.
+    pub offline_robots: Vec<String>,
+    /// The events that connected robots have yet to upload.
+    pub backlog_events: u64,
+    /// Their size.
+    pub backlog_bytes: u64,
+}
+
+/// What matters about a cluster at a glance. Sites and findings are those in the caller's scope.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClusterStatus {
+    /// The fleet's name.
+    pub fleet: String,
+    /// What an operator should attend to; empty if the cluster is healthy.
+    pub problems: Vec<String>,
+    /// The members.
+    pub nodes: Vec<MemberStatus>,
+    /// The sites.
+    pub sites: Vec<SiteStatus>,
+    /// Live events acknowledged per second.
+    pub live_events_per_second: f64,
+    /// Data with fewer than three copies.
+    pub missing_copies: MissingCopies,
+    /// When the backlog of all connected robots will be uploaded at the current rate.
+    pub backlog_remaining_seconds: Option<f64>,
+    /// Citations whose target has not arrived.
+    pub pending_citations: u64,
+    /// The number of findings of each kind.
+    pub findings: BTreeMap<String, u64>,
+    /// The age of the transparency log's latest checkpoint.
+    pub checkpoint_age_seconds: Option<f64>,
+    /// When the first disk will be full.
+    pub days_until_full: Option<f64>,
 }

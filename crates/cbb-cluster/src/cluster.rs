@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::{ClusterError, attach_path};
 use crate::process::{NodeProcess, POLL_INTERVAL};
 use crate::setup;
-use crate::status::{LocalClusterStatus, LocalNodeStatus, fetch_node_status};
+use crate::status::{LocalClusterStatus, LocalNodeStatus, count_missing_segments, fetch_node_status};
 
 const MINIMUM_NODE_COUNT: usize = 3;
 const MAXIMUM_NODE_COUNT: usize = 256;
@@ -245,13 +245,14 @@ impl LocalCluster {
         Ok(())
     }
 
-    /// Waits until one node is `up`. Fails at once if it has no process.
+    /// Waits until one node is `up` and issues time. Fails at once if it has no process.
     pub async fn wait_until_node_ready(&self, index: usize) -> Result<(), ClusterError> {
         let deadline = Instant::now() + READY_TIMEOUT;
         loop {
             let status = self.get_node_status(index).await?;
+            let is_time_confirmed = status.details.is_some_and(|details| details.is_time_confirmed);
             match (status.state, status.pid) {
-                (NodeState::Up, _) => return Ok(()),
+                (NodeState::Up, _) if is_time_confirmed => return Ok(()),
                 (_, None) => return Err(self.nodes[index].build_exit_error()),
                 _ if Instant::now() > deadline => {
                     return Err(self.nodes[index].build_timeout_error("ready", READY_TIMEOUT));
@@ -270,13 +271,9 @@ impl LocalCluster {
     pub async fn get_status(&self) -> Result<LocalClusterStatus, ClusterError> {
         let nodes =
             try_join_all((0..self.nodes.len()).map(|index| self.get_node_status(index))).await?;
-        let details = nodes.iter().filter_map(|node| node.details.as_ref());
-        Ok(LocalClusterStatus {
-            under_replicated_segments: details
-                .map(|details| details.under_replicated_segments)
-                .sum(),
-            nodes,
-        })
+        let answering_indexes = (0..nodes.len()).filter(|&index| nodes[index].details.is_some());
+        let counts = answering_indexes.map(|index| count_missing_segments(self.client.with_single_endpoint(index)));
+        Ok(LocalClusterStatus { under_replicated_segments: try_join_all(counts).await?.iter().sum(), nodes })
     }
 }
 

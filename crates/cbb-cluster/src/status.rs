@@ -5,7 +5,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use cbb_api::status::{NODE_STATUS_PATH, NodeState, NodeStatus};
-use cbb_api::{Client, ErrorCode};
+use cbb_api::{Client, ErrorCode, Request};
 use cbb_server::NodeIdentity;
 use serde::Serialize;
 
@@ -83,4 +83,15 @@ pub(crate) async fn fetch_node_status(
         state,
         details,
     })
+}
+
+/// Asks the node of `client` for its share of the segments that some replica lacks.
+pub(crate) async fn count_missing_segments(client: Client) -> Result<u64, ClusterError> {
+    let request = Request::get(NODE_STATUS_PATH).with_parameter("copies", Some(true));
+    match client.fetch_json::<NodeStatus>(&request).await {
+        Ok(status) => Ok(status.missing_copies.unwrap_or_default().segment_count),
+        // The node has just stopped, and its peers count its share.
+        Err(error) if error.get_code().is_none() => Ok(0),
+        Err(error) => Err(error.into()),
+    }
 }

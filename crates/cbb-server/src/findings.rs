@@ -2,8 +2,13 @@
 
 use cbb_api::findings::{AnnotationInfo, FindingInfo};
 use cbb_api::window::format_time;
-use cbb_format::RobotId;
+use cbb_format::{FindingKind, RobotId};
 use cbb_registry::{ControlState, FindingRecord};
+
+/// Returns `kind` as the API spells it.
+pub(crate) fn format_finding_kind(kind: FindingKind) -> String {
+ serde_json::json!(kind).as_str().unwrap_or_default().to_owned()
+}
 
 /// Describes `record` with names in place of ids, and without its evidence.
 pub(crate) fn describe_finding(state: &ControlState, record: &FindingRecord) -> FindingInfo {

@@ -9,6 +9,7 @@ mod credentials;
 mod findings;
 pub mod http;
 mod identity;
+mod metrics;
 mod node;
 pub mod pid_file;
 pub mod process;

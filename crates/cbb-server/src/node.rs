@@ -15,6 +15,7 @@ use crate::audit::AuditLog;
 use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
 use crate::identity::list_seeds;
+use crate::status::Samples;
 use crate::webhook::Webhook;
 use crate::{IdentityFile, NodeIdentity};
 
@@ -57,6 +58,7 @@ pub struct Node {
     pub queries: QueryEngine,
     /// The log of who did what.
     pub audit: AuditLog,
+    pub(crate) samples: Samples,
     pub(crate) tasks: TaskGroup,
 }
 
@@ -132,7 +134,7 @@ impl Node {
             tasks.spawn(Webhook::new(webhook)?.deliver_findings(control.clone()));
         }
         tasks.spawn(keep_membership_current(control.clone(), identity.clone()));
-        Ok(Arc::new(Self {
+        let node = Arc::new(Self {
             id,
             config,
             identity,
@@ -143,8 +145,11 @@ impl Node {
             replica,
             queries,
             audit,
+            samples: Samples::default(),
             tasks,
-        }))
+        });
+        crate::status::start_reporting(&node);
+        Ok(node)
     }
 
     /// Returns the machine's time, in nanoseconds since 1970.

@@ -82,3 +82,8 @@ pub fn shorten_time(time: &str) -> String {
     time.split_once('.')
         .map_or(time.to_owned(), |(seconds, _)| format!("{seconds}Z"))
 }
+
+/// Prints one line. Unlike `println!`, it returns an error when stdout is closed.
+pub fn print_line(text: impl std::fmt::Display) -> io::Result<()> {
+    writeln!(io::stdout(), "{text}")
+}

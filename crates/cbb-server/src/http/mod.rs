@@ -13,6 +13,7 @@ pub mod lookup;
 mod oidc;
 mod openapi;
 mod principal;
+mod request_metrics;
 mod robots;
 mod server;
 mod sites;
@@ -94,6 +95,7 @@ fn build_router(node: Arc<Node>) -> Router {
         .layer(CatchPanicLayer::custom(|_| {
             HttpError::internal("the handler panicked; see the node's log").into_response()
         }))
+        .layer(middleware::from_fn_with_state(state.clone(), request_metrics::observe_request))
         .layer(set_header(header::CACHE_CONTROL, "no-store"))
         .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
         .with_state(state)

@@ -9,6 +9,7 @@ use serde::Serialize;
 
 use super::oidc::OidcVerifier;
 use super::{HttpError, Principal};
+use super::request_metrics::RequestMetrics;
 use crate::Node;
 use crate::audit::Act;
 
@@ -22,6 +23,7 @@ pub struct AppState {
     pub node: Arc<Node>,
     /// Request rates by user name. Only authenticated names enter it.
     pub(super) rate_limiter: Arc<DefaultKeyedRateLimiter<String>>,
+    pub(super) request_metrics: Arc<RequestMetrics>,
     pub(super) oidc: Option<Arc<OidcVerifier>>,
 }
 
@@ -36,6 +38,7 @@ impl AppState {
                 .oidc
                 .clone()
                 .map(|config| Arc::new(OidcVerifier::new(config))),
+            request_metrics: Arc::default(),
             node,
         }
     }

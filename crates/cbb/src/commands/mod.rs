@@ -12,6 +12,7 @@ mod login;
 mod node;
 mod robot;
 mod site;
+mod status;
 mod token;
 mod trust_root;
 mod verify;
@@ -24,6 +25,7 @@ use crate::logging::initialize_logging;
 #[derive(clap::Subcommand)]
 pub enum Command {
     Cluster(cluster::Arguments),
+    Status(status::Arguments),
     Site(site::Arguments),
     Robot(robot::Arguments),
     Agent(agent::Arguments),
@@ -65,6 +67,7 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
 async fn dispatch_command(command: Command, context: &Context) -> CommandResult {
     match command {
         Command::Cluster(arguments) => cluster::run(arguments, context).await,
+        Command::Status(arguments) => status::run(arguments, context).await,
         Command::Site(arguments) => site::run(arguments, context).await,
         Command::Agent(arguments) => agent::run(arguments).await,
         Command::Bridge(arguments) => bridge::run(arguments).await,

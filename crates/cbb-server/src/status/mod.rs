@@ -1,0 +1,19 @@
+//! The status of this node and of the cluster.
+
+mod cluster;
+mod node;
+mod samples;
+
+use std::sync::Arc;
+
+pub(crate) use cluster::collect_cluster_status;
+pub(crate) use node::{collect_node_status, count_missing_copies};
+pub(crate) use samples::Samples;
+
+use crate::Node;
+
+/// Starts sampling rates, and answering peers' requests for status.
+pub(crate) fn start_reporting(node: &Arc<Node>) {
+    node.tasks.spawn(samples::record_samples(Arc::downgrade(node)));
+    cluster::register_handler(node);
+}
