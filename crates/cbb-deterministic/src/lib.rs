@@ -1,0 +1,15 @@
+//! Runs the production code of nodes and robots on one thread, with a simulated clock, network and
+//! disks, injects faults, and checks every answer against what really happened.
+//!
+//! A run is a function of its seed. `docs/testing.md` lists the faults and the checks.
+
+mod checks;
+mod cluster;
+mod faults;
+mod fleet;
+mod machine;
+mod network;
+mod run;
+mod truth;
+
+pub use run::{Outcome, run_seed};
