@@ -103,7 +103,7 @@ impl Context {
                     .get_foreign_shard(&state, robot)
                     .filter(|current| current.epoch == shard.epoch);
                 current
-                    .inspect(|current| self.repair.recovery.write().forget_shard(current.id))
+                    .inspect(|current| self.forget_shard(&state, current.id))
                     .is_some()
                     && self.store.get_robot_version(robot) == version
             };

@@ -31,11 +31,6 @@ pub(super) struct RecoveryState {
 }
 
 impl RecoveryState {
-    pub fn forget_shard(&mut self, shard: ShardId) {
-        self.shards.insert(shard, None);
-        self.generation += 1;
-    }
-
     /// A shard that was split off inherits the recovery that its parent had at the time of the split.
     fn is_recovered<'a>(&self, state: &'a ControlState, mut shard: &'a Shard) -> bool {
         let mut split_version = u64::MAX;
@@ -63,14 +58,16 @@ pub(super) fn start(context: &Arc<Context>) {
 }
 
 async fn confirm_version(context: Arc<Context>) {
-    let generation = context.repair.recovery.read().generation;
-    while context.control.confirm_version().await.is_err() {
+    loop {
+        let generation = context.repair.recovery.read().generation;
+        if let Ok(version) = context.control.confirm_version().await {
+            let mut recovery = context.repair.recovery.write();
+            if recovery.generation == generation {
+                recovery.confirmed_version.get_or_insert(version);
+                return;
+            }
+        }
         tokio::time::sleep(MIN_RETRY_INTERVAL * 4).await;
-    }
-    let version = context.control.get_state().version;
-    let mut recovery = context.repair.recovery.write();
-    if recovery.generation == generation {
-        recovery.confirmed_version = Some(version);
     }
 }
 
@@ -135,6 +132,25 @@ impl Context {
             |shard: &Arc<Shard>| self.repair.recovery.read().is_recovered(state, shard);
         self.store.get_health() != DiskHealth::Failed
             && state.shards.get(shard).is_some_and(is_recovered)
+    }
+
+    /// Makes `shard` unknown here before its data is removed. Shards that were split from it keep
+    /// the recovery that they inherited.
+    pub(super) fn forget_shard(&self, state: &ControlState, shard: ShardId) {
+        let mut recovery = self.repair.recovery.write();
+        if recovery.shards.get(&shard) != Some(&None) {
+            let recovered_shards = state
+                .shards
+                .iter_node(self.node_id)
+                .filter(|shard| recovery.is_recovered(state, shard));
+            let recovered_shards: Vec<_> = recovered_shards
+                .map(|shard| (shard.id, Some(state.version)))
+                .collect();
+            recovery.shards.extend(recovered_shards);
+            recovery.shards.insert(shard, None);
+        }
+        recovery.generation += 1;
+        self.repair.needs_recovery.notify_one();
     }
 
     pub(super) fn needs_recovery(&self, state: &ControlState, shard: &Shard) -> bool {
