@@ -80,10 +80,12 @@ impl Member {
             )
             .await?
         {
-            Delta::Unchanged { has_leader: true } => Ok(()),
-            Delta::Unchanged { has_leader: false } => {
-                Err(RpcError::new("the source has no leader"))
-            }
+            Delta::Unchanged {
+                is_source_current: true,
+            } => Ok(()),
+            Delta::Unchanged {
+                is_source_current: false,
+            } => Err(RpcError::new("the leader does not replicate to the source")),
             Delta::Entries(request) => {
                 check_vote(&request.vote)?;
                 let version = request.leader_commit.index().unwrap_or(0);
@@ -120,7 +122,7 @@ impl Member {
         )
         .await;
         let unchanged = Delta::Unchanged {
-            has_leader: self.has_leader(),
+            is_source_current: self.is_leader() || self.liveness.has_recent_append(),
         };
         let end_index = self.store.get_log_id().next_index();
         let snapshot = self.store.get_snapshot();

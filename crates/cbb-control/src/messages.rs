@@ -130,9 +130,9 @@ pub(crate) struct FetchDelta {
 /// The response to [`FetchDelta`].
 #[derive(Serialize, Deserialize)]
 pub(crate) enum Delta {
-    /// The source has nothing newer. If it has no leader, another source may have.
+    /// The source has nothing newer. Unless the leader replicates to it, another source may have.
     Unchanged {
-        has_leader: bool,
+        is_source_current: bool,
     },
     Entries(AppendEntriesRequest<Types>),
     Snapshot(SnapshotOffer),

@@ -250,14 +250,19 @@ impl Member {
         if !covers_every_quorum(&newest.membership, self.id, &awaited_peers) {
             return None;
         }
-        // A peer's floor stands for entries that the peer may have lost and a silent voter may hold.
-        let peer_floors = positions
-            .iter()
-            .filter(|(node, _)| **node != self.id && !awaited_peers.is_empty());
-        let stored = positions.values().map(|position| position.stored);
-        stored
-            .chain(peer_floors.map(|(_, position)| position.floor))
-            .reduce(Floor::merge)
+        // Only voters count: a learner's log may end with an entry that no candidate has.
+        let voter_positions = newest
+            .membership
+            .voter_ids()
+            .filter_map(|node| Some((node, positions.get(&node)?)));
+        let floors = voter_positions.map(|(node, position)| {
+            // A peer's floor stands for entries that it may have lost and a silent voter may hold.
+            match node == self.id || awaited_peers.is_empty() {
+                true => position.stored,
+                false => position.stored.merge(position.floor),
+            }
+        });
+        Some(floors.fold(Floor::default(), Floor::merge))
     }
 
     pub async fn handle_append(
