@@ -14,7 +14,9 @@ use tokio::time::{Instant, sleep};
 use crate::error::{ClusterError, attach_path};
 use crate::process::{NodeProcess, POLL_INTERVAL};
 use crate::setup;
-use crate::status::{LocalClusterStatus, LocalNodeStatus, count_missing_segments, fetch_node_status};
+use crate::status::{
+    LocalClusterStatus, LocalNodeStatus, count_missing_segments, fetch_node_status,
+};
 
 const MINIMUM_NODE_COUNT: usize = 3;
 const MAXIMUM_NODE_COUNT: usize = 256;
@@ -250,7 +252,9 @@ impl LocalCluster {
         let deadline = Instant::now() + READY_TIMEOUT;
         loop {
             let status = self.get_node_status(index).await?;
-            let is_time_confirmed = status.details.is_some_and(|details| details.is_time_confirmed);
+            let is_time_confirmed = status
+                .details
+                .is_some_and(|details| details.is_time_confirmed);
             match (status.state, status.pid) {
                 (NodeState::Up, _) if is_time_confirmed => return Ok(()),
                 (_, None) => return Err(self.nodes[index].build_exit_error()),
@@ -272,8 +276,12 @@ impl LocalCluster {
         let nodes =
             try_join_all((0..self.nodes.len()).map(|index| self.get_node_status(index))).await?;
         let answering_indexes = (0..nodes.len()).filter(|&index| nodes[index].details.is_some());
-        let counts = answering_indexes.map(|index| count_missing_segments(self.client.with_single_endpoint(index)));
-        Ok(LocalClusterStatus { under_replicated_segments: try_join_all(counts).await?.iter().sum(), nodes })
+        let counts = answering_indexes
+            .map(|index| count_missing_segments(self.client.with_single_endpoint(index)));
+        Ok(LocalClusterStatus {
+            under_replicated_segments: try_join_all(counts).await?.iter().sum(),
+            nodes,
+        })
     }
 }
 

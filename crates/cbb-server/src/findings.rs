@@ -7,7 +7,10 @@ use cbb_registry::{ControlState, FindingRecord};
 
 /// Returns `kind` as the API spells it.
 pub(crate) fn format_finding_kind(kind: FindingKind) -> String {
- serde_json::json!(kind).as_str().unwrap_or_default().to_owned()
+    serde_json::json!(kind)
+        .as_str()
+        .unwrap_or_default()
+        .to_owned()
 }
 
 /// Describes `record` with names in place of ids, and without its evidence.

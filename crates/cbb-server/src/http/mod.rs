@@ -95,7 +95,10 @@ fn build_router(node: Arc<Node>) -> Router {
         .layer(CatchPanicLayer::custom(|_| {
             HttpError::internal("the handler panicked; see the node's log").into_response()
         }))
-        .layer(middleware::from_fn_with_state(state.clone(), request_metrics::observe_request))
+        .layer(middleware::from_fn_with_state(
+            state.clone(),
+            request_metrics::observe_request,
+        ))
         .layer(set_header(header::CACHE_CONTROL, "no-store"))
         .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
         .with_state(state)

@@ -8,8 +8,8 @@ use governor::{DefaultKeyedRateLimiter, Quota};
 use serde::Serialize;
 
 use super::oidc::OidcVerifier;
-use super::{HttpError, Principal};
 use super::request_metrics::RequestMetrics;
+use super::{HttpError, Principal};
 use crate::Node;
 use crate::audit::Act;
 
