@@ -39,10 +39,8 @@ impl Server {
         if self.process.is_some() {
             return;
         }
-        self.machine
-            .disk
-            .create_directories(Path::new("/node"))
-            .expect("the disk has no fault after a power cut");
+        // If a fault fails this, it also fails the start of the node.
+        let _ = self.machine.disk.create_directories(Path::new("/node"));
         let (platform, identity, node) = (
             self.machine.start_process(),
             self.identity.clone(),
