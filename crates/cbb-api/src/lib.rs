@@ -14,6 +14,7 @@ pub mod findings;
 pub mod nodes;
 pub mod query;
 pub mod robots;
+pub mod salvage;
 pub mod sites;
 pub mod status;
 pub mod window;

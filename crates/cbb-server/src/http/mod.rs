@@ -15,6 +15,7 @@ mod openapi;
 mod principal;
 mod request_metrics;
 mod robots;
+mod salvage;
 mod server;
 mod sites;
 mod state;
@@ -65,6 +66,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         fleet::build_routes(),
         openapi::build_routes(),
         robots::build_routes(),
+        salvage::build_routes(),
         sites::build_routes(),
         status::build_routes(),
         tokens::build_routes(),

@@ -5,6 +5,7 @@ mod invite;
 mod life_cycle;
 mod replay;
 mod roster;
+mod salvage;
 
 use crate::context::Context;
 use crate::exit::CommandResult;
@@ -25,6 +26,7 @@ enum Command {
     Revoke(life_cycle::RevokeArguments),
     Retire(life_cycle::RetireArguments),
     Replay(replay::Arguments),
+    Salvage(salvage::Arguments),
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
@@ -35,6 +37,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         Command::Move(arguments) => life_cycle::run_move(arguments, context).await,
         Command::Revoke(arguments) => life_cycle::run_revoke(arguments, context).await,
         Command::Replay(arguments) => replay::run(arguments).await,
+        Command::Salvage(arguments) => salvage::run(arguments, context).await,
         Command::Retire(arguments) => life_cycle::run_retire(arguments, context).await,
     }
 }

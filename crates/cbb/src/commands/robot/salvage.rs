@@ -1,0 +1,141 @@
+//! `cbb robot salvage`.
+
+use std::path::PathBuf;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use cbb_api::Client;
+use cbb_api::salvage::{MAX_SALVAGED_SEGMENTS, SALVAGE_PATH, SalvageRequest, SalvageResponse};
+use cbb_client::{RobotDirectory, SalvagedSegment, SalvagedSpool};
+use cbb_format::{ChainId, KeyId, Segment, SequenceRange};
+use cbb_platform::Platform;
+
+use crate::commands::agent::classify_client_error;
+use crate::context::Context;
+use crate::exit::{CommandResult, ExitStatus};
+use crate::output::escape_control_characters;
+
+const MAX_BATCH_BYTES: usize = 2 << 20;
+
+/// Upload the spool of a wrecked robot, without its private key and without changing DIR
+#[derive(clap::Args)]
+#[command(after_help = "Examples:\n  cbb robot salvage /mnt/wreck/var/lib/cbb-robot")]
+pub struct Arguments {
+    /// The robot's directory, or a copy of it
+    #[arg(value_name = "DIR")]
+    robot_directory: PathBuf,
+    /// The robot's name, if robot.toml is lost
+    #[arg(long, value_name = "NAME")]
+    robot: Option<String>,
+}
+
+/// Sends segments in batches. A batch has one chain and key, so that a node has registered those
+/// before it verifies the batch in parallel.
+struct Uploader {
+    client: Client,
+    request: SalvageRequest,
+    batch_ranges: Vec<SequenceRange>,
+    batch_signer: Option<(ChainId, Option<KeyId>)>,
+    batch_bytes: usize,
+    saved_count: u64,
+    lost_count: u64,
+}
+
+impl Uploader {
+    async fn add_segment(&mut self, segment: SalvagedSegment) -> anyhow::Result<()> {
+        let Some(Ok(parsed)) = segment.bytes.map(Segment::parse) else {
+            self.report_loss(segment.sequences, "the stored segment is damaged");
+            return Ok(());
+        };
+        let signer = Some((
+            parsed.chain,
+            parsed.get_final_seal().map(|seal| seal.key_id),
+        ));
+        let is_full =
+            self.batch_bytes >= MAX_BATCH_BYTES || self.batch_ranges.len() >= MAX_SALVAGED_SEGMENTS;
+        if std::mem::replace(&mut self.batch_signer, signer) != signer || is_full {
+            self.send_batch().await?;
+        }
+        self.batch_bytes += parsed.get_bytes().len();
+        self.batch_ranges.push(segment.sequences);
+        self.request
+            .segments_base64
+            .push(BASE64_STANDARD.encode(parsed.get_bytes()));
+        Ok(())
+    }
+
+    async fn send_batch(&mut self) -> anyhow::Result<()> {
+        if self.batch_ranges.is_empty() {
+            return Ok(());
+        }
+        let response: SalvageResponse = self.client.post_json(SALVAGE_PATH, &self.request).await?;
+        for (index, range) in std::mem::take(&mut self.batch_ranges)
+            .into_iter()
+            .enumerate()
+        {
+            match response
+                .refused
+                .iter()
+                .find(|refused| refused.index == index)
+            {
+                Some(refused) => self.report_loss(range, &refused.cause),
+                None => self.saved_count += range.get_count(),
+            }
+        }
+        self.request.segments_base64.clear();
+        self.batch_bytes = 0;
+        Ok(())
+    }
+
+    fn report_loss(&mut self, range: SequenceRange, cause: &str) {
+        eprintln!(
+            "error: cannot salvage sequences={range}: {}",
+            escape_control_characters(cause)
+        );
+        self.lost_count += range.get_count();
+    }
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    let (platform, path) = (Platform::system(), &arguments.robot_directory);
+    let spool = SalvagedSpool::open(&platform, path).map_err(classify_client_error)?;
+    let robot = match arguments.robot {
+        Some(name) => name,
+        None => RobotDirectory::new(&platform, path)
+            .read_config()
+            .map_err(classify_client_error)?
+            .name
+            .into(),
+    };
+    let mut uploader = Uploader {
+        client: context.create_client()?,
+        request: SalvageRequest {
+            robot,
+            segments_base64: Vec::new(),
+        },
+        batch_ranges: Vec::new(),
+        batch_signer: None,
+        batch_bytes: 0,
+        saved_count: 0,
+        lost_count: 0,
+    };
+    for segment in spool.iter_sealed_segments() {
+        uploader.add_segment(segment?).await?;
+    }
+    uploader.send_batch().await?;
+    let sealed_count = uploader.saved_count;
+    if let Some(tail) = spool.get_unsealed_tail() {
+        uploader.add_segment(tail).await?;
+        uploader.send_batch().await?;
+    }
+    println!(
+        "saved {sealed_count} sealed and {} unsealed entries; {} are damaged or were refused",
+        uploader.saved_count - sealed_count,
+        uploader.lost_count
+    );
+    Ok(if uploader.lost_count == 0 {
+        ExitStatus::Success
+    } else {
+        ExitStatus::Incomplete
+    })
+}
