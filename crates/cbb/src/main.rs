@@ -2,10 +2,12 @@
 
 mod commands;
 mod context;
+mod destination;
 mod exit;
 mod input;
 mod logging;
 mod output;
+mod selection;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -14,6 +14,7 @@ mod oidc;
 mod openapi;
 mod principal;
 mod request_metrics;
+pub mod query;
 mod robots;
 mod salvage;
 mod server;
@@ -65,6 +66,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         findings::build_routes(),
         fleet::build_routes(),
         openapi::build_routes(),
+        query::build_routes(),
         robots::build_routes(),
         salvage::build_routes(),
         sites::build_routes(),

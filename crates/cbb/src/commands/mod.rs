@@ -7,9 +7,11 @@ mod bridge;
 mod cluster;
 mod completions;
 mod discover;
+mod export;
 mod findings;
 mod login;
 mod node;
+mod query;
 mod robot;
 mod site;
 mod status;
@@ -31,6 +33,8 @@ pub enum Command {
     Agent(agent::Arguments),
     Bridge(bridge::Arguments),
     Verify(verify::Arguments),
+    Query(query::Arguments),
+    Export(export::Arguments),
     Findings(findings::Arguments),
     TrustRoot(trust_root::Arguments),
     Init(bootstrap::InitArguments),
@@ -73,6 +77,8 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Bridge(arguments) => bridge::run(arguments).await,
         Command::Robot(arguments) => robot::run(arguments, context).await,
         Command::Verify(arguments) => verify::run(arguments, context).await,
+        Command::Query(arguments) => query::run(arguments, context).await,
+        Command::Export(arguments) => export::run(arguments, context).await,
         Command::Findings(arguments) => findings::run(arguments, context).await,
         Command::TrustRoot(arguments) => trust_root::run(arguments, context).await,
         Command::Init(arguments) => bootstrap::run_init(arguments, context).await,

@@ -1,0 +1,168 @@
+//! Queries and exports.
+
+use std::collections::BTreeSet;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use cbb_api::ErrorCode;
+use cbb_api::access::Permission;
+use cbb_api::query::{
+    ExportRequest, QueryFormat, QueryRequest, QueryResponse, ResultCounts, SelectionRequest,
+};
+use cbb_api::window::WindowError;
+use cbb_evidence::{Answer, Circle, ExportInfo, Redaction, Selection};
+use cbb_query::{JsonLayout, QueryError};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::lookup::find_site;
+use super::{AppState, HttpError, Json, Principal};
+
+pub(super) fn build_routes() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new()
+        .routes(routes!(run_query))
+        .routes(routes!(export_bundle))
+}
+
+impl From<QueryError> for HttpError {
+    fn from(error: QueryError) -> Self {
+        let code = match error {
+            QueryError::InvalidInput(_) => ErrorCode::InvalidInput,
+            QueryError::NotFound(_) => ErrorCode::NotFound,
+            QueryError::TooLarge { .. } => ErrorCode::TooLarge,
+            QueryError::Unavailable(_) | QueryError::Interrupted(_) => ErrorCode::Unavailable,
+            QueryError::Evidence(_) => ErrorCode::Internal,
+        };
+        Self::new(code, error)
+    }
+}
+
+/// Returns the selection that `request` means in a site with `time_zone`.
+pub fn convert_selection(
+    request: &SelectionRequest,
+    time_zone: &str,
+) -> Result<Selection, WindowError> {
+    let (from, to) = request.resolve_window(time_zone)?;
+    Ok(Selection {
+        site: request.site.clone(),
+        from,
+        to,
+        zones: request.zones.clone(),
+        near: request.near.map(|circle| Circle {
+            x: circle.x,
+            y: circle.y,
+            radius: circle.radius,
+        }),
+        robots: request.robots.clone(),
+        types: request.types.clone(),
+        include_system: request.include_system,
+    })
+}
+
+/// Returns the layout that encodes `format`.
+pub fn convert_format(format: QueryFormat) -> JsonLayout {
+    match format {
+        QueryFormat::Json => JsonLayout::Document,
+        QueryFormat::Jsonl => JsonLayout::Lines,
+    }
+}
+
+/// Counts the events and robots of `answer`.
+pub fn count_result(answer: &Answer) -> ResultCounts {
+    let summary = answer.get_summary();
+    let incomplete_robots: BTreeSet<_> =
+        summary.incomplete.iter().map(|span| &span.robot).collect();
+    ResultCounts {
+        event_count: answer.len() as u64,
+        covered_count: summary.covered.len() as u64,
+        incomplete_count: incomplete_robots.len() as u64,
+    }
+}
+
+/// Requires `permission` at the site of `request`, and reads its times in that site's time zone.
+pub(super) async fn resolve_selection(
+    state: &AppState,
+    principal: &Principal,
+    permission: Permission,
+    request: &SelectionRequest,
+) -> Result<Selection, HttpError> {
+    principal.authorize_site(permission, &request.site)?;
+    let mut control_state = state.node.control.get_state();
+    if control_state.sites.get_by_name(&request.site).is_none() {
+        control_state = state.get_recent_state().await;
+    }
+    let site = find_site(&control_state, &request.site)?;
+    convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)
+}
+
+/// Streams the events of a selection in causal order, after its coverage and findings.
+///
+/// A body that fails midway is aborted, so a complete response is a complete result.
+#[utoipa::path(post, path = "/v1/query", tag = "investigation", request_body = QueryRequest, responses((status = 200, body = QueryResponse)))]
+async fn run_query(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<QueryRequest>,
+) -> Result<Response, HttpError> {
+    let selection = resolve_selection(
+        &state,
+        &principal,
+        Permission::Investigate,
+        &request.selection,
+    )
+    .await?;
+    let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
+    let ((), result) = tokio::try_join!(audit, async {
+        Ok(state.node.queries.run_query(selection).await?)
+    })?;
+    let content_type = match request.format {
+        QueryFormat::Json => "application/json",
+        QueryFormat::Jsonl => "application/jsonl",
+    };
+    let headers = count_result(result.get_answer()).to_headers();
+    let body = Body::from_stream(result.into_json(convert_format(request.format)));
+    Ok(([(CONTENT_TYPE, content_type)], headers, body).into_response())
+}
+
+/// Streams the evidence bundle of a selection.
+#[utoipa::path(post, path = "/v1/export", tag = "investigation", request_body = ExportRequest, responses((status = 200, content_type = "application/octet-stream")))]
+async fn export_bundle(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ExportRequest>,
+) -> Result<Response, HttpError> {
+    let selection = resolve_selection(
+        &state,
+        &principal,
+        Permission::Investigate,
+        &request.selection,
+    )
+    .await?;
+    let audit = state.record_audit(
+        &principal,
+        "export",
+        Some(&request.selection.site),
+        &request,
+    );
+    let ((), result) = tokio::try_join!(audit, async {
+        Ok(state.node.queries.run_query(selection).await?)
+    })?;
+    // A misspelled name would disclose the payloads that it was meant to withhold.
+    let control_state = state.node.control.get_state();
+    for name in &request.redacted_robots {
+        super::lookup::find_robot(&control_state, name)?;
+    }
+    let export = ExportInfo {
+        exported_by: principal.name,
+        exported_at: state.node.get_wall_time(),
+        redaction: Redaction {
+            types: request.redacted_types,
+            robots: request.redacted_robots,
+        },
+    };
+    let headers = count_result(result.get_answer()).to_headers();
+    let body = Body::from_stream(result.into_bundle(export, Default::default()));
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], headers, body).into_response())
+}

@@ -1,0 +1,71 @@
+//! `cbb export`: writes the evidence bundle of a selection.
+
+use std::path::PathBuf;
+
+use cbb_api::Request;
+use cbb_api::query::{EXPORT_PATH, ExportRequest, ResultCounts};
+use indicatif::HumanBytes;
+
+use crate::context::Context;
+use crate::destination::{Destination, set_progress_template};
+use crate::exit::{CommandResult, ExitStatus};
+use crate::selection::SelectionArguments;
+
+/// Write the evidence bundle of a selection, which `cbb verify` checks offline
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  cbb export --site plant --zone dock-7 --date 2027-01-08 --from 14:02:10 --to 14:02:40 \\
+      --output incident.cbb
+  cbb verify incident.cbb --trust-root trust-root.json")]
+pub struct Arguments {
+    /// The bundle file to write
+    #[arg(long, short, value_name = "FILE")]
+    output: PathBuf,
+    /// Exit with status 3 if any robot is incomplete; the bundle is still written
+    #[arg(long)]
+    require_complete: bool,
+    /// Withhold the payloads of this event type; the bundle still verifies. May repeat
+    #[arg(long = "redact-type", value_name = "TYPE")]
+    redacted_types: Vec<String>,
+    /// Withhold the payloads of this robot. May repeat
+    #[arg(long = "redact-robot", value_name = "NAME")]
+    redacted_robots: Vec<String>,
+    #[command(flatten)]
+    selection: SelectionArguments,
+}
+
+/// Runs the command.
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    let request = ExportRequest {
+        selection: arguments.selection.to_request()?,
+        redacted_types: arguments.redacted_types,
+        redacted_robots: arguments.redacted_robots,
+    };
+    let request = Request::post(EXPORT_PATH, &request);
+    let client = context.create_client()?;
+    let mut destination = Destination::open(Some(&arguments.output))?;
+    let progress = destination.start_progress("gathering evidence");
+    let mut response = client.send_request(&request).await?;
+    let counts = ResultCounts::from_response(&response)?;
+    set_progress_template(
+        &progress,
+        "{spinner} downloading {bytes} at {bytes_per_sec}",
+    );
+    while let Some(chunk) = response.read_chunk().await? {
+        destination.write_bytes(&chunk)?;
+        progress.inc(chunk.len() as u64);
+    }
+    destination.commit()?;
+    progress.finish_and_clear();
+    eprintln!(
+        "wrote {} ({}): {counts}",
+        arguments.output.display(),
+        HumanBytes(progress.position())
+    );
+    let is_refused = arguments.require_complete && counts.incomplete_count > 0;
+    Ok(if is_refused {
+        ExitStatus::Incomplete
+    } else {
+        ExitStatus::Success
+    })
+}

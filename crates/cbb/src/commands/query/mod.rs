@@ -1,0 +1,206 @@
+//! `cbb query`: prints the causally ordered events of a selection, and its coverage.
+
+pub mod offline;
+pub mod table;
+
+use std::path::PathBuf;
+
+use anyhow::Context as _;
+use bytes::Bytes;
+use cbb_api::Request;
+use cbb_api::query::{
+    EventRow, QUERY_PATH, QueryFormat, QueryRequest, ResultCounts, ResultSummary,
+};
+use futures::stream::BoxStream;
+use futures::{StreamExt, TryStreamExt};
+
+use self::offline::BundleArguments;
+use self::table::EventTable;
+use crate::context::Context;
+use crate::destination::{Destination, set_progress_template};
+use crate::exit::{CommandResult, ExitStatus};
+use crate::selection::SelectionArguments;
+
+/// The JSON that is turned into table rows at once, and so sets the first column widths.
+const TABLE_BATCH_BYTES: usize = 1 << 20;
+
+/// Print the events of a selection in causal order, and name the robots that are incomplete
+#[derive(clap::Args)]
+#[command(after_help = "Examples:
+  cbb query --site plant --zone dock-7 --date 2027-01-08 --from 14:02:10 --to 14:02:40
+  cbb query --site plant --from 2027-01-08T13:02:10Z --to 2027-01-08T13:02:40Z \\
+      --robot cart-0412 --type brake --format json --require-complete
+  cbb query --bundle incident.cbb --trust-root trust-root.json --type brake")]
+pub struct Arguments {
+    /// The output format
+    #[arg(long, value_enum, default_value_t)]
+    format: Format,
+    /// Write to this file in place of standard output
+    #[arg(long, short, value_name = "FILE")]
+    output: Option<PathBuf>,
+    /// Exit with status 3 if any robot is incomplete
+    #[arg(long)]
+    require_complete: bool,
+    #[command(flatten)]
+    bundle: BundleArguments,
+    #[command(flatten)]
+    selection: SelectionArguments,
+}
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, clap::ValueEnum)]
+enum Format {
+    /// Aligned columns, then the coverage
+    #[default]
+    Table,
+    /// One document with the coverage and the events
+    Json,
+    /// One event per line; the coverage goes to stderr, and to FILE.coverage.json with --output
+    Jsonl,
+}
+
+/// A result in the encoding of the HTTP API, from a cluster or from a bundle.
+pub struct EncodedResult {
+    counts: ResultCounts,
+    chunks: BoxStream<'static, anyhow::Result<Bytes>>,
+}
+
+/// Runs the command.
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    let mut destination = Destination::open(arguments.output.as_deref())?;
+    let progress = destination.start_progress("gathering evidence");
+    let format = if arguments.format == Format::Json {
+        QueryFormat::Json
+    } else {
+        QueryFormat::Jsonl
+    };
+    let EncodedResult { counts, mut chunks } = match arguments.bundle.open_answer()? {
+        Some(answer) => offline::encode_answer(
+            offline::select_answer(answer, &arguments.selection)?,
+            format,
+        ),
+        None => {
+            fetch_result(
+                context,
+                QueryRequest {
+                    selection: arguments.selection.to_request()?,
+                    format,
+                },
+            )
+            .await?
+        }
+    };
+    progress.set_length(counts.event_count);
+    set_progress_template(&progress, "{wide_bar} {human_pos}/{human_len} events");
+    // Both encodings put each event on a line of its own.
+    let count_lines =
+        |chunk: &Bytes| progress.inc(memchr::memchr_iter(b'\n', chunk).count() as u64);
+    let mut chunks = chunks.by_ref().inspect_ok(count_lines).boxed();
+
+    let note = match arguments.format {
+        Format::Json => copy_chunks(chunks, &mut destination)
+            .await
+            .map(|()| String::new())?,
+        Format::Jsonl => {
+            let (summary, rest) = read_summary(&mut chunks).await?;
+            destination.write_bytes(&rest)?;
+            copy_chunks(chunks, &mut destination).await?;
+            write_coverage_file(&destination, &summary)?;
+            let summary: ResultSummary = serde_json::from_value(summary)?;
+            EventTable::new(&summary.time_zone)?.format_coverage(&summary)
+        }
+        Format::Table => write_table(chunks, &mut destination, counts)
+            .await
+            .map(|()| String::new())?,
+    };
+    destination.commit()?;
+    progress.finish_and_clear();
+    eprint!("{note}");
+    let is_refused = arguments.require_complete && counts.incomplete_count > 0;
+    Ok(if is_refused {
+        ExitStatus::Incomplete
+    } else {
+        ExitStatus::Success
+    })
+}
+
+type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;
+
+async fn fetch_result(context: &Context, request: QueryRequest) -> anyhow::Result<EncodedResult> {
+    let response = context
+        .create_client()?
+        .send_request(&Request::post(QUERY_PATH, &request))
+        .await?;
+    let counts = ResultCounts::from_response(&response)?;
+    let chunks = futures::stream::try_unfold(response, |mut response| async move {
+        Ok(response.read_chunk().await?.map(|chunk| (chunk, response)))
+    });
+    Ok(EncodedResult {
+        counts,
+        chunks: chunks.boxed(),
+    })
+}
+
+async fn copy_chunks(mut chunks: Chunks<'_>, destination: &mut Destination) -> anyhow::Result<()> {
+    while let Some(chunk) = chunks.try_next().await? {
+        destination.write_bytes(&chunk)?;
+    }
+    Ok(())
+}
+
+/// Returns the summary on the first line of JSON Lines, and the bytes that were read beyond it.
+async fn read_summary(chunks: &mut Chunks<'_>) -> anyhow::Result<(serde_json::Value, Vec<u8>)> {
+    let mut buffer = Vec::new();
+    loop {
+        let chunk = chunks
+            .try_next()
+            .await?
+            .context("the result has no summary")?;
+        let line_end = memchr::memchr(b'\n', &chunk).map(|index| buffer.len() + index + 1);
+        buffer.extend_from_slice(&chunk);
+        if let Some(line_end) = line_end {
+            let mut line: serde_json::Value = serde_json::from_slice(&buffer[..line_end])?;
+            return Ok((line["summary"].take(), buffer.split_off(line_end)));
+        }
+    }
+}
+
+/// Writes `summary` beside an output file whose format has no room for it.
+fn write_coverage_file(output: &Destination, summary: &serde_json::Value) -> anyhow::Result<()> {
+    let Some(path) = output.get_regular_path() else {
+        return Ok(());
+    };
+    let mut destination = Destination::open(Some(&path.with_added_extension("coverage.json")))?;
+    destination.write_bytes(format!("{summary:#}\n").as_bytes())?;
+    destination.commit()
+}
+
+async fn write_table(
+    mut chunks: Chunks<'_>,
+    destination: &mut Destination,
+    counts: ResultCounts,
+) -> anyhow::Result<()> {
+    let (summary, mut buffer) = read_summary(&mut chunks).await?;
+    let summary: ResultSummary = serde_json::from_value(summary)?;
+    let mut table = EventTable::new(&summary.time_zone)?;
+    let mut is_finished = false;
+    while !is_finished {
+        while !is_finished && (buffer.len() < TABLE_BATCH_BYTES || !buffer.contains(&b'\n')) {
+            match chunks.try_next().await? {
+                Some(chunk) => buffer.extend_from_slice(&chunk),
+                None => is_finished = true,
+            }
+        }
+        let complete_length = memchr::memrchr(b'\n', &buffer).map_or(0, |index| index + 1);
+        let events = serde_json::Deserializer::from_slice(&buffer[..complete_length]).into_iter();
+        let events: Vec<EventRow> = events.collect::<Result<_, _>>()?;
+        destination.write_bytes(table.format_events(&events).as_bytes())?;
+        buffer.drain(..complete_length);
+    }
+    let separator = if counts.event_count > 0 { "\n" } else { "" };
+    let footer = format!(
+        "{separator}events: {}\n{}",
+        counts.event_count,
+        table.format_coverage(&summary)
+    );
+    destination.write_bytes(footer.as_bytes())
+}

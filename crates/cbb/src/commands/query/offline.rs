@@ -1,0 +1,111 @@
+//! Answers from an exported bundle, without a cluster.
+
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Context as _;
+use cbb_api::query::{QueryFormat, SelectionRequest};
+use cbb_evidence::{Answer, DecodeOptions, Selection, Threads, TrustRoot, verify_bundle};
+use cbb_platform::Platform;
+use cbb_server::http::query::{convert_format, convert_selection, count_result};
+use futures::{StreamExt, TryStreamExt};
+
+use super::EncodedResult;
+use crate::exit::BadInput;
+use crate::selection::SelectionArguments;
+
+/// The bundle that replaces the cluster.
+#[derive(clap::Args)]
+#[command(next_help_heading = "Offline")]
+pub struct BundleArguments {
+    /// Answer from this bundle, after verifying it. The selection defaults to the bundle's
+    #[arg(long, value_name = "FILE", requires = "trust_root")]
+    bundle: Option<PathBuf>,
+    /// The trust root that --bundle is verified against
+    #[arg(long, value_name = "FILE", requires = "bundle")]
+    trust_root: Option<PathBuf>,
+}
+
+impl BundleArguments {
+    /// Verifies the bundle, if one was given, and returns its answer.
+    pub fn open_answer(&self) -> anyhow::Result<Option<Answer>> {
+        let Some((bundle, trust_root)) = self.bundle.as_ref().zip(self.trust_root.as_ref()) else {
+            return Ok(None);
+        };
+        let trust_root = TrustRoot::from_json(&read_input(trust_root)?).map_err(BadInput::new)?;
+        let verified = verify_bundle(
+            read_input(bundle)?.into(),
+            &trust_root,
+            DecodeOptions::default(),
+            &Threads::new(),
+        );
+        Ok(Some(
+            verified
+                .with_context(|| format!("{} failed verification", bundle.display()))?
+                .answer,
+        ))
+    }
+}
+
+fn read_input(path: &Path) -> Result<Vec<u8>, BadInput> {
+    std::fs::read(path)
+        .map_err(|error| BadInput::new(format!("cannot read {}: {error}", path.display())))
+}
+
+/// Returns the selection that `arguments` give, with the bundle's own in place of those omitted.
+pub fn resolve_selection(
+    answer: &Answer,
+    arguments: &SelectionArguments,
+) -> Result<Selection, BadInput> {
+    let header = answer.get_header();
+    let own = &header.selection;
+    let defaults = SelectionRequest {
+        zones: own.zones.clone(),
+        near: own.near.map(|circle| cbb_api::query::Circle {
+            x: circle.x,
+            y: circle.y,
+            radius: circle.radius,
+        }),
+        robots: own.robots.clone(),
+        types: own.types.clone(),
+        include_system: own.include_system,
+        ..SelectionRequest::new(&own.site, own.from, own.to)
+    };
+    let request = arguments.to_request_with_defaults(Some(&defaults))?;
+    let is_known = |name: &&String| {
+        own.robots.contains(name)
+            || answer
+                .get_robots()
+                .iter()
+                .any(|robot| robot.get_record().name == **name)
+    };
+    if let Some(name) = request.robots.iter().find(|name| !is_known(name)) {
+        return Err(BadInput::new(format!(
+            "unknown robot {name:?}: the bundle does not list it"
+        )));
+    }
+    convert_selection(&request, &header.site.time_zone).map_err(BadInput::new)
+}
+
+/// Narrows a bundle's answer to the selection that `arguments` give.
+pub fn select_answer(answer: Answer, arguments: &SelectionArguments) -> Result<Answer, BadInput> {
+    let selection = resolve_selection(&answer, arguments)?;
+    if selection == answer.get_header().selection {
+        return Ok(answer);
+    }
+    answer.reselect(selection).map_err(BadInput::new)
+}
+
+/// Encodes `answer` exactly as a node does.
+pub fn encode_answer(answer: Answer, format: QueryFormat) -> EncodedResult {
+    let counts = count_result(&answer);
+    let chunks = cbb_query::encode_json(
+        Platform::system(),
+        Arc::new(Box::new(answer)),
+        convert_format(format),
+    );
+    EncodedResult {
+        counts,
+        chunks: chunks.err_into().boxed(),
+    }
+}
