@@ -4,7 +4,6 @@
 //! Integers are little-endian.
 
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 use crate::Hash;
 use crate::merkle::hash_leaf;
@@ -67,7 +66,7 @@ pub struct RosterCommitment {
 
 /// Returns the SHA-256 digest of a roster's bytes.
 pub fn hash_roster(roster: &[u8]) -> Hash {
-    Sha256::digest(roster).into()
+    cbb_crypto::sha256(&[roster]).0
 }
 
 /// The root of one shard tree.

@@ -8,17 +8,24 @@
 
 mod checkpoint;
 mod entry;
+mod frontier;
 pub mod merkle;
 mod note;
 mod policy;
 mod proofs;
+mod timestamp;
+pub mod witness;
 
 pub use checkpoint::Checkpoint;
 pub use entry::{LogEntry, RangeLeaf, RosterCommitment, ShardRoot, hash_roster};
+pub use frontier::{Extension, Frontier};
 pub use merkle::Hash;
 pub use note::{KeyKind, Note, NoteError, NoteSignature, NoteSigner, VerifierKey};
 pub use policy::{LogPolicy, PolicyError, VerifiedCheckpoint, WitnessTime};
 pub use proofs::{
     Attestation, CheckpointProofs, LeafProof, LogProofs, LoggedRange, LoggedRoster, ProofError,
-    RosterProof, ShardProof, VerifiedLog,
+    RosterProof, ShardProof, TimestampLink, TimestampedCheckpoint, VerifiedLog,
+};
+pub use timestamp::{
+    TimestampAuthority, TimestampError, build_timestamp_request, extract_timestamp_token,
 };

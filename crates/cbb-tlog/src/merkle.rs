@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use sha2::{Digest, Sha256};
+use cbb_crypto::sha256;
 
 /// A SHA-256 hash of a leaf or of a subtree.
 pub type Hash = [u8; 32];
@@ -27,27 +27,18 @@ pub enum MerkleError {
 
 /// Returns `SHA-256(0x00 || leaf)`.
 pub fn hash_leaf(leaf: &[u8]) -> Hash {
-    Sha256::new()
-        .chain_update([0])
-        .chain_update(leaf)
-        .finalize()
-        .into()
+    sha256(&[&[0], leaf]).0
 }
 
 /// Returns `SHA-256(0x01 || left || right)`.
 pub fn hash_children(left: &Hash, right: &Hash) -> Hash {
-    Sha256::new()
-        .chain_update([1])
-        .chain_update(left)
-        .chain_update(right)
-        .finalize()
-        .into()
+    sha256(&[&[1], left, right]).0
 }
 
 /// Returns the root of the tree over `leaf_hashes`.
 pub fn compute_root(leaf_hashes: &[Hash]) -> Hash {
     match leaf_hashes {
-        [] => Sha256::digest([]).into(),
+        [] => sha256(&[]).0,
         [leaf_hash] => *leaf_hash,
         _ => {
             let (left, right) =
@@ -76,7 +67,7 @@ pub fn split_into_perfect_subtrees(leaves: Range<u64>) -> impl Iterator<Item = R
 }
 
 /// Returns the largest power of two below `size`, which is at least 2.
-fn get_left_size(size: u64) -> u64 {
+pub(crate) fn get_left_size(size: u64) -> u64 {
     1 << (size - 1).ilog2()
 }
 

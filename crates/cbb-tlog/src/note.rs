@@ -4,8 +4,8 @@ use std::fmt;
 use std::str::FromStr;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
+use cbb_crypto::{PublicKey, Signature, SigningKey, sha256};
 use serde::{Deserialize, Serialize};
-use sha2::{Digest, Sha256};
 
 /// The largest accepted note.
 const MAX_NOTE_BYTES: usize = 128 * 1024;
@@ -21,6 +21,9 @@ pub enum NoteError {
     /// The note's text does not have the checkpoint syntax.
     #[error("malformed checkpoint: {0}")]
     MalformedCheckpoint(String),
+    /// The body does not have the syntax of an `add-checkpoint` request.
+    #[error("malformed add-checkpoint request: {0}")]
+    MalformedRequest(String),
     /// A key or its name does not have the verifier key syntax.
     #[error("malformed verifier key {key:?}: {reason}")]
     MalformedKey { key: String, reason: &'static str },
@@ -81,11 +84,12 @@ impl VerifierKey {
 
     /// Returns the identifier that starts each of this key's signatures.
     pub fn compute_key_id(&self) -> [u8; 4] {
-        let digest = Sha256::new()
-            .chain_update(&self.name)
-            .chain_update([b'\n', self.kind as u8])
-            .chain_update(self.public_key)
-            .finalize();
+        let digest = sha256(&[
+            self.name.as_bytes(),
+            &[b'\n', self.kind as u8],
+            &self.public_key,
+        ])
+        .0;
         [digest[0], digest[1], digest[2], digest[3]]
     }
 
@@ -102,11 +106,10 @@ impl VerifierKey {
             }
         };
         let message = build_message(self.kind, text, timestamp_s as u64);
-        let signature = ed25519_zebra::Signature::from_bytes(signature.try_into().ok()?);
-        let key = ed25519_zebra::VerificationKey::try_from(self.public_key).ok()?;
-        key.verify(&signature, message.as_bytes())
-            .ok()
-            .map(|()| timestamp_s)
+        let signature = Signature(signature.try_into().ok()?);
+        PublicKey(self.public_key)
+            .verify(message.as_bytes(), &signature)
+            .then_some(timestamp_s)
     }
 }
 
@@ -158,6 +161,11 @@ impl FromStr for VerifierKey {
         let public_key = public_key
             .try_into()
             .map_err(|_| build_error("the public key is not 32 bytes long"))?;
+        if PublicKey(public_key).is_weak() {
+            return Err(build_error(
+                "anybody can forge signatures for this public key",
+            ));
+        }
         let key = Self::new(name, kind, public_key)?;
         if hex::encode(key.compute_key_id()) != key_id {
             return Err(build_error(
@@ -185,14 +193,14 @@ impl From<VerifierKey> for String {
 /// A named private key of a log or a witness.
 pub struct NoteSigner {
     verifier_key: VerifierKey,
-    signing_key: ed25519_zebra::SigningKey,
+    signing_key: SigningKey,
 }
 
 impl NoteSigner {
     /// Derives the key from a secret RFC 8032 `seed`.
     pub fn new(name: &str, kind: KeyKind, seed: &[u8; 32]) -> Result<Self, NoteError> {
-        let signing_key = ed25519_zebra::SigningKey::from(*seed);
-        let public_key = ed25519_zebra::VerificationKey::from(&signing_key).into();
+        let signing_key = SigningKey::from_seed(*seed);
+        let public_key = signing_key.get_public_key().0;
         Ok(Self {
             verifier_key: VerifierKey::new(name, kind, public_key)?,
             signing_key,
@@ -214,7 +222,7 @@ impl NoteSigner {
         signature.extend(
             self.signing_key
                 .sign(build_message(key.kind, text, timestamp_s).as_bytes())
-                .to_bytes(),
+                .0,
         );
         NoteSignature {
             key_name: key.name.clone(),

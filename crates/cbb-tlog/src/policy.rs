@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Checkpoint, KeyKind, Note, NoteError, VerifierKey};
+use crate::{Checkpoint, KeyKind, Note, NoteError, TimestampAuthority, VerifierKey};
 
 /// Why a checkpoint is unacceptable, or a policy unusable.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -28,6 +28,8 @@ pub struct LogPolicy {
     pub witnesses: Vec<VerifierKey>,
     /// The number of distinct witnesses that make a checkpoint witnessed. 0 requires none.
     pub witness_threshold: usize,
+    /// The signing certificates of the trusted RFC 3161 authorities.
+    pub timestamp_authorities: Vec<TimestampAuthority>,
 }
 
 /// A valid cosignature.

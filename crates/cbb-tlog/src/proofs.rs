@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use crate::merkle::{MerkleError, MerkleTree, verify_inclusion};
+use crate::merkle::{MerkleError, MerkleTree, verify_consistency, verify_inclusion};
 use crate::{
     Checkpoint, Hash, LogEntry, LogPolicy, NoteSigner, PolicyError, RangeLeaf, RosterCommitment,
     ShardRoot, WitnessTime, hash_roster,
@@ -24,6 +24,13 @@ pub enum ProofError {
     ShardRootNotIncluded {
         shard: u32,
         log_index: u64,
+        source: MerkleError,
+    },
+    /// A timestamped checkpoint does not extend the checkpoint that links to it.
+    #[error("timestamp {index} does not cover the checkpoint of size {size}: {source}")]
+    TimestampNotConsistent {
+        index: usize,
+        size: u64,
         source: MerkleError,
     },
     /// A roster is not in its checkpoint.
@@ -102,13 +109,31 @@ impl RosterProof {
     }
 }
 
+/// A checkpoint that an RFC 3161 authority has timestamped.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimestampedCheckpoint {
+    /// The checkpoint's text, without signatures.
+    pub text: String,
+    /// The DER `TimeStampToken` over the SHA-256 digest of `text`.
+    pub token: Vec<u8>,
+}
+
+/// Shows that a timestamped checkpoint extends another checkpoint.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct TimestampLink {
+    /// An index into [`LogProofs::timestamps`].
+    pub index: usize,
+    /// The RFC 9162 consistency proof.
+    pub path: Vec<Hash>,
+}
+
 /// A checkpoint, and the entries for which it is the first witnessed one.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct CheckpointProofs {
     /// The signed note, with its cosignatures.
     pub note: String,
-    /// A DER RFC 3161 `TimeStampToken` over the note's text.
-    pub timestamp_token: Option<Vec<u8>>,
+    /// The connection to the first timestamped checkpoint that extends this one.
+    pub timestamp: Option<TimestampLink>,
     /// The shard roots.
     pub shards: Vec<ShardProof>,
     /// The rosters.
@@ -120,6 +145,8 @@ pub struct CheckpointProofs {
 pub struct LogProofs {
     /// The checkpoints, by ascending size.
     pub checkpoints: Vec<CheckpointProofs>,
+    /// The timestamps to which the checkpoints link.
+    pub timestamps: Vec<TimestampedCheckpoint>,
 }
 
 /// Who vouches for a checkpoint, and since when.
@@ -196,11 +223,27 @@ impl LogProofs {
             .map(|proof| &proof.leaf)
     }
 
-    /// Verifies every signature and inclusion proof.
+    /// Verifies every signature and Merkle proof. A timestamp that no trusted authority made is ignored.
     pub fn verify(&self, policy: &LogPolicy) -> Result<VerifiedLog, ProofError> {
         let mut log = VerifiedLog::default();
+        let verify_timestamp = |timestamp: &TimestampedCheckpoint| {
+            let authorities = policy.timestamp_authorities.iter();
+            let time_ns = authorities
+                .filter_map(|authority| {
+                    authority
+                        .verify_token(&timestamp.token, timestamp.text.as_bytes())
+                        .ok()
+                })
+                .min();
+            Ok((timestamp.text.parse().map_err(PolicyError::Note)?, time_ns))
+        };
+        let timestamps: Vec<_> = self
+            .timestamps
+            .iter()
+            .map(verify_timestamp)
+            .collect::<Result<_, ProofError>>()?;
         for proofs in &self.checkpoints {
-            proofs.verify_into(policy, &mut log)?;
+            proofs.verify_into(policy, &timestamps, &mut log)?;
         }
         Ok(log)
     }
@@ -261,23 +304,43 @@ impl LogProofs {
         Self {
             checkpoints: vec![CheckpointProofs {
                 note: note.to_string(),
-                timestamp_token: None,
+                timestamp: None,
                 shards,
                 rosters,
             }],
+            timestamps: Vec::new(),
         }
     }
 }
 
 impl CheckpointProofs {
-    fn verify_into(&self, policy: &LogPolicy, log: &mut VerifiedLog) -> Result<(), ProofError> {
+    fn verify_into(
+        &self,
+        policy: &LogPolicy,
+        timestamps: &[(Checkpoint, Option<i64>)],
+        log: &mut VerifiedLog,
+    ) -> Result<(), ProofError> {
         let verified = policy.verify_checkpoint(&self.note.parse().map_err(PolicyError::Note)?)?;
         let Checkpoint { size, root, .. } = verified.checkpoint;
+        let mut timestamped_before_ns = None;
+        if let Some(TimestampLink { index, path }) = &self.timestamp {
+            let (later, time_ns) = timestamps.get(*index).ok_or_else(|| {
+                ProofError::Malformed(format!("timestamp {index} does not exist"))
+            })?;
+            verify_consistency(size, &root, later.size, &later.root, path).map_err(|source| {
+                ProofError::TimestampNotConsistent {
+                    index: *index,
+                    size,
+                    source,
+                }
+            })?;
+            timestamped_before_ns = *time_ns;
+        }
         let attestation = Arc::new(Attestation {
             checkpoint_size: size,
             cosignatures: verified.cosignatures,
             witnessed_before_ns: verified.witnessed_before_ns,
-            timestamped_before_ns: None,
+            timestamped_before_ns,
         });
         for ShardProof {
             shard_root,

@@ -2,4 +2,6 @@
 
 mod merkle;
 mod notes;
+mod openssl_authority;
 mod proofs;
+mod timestamps;

@@ -1,5 +1,7 @@
-use cbb_tlog::Hash;
-use cbb_tlog::merkle::{MerkleTree, compute_root, hash_leaf, verify_consistency, verify_inclusion};
+use cbb_tlog::merkle::{
+    MerkleTree, compute_root, hash_leaf, list_inclusion_nodes, verify_consistency, verify_inclusion,
+};
+use cbb_tlog::{Extension, Frontier, Hash};
 
 #[derive(Default)]
 struct ReferenceLog(Vec<tlog_tiles::Hash>);
@@ -108,4 +110,33 @@ fn handles_empty_and_largest_trees() {
     assert!(verify_consistency(0, &empty_root, 0, &[1; 32], &[]).is_err());
     assert!(verify_inclusion(&[0; 32], 0, 0, &[], &empty_root).is_err());
     assert!(verify_inclusion(&[0; 32], u64::MAX - 1, u64::MAX, &[], &empty_root).is_err());
+}
+
+#[test]
+fn extensions_yield_the_roots_and_proof_nodes_of_the_whole_tree() {
+    let leaf_hashes = build_leaf_hashes(91);
+    let mut extensions: Vec<Extension> = Vec::new();
+    let mut frontier = Frontier::default();
+    for leaf_count in 0..=13 {
+        let appended = &leaf_hashes[frontier.get_size() as usize..][..leaf_count];
+        extensions.push(Extension::new(frontier, appended.to_vec()));
+        frontier = extensions[leaf_count].compute_frontier();
+        let size = frontier.get_size();
+        let tree = MerkleTree::new(leaf_hashes[..size as usize].to_vec());
+        assert_eq!(frontier.compute_root(), tree.get_root());
+        for index in 0..size {
+            let hash_node = |node: std::ops::Range<u64>| {
+                let extension = extensions
+                    .iter()
+                    .find(|extension| extension.get_indexes().contains(&(node.end - 1)));
+                extension.unwrap().hash_node(node).unwrap()
+            };
+            let proof: Vec<Hash> = list_inclusion_nodes(index, size)
+                .unwrap()
+                .into_iter()
+                .map(hash_node)
+                .collect();
+            assert_eq!(proof, tree.prove_inclusion(index).unwrap());
+        }
+    }
 }

@@ -28,6 +28,7 @@ fn build_proofs(witness_seeds: &[u8]) -> (LogProofs, LogPolicy) {
             .map(|seed| build_witness(seed).verifier_key().clone())
             .collect(),
         witness_threshold: 2,
+        timestamp_authorities: Vec::new(),
     };
     (
         LogProofs::build_example(
