@@ -9,6 +9,8 @@ use crate::nodes::NodeContact;
 
 /// `GET` the [`FleetInfo`].
 pub const FLEET_PATH: &str = "/v1/fleet";
+/// `GET` the contents of `trust-root.json`.
+pub const TRUST_ROOT_PATH: &str = "/v1/trust-root";
 /// `GET` a [`RobotList`], optionally of one `site`, or `POST` [`EnrollRobots`].
 pub const ROBOTS_PATH: &str = "/v1/robots";
 /// `POST` a [`RobotPlacement`].
@@ -146,6 +148,8 @@ pub struct RobotInfo {
     pub state: String,
     /// The shard that stores its data.
     pub shard: u32,
+    /// The names of that shard's nodes.
+    pub replicas: Vec<String>,
     /// The start of its service.
     pub enrolled_at: String,
     /// Its keys, oldest first.

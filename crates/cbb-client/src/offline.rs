@@ -155,6 +155,11 @@ impl OfflineRobot {
         Citation::sign(*token, self.chain.get_key())
     }
 
+    /// Returns what a seal of the last entry would state.
+    pub fn get_head(&self) -> &cbb_format::SealBody {
+        self.chain.get_head()
+    }
+
     /// Returns the chain that this boot extends.
     pub fn get_chain(&self) -> ChainId {
         self.chain.get_head().chain

@@ -18,4 +18,5 @@ mod status;
 
 pub use cluster::{ClusterOptions, Lifetime, LocalCluster};
 pub use error::ClusterError;
+pub use process::format_node_name;
 pub use status::{LocalClusterStatus, LocalNodeStatus};

@@ -32,7 +32,7 @@ pub(crate) struct NodeProcess {
 }
 
 /// Returns the name of the node at `index`, which is also its directory's name.
-pub(crate) fn format_node_name(index: usize) -> String {
+pub fn format_node_name(index: usize) -> String {
     format!("node-{}", index + 1)
 }
 

@@ -13,7 +13,7 @@ pub struct LatencyHistogram {
 }
 
 /// Percentiles of one histogram, as they appear in the report.
-#[derive(Clone, Copy, Debug, Default, Serialize)]
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct LatencySummary {
     /// Number of samples.
     pub count: u64,

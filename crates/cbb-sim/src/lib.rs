@@ -1,11 +1,27 @@
 //! The fleet simulator: scenarios, simulated robots on the real robot library, ground truth, the
 //! audit and the benchmark driver. `docs/scenarios.md` describes the scenario file and the report.
 
-pub mod audit;
-pub mod latency;
-pub mod plan;
-pub mod random;
-pub mod robot;
-pub mod scenario;
-pub mod truth;
-pub mod workload;
+mod audit;
+mod bench;
+mod error;
+mod latency;
+mod measurements;
+mod partition;
+mod plan;
+mod random;
+mod report;
+mod robot;
+mod run;
+mod scenario;
+mod truth;
+mod workload;
+mod world;
+
+pub use bench::node_faults::create_faulty_platform;
+pub use bench::{BenchOptions, run_bench};
+pub use error::SimError;
+pub use partition::Partition;
+pub use plan::Plan;
+pub use report::Report;
+pub use run::{SimOptions, run_sim};
+pub use scenario::{Scenario, ScenarioError};

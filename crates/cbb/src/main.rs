@@ -7,6 +7,7 @@ mod exit;
 mod input;
 mod logging;
 mod output;
+mod scenario;
 mod selection;
 
 use std::path::PathBuf;

@@ -28,6 +28,8 @@ pub struct NodeConfig {
     pub pid_file: Option<PathBuf>,
     /// Threads of the asynchronous runtime; by default one per core.
     pub worker_threads: Option<NonZeroUsize>,
+    /// For tests only: a file through which `cbb bench` injects disk, network and clock faults.
+    pub fault_injection_file: Option<PathBuf>,
     /// The HTTP API.
     pub http: HttpConfig,
     /// Ingest and replication.
@@ -268,6 +270,7 @@ impl NodeConfig {
         for path in required_paths
             .into_iter()
             .chain(&mut config.pid_file)
+            .chain(&mut config.fault_injection_file)
             .chain(webhook_secret_file)
         {
             *path = base_directory.join(&*path);

@@ -35,6 +35,11 @@ fn describe_robot(state: &ControlState, robot: &Robot) -> RobotInfo {
             .as_ref()
             .map(|revocation| format_time(revocation.time)),
     });
+    let replica_ids = state
+        .shards
+        .get(robot.shard)
+        .into_iter()
+        .flat_map(|shard| shard.replicas);
     RobotInfo {
         name: robot.name.clone(),
         site: get_site_name(state, robot.get_site()).to_owned(),
@@ -45,6 +50,9 @@ fn describe_robot(state: &ControlState, robot: &Robot) -> RobotInfo {
         }
         .to_owned(),
         shard: robot.shard.0,
+        replicas: replica_ids
+            .filter_map(|id| Some(state.nodes.get(id)?.name.clone()))
+            .collect(),
         enrolled_at: format_time(robot.enrolled_at),
         keys: keys.collect(),
     }

@@ -16,6 +16,9 @@ const COVERAGE_MARGIN_NS: i64 = 2_000_000_000;
 /// The reciprocal of that drift: twice the recorder's bound of 200 ppm, with slack.
 const DRIFT_DIVISOR: i64 = 2_000;
 
+/// A robot whose time is unreliable is exported whole, with this margin around its lifetime.
+pub const LIFETIME_MARGIN_NS: i64 = 86_400_000_000_000;
+
 /// One row of an answer's `incomplete` list.
 #[derive(Clone, Debug)]
 pub struct MissingSpan {
@@ -52,7 +55,14 @@ pub fn check_coverage(
         let robot = context.truth.lock_robot(robot_index);
         let spans = coverage.incomplete.get(name).map_or(&[][..], Vec::as_slice);
         let events = compare_events(context, robot_index, &robot, listings, spans);
-        result.audited_event_count += events.audited_count;
+        // A robot with unreliable time is counted, and checked for missing events, in its own export.
+        let is_window_reliable =
+            !robot.has_unreliable_time || covers_lifetime(&robot, &selection.window_ns);
+        result.audited_event_count += if is_window_reliable {
+            events.audited_count
+        } else {
+            0
+        };
         let is_covered = coverage.covered.contains(name);
         let mut report = |check, message: String| {
             result.add_violation(
@@ -72,7 +82,11 @@ pub fn check_coverage(
                 "it is neither covered nor incomplete".into(),
             );
         }
-        if robot.has_unreliable_time && !covers_lifetime(&robot, &selection.window_ns) {
+        let is_unavailable = plan.scenario.run.allow_unavailable
+            && spans
+                .iter()
+                .any(|span| span.reason == "replicas_unavailable");
+        if !is_window_reliable || is_unavailable {
             continue;
         }
         if let Some((sequence, count)) = events.lost.filter(|_| events.is_provably_selected) {
@@ -189,7 +203,10 @@ fn covers_lifetime(robot: &RobotTruth, window_ns: &RangeInclusive<i64>) -> bool 
         .boots
         .iter()
         .filter_map(|boot| boot.events.get_time_span());
-    spans.all(|span| window_ns.contains(span.start()) && window_ns.contains(span.end()))
+    spans.all(|span| {
+        window_ns.contains(&(span.start() - LIFETIME_MARGIN_NS))
+            && window_ns.contains(&(span.end() + LIFETIME_MARGIN_NS))
+    })
 }
 
 /// Returns whether one acknowledged range of one boot reaches well past both ends of the window.

@@ -1,33 +1,16 @@
 //! Checks the cluster's findings against the defects that robots really committed.
 
+use cbb_api::findings::FindingInfo;
 use cbb_format::FindingKind;
-use serde::Deserialize;
 
 use super::violation::{AuditResult, Check};
 use crate::plan::Plan;
 use crate::scenario::servers::ServerFaultKind;
 use crate::truth::FleetTruth;
 
-/// A finding as the cluster lists it.
-#[derive(Clone, Debug, Deserialize)]
-pub struct ListedFinding {
-    /// The kind of defect.
-    pub kind: FindingKind,
-    /// The robot that it concerns.
-    pub robot: Option<String>,
-    /// The cited robot of a citation finding.
-    pub other_robot: Option<String>,
-    /// Whether it accuses `robot`.
-    #[serde(default)]
-    pub blames_robot: bool,
-    /// The stated cause.
-    #[serde(default)]
-    pub detail: String,
-}
-
 /// Reports each required finding that is missing, and each finding that no defect explains.
 /// `truth` must hold the expected findings of the whole fleet.
-pub fn check_findings(plan: &Plan, truth: &FleetTruth, findings: &[ListedFinding]) -> AuditResult {
+pub fn check_findings(plan: &Plan, truth: &FleetTruth, findings: &[FindingInfo]) -> AuditResult {
     let mut result = AuditResult::default();
     let mut has_unknown_key = false;
     for (robot_index, robot_plan) in plan.robots.iter().enumerate() {

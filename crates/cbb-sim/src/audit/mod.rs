@@ -2,6 +2,7 @@
 //! own truth. It never reads a server's counters.
 
 pub mod answer;
+pub mod bundle;
 pub mod coverage;
 pub mod findings;
 mod order;

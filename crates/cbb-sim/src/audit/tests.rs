@@ -1,10 +1,11 @@
 //! Each check passes on a right answer and fails on a planted defect.
 
+use cbb_api::findings::FindingInfo;
 use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet};
 
 use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent};
 use super::coverage::{Coverage, MissingSpan};
-use super::findings::{ListedFinding, check_findings};
+use super::findings::check_findings;
 use super::selection::{SavedSnapshot, Selection};
 use super::violation::{AuditResult, Check};
 use crate::plan::Plan;
@@ -103,6 +104,7 @@ impl Fixture {
                 payload: Some(&self.payloads[robot_index][sequence as usize]),
                 interval_ns: time_ns - 5_000..=time_ns + 5_000,
                 proven_interval_ns: i64::MIN..=time_ns + SECOND,
+                trusted_wall_time_ns: None,
                 is_context: false,
                 citations: cited_robot
                     .map(|robot| ListedCitation {
@@ -269,14 +271,11 @@ fn zone_query_must_return_the_robots_that_were_in_the_zone() {
 #[test]
 fn findings_must_match_the_defects() {
     let Fixture { plan, truth, .. } = Fixture::new();
-    let robot = Some(plan.robots[1].name.clone());
-    let fork = [ListedFinding {
-        kind: FindingKind::Fork,
-        robot,
-        other_robot: None,
-        blames_robot: true,
-        detail: String::new(),
-    }];
+    let fork: [FindingInfo; 1] = serde_json::from_value(serde_json::json!([{
+        "id": "00".repeat(16), "kind": "fork", "robot": plan.robots[1].name, "blames_robot": true, "detail": "",
+        "submitted_by": "", "reported_by": "", "reported_at": "", "annotations": [],
+    }])).unwrap();
+
     assert_eq!(
         list_failed_checks(check_findings(&plan, &truth, &fork)),
         [Check::FalseFinding]

@@ -37,6 +37,11 @@ pub struct SitePlan {
 }
 
 impl SitePlan {
+    /// Returns the error of a wall clock that the recorder may assume in this site.
+    pub fn get_clock_error_bound_ns(&self) -> i64 {
+        i64::from(self.spec.clock_error_bound_ms) * 1_000_000
+    }
+
     /// Iterates over the indexes of all robots that are ever in the site.
     pub fn iter_robot_indexes(&self) -> impl Iterator<Item = usize> + '_ {
         self.robot_indexes
@@ -59,6 +64,27 @@ pub struct RobotPlan {
     pub has_backlog: bool,
     /// Its actions, by time.
     pub actions: Vec<PlannedAction>,
+}
+
+impl RobotPlan {
+    /// Returns the profile of the action `action_index`, or the first profile for `None`.
+    pub fn get_profile(&self, action_index: Option<u32>) -> &Profile {
+        match action_index.map(|index| &self.actions[index as usize].action) {
+            Some(Action::SetProfile(profile) | Action::Emit(profile)) => profile,
+            _ => &self.profile,
+        }
+    }
+
+    /// Returns the run time at which its backlog is released, if it has one and that ever happens.
+    pub fn get_release_time_ns(&self) -> Option<i64> {
+        let reconnect = self
+            .actions
+            .iter()
+            .find(|planned| matches!(planned.action, Action::Reconnect));
+        reconnect
+            .filter(|_| self.has_backlog)
+            .map(|planned| planned.time_ns)
+    }
 }
 
 /// Everything that is decided before a run starts.

@@ -37,6 +37,11 @@ impl Profile {
         event_type
     }
 
+    /// Returns whether `other` has the same keys in the section `name`.
+    pub fn has_same_section(&self, other: &Self, name: &str) -> bool {
+        self.table.get(name) == other.table.get(name)
+    }
+
     /// Returns the type of the event that [`Self::generate_event`] generates.
     pub fn get_event_type(&self, content_seed: u64, event_index: u64) -> &EventType {
         self.settings

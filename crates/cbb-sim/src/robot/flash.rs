@@ -44,6 +44,10 @@ impl File for FlashFile {
         self.set_length(length.max(self.get_length()?))
     }
 
+    fn try_lock(&self) -> io::Result<bool> {
+        Ok(true)
+    }
+
     fn sync(&self) -> io::Result<()> {
         Ok(())
     }
@@ -77,7 +81,9 @@ impl FileSystem for Flash {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut files = self.0.lock();
         Ok(match mode {
-            OpenMode::Read | OpenMode::ReadDirect => files.get(path).ok_or(io::ErrorKind::NotFound)?.clone(),
+            OpenMode::Read | OpenMode::ReadDirect => {
+                files.get(path).ok_or(io::ErrorKind::NotFound)?.clone()
+            }
             OpenMode::Write | OpenMode::WriteDirect => {
                 files.entry(path.to_owned()).or_default().clone()
             }

@@ -73,6 +73,11 @@ impl Link {
         });
     }
 
+    /// Resets the open connections.
+    pub fn reset_connections(&self) {
+        self.update_state(|state| state.generation += 1);
+    }
+
     /// Starts or ends a stall, during which nothing passes.
     pub fn set_stalled(&self, is_stalled: bool) {
         self.update_state(|state| state.is_stalled = is_stalled);

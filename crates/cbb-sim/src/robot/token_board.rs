@@ -93,6 +93,13 @@ impl TokenBoard {
     pub fn add_broadcast(&self, broadcast: Broadcast) {
         let robot_index = broadcast.id.robot_index as usize;
         let mut broadcasts = self.senders[robot_index].broadcasts.lock();
+        if broadcasts
+            .recent
+            .back()
+            .is_some_and(|previous| previous.id == broadcast.id)
+        {
+            return;
+        }
         let previous_location = broadcasts.recent.back().map(|previous| previous.location);
         if broadcasts.recent.len() == RECENT_BROADCAST_COUNT {
             broadcasts.recent.pop_front();

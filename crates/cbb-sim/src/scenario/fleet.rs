@@ -17,6 +17,11 @@ pub struct SiteSpec {
     pub robots: Distribution,
     /// IANA time zone.
     pub time_zone: Option<String>,
+    /// The registered bound on the error of the robots' wall clocks.
+    #[serde(default = "get_default_clock_error_bound_ms")]
+    pub clock_error_bound_ms: u32,
+    /// The registered budget for the site's backlog uploads, before scaling.
+    pub backlog_budget_mbit_s: Option<f64>,
     /// Generated zones; ignored if `zones` is given.
     #[serde(default)]
     pub grid: GridSpec,
@@ -27,6 +32,10 @@ pub struct SiteSpec {
     pub uplink: Option<SharedLinkSpec>,
     /// Access points, each shared by some robots of the site.
     pub access_points: Option<SharedLinkSpec>,
+}
+
+fn get_default_clock_error_bound_ms() -> u32 {
+    2_000
 }
 
 /// A rectangular grid of square zones. The first row holds docks, the others aisles.

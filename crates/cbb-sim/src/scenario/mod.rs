@@ -42,7 +42,7 @@ macro_rules! require {
     ($condition:expr, $($message:tt)+) => {
         if $condition {
         } else {
-            return Err($crate::scenario::ScenarioError::Invalid(format!($($message)+)));
+            return Err($crate::scenario::ScenarioError::Invalid(format!($($message)+)).into());
         }
     };
 }
@@ -72,6 +72,9 @@ pub struct RunSettings {
     pub start_date: Option<jiff::Timestamp>,
     /// Bound on the difference between this machine's clock and the servers'.
     pub clock_tolerance_ms: f64,
+    /// Whether queries during the load may fail or name `replicas_unavailable`, which is right when
+    /// more than one replica of a shard is faulty.
+    pub allow_unavailable: bool,
     /// Prefix of all site and robot names, so that several runs can share a cluster.
     pub name_prefix: String,
 }
@@ -89,6 +92,7 @@ impl Default for RunSettings {
             history_s: 0.0,
             start_date: None,
             clock_tolerance_ms: 0.0,
+            allow_unavailable: false,
             name_prefix: String::new(),
         }
     }
@@ -142,9 +146,16 @@ pub struct Scenario {
 }
 
 impl Scenario {
-    /// Reads the scenario at `path` and the files that it extends.
-    pub fn load(path: &Path) -> Result<Self, ScenarioError> {
-        let table = load_table(path, 0)?;
+    /// Reads the scenario at `path` and the files that it extends, then applies each of `overrides`,
+    /// a TOML assignment, like a file that extends it.
+    pub fn load(path: &Path, overrides: &[String]) -> Result<Self, ScenarioError> {
+        let mut table = load_table(path, 0)?;
+        for text in overrides {
+            let create_error = |error| {
+                ScenarioError::Invalid(format!("{text:?} is not KEY=VALUE in TOML: {error}"))
+            };
+            table = extend_table(table, text.parse().map_err(create_error)?);
+        }
         Ok(Self {
             path: path.to_owned(),
             ..Self::from_table(table)?
@@ -157,6 +168,19 @@ impl Scenario {
             text.parse()
                 .map_err(|error: toml::de::Error| ScenarioError::Invalid(error.to_string()))?,
         )
+    }
+
+    /// Returns a digest of all settings, by which partitions check that they run the same scenario.
+    pub fn compute_fingerprint(&self) -> [u8; 32] {
+        cbb_crypto::sha256(&[format!(
+            "{:?}",
+            Self {
+                path: PathBuf::new(),
+                ..self.clone()
+            }
+        )
+        .as_bytes()])
+        .0
     }
 
     fn from_table(table: toml::Table) -> Result<Self, ScenarioError> {
@@ -190,7 +214,15 @@ fn load_table(path: &Path, depth: usize) -> Result<toml::Table, ScenarioError> {
     let base_name = extends.as_str().ok_or_else(|| {
         ScenarioError::Invalid(format!("`extends` must be a file name, found {extends}"))
     })?;
-    let mut base = load_table(&path.with_file_name(base_name), depth + 1)?;
+    Ok(extend_table(
+        load_table(&path.with_file_name(base_name), depth + 1)?,
+        table,
+    ))
+}
+
+/// Applies a file's keys to those of the file that it extends. `sites` and `classes` are replaced,
+/// other lists are appended to, and tables are replaced key by key.
+fn extend_table(mut base: toml::Table, table: toml::Table) -> toml::Table {
     for (key, value) in table {
         let merged = match (base.remove(&key), value) {
             (Some(toml::Value::Table(old)), toml::Value::Table(new)) if key == "robots" => {
@@ -209,5 +241,5 @@ fn load_table(path: &Path, depth: usize) -> Result<toml::Table, ScenarioError> {
         };
         base.insert(key, merged);
     }
-    Ok(base)
+    base
 }

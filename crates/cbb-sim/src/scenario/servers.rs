@@ -12,7 +12,9 @@ pub struct ServerSettings {
     pub cores: Option<usize>,
     /// Peak resident memory of a node above which the audit fails.
     pub memory_limit_bytes: Option<u64>,
-    /// Keys added to each node's configuration file, such as disk limits.
+    /// Size of a node's disk.
+    pub disk_limit_bytes: Option<u64>,
+    /// Keys added to each node's configuration file.
     pub config: toml::Table,
 }
 
@@ -22,6 +24,7 @@ impl Default for ServerSettings {
             count: 3,
             cores: None,
             memory_limit_bytes: None,
+            disk_limit_bytes: None,
             config: toml::Table::new(),
         }
     }
@@ -38,26 +41,65 @@ pub struct ServerFault {
     pub at_s: f64,
     /// What happens.
     pub kind: ServerFaultKind,
-    /// The node's name, `random` (the default) or `all`.
+    /// The node's name, `random` (the default), `leader` or `all`.
     pub node: Option<String>,
-    /// In place of `node`: a node that holds the data of a robot of this group.
+    /// Chooses only among the nodes that hold the data of a robot of this group.
     pub holding: Option<String>,
     /// Time until the node is restarted or healed; at the end of the load if absent.
     pub duration_s: Option<f64>,
+    /// The size of a `slow_disk` or `wrong_clock` fault.
+    pub amount_ms: Option<f64>,
 }
 
-/// A fault of, or a membership change to, one node.
-#[derive(Clone, Copy, Debug, Deserialize, serde::Serialize, PartialEq, Eq)]
+/// A fault of, or a membership change to, a node.
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum ServerFaultKind {
     /// SIGKILL, then a restart.
     Kill,
     /// SIGSTOP, then SIGCONT.
     Pause,
-    /// SIGKILL, random bytes of the data files are changed, then a restart.
+    /// As `Kill`, and unsynced writes are undone.
+    PowerLoss,
+    /// As `Kill`, and random bytes of its files are changed.
     DamagedFiles,
-    /// SIGKILL, then a restart with the data directory as it was at the start of the run.
+    /// As `Kill`, and its data directory is as it was at the start of the run.
     OldDisk,
-    /// SIGKILL, then a restart with an empty data directory.
+    /// As `Kill`, and its data directory is empty.
     EmptyDisk,
+    /// Nothing passes between it and the other nodes. Robots and users still reach it.
+    Partition,
+    /// Nothing passes from it to the other nodes.
+    OneWayPartition,
+    /// Each sync takes `amount_ms` longer.
+    SlowDisk,
+    /// No file can grow.
+    FullDisk,
+    /// Its wall clock is ahead by `amount_ms`.
+    WrongClock,
+    /// A new node joins.
+    Join,
+}
+
+impl ServerFaultKind {
+    /// Returns whether the node's process is down while the fault lasts.
+    pub fn stops_process(self) -> bool {
+        matches!(
+            self,
+            Self::Kill | Self::PowerLoss | Self::DamagedFiles | Self::OldDisk | Self::EmptyDisk
+        )
+    }
+
+    /// Returns whether the node's process has to cooperate.
+    pub fn is_injected(self) -> bool {
+        matches!(
+            self,
+            Self::PowerLoss
+                | Self::Partition
+                | Self::OneWayPartition
+                | Self::SlowDisk
+                | Self::FullDisk
+                | Self::WrongClock
+        )
+    }
 }

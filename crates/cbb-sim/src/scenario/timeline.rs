@@ -100,7 +100,7 @@ pub enum ActionSpec {
 }
 
 /// How a link fails.
-#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, Deserialize, serde::Serialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum CutMode {
     /// Connections are reset and new ones refused.
@@ -115,7 +115,7 @@ pub enum CutMode {
 }
 
 /// A violation of the recording protocol by a robot.
-#[derive(Clone, Copy, Debug, Deserialize, serde::Serialize, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Deserialize, PartialEq, Eq)]
 #[serde(rename_all = "snake_case")]
 pub enum Defect {
     /// A sealed segment is never uploaded.

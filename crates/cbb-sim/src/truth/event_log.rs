@@ -155,6 +155,17 @@ impl EventLog {
         Some(first.times.start() * TIME_RESOLUTION_NS..=last.times.end() * TIME_RESOLUTION_NS)
     }
 
+    /// Iterates over the true times and event counts of consecutive runs of events.
+    pub fn iter_blocks(&self) -> impl Iterator<Item = (RangeInclusive<i64>, u64)> + '_ {
+        let describe_block = |block: &Block| {
+            (
+                block.times.start() * TIME_RESOLUTION_NS..=block.times.end() * TIME_RESOLUTION_NS,
+                block.event_count.into(),
+            )
+        };
+        self.blocks.iter().map(describe_block)
+    }
+
     /// Iterates over the events with true times in `times_ns`.
     pub fn iter_times(
         &self,

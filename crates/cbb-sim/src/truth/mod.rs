@@ -9,8 +9,8 @@ use event_log::{EventId, EventLog};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
 
+use crate::plan::RobotPlan;
 use crate::plan::profile::Profile;
-use crate::plan::{Action, RobotPlan};
 
 /// Returns the range of `set` that contains `sequence`.
 pub fn find_range(set: &SequenceSet, sequence: u64) -> Option<SequenceRange> {
@@ -34,6 +34,17 @@ pub struct BootTruth {
     pub events: EventLog,
     /// Sequences of this boot that the cluster has acknowledged.
     pub saved: SequenceSet,
+}
+
+impl BootTruth {
+    /// Counts the events whose sequence is in `sequences`.
+    pub fn count_events(&self, sequences: &SequenceSet) -> u64 {
+        sequences
+            .get_ranges()
+            .iter()
+            .map(|range| self.events.count_events(&(range.first..=range.last)))
+            .sum()
+    }
 }
 
 /// A robot's stay in one zone, from the first event that it recorded there.
@@ -84,13 +95,11 @@ impl RobotTruth {
         let end = self
             .profile_changes
             .partition_point(|(first_index, _)| *first_index <= event_index);
-        let action_index = self.profile_changes[..end]
-            .last()
-            .and_then(|(_, action_index)| *action_index);
-        match action_index.map(|index| &plan.actions[index as usize].action) {
-            Some(Action::SetProfile(profile) | Action::Emit(profile)) => profile,
-            _ => &plan.profile,
-        }
+        plan.get_profile(
+            self.profile_changes[..end]
+                .last()
+                .and_then(|(_, action_index)| *action_index),
+        )
     }
 
     /// Returns the stay in which the event `event_index` was recorded.
@@ -114,16 +123,26 @@ impl RobotTruth {
                 .max(start)]
     }
 
+    /// Returns what the audit of findings needs, which is small.
+    pub fn copy_without_events(&self) -> Self {
+        let copy_boot = |boot: &BootTruth| BootTruth {
+            events: EventLog::default(),
+            saved: boot.saved.clone(),
+            ..*boot
+        };
+        Self {
+            boots: self.boots.iter().map(copy_boot).collect(),
+            expected_findings: self.expected_findings.clone(),
+            has_unreliable_time: self.has_unreliable_time,
+            ..Self::default()
+        }
+    }
+
     /// Counts the acknowledged events.
     pub fn count_saved_events(&self) -> u64 {
         self.boots
             .iter()
-            .flat_map(|boot| {
-                boot.saved
-                    .get_ranges()
-                    .iter()
-                    .map(|range| boot.events.count_events(&(range.first..=range.last)))
-            })
+            .map(|boot| boot.count_events(&boot.saved))
             .sum()
     }
 
@@ -140,9 +159,11 @@ impl RobotTruth {
 
     /// Returns whether a finding of `kind` about this robot is justified.
     pub fn expects_finding(&self, kind: FindingKind) -> bool {
-        self.expected_findings
-            .iter()
-            .any(|expected| expected.kind == kind)
+        kind == FindingKind::ClockAnomaly && self.has_unreliable_time
+            || self
+                .expected_findings
+                .iter()
+                .any(|expected| expected.kind == kind)
     }
 
     /// Returns whether the event `id` of this robot is acknowledged.
@@ -170,10 +191,5 @@ impl FleetTruth {
     /// Returns whether every robot has a record here, which is not so in one partition of several.
     pub fn is_complete(&self) -> bool {
         self.0.iter().all(|robot| !robot.lock().boots.is_empty())
-    }
-
-    /// Sums `measure` over all robots.
-    pub fn sum_robots(&self, measure: impl Fn(&RobotTruth) -> u64) -> u64 {
-        self.0.iter().map(|robot| measure(&robot.lock())).sum()
     }
 }

@@ -2,6 +2,7 @@
 
 mod agent;
 mod audit;
+mod bench;
 mod bootstrap;
 mod bridge;
 mod cluster;
@@ -13,6 +14,7 @@ mod login;
 mod node;
 mod query;
 mod robot;
+mod sim;
 mod site;
 mod status;
 mod token;
@@ -44,6 +46,8 @@ pub enum Command {
     Login(login::Arguments),
     Audit(audit::Arguments),
     Discover(discover::Arguments),
+    Sim(sim::Arguments),
+    Bench(bench::Arguments),
     Completions(completions::Arguments),
 }
 
@@ -88,6 +92,8 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Login(arguments) => login::run(arguments, context).await,
         Command::Audit(arguments) => audit::run(arguments, context).await,
         Command::Discover(arguments) => discover::run(arguments, context).await,
+        Command::Sim(arguments) => sim::run(arguments, context).await,
+        Command::Bench(arguments) => bench::run(arguments, context).await,
         Command::Completions(arguments) => completions::run(arguments, context).await,
     }
 }

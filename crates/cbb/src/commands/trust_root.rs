@@ -17,7 +17,7 @@ pub struct Arguments {}
 pub async fn run(_: Arguments, context: &Context) -> CommandResult {
     let json = context
         .create_client()?
-        .fetch_bytes(&Request::get("/v1/trust-root"))
+        .fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH))
         .await?;
     std::io::stdout().write_all(&json)?;
     Ok(ExitStatus::Success)

@@ -1,0 +1,131 @@
+//! What robots and investigators measure. Each thread and partition keeps its own, and they are merged.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use crate::audit::violation::AuditResult;
+use crate::latency::{LatencyHistogram, LatencySeries};
+
+/// Length of the slices in which acknowledgement latency is reported.
+pub const SLICE_NS: i64 = 5_000_000_000;
+
+/// Counters of one site.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct SiteTotals {
+    /// Bytes that its robots wrote to their connections.
+    pub sent_bytes: u64,
+    /// Spool bytes of the backlogs that the run releases.
+    pub backlog_bytes: u64,
+    /// Events in those backlogs.
+    pub backlog_event_count: u64,
+    /// Bytes written by robots without such a backlog during the load.
+    pub live_sent_bytes: u64,
+    /// Events that those robots recorded during the load.
+    pub live_event_count: u64,
+    /// Events that all its robots recorded during the load.
+    pub load_event_count: u64,
+}
+
+/// Everything that is measured during a run, except the servers' resources.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Measurements {
+    /// Acknowledgement latency of live robots after the warm-up, by site.
+    pub live_ack_by_site: LatencySeries,
+    /// The same by slice of emission time, with the warm-up.
+    pub live_ack_by_slice: LatencySeries,
+    /// The same for urgent events only.
+    pub urgent_ack: LatencyHistogram,
+    /// Acknowledgement latency of new events of robots that are uploading a backlog.
+    pub recovering_ack: LatencyHistogram,
+    /// Delay from an event's scheduled time to its recording, after the warm-up.
+    pub simulator_lag: LatencyHistogram,
+    /// Time to the last byte, by query class.
+    pub query_by_class: LatencySeries,
+    /// Events in the answers that were read to the end.
+    pub query_event_count: u64,
+    /// Bytes of those answers.
+    pub query_bytes: u64,
+    /// Queries that their reader abandoned.
+    pub cancelled_query_count: u64,
+    /// Seconds until a complete answer, and its event count, by incident name.
+    pub incidents: BTreeMap<String, (f64, u64)>,
+    /// Events recorded, history included.
+    pub recorded_event_count: u64,
+    /// Events acknowledged.
+    pub saved_event_count: u64,
+    /// Events that a full spool refused.
+    pub refused_event_count: u64,
+    /// Citations recorded.
+    pub citation_count: u64,
+    /// Citations of robots of other partitions.
+    pub cross_partition_citation_count: u64,
+    /// Payload bytes recorded.
+    pub payload_bytes: u64,
+    /// Counters by site index.
+    pub sites: BTreeMap<usize, SiteTotals>,
+    /// CPU time of the simulator during the load.
+    pub simulator_cpu_seconds: f64,
+    /// What the audits found.
+    pub audit: AuditResult,
+}
+
+impl Measurements {
+    /// Adds everything in `other`.
+    pub fn merge(&mut self, other: Self) {
+        self.live_ack_by_site.merge(&other.live_ack_by_site);
+        self.live_ack_by_slice.merge(&other.live_ack_by_slice);
+        self.urgent_ack.merge(&other.urgent_ack);
+        self.recovering_ack.merge(&other.recovering_ack);
+        self.simulator_lag.merge(&other.simulator_lag);
+        self.query_by_class.merge(&other.query_by_class);
+        self.query_event_count += other.query_event_count;
+        self.query_bytes += other.query_bytes;
+        self.cancelled_query_count += other.cancelled_query_count;
+        self.incidents.extend(other.incidents);
+        self.recorded_event_count += other.recorded_event_count;
+        self.saved_event_count += other.saved_event_count;
+        self.refused_event_count += other.refused_event_count;
+        self.citation_count += other.citation_count;
+        self.cross_partition_citation_count += other.cross_partition_citation_count;
+        self.payload_bytes += other.payload_bytes;
+        for (site_index, other_totals) in other.sites {
+            let totals = self.sites.entry(site_index).or_default();
+            totals.sent_bytes += other_totals.sent_bytes;
+            totals.backlog_bytes += other_totals.backlog_bytes;
+            totals.backlog_event_count += other_totals.backlog_event_count;
+            totals.live_sent_bytes += other_totals.live_sent_bytes;
+            totals.live_event_count += other_totals.live_event_count;
+            totals.load_event_count += other_totals.load_event_count;
+        }
+        self.simulator_cpu_seconds += other.simulator_cpu_seconds;
+        self.audit.merge(other.audit);
+    }
+}
+
+/// The state of some robots at one moment.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    /// Events acknowledged so far.
+    pub saved_event_count: u64,
+    /// Events that robots with a working link still hold.
+    pub unsaved_event_count: u64,
+    /// Events of backlogs that the run releases and that are not acknowledged yet.
+    pub storm_event_count: u64,
+    /// Robots with a working link that have never had an acknowledgement.
+    pub connecting_robot_count: u64,
+    /// The sum of the robots' mean rates.
+    pub events_per_second: u64,
+}
+
+impl std::iter::Sum for Progress {
+    fn sum<I: Iterator<Item = Self>>(items: I) -> Self {
+        items.fold(Self::default(), |total, item| Self {
+            saved_event_count: total.saved_event_count + item.saved_event_count,
+            unsaved_event_count: total.unsaved_event_count + item.unsaved_event_count,
+            storm_event_count: total.storm_event_count + item.storm_event_count,
+            connecting_robot_count: total.connecting_robot_count + item.connecting_robot_count,
+            events_per_second: total.events_per_second + item.events_per_second,
+        })
+    }
+}
