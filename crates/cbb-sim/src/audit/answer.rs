@@ -53,7 +53,7 @@ pub struct ListedCitation<'a> {
     pub robot: Option<&'a str>,
     /// The cited sequence number.
     pub sequence: u64,
-    /// `resolved`, `pending`, `lost_tail` or `mismatch`.
+    /// `resolved`, `pending`, `lost_tail`, `mismatch` or `unchecked`.
     pub status: &'a str,
 }
 
@@ -275,7 +275,10 @@ impl<'a> AnswerAudit<'a> {
         }
         for (citation, expected) in listed.citations.iter().zip(&event.citations) {
             let is_status_right = match expected {
-                CitationTruth::Nonexistent => citation.status == "pending",
+                CitationTruth::Nonexistent => {
+                    citation.status == "pending"
+                        || listed.is_context && citation.status == "unchecked"
+                }
                 CitationTruth::Genuine(target) | CitationTruth::Forged(target) => {
                     let name = &self.context.plan.robots[target.robot_index as usize].name;
                     if citation.sequence != target.sequence
@@ -287,6 +290,8 @@ impl<'a> AnswerAudit<'a> {
                         ));
                     }
                     match (expected, self.context.saved.find_range(target)) {
+                        // An answer does not follow the citations of its context.
+                        _ if listed.is_context && citation.status == "unchecked" => true,
                         (CitationTruth::Forged(_), Some(_)) => citation.status == "mismatch",
                         (CitationTruth::Forged(_), None) => citation.status != "resolved",
                         (_, Some(_)) => citation.status == "resolved",

@@ -51,7 +51,7 @@ impl SimulatedRobot {
                 }
             }
             Action::Emit(_) => {
-                drop(self.emit_event(Some(action_index as u32), run_time_ns, time_ns))
+                self.emit_event(Some(action_index as u32), run_time_ns, time_ns);
             }
             Action::Cut(mode) => self.set_cut(Some(mode)),
             Action::Reconnect => self.set_cut(None),

@@ -14,9 +14,9 @@ use crate::scenario::settings::{CitationTarget, TargetKind};
 use crate::truth::event_log::EventId;
 
 /// Shortest time between two broadcasts of a robot.
-pub const BROADCAST_INTERVAL_NS: i64 = 25_000_000;
+pub const BROADCAST_INTERVAL_NS: i64 = 50_000_000;
 /// Latest broadcasts kept per robot. They must span one slice of history generation.
-pub const RECENT_BROADCAST_COUNT: usize = 24;
+pub const RECENT_BROADCAST_COUNT: usize = 44;
 /// Older broadcasts kept per robot, spread evenly over its lifetime.
 const OLD_BROADCAST_COUNT: usize = 256;
 /// Time that a message needs from one robot to another.

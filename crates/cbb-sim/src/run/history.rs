@@ -28,6 +28,7 @@ pub fn generate_history(robots: &mut [SimulatedRobot]) {
         let end_ns = (start_ns + SLICE_NS).min(-1);
         active_robots
             .par_iter_mut()
+            .with_max_len(1)
             .for_each(|robot| robot.record_history(end_ns));
         if last_log.elapsed() >= PROGRESS_LOG_INTERVAL {
             eprintln!("History: {} s left to generate", -end_ns / 1_000_000_000);
