@@ -18,6 +18,9 @@ pub struct ReplicaOptions {
     pub backlog_budget_bytes: usize,
     /// The time between two comparisons of a shard with its other replicas.
     pub anti_entropy_interval: Duration,
+    /// How long a connected robot may declare backlog without sending any of it, while its live
+    /// segments are saved, before that backlog is reported as a gap.
+    pub unserved_backlog_timeout: Duration,
 }
 
 impl ReplicaOptions {
@@ -30,6 +33,7 @@ impl ReplicaOptions {
             live_budget_bytes: 32 << 20,
             backlog_budget_bytes: 64 << 20,
             anti_entropy_interval: Duration::from_secs(2),
+            unserved_backlog_timeout: Duration::from_secs(600),
         }
     }
 }

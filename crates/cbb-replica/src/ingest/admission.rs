@@ -60,6 +60,11 @@ impl Budget {
         }
     }
 
+    /// Whether more than half of the budget is in use.
+    pub fn is_busy(&self) -> bool {
+        self.semaphore.available_permits() < self.capacity / 2
+    }
+
     pub async fn reserve(&self, length: usize) -> OwnedSemaphorePermit {
         let cost = get_cost(length).min(self.capacity) as u32;
         self.semaphore

@@ -10,6 +10,7 @@ use cbb_format::{
 use cbb_protocol::robot::Holdings;
 use cbb_registry::QUORUM_SIZE;
 use parking_lot::Mutex;
+use tokio::time::Instant;
 
 use super::session_table::Session;
 use crate::context::Context;
@@ -26,14 +27,55 @@ const MAX_QUEUED_DECLARATIONS: usize = 8;
 pub(super) struct HoleChecker {
     /// `None` while no task is checking.
     queue: Arc<Mutex<Option<Vec<Holdings>>>>,
+    stall: Option<Stall>,
+}
+
+/// Declared backlog of which nothing has arrived for some time.
+struct Stall {
+    holes: SequenceSet,
+    /// The robot's `sealed_count` when the stall began.
+    sealed_count: u64,
+    since: Instant,
 }
 
 impl HoleChecker {
+    /// Stops believing that the robot holds backlog which it fails to send although the node has
+    /// room for it and saves the robot's later entries.
+    fn discount_unserved_backlog(
+        &mut self,
+        context: &Context,
+        robot: RobotId,
+        holdings: &mut Holdings,
+    ) {
+        let stored = context.list_held_sequences(&StreamKey {
+            robot,
+            chain: holdings.chain,
+            class: StreamClass::Sealed,
+        });
+        let Some(head) = stored.get_ranges().last().copied() else {
+            return;
+        };
+        let mut holes = holdings.held.subtract(&stored);
+        holes.remove(SequenceRange::new(head.first, u64::MAX));
+        self.stall
+            .take_if(|stall| stall.holes != holes || context.ingest.admission.backlog.is_busy());
+        let stall = self.stall.get_or_insert_with(|| Stall {
+            holes,
+            sealed_count: holdings.sealed_count,
+            since: Instant::now(),
+        });
+        if stall.since.elapsed() >= context.options.unserved_backlog_timeout
+            && head.last >= stall.sealed_count
+        {
+            holdings.held = holdings.held.subtract(&stall.holes);
+        }
+    }
+
     pub fn check_holdings(
         &mut self,
         context: &Arc<Context>,
         session: &Arc<Session>,
-        holdings: Holdings,
+        mut holdings: Holdings,
     ) {
         let backlog_entries = if holdings.backlog_bytes == 0 {
             0
@@ -46,6 +88,7 @@ impl HoleChecker {
         session
             .backlog_bytes
             .store(holdings.backlog_bytes, Ordering::Relaxed);
+        self.discount_unserved_backlog(context, session.robot, &mut holdings);
         if context
             .find_unexplained_sequences(session.robot, &holdings)
             .is_empty()
@@ -162,7 +205,7 @@ impl Context {
                 FindingKind::Gap,
                 never_acknowledged,
                 has_quorums || have_all_answered,
-                "the robot neither holds these entries nor had them acknowledged",
+                "these entries were never acknowledged, and the robot does not hold them or does not send them",
             ),
             (
                 FindingKind::RecorderLoss,

@@ -36,6 +36,7 @@ pub struct IngestConfig {
     live_budget_mib: Option<NonZeroU32>,
     backlog_budget_mib: Option<NonZeroU32>,
     anti_entropy_interval_ms: Option<NonZeroU32>,
+    unserved_backlog_timeout_ms: Option<NonZeroU32>,
 }
 
 impl IngestConfig {
@@ -64,6 +65,11 @@ impl IngestConfig {
         override_with(
             &mut options.anti_entropy_interval,
             self.anti_entropy_interval_ms,
+            convert_milliseconds,
+        );
+        override_with(
+            &mut options.unserved_backlog_timeout,
+            self.unserved_backlog_timeout_ms,
             convert_milliseconds,
         );
         options
