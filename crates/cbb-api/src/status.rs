@@ -66,6 +66,10 @@ pub struct NodeStatus {
     pub backlog_bytes_per_second: f64,
     /// Its share of the citations whose target has not arrived.
     pub pending_citations: u64,
+    /// The citations that it has matched with their target since its start.
+    pub resolved_citations: u64,
+    /// The citations that it has found to be a mismatch or a lost tail since its start.
+    pub defective_citations: u64,
     /// Its share of the saved events whose citations are not yet checked.
     pub unstitched_events: u64,
     /// Its share of the saved events that are not yet in the transparency log.

@@ -144,6 +144,23 @@ pub enum AnomalyCause {
     RecorderClock,
 }
 
+impl AnomalyCause {
+    /// Returns the text of a finding.
+    pub fn describe(self) -> &'static str {
+        match self {
+            Self::MonotonicClock => {
+                "the monotonic clock contradicts the time anchors; intervals are the proven bounds"
+            }
+            Self::WallClock => {
+                "the boot has no time anchor and its wall clock is wrong; intervals are the proven bounds"
+            }
+            Self::RecorderClock => {
+                "a time beacon is later than the receipt of an entry that follows it"
+            }
+        }
+    }
+}
+
 /// A boot whose clock readings contradict each other.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ClockAnomaly {

@@ -18,7 +18,10 @@ pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans}
 pub use entry::{ChainEntry, EntryKind};
 pub use graph::{Dependency, DependencySource, Lane, NodeId};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
-pub use narrowing::{Narrowed, PresencePlan, narrow_window, plan_presence};
+pub use narrowing::{
+    Narrowed, PresencePlan, estimate_summary_times, find_clock_anomalies, narrow_window,
+    plan_presence,
+};
 pub use order::{CausalOrder, sort_causally};
 pub use presence::{Area, Circle, SealClock, find_presence_range};
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, list_ancestors, relate};

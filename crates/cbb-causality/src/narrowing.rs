@@ -227,11 +227,36 @@ fn has_branches(summaries: &[Summary]) -> bool {
     })
 }
 
-/// Returns the bounds of the first and the last entry of each summary.
-fn estimate_summary_times<'a>(
+/// Returns the bounds of the first and the last entry of each of the ascending `summaries`.
+pub fn estimate_summary_times<'a>(
     summaries: impl Iterator<Item = &'a Summary>,
     policy: &ClockPolicy,
 ) -> Vec<[Interval; 2]> {
+    let (entries, anchors, ends) = list_clock_readings(summaries);
+    let times = estimate_times(&entries, &anchors, policy).times;
+    ends.into_iter()
+        .map(|indexes| indexes.map(|index| times[index].interval))
+        .collect()
+}
+
+/// Returns each boot whose clock readings in the ascending `summaries` contradict each other.
+pub fn find_clock_anomalies<'a>(
+    summaries: impl Iterator<Item = &'a Summary>,
+    policy: &ClockPolicy,
+) -> Vec<(u32, crate::AnomalyCause)> {
+    let (entries, anchors, _) = list_clock_readings(summaries);
+    let anomalies = estimate_times(&entries, &anchors, policy)
+        .anomalies
+        .into_iter();
+    anomalies
+        .map(|anomaly| (entries[anomaly.indexes.start].boot, anomaly.cause))
+        .collect()
+}
+
+/// Returns the entries and anchors that `summaries` show, and the indexes of each summary's ends.
+fn list_clock_readings<'a>(
+    summaries: impl Iterator<Item = &'a Summary>,
+) -> (Vec<ChainEntry>, Vec<Anchor>, Vec<[usize; 2]>) {
     let (mut entries, mut anchors, mut ends) = (Vec::new(), Vec::new(), Vec::new());
     for summary in summaries {
         let sequences = summary.range.sequences;
@@ -265,8 +290,5 @@ fn estimate_summary_times<'a>(
         ends.push([first_index, entries.len()]);
         entries.push(last);
     }
-    let times = estimate_times(&entries, &anchors, policy).times;
-    ends.into_iter()
-        .map(|indexes| indexes.map(|index| times[index].interval))
-        .collect()
+    (entries, anchors, ends)
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeMap;
 
-use cbb_causality::AnomalyCause;
 use cbb_format::{ChainId, FindingKind};
 use serde::{Serialize, Serializer};
 
@@ -146,17 +145,7 @@ fn list_new_findings(robot: &DecodedRobot) -> Vec<FindingRecord> {
     }
     for branch in &robot.branches {
         for anomaly in &branch.timeline.anomalies {
-            let detail = match anomaly.cause {
-                AnomalyCause::MonotonicClock => {
-                    "the monotonic clock contradicts the time anchors; intervals are the proven bounds"
-                }
-                AnomalyCause::WallClock => {
-                    "the boot has no time anchor and its wall clock is wrong; intervals are the proven bounds"
-                }
-                AnomalyCause::RecorderClock => {
-                    "a time beacon is later than the receipt of an entry that follows it"
-                }
-            };
+            let detail = anomaly.cause.describe();
             let [first, last] = [anomaly.indexes.start, anomaly.indexes.end - 1]
                 .map(|index| branch.entries[index].sequence);
             findings.push(create_finding(

@@ -145,6 +145,7 @@ fn add_node_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_gauge("cbb_control_has_leader", "Whether the node knows a leader.", control.leader.is_some().into());
     metrics.add_gauge("cbb_control_version", "The version of its control state.", control.version as f64);
     metrics.add_gauge("cbb_pending_citations", "Citations whose target has not arrived.", status.pending_citations as f64);
+    metrics.add_counter("cbb_resolved_citations", "Citations that matched their target.", status.resolved_citations);
     metrics.add_gauge("cbb_unstitched_events", "Saved events with unchecked citations.", status.unstitched_events as f64);
     metrics.add_gauge("cbb_unlogged_events", "Saved events not in the transparency log.", status.unlogged_events as f64);
     metrics.add_counter("cbb_panics", "Tasks that panicked.", process::get_panic_count());
@@ -178,6 +179,9 @@ fn add_storage_and_query_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_disk_read_bytes", "Bytes read by the store.", store.read_bytes);
     metrics.add_counter("cbb_scrubbed_bytes", "Bytes reread by the scrubber.", store.scrubbed_bytes);
     metrics.add_counter("cbb_damaged_blocks", "Reads that failed their checksum.", store.damage_count);
+    metrics.add_gauge("cbb_query_memory_bytes", "Memory that queries hold.", node.queries.get_reserved_bytes() as f64);
+    metrics.add_gauge("cbb_query_spill_bytes", "Responses spilled for slow readers.", node.queries.get_spilled_bytes() as f64);
+    metrics.add_counter("cbb_query_repaired_records", "Records that queries wrote to a quorum.", queries.repaired_record_count.load(Relaxed));
     metrics.add_family("cbb_queries", "Queries, exports, explanations and searches.", "outcome", [
         ("answered", read_counter(&queries.answered_count)),
         ("refused", read_counter(&queries.refused_count)),

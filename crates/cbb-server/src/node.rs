@@ -9,6 +9,7 @@ use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use cbb_query::QueryEngine;
 use cbb_replica::Replica;
+use cbb_stitch::{Stitcher, StitcherOptions};
 use cbb_storage::Store;
 
 use crate::audit::AuditLog;
@@ -56,6 +57,8 @@ pub struct Node {
     pub replica: Replica,
     /// Queries and exports.
     pub queries: QueryEngine,
+    /// Checks citations against their targets.
+    pub stitcher: Stitcher,
     /// The log of who did what.
     pub audit: AuditLog,
     pub(crate) samples: Samples,
@@ -107,6 +110,14 @@ impl Node {
             key.clone(),
             config.ingest.to_options(data_directory),
         );
+        let stitcher = Stitcher::start(
+            platform.clone(),
+            mesh.clone(),
+            control.clone(),
+            store.clone(),
+            replica.clone(),
+            StitcherOptions::new(data_directory.join("stitch")),
+        );
         let queries = QueryEngine::start(
             platform.clone(),
             mesh.clone(),
@@ -144,6 +155,7 @@ impl Node {
             store,
             replica,
             queries,
+            stitcher,
             audit,
             samples: Samples::default(),
             tasks,
@@ -169,6 +181,7 @@ impl Node {
     pub async fn shut_down(&self) {
         self.tasks.stop();
         self.replica.shutdown();
+        self.stitcher.shutdown().await;
         self.control.shutdown().await;
         self.mesh.shutdown();
         self.store.close().await;

@@ -55,6 +55,7 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
     let (samples, stats) = (&node.samples, node.replica.get_stats());
     let growth_bytes_per_day =
         samples.stored_bytes.compute_rate(store.stored_bytes) * SECONDS_PER_DAY;
+    let stitching = node.stitcher.get_status();
     NodeStatus {
         version: env!("CARGO_PKG_VERSION").to_owned(),
         state: if node.is_ready() {
@@ -78,8 +79,10 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
         backlog_bytes_per_second: samples
             .backlog_bytes
             .compute_rate(stats.backlog.bytes.load(Relaxed)),
-        pending_citations: 0,
-        unstitched_events: 0,
+        pending_citations: stitching.pending_count,
+        resolved_citations: stitching.resolved_count,
+        defective_citations: stitching.mismatch_count + stitching.lost_tail_count,
+        unstitched_events: stitching.unstitched_entry_count,
         unlogged_events: 0,
         missing_copies: None,
         problems: conditions

@@ -1,0 +1,77 @@
+//! Requests from the steward of a citing robot to the steward of the cited one.
+
+use cbb_format::{Seal, StreamKey, Token};
+use cbb_protocol::{MeshLane, Rpc};
+use serde::{Deserialize, Serialize};
+
+use crate::pending::Arrival;
+use crate::progress::Checkpoint;
+
+/// Asks which entries of each stream have been examined.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ListArrivals(pub(crate) Vec<StreamKey>);
+
+impl Rpc for ListArrivals {
+    const METHOD: &'static str = "stitch.list_arrivals";
+    const LANE: MeshLane = MeshLane::Background;
+    type Response = Vec<Arrival>;
+}
+
+/// Asks for the comparison of cited digests, each with its target's sequence, in ascending order.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CompareDigests(pub(crate) Vec<(StreamKey, Vec<(u64, u32)>)>);
+
+/// The outcome for one cited digest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Comparison {
+    Equal,
+    /// No held entry at that sequence has the digest.
+    Different,
+    /// The store could not be read.
+    Unknown,
+}
+
+impl Rpc for CompareDigests {
+    const METHOD: &'static str = "stitch.compare_digests";
+    const LANE: MeshLane = MeshLane::Background;
+    /// One element per digest, in the order of the request.
+    type Response = Vec<Comparison>;
+}
+
+/// Asks why `token` does not match an entry of the sealed `stream`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct InspectTarget {
+    pub(crate) stream: StreamKey,
+    pub(crate) token: Token,
+}
+
+/// What a chain says about a token.
+#[derive(Serialize, Deserialize)]
+pub(crate) enum Inspection {
+    Resolved,
+    /// A restart reused the sequence before the entry was durable.
+    LostTail {
+        boot_sequence: u64,
+    },
+    /// The chain contradicts the token. `seal` covers the contradicting entry, unless that has
+    /// the token's hash.
+    Contradicted {
+        seal: Option<Seal>,
+    },
+}
+
+impl Rpc for InspectTarget {
+    const METHOD: &'static str = "stitch.inspect_target";
+    const LANE: MeshLane = MeshLane::Background;
+    type Response = Result<Inspection, String>;
+}
+
+/// Gives the receiver the sender's settled entries, and asks for the receiver's.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ExchangeCheckpoints(pub(crate) Checkpoint);
+
+impl Rpc for ExchangeCheckpoints {
+    const METHOD: &'static str = "stitch.exchange_checkpoints";
+    const LANE: MeshLane = MeshLane::Background;
+    type Response = Checkpoint;
+}

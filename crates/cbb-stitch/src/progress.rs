@@ -1,0 +1,161 @@
+//! Which entries have been examined, and which of those still have pending citations.
+//!
+//! Only *settled* entries, which are examined and have no pending citation, are saved and shared
+//! with the other replicas. After a restart or a change of steward, the rest is examined again.
+
+use std::collections::BTreeMap;
+
+use cbb_format::{SequenceRange, SequenceSet, StreamKey};
+
+use serde::{Deserialize, Serialize};
+
+use crate::clock::ClockMonitor;
+use crate::digest_cache::DigestCache;
+
+/// Pending citations are counted per this many citing entries, which bounds the table's size.
+const BUCKET_ENTRIES: u64 = 1 << 14;
+
+/// The settled entries of some streams.
+pub(crate) type Checkpoint = Vec<StreamCheckpoint>;
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StreamCheckpoint {
+    pub(crate) stream: StreamKey,
+    settled: SequenceSet,
+    head_boot: u32,
+}
+
+/// The progress of one citing stream.
+pub(crate) struct Source {
+    pub(crate) stream: StreamKey,
+    pub(crate) examined: SequenceSet,
+    /// The latest boot among the examined entries.
+    pub(crate) head_boot: u32,
+    pub(crate) digests: DigestCache,
+    pub(crate) clock: ClockMonitor,
+    pending_counts: BTreeMap<u64, u32>,
+}
+
+impl Source {
+    pub(crate) fn add_pending(&mut self, sequence: u64) {
+        *self
+            .pending_counts
+            .entry(sequence / BUCKET_ENTRIES)
+            .or_default() += 1;
+    }
+
+    pub(crate) fn remove_pending(&mut self, sequence: u64) {
+        if let std::collections::btree_map::Entry::Occupied(mut entry) =
+            self.pending_counts.entry(sequence / BUCKET_ENTRIES)
+        {
+            *entry.get_mut() -= 1;
+            if *entry.get() == 0 {
+                entry.remove();
+            }
+        }
+    }
+
+    fn get_settled(&self) -> SequenceSet {
+        let get_range = |bucket: &u64| {
+            SequenceRange::new(bucket * BUCKET_ENTRIES, (bucket + 1) * BUCKET_ENTRIES - 1)
+        };
+        self.examined
+            .subtract(&self.pending_counts.keys().map(get_range).collect())
+    }
+}
+
+/// The progress of all streams.
+#[derive(Default)]
+pub(crate) struct Progress {
+    pub(crate) sources: Vec<Source>,
+    /// Increases whenever this node's own work changes what is settled.
+    pub(crate) revision: u64,
+    indexes: BTreeMap<StreamKey, u32>,
+}
+
+impl Progress {
+    /// Returns the index of `stream` in `sources`, adding it if it is new.
+    pub(crate) fn get_index(&mut self, stream: StreamKey) -> u32 {
+        *self.indexes.entry(stream).or_insert_with(|| {
+            self.sources.push(Source {
+                stream,
+                examined: SequenceSet::default(),
+                head_boot: 0,
+                digests: DigestCache::default(),
+                clock: ClockMonitor::default(),
+                pending_counts: BTreeMap::new(),
+            });
+            self.sources.len() as u32 - 1
+        })
+    }
+
+    pub(crate) fn get(&self, stream: &StreamKey) -> Option<&Source> {
+        self.indexes
+            .get(stream)
+            .map(|index| &self.sources[*index as usize])
+    }
+
+    pub(crate) fn create_checkpoint(&self) -> Checkpoint {
+        let create = |source: &Source| StreamCheckpoint {
+            stream: source.stream,
+            settled: source.get_settled(),
+            head_boot: source.head_boot,
+        };
+        self.sources.iter().map(create).collect()
+    }
+
+    pub(crate) fn merge_checkpoint(&mut self, checkpoint: Checkpoint) {
+        for StreamCheckpoint {
+            stream,
+            settled,
+            head_boot,
+        } in checkpoint
+        {
+            let index = self.get_index(stream) as usize;
+            let source = &mut self.sources[index];
+            settled
+                .get_ranges()
+                .iter()
+                .for_each(|range| source.examined.insert(*range));
+            source.head_boot = source.head_boot.max(head_boot);
+        }
+    }
+
+    /// Marks the entries that have pending citations as not examined.
+    pub(crate) fn forget_unsettled(&mut self) {
+        for source in &mut self.sources {
+            source.examined = source.get_settled();
+            source.pending_counts.clear();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_format::{ChainId, RobotId, StreamClass};
+
+    use super::*;
+
+    #[test]
+    fn omits_entries_with_pending_citations_from_checkpoint() {
+        let stream = StreamKey {
+            robot: RobotId(1),
+            chain: ChainId([1; 32]),
+            class: StreamClass::Sealed,
+        };
+        let mut progress = Progress::default();
+        let index = progress.get_index(stream) as usize;
+        progress.sources[index]
+            .examined
+            .insert(SequenceRange::new(0, 99_999));
+        [20_000, 20_001]
+            .into_iter()
+            .for_each(|sequence| progress.sources[index].add_pending(sequence));
+        progress.sources[index].remove_pending(20_000);
+        let settled = &progress.create_checkpoint()[0].settled;
+        assert!(!settled.covers(SequenceRange::new(20_001, 20_001)));
+        assert_eq!(settled.get_count(), 100_000 - BUCKET_ENTRIES);
+        progress.sources[index].remove_pending(20_001);
+        assert_eq!(progress.create_checkpoint()[0].settled.get_count(), 100_000);
+    }
+}
