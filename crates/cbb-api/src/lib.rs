@@ -12,6 +12,7 @@ pub mod audit;
 pub mod external;
 pub mod findings;
 pub mod nodes;
+pub mod operations;
 pub mod query;
 pub mod robots;
 pub mod salvage;

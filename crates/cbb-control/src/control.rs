@@ -283,6 +283,11 @@ impl Control {
         self.member.is_declared_lost(node)
     }
 
+    /// Fails as [`Control::declare_lost`] does if `node` is unknown or is running.
+    pub async fn check_stopped(&self, node: NodeId) -> Result<(), ControlError> {
+        self.member.check_stopped(node).await
+    }
+
     /// Declares in the name of `actor` that the data of the stopped `node` is gone. Needs no
     /// majority, and returns the nodes that have stored the declaration.
     pub async fn declare_lost(
@@ -296,11 +301,6 @@ impl Control {
     /// Returns this node's view of the control plane.
     pub fn get_status(&self) -> ControlStatus {
         self.member.get_status()
-    }
-
-    /// Asks every member for its status; `None` is a member that did not answer.
-    pub async fn list_statuses(&self) -> Vec<(NodeId, Option<ControlStatus>)> {
-        self.member.list_statuses().await
     }
 
     /// Returns the counters.

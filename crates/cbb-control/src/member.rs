@@ -228,7 +228,6 @@ impl Member {
                     self.save_loss_declaration(declaration).await;
                     respond::<LossDeclaration>(Ok(()))
                 }
-                Request::GetStatus(GetStatus) => respond::<GetStatus>(Ok(self.get_status())),
             }
         })
     }

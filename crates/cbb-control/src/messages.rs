@@ -12,7 +12,6 @@ use openraft::raft::{
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use crate::ControlStatus;
 use crate::encoding::{decode, encode};
 use crate::outbox::LossDeclaration;
 use crate::raft::{CommandResults, LogId, Proposal, StoredMembership, Types, Vote};
@@ -88,7 +87,7 @@ define_requests! {
     Ping => (),
     ReadOutbox => (u64, Vec<Finding>),
     LossDeclaration => (),
-    GetStatus => ControlStatus,
+
 }
 
 /// Raft's AppendEntries.
@@ -172,7 +171,3 @@ pub(crate) struct Ping {
 pub(crate) struct ReadOutbox {
     pub robot: Option<RobotId>,
 }
-
-/// Asks for the receiver's [`ControlStatus`].
-#[derive(Serialize, Deserialize)]
-pub(crate) struct GetStatus;

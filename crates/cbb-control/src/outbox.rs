@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::journal::JournalState;
 use crate::member::Member;
-use crate::messages::{GetStatus, ReadOutbox};
+use crate::messages::{Probe, ReadOutbox};
 use crate::{ControlError, FindingList};
 
 /// The name of the outbox's file in the control directory.
@@ -285,11 +285,6 @@ impl Member {
         }
     }
 
-    /// Returns the status of every member, or `None` for one that does not answer.
-    pub async fn list_statuses(&self) -> Vec<(NodeId, Option<crate::ControlStatus>)> {
-        self.call_members(|| GetStatus, |_| true).await
-    }
-
     /// Whether the control state or a pending declaration says that the data of `node` is gone.
     pub fn is_declared_lost(&self, node: NodeId) -> bool {
         self.outbox.lock().declarations.contains_key(&node)
@@ -315,6 +310,22 @@ impl Member {
         let _ = self.sync_outbox().await;
     }
 
+    /// Fails if `node` is unknown or answers.
+    pub async fn check_stopped(&self, node: NodeId) -> Result<(), ControlError> {
+        let state = self.get_state();
+        let name = &state
+            .nodes
+            .get(node)
+            .ok_or_else(|| CommandError::not_found("node", node))?
+            .name;
+        if self.call(node, Probe, PEER_TIMEOUT).await.is_ok() {
+            let message =
+                format!("node {name} is running; drain it, or stop it before declaring it lost");
+            return Err(CommandError::Conflict(message).into());
+        }
+        Ok(())
+    }
+
     /// Delivers a declaration to all reachable members, and returns those that stored it.
     pub async fn declare_lost(
         &self,
@@ -322,17 +333,7 @@ impl Member {
         actor: String,
     ) -> Result<Vec<NodeId>, ControlError> {
         validate_name("actor", &actor)?;
-        let state = self.get_state();
-        let name = &state
-            .nodes
-            .get(node)
-            .ok_or_else(|| CommandError::not_found("node", node))?
-            .name;
-        if self.call(node, GetStatus, PEER_TIMEOUT).await.is_ok() {
-            let message =
-                format!("node {name} is running; drain it, or stop it before declaring it lost");
-            return Err(CommandError::Conflict(message).into());
-        }
+        self.check_stopped(node).await?;
         let declaration = LossDeclaration {
             node,
             time: self.platform.clock.get_wall_time(),

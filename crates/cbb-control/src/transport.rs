@@ -46,8 +46,9 @@ pub fn get_contact(node: &Node) -> Peer {
     Peer {
         id: node.id,
         address: node.address.clone(),
-        public_keys: std::iter::once(node.key.public_key)
-            .chain(node.next_key)
+        public_keys: std::iter::once(&node.key)
+            .chain(&node.next_key)
+            .map(|key| key.public_key)
             .collect(),
     }
 }

@@ -55,13 +55,13 @@ pub enum Command {
     /// Changes the addresses, the failure domain or the labels of a node.
     UpdateNode(NodeUpdate),
     /// Lets a node authenticate with `public_key` besides its current key. Idempotent.
-    AnnounceNodeKey { node: NodeId, public_key: PublicKey },
-    /// Makes the announced `public_key` the current key of a node, and retires the old one. Idempotent.
-    RotateNodeKey {
+    AnnounceNodeKey {
         node: NodeId,
         public_key: PublicKey,
         time: i64,
     },
+    /// Makes the announced `public_key` the current key of a node, and retires the old one. Idempotent.
+    RotateNodeKey { node: NodeId, public_key: PublicKey },
     /// Changes the status of a node, and records who changed it.
     SetNodeStatus {
         node: NodeId,

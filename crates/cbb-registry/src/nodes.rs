@@ -42,7 +42,7 @@ impl NodeStatus {
     }
 }
 
-/// A key of a node. It is current from `since` until the next key's `since`.
+/// A key of a node. `since` is when it was added or announced.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeKey {
     pub public_key: PublicKey,
@@ -72,7 +72,7 @@ pub struct Node {
     /// The keys that were rotated out, oldest first.
     pub former_keys: Vec<NodeKey>,
     /// The key to which the node is changing. Peers already accept it.
-    pub next_key: Option<PublicKey>,
+    pub next_key: Option<NodeKey>,
     pub failure_domain: String,
     pub labels: Labels,
     pub status: NodeStatus,
@@ -82,9 +82,12 @@ pub struct Node {
 }
 
 impl Node {
-    /// Iterates over all keys of the node, oldest first.
+    /// Iterates over all keys with which the node may have signed, oldest first.
     pub fn iter_keys(&self) -> impl Iterator<Item = &NodeKey> {
-        self.former_keys.iter().chain([&self.key])
+        self.former_keys
+            .iter()
+            .chain([&self.key])
+            .chain(&self.next_key)
     }
 
     /// Whether the node is active and has the placement labels of `site`.
@@ -252,34 +255,41 @@ impl Nodes {
         &mut self,
         id: NodeId,
         public_key: PublicKey,
+        time: i64,
     ) -> Result<(), CommandError> {
-        match self.get_member_mut(id)?.next_key.replace(public_key) {
-            Some(announced) if announced == public_key => Ok(()),
-            _ => self.index_key(id, public_key),
+        let node = self.get_member_mut(id)?;
+        if node
+            .next_key
+            .as_ref()
+            .is_some_and(|key| key.public_key == public_key)
+        {
+            return Ok(());
         }
+        node.next_key = Some(NodeKey {
+            public_key,
+            since: time.max(node.key.since),
+        });
+        self.index_key(id, public_key)
     }
 
     pub(crate) fn rotate_key(
         &mut self,
         id: NodeId,
         public_key: PublicKey,
-        time: i64,
     ) -> Result<(), CommandError> {
         let node = self.get_member_mut(id)?;
-        if node.key.public_key == public_key {
-            return Ok(());
+        if node.key.public_key != public_key {
+            let key = node
+                .next_key
+                .take_if(|key| key.public_key == public_key)
+                .ok_or_else(|| {
+                    CommandError::Conflict(format!(
+                        "node {} has not announced key {public_key}",
+                        node.name
+                    ))
+                })?;
+            node.former_keys.push(std::mem::replace(&mut node.key, key));
         }
-        if node.next_key.take() != Some(public_key) {
-            return Err(CommandError::Conflict(format!(
-                "node {} has not announced key {public_key}",
-                node.name
-            )));
-        }
-        let key = NodeKey {
-            public_key,
-            since: time.max(node.key.since),
-        };
-        node.former_keys.push(std::mem::replace(&mut node.key, key));
         Ok(())
     }
 

@@ -158,14 +158,12 @@ impl ControlState {
             Command::RetireRobot { robot, time } => self.retire_robot(robot, time),
             Command::SetRobotLoad { robot, load } => self.set_robot_load(robot, load),
             Command::UpdateNode(update) => self.nodes.update(update),
-            Command::AnnounceNodeKey { node, public_key } => {
-                self.nodes.announce_key(node, public_key)
-            }
-            Command::RotateNodeKey {
+            Command::AnnounceNodeKey {
                 node,
                 public_key,
                 time,
-            } => self.nodes.rotate_key(node, public_key, time),
+            } => self.nodes.announce_key(node, public_key, time),
+            Command::RotateNodeKey { node, public_key } => self.nodes.rotate_key(node, public_key),
             Command::SetNodeStatus {
                 node,
                 status,

@@ -72,23 +72,22 @@ pub struct NewCluster {
     pub client_config: ClientConfig,
 }
 
+/// Checks that `address`, the value of `field`, is `HOST:PORT`.
+pub(crate) fn validate_address(field: &str, address: &str) -> Result<(), CommandError> {
+    let build_error = || CommandError::invalid(field, format!("{address:?} is not HOST:PORT"));
+    crate::http::parse_host(address)
+        .map(drop)
+        .ok_or_else(build_error)
+}
+
 /// Returns the command that adds the described node.
 pub(crate) fn build_add_node_command(
     description: &NodeDescription,
     public_key: PublicKey,
     time: i64,
 ) -> Result<Command, CommandError> {
-    for (field, address) in [
-        ("address", &description.address),
-        ("api_address", &description.api_address),
-    ] {
-        if crate::http::parse_host(address).is_none() {
-            return Err(CommandError::invalid(
-                field,
-                format!("{address:?} is not HOST:PORT"),
-            ));
-        }
-    }
+    validate_address("address", &description.address)?;
+    validate_address("api_address", &description.api_address)?;
     let NodeDescription {
         name,
         address,
@@ -163,6 +162,7 @@ pub fn generate_cluster(
         .zip(&keys)
         .map(|(node, key)| NodeIdentity {
             key_seed: Hash(*key.get_seed()),
+            other_key_seeds: Vec::new(),
             membership: Membership {
                 fleet,
                 node_id: node.id,
@@ -234,6 +234,7 @@ pub async fn join_cluster(invitation: &ClientConfig, node: &NewNode) -> Result<(
         &node.config.identity_file,
         &NodeIdentity {
             key_seed,
+            other_key_seeds: Vec::new(),
             membership,
         }
         .to_json(),

@@ -21,6 +21,9 @@ const MAX_SEED_COUNT: usize = 16;
 pub struct NodeIdentity {
     /// The seed of the node's Ed25519 key.
     pub key_seed: Hash,
+    /// Former keys, which robots that were offline still pin, and a key that is being introduced.
+    #[serde(default)]
+    pub other_key_seeds: Vec<Hash>,
     /// The node's id, and how it finds the cluster.
     pub membership: Membership,
 }
@@ -49,6 +52,13 @@ impl NodeIdentity {
     /// Returns the node's key.
     pub fn get_signing_key(&self) -> SigningKey {
         SigningKey::from_seed(self.key_seed.0)
+    }
+
+    /// Gives `mesh` the node's keys.
+    pub(crate) fn install_keys(&self, mesh: &cbb_protocol::Mesh) {
+        let others = self.other_key_seeds.iter();
+        let others: Vec<_> = others.map(|seed| SigningKey::from_seed(seed.0)).collect();
+        mesh.set_keys(self.get_signing_key(), &others);
     }
 
     pub(crate) fn to_json(&self) -> Vec<u8> {

@@ -11,6 +11,7 @@ pub mod http;
 mod identity;
 mod metrics;
 mod node;
+pub mod operations;
 pub mod pid_file;
 pub mod process;
 mod status;

@@ -83,6 +83,7 @@ impl Node {
         let mesh = mesh.map_err(|error| {
             NodeConfigError::for_listener("listen_address", config.listen_address, error)
         })?;
+        identity.install_keys(&mesh);
         let seeds = &identity.membership.seeds;
         mesh.set_peers(seeds.iter().cloned());
         let control_options = ControlOptions::new(
@@ -161,6 +162,7 @@ impl Node {
             tasks,
         });
         crate::status::start_reporting(&node);
+        crate::operations::start(&node);
         Ok(node)
     }
 

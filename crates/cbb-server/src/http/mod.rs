@@ -2,6 +2,7 @@
 
 mod audit;
 mod authentication;
+mod backup;
 mod enrollment;
 mod error;
 mod extract;
@@ -10,8 +11,10 @@ mod fleet;
 mod health;
 mod listener;
 pub mod lookup;
+mod nodes;
 mod oidc;
 mod openapi;
+mod placement;
 mod principal;
 pub mod query;
 mod request_metrics;
@@ -65,6 +68,9 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         enrollment::build_routes(),
         findings::build_routes(),
         fleet::build_routes(),
+        backup::build_routes(),
+        nodes::build_routes(),
+        placement::build_routes(),
         openapi::build_routes(),
         query::build_routes(),
         robots::build_routes(),

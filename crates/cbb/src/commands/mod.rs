@@ -2,6 +2,7 @@
 
 mod agent;
 mod audit;
+mod backup;
 mod bench;
 mod bootstrap;
 mod bridge;
@@ -12,6 +13,8 @@ mod export;
 mod findings;
 mod login;
 mod node;
+mod node_operations;
+mod placement;
 mod query;
 mod robot;
 mod sim;
@@ -42,6 +45,9 @@ pub enum Command {
     Init(bootstrap::InitArguments),
     Join(bootstrap::JoinArguments),
     Node(node::Arguments),
+    Placement(placement::Arguments),
+    Backup(backup::BackupArguments),
+    Restore(backup::RestoreArguments),
     Token(token::Arguments),
     Login(login::Arguments),
     Audit(audit::Arguments),
@@ -54,7 +60,7 @@ pub enum Command {
 /// Runs `command` to completion.
 pub fn run_command(command: Command, context: &Context) -> CommandResult {
     let runtime = match &command {
-        Command::Node(_) => node::build_runtime(context)?,
+        Command::Node(arguments) if arguments.operation.is_none() => node::build_runtime(context)?,
         // A robot has few cores and little memory to spare.
         Command::Agent(_) | Command::Bridge(_) => {
             initialize_logging("warn", false);
@@ -88,6 +94,9 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Init(arguments) => bootstrap::run_init(arguments, context).await,
         Command::Join(arguments) => bootstrap::run_join(arguments, context).await,
         Command::Node(arguments) => node::run(arguments, context).await,
+        Command::Placement(arguments) => placement::run(arguments, context).await,
+        Command::Backup(arguments) => backup::run_backup(arguments, context).await,
+        Command::Restore(arguments) => backup::run_restore(arguments, context).await,
         Command::Token(arguments) => token::run(arguments, context).await,
         Command::Login(arguments) => login::run(arguments, context).await,
         Command::Audit(arguments) => audit::run(arguments, context).await,

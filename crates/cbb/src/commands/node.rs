@@ -23,12 +23,14 @@ const DRAIN_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long the components may take to stop. Everything acknowledged is already durable.
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 
-/// Run one node, as a service manager does; --config names its node.toml
+/// Run one node, whose node.toml --config names; or operate the nodes of a cluster
 #[derive(clap::Args)]
 #[command(
-    after_help = "Example:\n  cbb node --config /etc/cbb/node.toml\n\nSIGTERM or SIGINT stops the node gracefully."
+    after_help = "Examples:\n  cbb node --config /etc/cbb/node.toml\n  cbb node safe-to-stop node-2 --wait 10m\n  cbb node drain node-4\n\nSIGTERM or SIGINT stops the node gracefully."
 )]
 pub struct Arguments {
+    #[command(subcommand)]
+    pub operation: Option<super::node_operations::Command>,
     /// Check the configuration and the identity file, and exit
     #[arg(long)]
     check: bool,
@@ -37,7 +39,7 @@ pub struct Arguments {
     exit_with_parent: bool,
 }
 
-fn load_config(context: &Context) -> anyhow::Result<NodeConfig> {
+pub(super) fn load_config(context: &Context) -> anyhow::Result<NodeConfig> {
     let path = context.get_config_path().map_err(|_| {
         BadInput::new("no node configuration: pass --config FILE with the path of node.toml")
     })?;
@@ -56,6 +58,9 @@ pub fn build_runtime(context: &Context) -> anyhow::Result<Runtime> {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    if let Some(operation) = arguments.operation {
+        return super::node_operations::run(operation, context).await;
+    }
     let config = load_config(context)?;
     let identity = NodeIdentity::load(&config.identity_file)?;
     if arguments.check {

@@ -1,0 +1,38 @@
+//! What operators do to nodes: health checks, key rotation, backup and restore.
+
+pub mod backup;
+pub(crate) mod health;
+pub(crate) mod key_rotation;
+mod load_measurement;
+pub(crate) mod stop_check;
+
+use std::sync::Arc;
+
+use cbb_protocol::Rpc;
+
+use crate::Node;
+
+/// Answers the peers' requests, and starts the background work.
+pub(crate) fn start(node: &Arc<Node>) {
+    health::register_handler(node);
+    backup::register_handler(node);
+    key_rotation::start(node);
+    node.tasks.spawn(load_measurement::report_loads(
+        node.control.clone(),
+        node.store.clone(),
+        node.replica.clone(),
+    ));
+}
+
+/// Serves `R` for as long as `node` exists. The mesh must not keep the node alive.
+fn register<R, T, F>(node: &Arc<Node>, handler: impl Fn(Arc<Node>, R) -> F + Send + Sync + 'static)
+where
+    R: Rpc<Response = Result<T, String>>,
+    F: Future<Output = R::Response> + Send + 'static,
+{
+    let weak_node = Arc::downgrade(node);
+    node.mesh.register(move |_, request: R| {
+        let response = weak_node.upgrade().map(|node| handler(node, request));
+        async move { response.ok_or("the node is stopping")?.await }
+    });
+}

@@ -1,0 +1,115 @@
+//! `cbb backup` and `cbb restore`.
+
+use std::path::PathBuf;
+
+use anyhow::Context as _;
+use cbb_api::Request;
+use cbb_api::operations::BACKUP_PATH;
+use cbb_api::window::format_time;
+use cbb_platform::Platform;
+use cbb_server::operations::backup::{Backup, BackupError};
+
+use crate::context::Context;
+use crate::exit::{BadInput, CommandResult, ExitStatus};
+use crate::output::{print_line, shorten_time};
+
+/// Save the control state and the cluster's private keys; exits 3 if a node or the majority did not answer
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  cbb backup --output /backup/fleet.cbb-backup")]
+pub struct BackupArguments {
+    /// The file to write; only its owner can read it
+    #[arg(long, value_name = "FILE")]
+    output: PathBuf,
+}
+
+/// Recreate one node of a destroyed cluster from a backup; --config names its node.toml
+#[derive(clap::Args)]
+#[command(after_help = "Example, with all nodes stopped:
+  cbb restore fleet.cbb-backup --config /etc/cbb/node.toml --node node-1 --control-state   # on one machine
+  cbb restore fleet.cbb-backup --config /etc/cbb/node.toml --node node-2                   # on each other one
+Then start the nodes.")]
+pub struct RestoreArguments {
+    /// The file that `cbb backup` wrote
+    file: PathBuf,
+    /// The name of the node that this machine is to be
+    #[arg(long, value_name = "NAME")]
+    node: String,
+    /// Also restore the control state, which the other nodes fetch from this one
+    #[arg(long)]
+    control_state: bool,
+}
+
+fn describe_backup(backup: &Backup) -> String {
+    format!(
+        "fleet {:?} as of {}: {} sites, {} robots, {} nodes",
+        backup.state.fleet.name,
+        shorten_time(&format_time(backup.time)),
+        backup.state.sites.iter().len(),
+        backup.state.robots.count_enrolled(),
+        backup.state.nodes.count_members(),
+    )
+}
+
+pub async fn run_backup(arguments: BackupArguments, context: &Context) -> CommandResult {
+    let bytes = context
+        .create_client()?
+        .fetch_bytes(&Request::get(BACKUP_PATH))
+        .await?;
+    let backup = Backup::decode(&bytes)?;
+    let path = &arguments.output;
+    cbb_api::write_secret_file(path, &bytes)
+        .with_context(|| format!("cannot write {}", path.display()))?;
+    print_line(format!(
+        "Saved {}. The file holds private keys.",
+        describe_backup(&backup)
+    ))?;
+    if !backup.is_confirmed {
+        eprintln!("The control plane has no majority, so the latest changes may be missing.");
+    }
+    for name in &backup.unreachable_nodes {
+        eprintln!("Node {name:?} did not answer, so a restore would give it a new key.");
+    }
+    let is_complete = backup.is_confirmed && backup.unreachable_nodes.is_empty();
+    Ok(if is_complete {
+        ExitStatus::Success
+    } else {
+        ExitStatus::Incomplete
+    })
+}
+
+pub async fn run_restore(arguments: RestoreArguments, context: &Context) -> CommandResult {
+    match restore_node(&arguments, context)
+        .await
+        .map_err(anyhow::Error::downcast::<BackupError>)
+    {
+        Ok(()) => Ok(ExitStatus::Success),
+        Err(Ok(error @ (BackupError::Io { .. } | BackupError::Control(_)))) => Err(error.into()),
+        Err(Ok(error)) => Err(BadInput::new(error).into()),
+        Err(Err(error)) => Err(error),
+    }
+}
+
+async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow::Result<()> {
+    let (config, platform) = (super::node::load_config(context)?, Platform::system());
+    let bytes = std::fs::read(&arguments.file).map_err(|error| {
+        BadInput::new(format!("cannot read {}: {error}", arguments.file.display()))
+    })?;
+    let backup = Backup::decode(&bytes)?;
+    if arguments.control_state {
+        backup.check_cluster_stopped(&platform).await?;
+    }
+    let verb = if backup.restore_identity(&arguments.node, &config)? {
+        "Restored"
+    } else {
+        "Kept"
+    };
+    print_line(format!("{verb} the identity of {}.", arguments.node))?;
+    if arguments.control_state {
+        backup.restore_control_state(&platform, &config).await?;
+        print_line(format!("Restored {}.", describe_backup(&backup)))?;
+        print_line(
+            "Later changes are lost: repeat the enrolments, revocations, tokens and holds since then.",
+        )?;
+    }
+    Ok(())
+}
