@@ -61,19 +61,27 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
     let mut bracketed = first_bracket.unwrap_or(0)..last_bracket.map_or(all.end, |index| index + 1);
 
     // Summaries that are not fetched contribute no bounds, so confirm the brackets without them.
-    let mut step = 1;
+    let (mut step, mut receipt) = (1, None);
     let indexes = loop {
         let has_anchor = |index: &usize| !summaries[*index].anchors.is_empty();
         let anchor_before = (0..bracketed.start).rfind(has_anchor);
         let anchor_after = (bracketed.end..all.end).find(has_anchor);
-        let indexes: Vec<usize> = anchor_before
+        let mut indexes: Vec<usize> = anchor_before
             .into_iter()
             .chain(bracketed.clone())
             .chain(anchor_after)
+            .chain(receipt)
             .collect();
+        indexes.sort_unstable();
+        indexes.dedup();
         let bounds = estimate_summary_times(indexes.iter().map(|&index| &summaries[index]), policy);
         let bounds = &bounds[usize::from(anchor_before.is_some())..][..bracketed.len()];
-        let must_extend_start = bracketed.start > 0 && !bounds[0][0].is_before(window);
+        let is_start_weaker = first_bracket.is_some() && !bounds[0][0].is_before(window);
+        if is_start_weaker && receipt.is_none() {
+            receipt = Some(find_tightest_receipt(summaries, bracketed.start));
+            continue;
+        }
+        let must_extend_start = bracketed.start > 0 && is_start_weaker;
         let must_extend_end =
             bracketed.end < all.end && !bounds[bounds.len() - 1][1].is_after(window);
         if !must_extend_start && !must_extend_end {
@@ -217,6 +225,19 @@ fn is_absent(summaries: &[Summary], narrowed: &Narrowed, area: &Area<'_>) -> boo
         !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED)
     });
     narrowed.is_regular && !is_needed && (is_outside_zones || is_outside_circle)
+}
+
+/// Returns the summary whose receipt, carried back along the monotonic clock, best bounds the first
+/// entry of the summary at `start`. That decides the upper bounds of a boot without an anchor.
+fn find_tightest_receipt(summaries: &[Summary], start: usize) -> usize {
+    let same_boot = (start..summaries.len())
+        .take_while(|&index| summaries[index].last.boot == summaries[start].first.boot);
+    let get_boot_time_bound = |&index: &usize| {
+        summaries[index]
+            .received_at
+            .saturating_sub(to_signed_time(summaries[index].last.monotonic_time))
+    };
+    same_boot.min_by_key(get_boot_time_bound).unwrap_or(start)
 }
 
 /// Returns whether summaries overlap or conflict, so that they are not one ascending list.

@@ -109,15 +109,6 @@ pub fn verify_bundle(
     )?;
     answer.check_excerpts()?;
     manifest.claims.check(&Claims::new(answer.get_summary()))?;
-    let redaction = &manifest.export.redaction;
-    if let Some(event) = answer.events().find(|event| {
-        event.is_redacted() && !redaction.applies_to(event.robot(), event.event_type())
-    }) {
-        return Err(VerifyError::UndeclaredRedaction {
-            robot: event.robot().to_owned(),
-            sequence: event.sequence(),
-        });
-    }
 
     let log = log_proofs.verify(&trust_root.log)?;
     let ranges = check_ranges(&answer, &log.ranges)?;
@@ -130,6 +121,15 @@ pub fn verify_bundle(
         .to
         .min(last_receipt.unwrap_or(manifest.export.exported_at));
     let roster = check_rosters(&answer, &log.rosters, roster_time)?;
+    let redaction = &manifest.export.redaction;
+    if let Some(event) = answer.events().find(|event| {
+        event.is_redacted() && !redaction.applies_to(event.robot(), event.event_type())
+    }) {
+        return Err(VerifyError::UndeclaredRedaction {
+            robot: event.robot().to_owned(),
+            sequence: event.sequence(),
+        });
+    }
     let bundle = VerifiedBundle {
         answer,
         manifest,

@@ -1,0 +1,20 @@
+//! Tests of evaluation, bundles and the verifier, on chains built entry by entry.
+
+mod bundle;
+mod evaluation;
+mod incident;
+mod random_fleet;
+mod recorder;
+mod robot;
+mod tampering;
+mod vectors;
+
+const MILLISECOND: i64 = 1_000_000;
+const SECOND: i64 = 1000 * MILLISECOND;
+/// 2027-01-15T08:00:00Z, the time at which the test robots are enrolled.
+const START: i64 = 1_800_000_000 * SECOND;
+
+/// Returns the time `milliseconds` after [`START`].
+const fn at(milliseconds: i64) -> i64 {
+    START + milliseconds * MILLISECOND
+}

@@ -1,0 +1,324 @@
+//! A deterministic robot that writes valid segments at chosen true times.
+
+use cbb_causality::{ClockPolicy, Interval};
+use cbb_crypto::sha256;
+use cbb_evidence::{ChainRecord, EvidenceSegment, Placement, RobotRecord};
+use cbb_format::system::{Anchor, Genesis, SystemEvent};
+use cbb_format::{
+    Beacon, BoundingBox, ChainId, Citation, Compression, Entry, EntryFlags, FleetId, Hash, Header,
+    Name, NodeId, Payload, Pose, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass,
+    TimeInterval, Token,
+};
+
+use crate::{MILLISECOND, START};
+
+pub const FLEET: FleetId = FleetId([7; 16]);
+pub const SITE: &str = "north";
+
+pub fn derive_key(name: &str) -> SigningKey {
+    SigningKey::from_seed(sha256(&[name.as_bytes()]).0)
+}
+
+/// What a program passes to the robot library.
+#[derive(Clone, Default)]
+pub struct Input<'a> {
+    pub event_type: &'a str,
+    pub payload: &'a [u8],
+    pub zone: Option<&'a str>,
+    pub pose: Option<(i32, i32)>,
+    pub citations: &'a [Token],
+    pub subjects: &'a [&'a str],
+    pub is_retained: bool,
+}
+
+impl<'a> Input<'a> {
+    pub fn new(event_type: &'a str) -> Self {
+        Self {
+            event_type,
+            payload: event_type.as_bytes(),
+            ..Self::default()
+        }
+    }
+
+    pub fn in_zone(event_type: &'a str, zone: &'a str) -> Self {
+        Self {
+            zone: Some(zone),
+            ..Self::new(event_type)
+        }
+    }
+
+    pub fn citing(event_type: &'a str, citations: &'a [Token]) -> Self {
+        Self {
+            citations,
+            ..Self::new(event_type)
+        }
+    }
+}
+
+/// Cloning a robot and recording on both copies forks its chain.
+#[derive(Clone)]
+pub struct Robot {
+    pub record: RobotRecord,
+    pub segments: Vec<EvidenceSegment>,
+    /// The error of the wall clock.
+    pub wall_offset: i64,
+    /// The rate error of the monotonic clock; set it before a boot's first entry.
+    pub drift_ppm: i64,
+    /// Segments sealed before this time are received at this time.
+    pub offline_until: i64,
+    key: SigningKey,
+    /// The statement that a seal of the last entry makes.
+    head: SealBody,
+    header: Header,
+    time: i64,
+    boot_time: i64,
+    /// The monotonic and the true time of the latest anchor of this boot.
+    anchor: Option<(i64, i64)>,
+    builder: SegmentBuilder,
+}
+
+impl Robot {
+    /// Enrols a robot at [`START`] and starts its first boot.
+    pub fn start(name: &str) -> Self {
+        let mut robot = Self::enroll(name, START);
+        robot.boot(START + MILLISECOND);
+        robot
+    }
+
+    /// Records a sealed genesis entry at `time`.
+    pub fn enroll(name: &str, time: i64) -> Self {
+        let key = derive_key(name);
+        let public_key = key.get_public_key();
+        let placements = vec![Placement {
+            site: SITE.to_owned(),
+            from: time,
+            to: None,
+        }];
+        let head = SealBody {
+            chain: ChainId::ZERO,
+            sequence: 0,
+            hash: Hash::ZERO,
+            boot: 0,
+            monotonic_time: 0,
+            time_estimate: None,
+            zone: Name::default(),
+            zone_since_sequence: 0,
+            zone_since_monotonic_time: 0,
+            bounds: None,
+        };
+        let mut robot = Self {
+            record: RobotRecord {
+                name: name.to_owned(),
+                placements,
+                keys: vec![public_key],
+                ..RobotRecord::default()
+            },
+            segments: Vec::new(),
+            wall_offset: 0,
+            drift_ppm: 0,
+            offline_until: 0,
+            key,
+            head,
+            header: Header::default(),
+            time,
+            boot_time: time,
+            anchor: None,
+            builder: SegmentBuilder::default(),
+        };
+        robot.record_system(
+            time,
+            &SystemEvent::Genesis(Genesis {
+                fleet: FLEET,
+                robot: name.into(),
+                public_key,
+                predecessor: None,
+            }),
+        );
+        robot.seal();
+        robot
+    }
+
+    pub fn get_chain(&self) -> ChainId {
+        self.head.chain
+    }
+
+    fn get_monotonic_time(&self, time: i64) -> i64 {
+        let elapsed = time - self.boot_time;
+        elapsed + elapsed * self.drift_ppm / 1_000_000
+    }
+
+    fn estimate_time(&self) -> Option<Interval> {
+        let (monotonic_time, time) = self.anchor?;
+        let measured = Interval::new(time - MILLISECOND, time + MILLISECOND);
+        Some(ClockPolicy::new(0, 0).carry(
+            measured,
+            monotonic_time,
+            self.get_monotonic_time(self.time),
+        ))
+    }
+
+    pub fn record(&mut self, time: i64, input: Input<'_>) -> Token {
+        let is_genesis = self.record.chains.is_empty();
+        let zone = input.zone.map_or(self.head.zone.clone(), Name::from);
+        let is_new_stay = zone != self.head.zone || self.header.boot != self.head.boot;
+        if is_new_stay {
+            self.seal();
+        }
+        self.time = time;
+        let own_bound = self
+            .estimate_time()
+            .map_or(0, |estimate| estimate.earliest as u64);
+        let sequence = if is_genesis {
+            0
+        } else {
+            self.head.sequence + 1
+        };
+        let pose = input.pose.map(|(x, y)| Pose {
+            x_mm: x * 1000,
+            y_mm: y * 1000,
+            heading: 0,
+        });
+        self.header = Header {
+            sequence,
+            monotonic_time: self.get_monotonic_time(time) as u64,
+            wall_time: time + self.wall_offset,
+            hlc: input
+                .citations
+                .iter()
+                .map(|token| token.hlc + 1)
+                .fold(own_bound.max(self.header.hlc + 1), u64::max),
+            flags: EntryFlags {
+                retained: input.is_retained,
+                ..EntryFlags::default()
+            },
+            pose,
+            ..self.header
+        };
+        let citations: Vec<Citation> = input.citations.iter().map(|&token| token.into()).collect();
+        let subjects: Vec<Name> = input.subjects.iter().map(|&name| name.into()).collect();
+        let entry = Entry {
+            header: self.header,
+            event_type: input.event_type,
+            zone: &zone,
+            source: "",
+            subjects: &subjects,
+            citations: &citations,
+            payload: Payload::Seeded {
+                seed: SaltSeed::derive(self.key.get_seed(), sequence),
+                bytes: input.payload,
+            },
+        };
+        let hash = entry.compute_hash(&self.head.hash);
+        if is_genesis {
+            self.head.chain = ChainId(hash.0);
+            self.record.chains.push(ChainRecord {
+                id: self.head.chain,
+                registered_at: time,
+            });
+        }
+        if self.builder.get_entry_count() == 0 {
+            self.builder
+                .reset(self.head.chain, sequence, self.head.hash);
+        }
+        self.builder.push_entry(&entry);
+
+        let Header {
+            boot,
+            monotonic_time,
+            ..
+        } = self.header;
+        if is_new_stay {
+            (
+                self.head.zone_since_sequence,
+                self.head.zone_since_monotonic_time,
+                self.head.bounds,
+            ) = (sequence, monotonic_time, None);
+        }
+        let bounds = BoundingBox::union(self.head.bounds, pose.map(BoundingBox::from));
+        let time_estimate = self
+            .estimate_time()
+            .map(|Interval { earliest, latest }| TimeInterval { earliest, latest });
+        self.head = SealBody {
+            sequence,
+            hash,
+            boot,
+            monotonic_time,
+            time_estimate,
+            zone,
+            bounds,
+            ..self.head
+        };
+        Token::new(self.head.chain, &self.header, hash)
+    }
+
+    pub fn record_system(&mut self, time: i64, event: &SystemEvent) -> Token {
+        self.record(
+            time,
+            Input {
+                payload: &event.encode(),
+                ..Input::new(event.get_type())
+            },
+        )
+    }
+
+    pub fn boot(&mut self, time: i64) {
+        (self.header.boot, self.boot_time, self.anchor) = (self.header.boot + 1, time, None);
+        self.record_system(
+            time,
+            &SystemEvent::Boot {
+                last_sealed_sequence: self.head.sequence,
+            },
+        );
+    }
+
+    /// Records an anchor with a beacon that is 50 ms old, and seals it.
+    pub fn anchor(&mut self, time: i64) {
+        let issued = TimeInterval {
+            earliest: time - 50 * MILLISECOND,
+            latest: time,
+        };
+        let monotonic_time = self.get_monotonic_time(time);
+        let anchor = Anchor {
+            beacon: Beacon::new(NodeId(1), issued, &derive_key("node")),
+            request_monotonic_time: monotonic_time as u64,
+            reply_monotonic_time: monotonic_time as u64,
+            node_time: TimeInterval {
+                earliest: time - MILLISECOND,
+                latest: time + MILLISECOND,
+            },
+        };
+        self.anchor = Some((monotonic_time, time));
+        self.record_system(time, &SystemEvent::Anchor(anchor));
+        self.seal();
+    }
+
+    pub fn shut_down(&mut self, time: i64) {
+        self.record_system(time, &SystemEvent::Shutdown);
+        self.seal();
+    }
+
+    /// Ends the current segment with a seal.
+    pub fn seal(&mut self) {
+        if self.builder.get_entry_count() > 0 {
+            self.builder.push_seal(&self.head.clone().sign(&self.key));
+            self.finish_segment(StreamClass::Sealed);
+            self.header.durable_count = self.head.sequence + 1;
+        }
+    }
+
+    /// Ends the current segment without a seal, as a salvaged spool does.
+    pub fn salvage(&mut self) {
+        self.finish_segment(StreamClass::Unsealed);
+    }
+
+    fn finish_segment(&mut self, class: StreamClass) {
+        self.segments.push(EvidenceSegment {
+            bytes: std::mem::take(&mut self.builder).finish(Compression::default()),
+            received_at: self.time.max(self.offline_until) + 20 * MILLISECOND,
+            earlier_receipts: Vec::new(),
+            class,
+            is_saved: true,
+            attested_time: None,
+        });
+    }
+}
