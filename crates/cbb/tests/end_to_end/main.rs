@@ -1,5 +1,9 @@
 //! Tests of the `cbb` binary against clusters of real node processes.
 
+mod agent;
 mod cluster;
 mod harness;
 mod ingest;
+mod recordings;
+mod robot_faults;
+mod robot_session;
