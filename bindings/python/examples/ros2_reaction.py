@@ -1,0 +1,30 @@
+"""Usage: ros2_reaction.py sensor|brake SOCKET. One node reacts to the other, and cites it."""
+
+import contextlib
+import sys
+from typing import Any
+
+import rclpy
+from geometry_msgs.msg import PointStamped, Twist
+from rclpy.executors import ExternalShutdownException
+
+import cbb
+from cbb.ros2 import RecordingPublisher, TokenSubscription
+
+role, socket_path = sys.argv[1:]
+rclpy.init()
+node = rclpy.create_node(role)
+
+with cbb.Recorder.connect(socket_path, source=role) as recorder:
+    if role == "sensor":
+        obstacles = RecordingPublisher(node, recorder, PointStamped, "/obstacle", 10)
+        node.create_timer(0.1, lambda: obstacles.publish(PointStamped()))
+    else:
+        commands = RecordingPublisher(node, recorder, Twist, "/cmd_vel", 10)
+
+        def stop_robot(_obstacle: Any, citations: list[str]) -> None:
+            commands.publish(Twist(), citations=citations)
+
+        TokenSubscription(node, PointStamped, "/obstacle", stop_robot, 10)
+    with contextlib.suppress(KeyboardInterrupt, ExternalShutdownException):
+        rclpy.spin(node)

@@ -1,0 +1,25 @@
+"""Record robot events, query the fleet's flight recorder and verify evidence bundles."""
+
+from cbb._native import (
+    CbbError,
+    InvalidInputError,
+    Receipt,
+    Recorder,
+    SpoolFullError,
+    VerificationError,
+)
+from cbb.investigation import Client, IncompleteSpan, QueryResult, Selection, verify_bundle
+
+__all__ = [
+    "CbbError",
+    "Client",
+    "IncompleteSpan",
+    "InvalidInputError",
+    "QueryResult",
+    "Receipt",
+    "Recorder",
+    "Selection",
+    "SpoolFullError",
+    "VerificationError",
+    "verify_bundle",
+]

@@ -1,0 +1,98 @@
+import os
+from collections.abc import Sequence
+from typing import Any, Self, final
+
+class CbbError(Exception):
+    """Any error of this package."""
+
+class InvalidInputError(CbbError):
+    """An argument is invalid or exceeds a limit."""
+
+class SpoolFullError(CbbError):
+    """An event was refused for lack of space. It is counted, and its span is incomplete."""
+
+class VerificationError(CbbError):
+    """A bundle is not authentic."""
+
+@final
+class Receipt:
+    """Identifies a recorded event."""
+
+    @property
+    def sequence(self) -> int: ...
+    @property
+    def hash(self) -> str: ...
+    @property
+    def token(self) -> str:
+        """The text to send with a message, so that its receiver can cite the event."""
+
+@final
+class Recorder:
+    """Records events into a robot's chain, from any thread. Timeouts are in seconds."""
+
+    @staticmethod
+    def open(
+        robot_directory: str | os.PathLike[str], *, source: str | None = None, offline: bool = False
+    ) -> Recorder:
+        """Run the robot library in this process, which locks `robot_directory`."""
+
+    @staticmethod
+    def connect(
+        socket_path: str | os.PathLike[str] = "/run/cbb/agent.sock",
+        *,
+        source: str | None = None,
+        response_timeout: float = 0.01,
+    ) -> Recorder:
+        """Connect to the robot's agent, and reconnect whenever it restarts."""
+
+    def record(
+        self,
+        event_type: str,
+        payload: bytes | bytearray | str | None = None,
+        *,
+        zone: str | None = None,
+        citations: Sequence[str] = (),
+        pose: tuple[float, float, float] | None = None,
+        subjects: Sequence[str] = (),
+        urgent: bool = False,
+        retained: bool = False,
+        observed: bool = False,
+    ) -> Receipt | None:
+        """Record an event without waiting for disk or network.
+
+        `pose` is x and y in metres and the heading in radians. Returns None if the agent has not
+        answered within `response_timeout`; the event then stays queued, without a token.
+        """
+
+    def record_schema(
+        self, event_type: str, *, message_encoding: str, name: str, encoding: str, data: bytes
+    ) -> None:
+        """Record the schema of the payloads of `event_type`, with MCAP's names for encodings."""
+
+    def report_dropped_events(self, event_count: int) -> None:
+        """Declare events that were lost before they could be recorded."""
+
+    def flush(self, timeout: float = 30.0) -> None:
+        """Seal the chain, and wait until the seal is durable in the spool."""
+
+    def get_status(self, timeout: float = 30.0) -> dict[str, Any]:
+        """Return what `cbb agent status` prints."""
+
+    def close(self, drain_timeout: float = 30.0) -> bool:
+        """End recording. Returns whether everything was saved, or is in the agent's spool."""
+
+    def __enter__(self) -> Self: ...
+    def __exit__(self, *exception: object) -> None: ...
+
+@final
+class Evaluation:
+    def get_summary_json(self) -> str: ...
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object: ...
+
+@final
+class Connection:
+    def __new__(cls, config_path: str | os.PathLike[str]) -> Self: ...
+    def export_bundle(self, selection_json: str) -> bytes: ...
+    def run_query(self, selection_json: str) -> Evaluation: ...
+
+def verify_bundle(bundle: bytes, trust_root: bytes) -> Evaluation: ...

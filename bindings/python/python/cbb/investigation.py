@@ -1,0 +1,103 @@
+"""Queries and evidence bundles."""
+
+import dataclasses
+import json
+import os
+from collections.abc import Sequence
+from datetime import datetime
+from pathlib import Path
+from typing import TYPE_CHECKING, Any, TypedDict
+
+from cbb import _native
+
+if TYPE_CHECKING:
+    import pandas
+    import pyarrow
+
+IncompleteSpan = TypedDict(
+    "IncompleteSpan", {"robot": str, "reason": str, "from": str, "to": str, "last_zone": str | None}
+)
+
+
+@dataclasses.dataclass(frozen=True)
+class Selection:
+    """The options of `cbb query`. A time without an offset is in the site's time zone."""
+
+    site: str
+    start: datetime | str
+    end: datetime | str
+    _: dataclasses.KW_ONLY
+    date: str | None = None
+    """The day of a `start` and `end` such as `14:02:10`."""
+    zones: Sequence[str] = ()
+    near: tuple[float, float, float] | None = None
+    """x, y and radius, in metres."""
+    robots: Sequence[str] = ()
+    types: Sequence[str] = ()
+    include_system: bool = False
+
+    def to_json(self) -> str:
+        """Return the selection as the HTTP API takes it."""
+        fields = dataclasses.asdict(self)
+        for name, key in [("start", "from"), ("end", "to")]:
+            time = fields.pop(name)
+            fields[key] = time.isoformat() if isinstance(time, datetime) else time
+        if self.near is not None:
+            fields["near"] = dict(zip(("x", "y", "radius"), self.near, strict=True))
+        return json.dumps(fields)
+
+
+class QueryResult:
+    """Verified events in causal order, with their coverage.
+
+    Any library that reads the Arrow PyCapsule interface, such as Polars or DuckDB, accepts it.
+    """
+
+    def __init__(self, evaluation: _native.Evaluation) -> None:
+        self._evaluation = evaluation
+        self.summary: dict[str, Any] = json.loads(evaluation.get_summary_json())
+        """Every field of `cbb query --format json` except the events."""
+        self.covered: list[str] = self.summary["covered"]
+        self.incomplete: list[IncompleteSpan] = self.summary["incomplete"]
+        self.findings: list[dict[str, Any]] = self.summary["findings"]
+
+    def __arrow_c_stream__(self, requested_schema: object = None) -> object:
+        return self._evaluation.__arrow_c_stream__(requested_schema)
+
+    def to_arrow(self) -> "pyarrow.Table":
+        """Return the events without copying them. Needs the extra `cbb[arrow]`."""
+        import pyarrow
+
+        return pyarrow.table(self)
+
+    def to_pandas(self) -> "pandas.DataFrame":
+        """Return the events in Arrow-backed columns. Needs the extra `cbb[pandas]`."""
+        import pandas
+
+        return self.to_arrow().to_pandas(types_mapper=pandas.ArrowDtype)
+
+
+class Client:
+    """A client of the cluster in `config_path`, or in the file that `CBB_CONFIG` names."""
+
+    def __init__(self, config_path: str | os.PathLike[str] | None = None) -> None:
+        config_path = config_path or os.environ.get("CBB_CONFIG")
+        if not config_path:
+            raise _native.InvalidInputError("pass config_path or set CBB_CONFIG to client.toml")
+        self._connection = _native.Connection(config_path)
+
+    def run_query(self, selection: Selection) -> QueryResult:
+        """Return the events of `selection`, verified against the cluster's own trust root."""
+        return QueryResult(self._connection.run_query(selection.to_json()))
+
+    def export_bundle(self, selection: Selection, output_path: str | os.PathLike[str]) -> None:
+        """Write the evidence bundle of `selection` to `output_path`."""
+        Path(output_path).write_bytes(self._connection.export_bundle(selection.to_json()))
+
+
+def verify_bundle(
+    bundle_path: str | os.PathLike[str], trust_root_path: str | os.PathLike[str]
+) -> QueryResult:
+    """Verify a bundle offline and return its events. Raises `VerificationError` if it fails."""
+    bundle, trust_root = Path(bundle_path).read_bytes(), Path(trust_root_path).read_bytes()
+    return QueryResult(_native.verify_bundle(bundle, trust_root))

@@ -1,0 +1,142 @@
+//! Queries and bundles from Python.
+
+use std::path::PathBuf;
+
+use arrow_array::ffi_stream::FFI_ArrowArrayStream;
+use arrow_array::{RecordBatch, RecordBatchIterator};
+use bytes::Bytes;
+use cbb_api::query::{EXPORT_PATH, ExportRequest};
+use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
+use cbb_evidence::{DecodeOptions, Threads, TrustRoot};
+use pyo3::prelude::*;
+use pyo3::types::{PyBytes, PyCapsule};
+use tokio::runtime::Runtime;
+
+use crate::{VerificationError, create_error, create_input_error};
+
+/// The events and the summary of a verified bundle.
+#[pyclass(frozen, module = "cbb._native")]
+pub struct Evaluation {
+    batches: Vec<RecordBatch>,
+    summary_json: String,
+}
+
+impl Evaluation {
+    fn new(bundle: Bytes, trust_root: &[u8]) -> PyResult<Self> {
+        let trust_root = TrustRoot::from_json(trust_root)
+            .map_err(|error| create_input_error(format!("invalid trust root: {error}")))?;
+        let options = DecodeOptions {
+            keep_payloads: true,
+            ..DecodeOptions::default()
+        };
+        let bundle = cbb_evidence::verify_bundle(bundle, &trust_root, options, &Threads);
+        let answer = bundle
+            .map_err(|error| VerificationError::new_err(error.to_string()))?
+            .answer;
+        Ok(Self {
+            batches: cbb_export::build_event_batches(&answer, &Threads).map_err(create_error)?,
+            summary_json: serde_json::to_string(answer.get_summary()).map_err(create_error)?,
+        })
+    }
+}
+
+#[pymethods]
+impl Evaluation {
+    fn get_summary_json(&self) -> &str {
+        &self.summary_json
+    }
+
+    /// Implements the Arrow PyCapsule interface, which lets a producer ignore `requested_schema`.
+    #[pyo3(signature = (requested_schema = None))]
+    fn __arrow_c_stream__<'py>(
+        &self,
+        python: Python<'py>,
+        requested_schema: Option<Bound<'py, PyAny>>,
+    ) -> PyResult<Bound<'py, PyCapsule>> {
+        drop(requested_schema);
+        let reader = RecordBatchIterator::new(
+            self.batches.clone().into_iter().map(Ok),
+            self.batches[0].schema(),
+        );
+        PyCapsule::new_with_value(
+            python,
+            FFI_ArrowArrayStream::new(Box::new(reader)),
+            c"arrow_array_stream",
+        )
+    }
+}
+
+/// Verifies `bundle` offline against the JSON of a trust root.
+#[pyfunction]
+pub fn verify_bundle(python: Python<'_>, bundle: &[u8], trust_root: &[u8]) -> PyResult<Evaluation> {
+    python.detach(|| Evaluation::new(Bytes::copy_from_slice(bundle), trust_root))
+}
+
+/// A client of one cluster.
+#[pyclass(frozen, module = "cbb._native")]
+pub struct Connection {
+    client: Client,
+    runtime: Runtime,
+}
+
+fn convert_error(error: ApiError) -> PyErr {
+    match error.get_code() {
+        Some(ErrorCode::InvalidInput | ErrorCode::NotFound | ErrorCode::TooLarge) => {
+            create_input_error(error)
+        }
+        _ => create_error(error),
+    }
+}
+
+fn create_export_request(selection_json: &str) -> PyResult<Request> {
+    let selection = serde_json::from_str(selection_json).map_err(create_input_error)?;
+    Ok(Request::post(EXPORT_PATH, &ExportRequest::new(selection)))
+}
+
+impl Connection {
+    fn fetch_bytes(&self, request: &Request) -> PyResult<Bytes> {
+        self.runtime
+            .block_on(self.client.fetch_bytes(request))
+            .map_err(convert_error)
+    }
+}
+
+#[pymethods]
+impl Connection {
+    #[new]
+    fn new(config_path: PathBuf) -> PyResult<Self> {
+        let client = ClientConfig::load(&config_path)
+            .and_then(|config| Client::new(&config))
+            .map_err(create_input_error)?;
+        Ok(Self {
+            client,
+            runtime: tokio::runtime::Builder::new_current_thread()
+                .enable_all()
+                .build()?,
+        })
+    }
+
+    fn export_bundle<'py>(
+        &self,
+        python: Python<'py>,
+        selection_json: &str,
+    ) -> PyResult<Bound<'py, PyBytes>> {
+        let request = create_export_request(selection_json)?;
+        Ok(PyBytes::new(
+            python,
+            &python.detach(|| self.fetch_bytes(&request))?,
+        ))
+    }
+
+    /// A bundle is several times smaller than the JSON of the same events, and is decoded in parallel.
+    fn run_query(&self, python: Python<'_>, selection_json: &str) -> PyResult<Evaluation> {
+        let request = create_export_request(selection_json)?;
+        python.detach(|| {
+            let bundle = self.fetch_bytes(&request)?;
+            Evaluation::new(
+                bundle,
+                &self.fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH))?,
+            )
+        })
+    }
+}

@@ -1,0 +1,117 @@
+"""A real cluster for the tests of every route onto a robot. `cbb` must be on PATH."""
+
+import itertools
+import json
+import os
+import signal
+import subprocess
+import time
+from collections.abc import Callable, Iterator
+from datetime import UTC, datetime, timedelta
+from pathlib import Path
+from typing import Any, TypeVar
+
+import pytest
+
+import cbb
+
+REPOSITORY = Path(__file__).parents[3]
+TIMEOUT_SECONDS = 120
+Value = TypeVar("Value")
+
+
+def run_command(*arguments: str | Path, directory: Path | None = None) -> str:
+    result = subprocess.run(
+        arguments, cwd=directory, capture_output=True, text=True, timeout=TIMEOUT_SECONDS
+    )
+    assert result.returncode == 0, result
+    return result.stdout
+
+
+def wait_until(description: str, probe: Callable[[], Value | None]) -> Value:
+    deadline = time.monotonic() + TIMEOUT_SECONDS
+    while not (value := probe()):
+        assert time.monotonic() < deadline, f"timeout while waiting until {description}"
+        time.sleep(0.1)
+    return value
+
+
+def stop_process(process: subprocess.Popen[bytes], stop_signal: int = signal.SIGTERM) -> None:
+    process.send_signal(stop_signal)
+    assert process.wait(TIMEOUT_SECONDS) == 0
+
+
+class Fleet:
+    """The robots and processes of one test, at the site `plant` of the shared cluster."""
+
+    _numbers = itertools.count()
+
+    def __init__(self, directory: Path, trust_root: Path) -> None:
+        self.directory = directory
+        self.trust_root = trust_root
+        self.robots: list[str] = []
+        self.processes: list[subprocess.Popen[bytes]] = []
+        self._start = datetime.now(UTC) - timedelta(minutes=1)
+
+    def enroll_robot(self, role: str) -> Path:
+        """Return the new robot's directory, which has the robot's name."""
+        name = f"{role}-{next(self._numbers)}"
+        path = self.directory / name
+        run_command("cbb", "robot", "enroll", name, "--site", "plant", "--robot-dir", path)
+        self.robots.append(name)
+        return path
+
+    def start_process(self, *arguments: str | Path) -> subprocess.Popen[bytes]:
+        self.processes.append(subprocess.Popen(arguments, cwd=self.directory))
+        return self.processes[-1]
+
+    def start_agent(self, role: str) -> tuple[subprocess.Popen[bytes], Path]:
+        """Enroll a robot, and return its agent and the agent's socket."""
+        robot_directory = self.enroll_robot(role)
+        socket_path = robot_directory / "s"
+        agent = self.start_process(
+            "cbb", "agent", "--robot-dir", robot_directory, "--socket", socket_path
+        )
+        wait_until("the agent listens", socket_path.exists)
+        run_command("cbb", "agent", "flush", "--socket", socket_path)
+        return agent, socket_path
+
+    def create_selection(self, include_system: bool = False) -> cbb.Selection:
+        return cbb.Selection(
+            "plant",
+            self._start,
+            datetime.now(UTC),
+            robots=self.robots,
+            include_system=include_system,
+        )
+
+    def list_events(self, include_system: bool = False) -> list[dict[str, Any]]:
+        result = cbb.Client().run_query(self.create_selection(include_system))
+        return list(result.to_arrow().to_pylist())
+
+    def run_cli_query(self, *options: str) -> str:
+        fields = json.loads(self.create_selection().to_json())
+        robots = [f"--robot={name}" for name in self.robots]
+        window = [f"--from={fields['from']}", f"--to={fields['to']}"]
+        return run_command("cbb", "query", "--site=plant", *window, *robots, *options)
+
+
+@pytest.fixture(scope="session")
+def cluster_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    directory = tmp_path_factory.mktemp("cluster")
+    os.environ["CBB_CONFIG"] = str(directory / "client.toml")
+    try:
+        run_command("cbb", "cluster", "start", "--data-dir", directory)
+        run_command("cbb", "site", "create", "plant")
+        yield directory
+    finally:
+        run_command("cbb", "cluster", "stop", "--data-dir", directory)
+
+
+@pytest.fixture
+def fleet(cluster_directory: Path, tmp_path_factory: pytest.TempPathFactory) -> Iterator[Fleet]:
+    fleet = Fleet(tmp_path_factory.mktemp("fleet"), cluster_directory / "trust-root.json")
+    yield fleet
+    for process in fleet.processes:
+        process.kill()
+        process.wait()

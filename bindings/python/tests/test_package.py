@@ -1,0 +1,104 @@
+"""The installed wheel."""
+
+import json
+import signal
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from typing import Any
+
+import pytest
+from conftest import REPOSITORY, Fleet, run_command, stop_process
+
+import cbb
+
+
+def test_example_runs_outside_the_checkout(fleet: Fleet) -> None:
+    assert "site-packages" in cbb.__file__
+    forklift, cart = fleet.enroll_robot("forklift"), fleet.enroll_robot("cart")
+    example = REPOSITORY / "bindings/python/examples/record_and_query.py"
+    output = run_command(
+        sys.executable, example, forklift, cart, fleet.trust_root, directory=fleet.directory
+    )
+    assert output.index("reversing") < output.index("brake")
+    assert "2 events are authentic" in output
+
+    bundle_path = fleet.directory / "incident.cbb"
+    bundle = bytearray(bundle_path.read_bytes())
+    bundle[len(bundle) // 2] ^= 1
+    bundle_path.write_bytes(bundle)
+    with pytest.raises(cbb.VerificationError):
+        cbb.verify_bundle(bundle_path, fleet.trust_root)
+
+
+def test_table_agrees_with_the_command_line(fleet: Fleet) -> None:
+    with cbb.Recorder.open(fleet.enroll_robot("cart"), source="plánovač") as recorder:
+        first = recorder.record("障害物", b"\0\xff", pose=(1.5, -2, 0.25), subjects=["door-3"])
+        assert first is not None
+        with ThreadPoolExecutor(4) as pool:
+            list(
+                pool.map(
+                    lambda n: recorder.record("n", str(n), citations=[first.token]), range(9000)
+                )
+            )
+    rows = fleet.list_events()
+    expected_rows = json.loads(fleet.run_cli_query("--format=json"))["events"]
+    for name in [
+        "robot",
+        "chain",
+        "boot",
+        "sequence",
+        "hash",
+        "type",
+        "zone",
+        "source",
+        "citations",
+    ]:
+        assert [row[name] for row in rows] == [row[name] for row in expected_rows]
+    assert (rows[0]["hash"], rows[0]["payload"]) == (first.hash, b"\0\xff")
+    assert (rows[0]["x"], rows[0]["y"], rows[0]["subjects"]) == (1.5, -2, ["door-3"])
+    assert sorted(int(row["payload"]) for row in rows[1:]) == list(range(9000))
+
+
+def test_empty_result_has_columns_and_names_the_incomplete_robot(fleet: Fleet) -> None:
+    fleet.enroll_robot("silent")
+    result = cbb.Client().run_query(fleet.create_selection())
+    assert result.to_pandas()["payload"].empty
+    assert [span["robot"] for span in result.incomplete] == fleet.robots
+
+
+@pytest.mark.parametrize(
+    ("arguments", "cause"),
+    [
+        ({"event_type": ""}, "empty"),
+        ({"event_type": "cbb.boot"}, "reserved"),
+        ({"event_type": "a", "citations": ["x"]}, "token"),
+        ({"event_type": "a", "pose": (float("nan"), 0, 0)}, "pose"),
+        ({"event_type": "a", "payload": bytes(9 << 20)}, "payload"),
+    ],
+    ids=range(5),
+)
+def test_invalid_event_names_its_cause(fleet: Fleet, arguments: Any, cause: str) -> None:
+    recorder = cbb.Recorder.open(fleet.enroll_robot("cart"), offline=True)
+    with pytest.raises(cbb.InvalidInputError, match=cause):
+        recorder.record(**arguments)
+    assert recorder.record("valid") is not None
+    assert not recorder.close()
+    with pytest.raises(cbb.CbbError, match="shut down"):
+        recorder.record("late")
+
+
+def test_unknown_site_is_invalid_input(fleet: Fleet) -> None:
+    with pytest.raises(cbb.InvalidInputError, match="mars"):
+        cbb.Client().run_query(cbb.Selection("mars", "14:00:00", "14:00:01", date="2027-01-08"))
+
+
+def test_stalled_agent_does_not_block_or_lose_events(fleet: Fleet) -> None:
+    agent, socket_path = fleet.start_agent("cart")
+    with cbb.Recorder.connect(socket_path) as recorder:
+        assert recorder.get_status()["robot"] == fleet.robots[0]
+        agent.send_signal(signal.SIGSTOP)
+        receipts = [recorder.record("n", str(number)) for number in range(5000)]
+        agent.send_signal(signal.SIGCONT)
+    stop_process(agent)
+    assert receipts[-1] is None
+    assert [int(row["payload"]) for row in fleet.list_events()] == list(range(5000))

@@ -1,0 +1,133 @@
+"""The VDA 5050 bridge, against a real Mosquitto on loopback."""
+
+import json
+import os
+import socket
+import subprocess
+from pathlib import Path
+from typing import Any
+
+import jsonschema
+import paho.mqtt.publish
+import pytest
+from conftest import Fleet, stop_process, wait_until
+
+Message = dict[str, Any]
+
+
+class Vehicle:
+    """Creates the messages of one version of the standard, and validates them."""
+
+    def __init__(self, version: str) -> None:
+        if "CBB_TEST_DATA" not in os.environ:
+            pytest.skip("CBB_TEST_DATA is not set, so the VDA 5050 schemas are not available")
+        self._schema_directory = Path(os.environ["CBB_TEST_DATA"], "vda5050", version)
+        self._version = version
+        self._is_version_2 = version.startswith("2")
+        self.prefix = ("uagv/v2" if self._is_version_2 else "vda5050/v3") + "/Müller/7"
+
+    def _encode(self, name: str, header_id: int, fields: Message) -> tuple[str, bytes]:
+        message = fields | {
+            "headerId": header_id,
+            "timestamp": "2027-01-08T14:02:10.00Z",
+            "version": self._version,
+            "manufacturer": "Müller",
+            "serialNumber": "7",
+        }
+        schema = json.loads((self._schema_directory / f"{name}.schema").read_bytes())
+        jsonschema.validate(message, schema)
+        return f"{self.prefix}/{name}", json.dumps(message).encode()
+
+    def create_order(self, header_id: int, order_id: str) -> tuple[str, bytes]:
+        nodes = [{"nodeId": "dock-7", "sequenceId": 0, "released": True, "actions": []}]
+        fields = {"orderId": order_id, "orderUpdateId": 0, "nodes": nodes, "edges": []}
+        return self._encode("order", header_id, fields)
+
+    def create_state(self, header_id: int, order_id: str, is_stopped: bool) -> tuple[str, bytes]:
+        position = {"x": 12.5, "y": 3.0, "theta": 1.5, "mapId": "hall"}
+        stop = "MANUAL" if is_stopped else "NONE"
+        fields: Message = {
+            "orderId": order_id,
+            "orderUpdateId": 0,
+            "lastNodeId": "",
+            "lastNodeSequenceId": 0,
+            "driving": not is_stopped,
+            "operatingMode": "AUTOMATIC",
+            "nodeStates": [],
+            "edgeStates": [],
+            "actionStates": [],
+            "errors": [{"errorType": "bumper", "errorLevel": "FATAL"}] if is_stopped else [],
+        }
+        if self._is_version_2:
+            fields["agvPosition"] = position | {"positionInitialized": True}
+            fields["batteryState"] = {"batteryCharge": 80, "charging": False}
+            fields["safetyState"] = {"eStop": stop, "fieldViolation": False}
+        else:
+            fields["mobileRobotPosition"] = position | {"localized": True}
+            fields["powerSupply"] = {"stateOfCharge": 80, "charging": False}
+            fields["safetyState"] = {"activeEmergencyStop": stop, "fieldViolation": False}
+            fields["instantActionStates"] = []
+        return self._encode("state", header_id, fields)
+
+
+def start_broker(fleet: Fleet, port: int) -> subprocess.Popen[bytes]:
+    config_path = fleet.directory / "mosquitto.conf"
+    config_path.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\n")
+    return fleet.start_process("mosquitto", "-c", config_path)
+
+
+def wait_for_events(fleet: Fleet, event_type: str, expected_count: int) -> None:
+    wait_until(
+        f"{expected_count} events of type={event_type} are saved",
+        lambda: sum(event["type"] == event_type for event in fleet.list_events()) >= expected_count,
+    )
+
+
+@pytest.mark.parametrize("version", ["2.1.0", "3.0.1"])
+def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) -> None:
+    vehicle = Vehicle(version)
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        port = listener.getsockname()[1]
+    broker = start_broker(fleet, port)
+    options = [f"--robot-dir={fleet.enroll_robot('bridge')}", "--host=127.0.0.1", f"--port={port}"]
+    bridge = fleet.start_process("cbb", "bridge", "vda5050", *options)
+
+    def publish_messages(messages: list[tuple[str, bytes]]) -> None:
+        paho.mqtt.publish.multiple([(*m, 1, False) for m in messages], "127.0.0.1", port)
+
+    wait_for_events(fleet, "vda5050.broker", 1)
+    first_messages = [
+        vehicle.create_order(0, "a"),
+        vehicle.create_state(0, "a", is_stopped=False),
+        (f"{vehicle.prefix}/state", b"{truncated"),
+        vehicle.create_order(1, "b"),
+        vehicle.create_order(1, "b"),
+    ]
+    publish_messages(first_messages)
+    wait_for_events(fleet, "vda5050.order", 3)
+    stop_process(broker)
+    wait_for_events(fleet, "vda5050.broker", 2)
+    start_broker(fleet, port)
+    wait_for_events(fleet, "vda5050.broker", 3)
+    topic, payload = vehicle.create_state(4, "b", is_stopped=True)
+    publish_messages([(topic, b"\xef\xbb\xbf" + payload)])
+    wait_for_events(fleet, "vda5050.safety", 2)
+    stop_process(bridge)
+
+    events = [event for event in fleet.list_events() if event["type"] != "vda5050.broker"]
+    names = " ".join(event["type"].removeprefix("vda5050.") for event in events)
+    assert names == "order state safety invalid order order dropped state error safety"
+    order, state, _, invalid, _, _, dropped, last_state, error, safety = events
+    assert [order["payload"], state["payload"], invalid["payload"]] == [
+        payload for _, payload in first_messages[:3]
+    ]
+    assert all(event["observed"] and event["subjects"] == ["Müller/7"] for event in events)
+    assert (state["x"], state["y"], state["heading"]) == (12.5, 3.0, 1.5)
+    assert [citation["hash"] for citation in state["citations"]] == [order["hash"]]
+    assert last_state["citations"] == [], "two identical orders match"
+    expected_range = {"topic": "state", "firstHeaderId": 1, "lastHeaderId": 3, "count": 3}
+    assert json.loads(dropped["payload"]) == expected_range
+    assert error["urgent"] and json.loads(error["payload"])["errorType"] == "bumper"
+    assert safety["urgent"] and json.loads(safety["payload"])["activeEmergencyStop"] == "MANUAL"
+    table_rows = [row for row in fleet.run_cli_query().splitlines() if "vda5050." in row]
+    assert table_rows and all("observed" in row for row in table_rows)
