@@ -8,7 +8,7 @@
 use bytes::{Buf, BufMut, Bytes};
 
 use crate::codec::{Reader, compute_checksum, verify_checksum};
-use crate::{DecodedSegment, FormatError, Segment, Summary};
+use crate::{DecodedSegment, FormatError, Segment, Summary, SummaryFlags};
 
 const FIXED_LENGTH: usize = 32;
 const DIGEST_LENGTH: usize = 4;
@@ -129,6 +129,17 @@ impl RecordMetadata {
     }
 }
 
+/// Appends `summary` to `bytes`, and fills in their length and checksum.
+fn finish_metadata(summary: &Summary, bytes: Vec<u8>) -> Bytes {
+    let mut bytes =
+        postcard::to_extend(summary, bytes).expect("serialization to a Vec cannot fail");
+    let length = bytes.len() as u32;
+    bytes[4..8].copy_from_slice(&length.to_le_bytes());
+    let checksum = compute_checksum(&bytes[4..]);
+    bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+    bytes.into()
+}
+
 /// A verified segment and its metadata.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct StoredRecord {
@@ -183,15 +194,10 @@ impl StoredRecord {
                 bytes.put_u32_le(token.compute_digest(secret));
             }
         }
-        let mut bytes =
-            postcard::to_extend(&summary, bytes).expect("serialization to a Vec cannot fail");
-        let length = bytes.len() as u32;
-        bytes[4..8].copy_from_slice(&length.to_le_bytes());
-        let checksum = compute_checksum(&bytes[4..]);
-        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
+        let bytes = finish_metadata(&summary, bytes);
         let metadata = RecordMetadata {
             summary,
-            bytes: bytes.into(),
+            bytes,
             prefix_length,
             prefix_checksum,
             payloads_length,
@@ -203,6 +209,22 @@ impl StoredRecord {
             metadata,
             segment: segment.get_bytes().clone(),
         }
+    }
+
+    /// Creates a record without a segment, which stands for the deleted entries of `summary`.
+    pub fn new_tombstone(mut summary: Summary) -> Self {
+        summary.flags = SummaryFlags::EXPIRED;
+        let empty_checksum = compute_checksum(&[]);
+        let mut bytes = Vec::new();
+        for value in [0, 0, 0, empty_checksum, 0, empty_checksum, 0, 0] {
+            bytes.put_u32_le(value);
+        }
+        Self::parse(&finish_metadata(&summary, bytes)).expect("the metadata was just encoded")
+    }
+
+    /// Whether the record stands for entries that retention has deleted.
+    pub fn is_tombstone(&self) -> bool {
+        self.get_summary().flags.intersects(SummaryFlags::EXPIRED)
     }
 
     /// Parses the record at the start of `bytes` and verifies all its checksums. It shares their allocation.

@@ -96,6 +96,10 @@ impl SummaryFlags {
     pub const BOOT: Self = Self(1 << 4);
     pub const SHUTDOWN: Self = Self(1 << 5);
     pub const KEY: Self = Self(1 << 6);
+    /// Retention has replaced some payloads by their digests.
+    pub const REDACTED: Self = Self(1 << 14);
+    /// Retention has deleted the entries; only a tombstone with their summary is left.
+    pub const EXPIRED: Self = Self(1 << 15);
 
     /// Whether any flag of `other` is set.
     pub fn intersects(self, other: Self) -> bool {

@@ -12,8 +12,10 @@ use cbb_format::{
 use cbb_platform::WorkClass;
 
 use crate::StoreError;
+use crate::cold::ColdError;
+use crate::index::{Entry, Search};
 use crate::ranges::{Branch, StreamRanges};
-use crate::shared::Shared;
+use crate::shared::{Shared, State};
 
 /// Two records of one stream that imply different hashes for one entry.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -25,11 +27,23 @@ pub struct Fork {
     pub inserted: StoredRecord,
 }
 
-/// Hashes inside the record and inside held ranges, which the ranges' ends do not reveal.
+/// Hashes inside the record and inside held ranges, which the ranges' ends do not reveal. `None`
+/// is the hash of an expired entry, which contradicts nothing.
 #[derive(Debug, Default)]
 pub(crate) struct InteriorHashes {
-    pub record: BTreeMap<u64, Hash>,
-    pub held: BTreeMap<(Branch, u64), Hash>,
+    record: BTreeMap<u64, Option<Hash>>,
+    held: BTreeMap<(Branch, u64), Option<Hash>>,
+}
+
+/// What is being added to a stream.
+#[derive(Clone, Copy)]
+pub(crate) enum Candidate<'a> {
+    Record(&'a StoredRecord),
+    /// `earlier` are the stream's extents that are accepted and not yet readable.
+    Extent {
+        entry: &'a Entry,
+        earlier: &'a [Entry],
+    },
 }
 
 /// The interior hash without which no decision is possible.
@@ -70,12 +84,16 @@ pub(crate) fn choose_branch(
         for other in touching {
             let sequence = other.sequences.last.min(range.sequences.last);
             let record_hash = get_end_hash(range, sequence)
+                .map(Some)
                 .or_else(|| hashes.record.get(&sequence).copied())
                 .ok_or(MissingHash::Record(sequence))?;
             let held_hash = get_end_hash(other, sequence)
+                .map(Some)
                 .or_else(|| hashes.held.get(&(branch, sequence)).copied())
                 .ok_or(MissingHash::Held(branch, sequence))?;
-            agrees &= record_hash == held_hash;
+            agrees &= record_hash
+                .zip(held_hash)
+                .is_none_or(|(left, right)| left == right);
         }
         match touching {
             _ if !agrees => conflict = conflict.or(Some(branch)),
@@ -99,11 +117,15 @@ pub(crate) fn choose_branch(
     })
 }
 
-/// Returns the hashes that `record` implies: its predecessor's and those of its entries.
+/// Returns the hashes that `record` implies: its predecessor's and those of its entries. A
+/// tombstone has no signature, so it implies none.
 pub(crate) async fn compute_hashes(
     shared: &Shared,
     record: &StoredRecord,
 ) -> Result<BTreeMap<u64, Hash>, StoreError> {
+    if record.is_tombstone() {
+        return Ok(BTreeMap::new());
+    }
     let (bytes, range) = (record.segment.clone(), record.get_summary().range);
     let compute = move || {
         let mut decoded = DecodedSegment::default();
@@ -125,28 +147,163 @@ pub(crate) async fn compute_hashes(
         .await
 }
 
-/// Returns the hash of the entry at `sequence` on `branch`, if it is durable.
+/// Returns the hash of the entry at `sequence` on `branch` if it is durable. The inner value is
+/// `None` if the entry has expired.
 pub(crate) async fn read_held_hash(
     shared: &Arc<Shared>,
     stream: &StreamKey,
     branch: Branch,
     sequence: u64,
-) -> Result<Option<Hash>, StoreError> {
+) -> Result<Option<Option<Hash>>, StoreError> {
     let sequences = SequenceRange::new(sequence, sequence);
+    let find_end_hash = move |search: &mut Search<'_>| {
+        search.reads_extents = false;
+        let nodes = search.collect(sequences, |node| node.matches_branch(Some(branch)))?;
+        Ok(nodes
+            .iter()
+            .find_map(|node| get_end_hash(&node.get_summary().range, sequence)))
+    };
+    if let Some(hash) = shared.search(stream, find_end_hash).await? {
+        return Ok(Some(Some(hash)));
+    }
     let rows = shared
         .read_metadata(stream, Some(branch), sequences, usize::MAX)
         .await?;
-    let mut end_hashes =
-        (rows.records.iter()).map(|row| get_end_hash(&row.summary.range, sequence));
-    if let Some(hash) = end_hashes.find(Option::is_some) {
-        return Ok(hash);
+    if let Some(hash) = rows
+        .records
+        .iter()
+        .find_map(|row| get_end_hash(&row.summary.range, sequence))
+    {
+        return Ok(Some(Some(hash)));
     }
     let page = shared
         .read_records(stream, Some(branch), sequences, usize::MAX)
         .await?;
-    match page.records.first() {
-        Some(record) => Ok(compute_hashes(shared, record).await?.remove(&sequence)),
+    match page
+        .records
+        .iter()
+        .min_by_key(|record| record.is_tombstone())
+    {
+        Some(record) => Ok(Some(
+            compute_hashes(shared, record).await?.remove(&sequence),
+        )),
         None => Ok(None),
+    }
+}
+
+impl Shared {
+    /// Returns `None` if the entry has expired, or if retention has deleted the extent's object.
+    async fn read_extent_hash(
+        &self,
+        extent: &Entry,
+        sequence: u64,
+    ) -> Result<Option<Hash>, StoreError> {
+        if let Some(hash) = get_end_hash(&extent.summary.range, sequence) {
+            return Ok(Some(hash));
+        }
+        match self.read_extent_record(extent, sequence).await {
+            Ok(record) => Ok(compute_hashes(self, &record).await?.remove(&sequence)),
+            Err(ColdError::Damaged(_)) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// Returns what [`read_held_hash`] would once everything accepted is durable. It is `None` also
+    /// if the held range turns out to be damaged.
+    async fn read_accepted_hash(
+        self: &Arc<Self>,
+        stream: &StreamKey,
+        branch: Branch,
+        sequence: u64,
+    ) -> Result<Option<Option<Hash>>, StoreError> {
+        let mut hash = read_held_hash(self, stream, branch, sequence).await;
+        if hash == Ok(None) {
+            self.wait_for_queued_records().await?;
+            hash = read_held_hash(self, stream, branch, sequence).await;
+        }
+        match hash {
+            Err(StoreError::Corrupt { .. }) => Ok(None),
+            other => other,
+        }
+    }
+
+    /// Adds `missing` to `hashes`, unless the held range has been lost meanwhile.
+    async fn resolve_hash(
+        self: &Arc<Self>,
+        candidate: Candidate<'_>,
+        missing: MissingHash,
+        hashes: &mut InteriorHashes,
+    ) -> Result<(), StoreError> {
+        match (missing, candidate) {
+            (MissingHash::Record(sequence), Candidate::Record(record)) => {
+                let computed = compute_hashes(self, record).await?;
+                hashes.record.insert(sequence, None);
+                (hashes.record).extend(
+                    computed
+                        .into_iter()
+                        .map(|(sequence, hash)| (sequence, Some(hash))),
+                );
+            }
+            (MissingHash::Record(sequence), Candidate::Extent { entry, .. }) => {
+                hashes
+                    .record
+                    .insert(sequence, self.read_extent_hash(entry, sequence).await?);
+            }
+            (MissingHash::Held(branch, sequence), Candidate::Record(record)) => {
+                let hash = self
+                    .read_accepted_hash(&record.get_summary().stream, branch, sequence)
+                    .await?;
+                hashes
+                    .held
+                    .extend(hash.map(|hash| ((branch, sequence), hash)));
+            }
+            (MissingHash::Held(branch, sequence), Candidate::Extent { entry, earlier }) => {
+                let pending = earlier.iter().rfind(|other| {
+                    other
+                        .get_layer()
+                        .is_some_and(|layer| layer.branch == branch)
+                        && other.get_sequences().contains(sequence)
+                });
+                let hash = match pending {
+                    Some(other) => self.read_extent_hash(other, sequence).await?,
+                    None => self
+                        .read_accepted_hash(&entry.summary.stream, branch, sequence)
+                        .await?
+                        .flatten(),
+                };
+                hashes.held.insert((branch, sequence), hash);
+            }
+        }
+        Ok(())
+    }
+
+    /// Reads the hashes that [`choose_branch`] needs, and passes its decision and the stream's slot
+    /// to `apply` without releasing the lock in between.
+    pub async fn decide_branch<T>(
+        self: &Arc<Self>,
+        candidate: Candidate<'_>,
+        apply: impl FnOnce(&mut State, usize, Decision) -> T,
+    ) -> Result<T, StoreError> {
+        let summary = match candidate {
+            Candidate::Record(record) => record.get_summary(),
+            Candidate::Extent { entry, .. } => &entry.summary,
+        };
+        let (mut hashes, mut last_missing) = (InteriorHashes::default(), None);
+        loop {
+            let missing = {
+                let mut state = self.state.lock();
+                let slot = state.streams.get_or_create_slot(&summary.stream);
+                match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &hashes) {
+                    Ok(decision) => return Ok(apply(&mut state, slot, decision)),
+                    Err(missing) => missing,
+                }
+            };
+            if last_missing.replace(missing) == Some(missing) {
+                let reason = format!("no readable record of {:?} has {missing:?}", summary.stream);
+                return Err(StoreError::Corrupt { reason });
+            }
+            self.resolve_hash(candidate, missing, &mut hashes).await?;
+        }
     }
 }
 

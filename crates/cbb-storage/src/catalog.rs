@@ -3,9 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 
-use bytes::{Buf, BufMut};
+use bytes::{Buf, BufMut, Bytes};
 use cbb_format::codec::{compute_checksum, verify_checksum};
-use cbb_format::{RobotId, StreamKey};
+use cbb_format::{RobotId, StreamKey, Summary};
 use serde::{Deserialize, Serialize};
 
 use crate::StoreError;
@@ -25,7 +25,7 @@ pub(crate) struct FileRecord {
     /// The index that holds this one's roots.
     pub parent: Option<FileId>,
     pub index_bytes: u64,
-    /// Zero if there is no data file.
+    /// Zero for a merged index, and for one that has only extents.
     pub data_bytes: u64,
     /// The bytes of removed, damaged and obsolete blocks. It only schedules garbage collection,
     /// which checks each block again.
@@ -48,6 +48,8 @@ pub(crate) struct Manifest {
     pub damaged_blocks: BTreeSet<(FileId, u64)>,
     /// The last file that the background scrubber has checked.
     pub scrub_position: FileId,
+    /// How far the archive's catalogue has been imported, in the cold tier's own encoding.
+    pub import_position: Option<Bytes>,
 }
 
 impl Manifest {
@@ -88,34 +90,35 @@ impl Manifest {
 
     /// Whether `entry` points to something that has been neither removed nor found damaged.
     pub fn is_present(&self, entry: &Entry) -> bool {
-        let file = entry.location.file;
+        let (Some(file), location) = (entry.get_owner(), entry.location) else {
+            return true;
+        };
         self.files.contains_key(&file)
             && (self.removed_robots.get(&entry.summary.stream.robot))
                 .is_none_or(|last| file > *last)
             && (entry.target == Target::Page
-                || !self.damaged_blocks.contains(&(file, entry.location.offset)))
+                || !self
+                    .damaged_blocks
+                    .contains(&(location.file, location.offset)))
     }
 
-    /// Whether higher generations cover `entry`.
-    pub fn is_obsolete(&self, entry: &Entry) -> bool {
-        let Some(layer) = entry.get_layer() else {
-            return false;
-        };
-        let generation = layer.generation + 1;
-        (self.streams.get(&entry.summary.stream)).is_some_and(|ranges| {
-            ranges.covers(
-                Layer {
-                    generation,
-                    ..layer
-                },
-                entry.get_sequences(),
-            )
-        })
+    /// Whether higher generations cover the range of `summary` in `layer`.
+    pub fn supersedes(&self, summary: &Summary, layer: Layer) -> bool {
+        (self.streams.get(&summary.stream))
+            .is_some_and(|ranges| ranges.supersedes(layer, summary.range.sequences))
     }
 
-    /// Counts the block of `entry` as garbage in its file.
+    /// Whether `entry` is present and no higher generation covers it.
+    pub fn is_needed(&self, entry: &Entry) -> bool {
+        self.is_present(entry)
+            && !entry
+                .get_layer()
+                .is_some_and(|layer| self.supersedes(&entry.summary, layer))
+    }
+
+    /// Counts the block or extent of `entry` as garbage in its file.
     pub fn count_garbage(&mut self, entry: &Entry) {
-        if let Some(file) = self.files.get_mut(&entry.location.file) {
+        if let Some(file) = entry.get_owner().and_then(|id| self.files.get_mut(&id)) {
             file.garbage_bytes += u64::from(entry.location.length);
         }
     }
@@ -147,7 +150,7 @@ impl Catalog {
         manifest.files.insert(index.id, record);
         for entry in entries {
             match entry.get_layer() {
-                Some(layer) if manifest.is_present(entry) && !manifest.is_obsolete(entry) => {
+                Some(layer) if manifest.is_needed(entry) => {
                     let ranges = manifest.streams.entry(entry.summary.stream).or_default();
                     ranges.insert(layer, entry.summary.range);
                 }

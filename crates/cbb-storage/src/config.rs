@@ -24,6 +24,8 @@ pub struct StoreConfig {
     pub metadata_cache_bytes: usize,
     /// Memory for decoded index pages.
     pub index_cache_bytes: usize,
+    /// Memory for decoded blocks of the cold tier.
+    pub cold_cache_bytes: usize,
     /// Inserts are refused below this much free space, which flushes and the control plane need.
     pub reserved_disk_bytes: u64,
     /// The average read rate of the background scrubber. Zero disables it.
@@ -46,6 +48,7 @@ impl StoreConfig {
             max_pending_bulk_bytes: 256 << 20,
             metadata_cache_bytes: 160 << 20,
             index_cache_bytes: 96 << 20,
+            cold_cache_bytes: 128 << 20,
             reserved_disk_bytes: 512 << 20,
             scrub_bytes_per_second: 16 << 20,
             use_direct_io: true,

@@ -20,7 +20,7 @@ pub enum StoreError {
     DiskFailed { reason: String },
     #[error("the store is closed")]
     Closed,
-    /// The damaged ranges have left the held set; read them from another replica.
+    /// Read from another replica. Ranges that were damaged on this disk have left the held set.
     #[error("stored data is damaged: {reason}")]
     Corrupt { reason: String },
     /// The data is in the archive, which did not answer; retry later.
@@ -74,6 +74,8 @@ pub enum DamageKind {
     Manifest,
     /// A whole file of records.
     MissingFile,
+    /// An object of the shared archive. Reads of it fail until it is restored there.
+    Archive,
 }
 
 /// Damage that the store has detected and stopped serving.
@@ -84,6 +86,13 @@ pub struct DamageReport {
     pub reason: String,
     /// The ranges that were in the damaged bytes, as far as they are known.
     pub ranges: Vec<(StreamKey, SequenceRange)>,
+}
+
+impl From<DamageReport> for StoreError {
+    fn from(report: DamageReport) -> Self {
+        let reason = format!("{}: {}", report.path, report.reason);
+        Self::Corrupt { reason }
+    }
 }
 
 /// Why stored bytes could not be read.

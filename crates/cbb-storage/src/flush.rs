@@ -12,7 +12,7 @@ use crate::buffer_pool::BufferPool;
 use crate::catalog::Catalog;
 use crate::directory::{FileId, FileKind, WritableFile};
 use crate::frame::{TARGET_FRAME_BYTES, encode_frame};
-use crate::index::{Entry, IndexFile, Node, write_index};
+use crate::index::{Entry, IndexFile, Node, Target, write_index};
 use crate::shared::Shared;
 
 /// The number of indexes of one level that are merged into one of the next.
@@ -55,6 +55,14 @@ impl<'a> TableWriter<'a> {
             self.write_frame()?;
         }
         Ok(())
+    }
+
+    /// Adds the entry of an extent, which has no bytes in the data file.
+    pub fn push_extent(&mut self, mut entry: Entry) {
+        if let Target::Extent { owner, .. } = &mut entry.target {
+            *owner = self.file.id;
+        }
+        self.entries.push(entry);
     }
 
     fn write_frame(&mut self) -> Result<(), StoreError> {

@@ -9,7 +9,7 @@ use crate::StoreError;
 use crate::block::Block;
 use crate::directory::{FileId, FileKind};
 use crate::flush::{CatalogUpdate, TableWriter};
-use crate::index::{Node, Page, read_all_entries};
+use crate::index::{Node, Page, Search, read_all_entries};
 use crate::shared::Shared;
 
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
@@ -31,7 +31,8 @@ impl Shared {
             let searched_catalog = self.get_catalog();
             let mut nodes = Vec::new();
             for key in &keys {
-                let collect = |search: &mut crate::index::Search<'_>| {
+                let collect = |search: &mut Search<'_>| {
+                    search.reads_extents = false;
                     search.collect(SequenceRange::ALL, |_| true)
                 };
                 nodes.extend(self.search(key, collect).await?);
@@ -101,12 +102,9 @@ impl Shared {
                     .map(drop);
             }
         };
-        let is_needed = |manifest: &crate::catalog::Manifest, entry: &crate::index::Entry| {
-            manifest.is_present(entry) && !manifest.is_obsolete(entry)
-        };
         let (needed, garbage): (Vec<_>, Vec<_>) = entries
             .into_iter()
-            .partition(|entry| is_needed(&catalog.manifest, entry));
+            .partition(|entry| catalog.manifest.is_needed(entry));
         let (needed, new_id) = (
             Page::from(needed),
             self.allocate_file_id(&mut self.state.lock()),
@@ -117,6 +115,10 @@ impl Shared {
             }
             let mut writer = TableWriter::create(shared, new_id)?;
             for (index, entry) in needed.iter().enumerate() {
+                if entry.object.is_some() {
+                    writer.push_extent(entry.clone());
+                    continue;
+                }
                 let node = Node::Stored(needed.clone(), index);
                 let records = match shared.read_block::<StoredRecord>(&node) {
                     Ok(records) => records,
@@ -135,7 +137,7 @@ impl Shared {
                 // Damage to a higher generation may have made a block needed again.
                 if !garbage
                     .iter()
-                    .any(|entry| is_needed(&update.catalog.manifest, entry))
+                    .any(|entry| update.catalog.manifest.is_needed(entry))
                 {
                     update.catalog.remove_table(id);
                     if let Some(table) = table {
@@ -148,6 +150,7 @@ impl Shared {
                             .map(|entry| entry.summary.stream)
                             .collect();
                     }
+                    update.merge_indexes().await?;
                     return update.commit().await;
                 }
                 Ok(())

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use cbb_format::StoredRecord;
 use futures::{StreamExt, stream};
 
-use crate::branching::{
-    Decision, InteriorHashes, MissingHash, choose_branch, compute_hashes, find_conflict,
-    read_held_hash,
-};
+use crate::branching::{Candidate, Decision, InteriorHashes, choose_branch, find_conflict};
 use crate::log_writer::{LANE_COUNT, choose_lane};
 use crate::ranges::Layer;
 use crate::shared::{Shared, State};
@@ -233,34 +230,9 @@ impl Shared {
         Ok(())
     }
 
-    async fn wait_for_queued_records(&self) -> Result<(), StoreError> {
+    pub async fn wait_for_queued_records(&self) -> Result<(), StoreError> {
         let tickets = self.state.lock().get_all_tickets();
         self.wait_for_tickets(tickets).await
-    }
-
-    /// Learns one more interior hash, unless the held range has been lost meanwhile.
-    async fn resolve_hash(
-        self: &Arc<Self>,
-        record: &StoredRecord,
-        missing: MissingHash,
-        hashes: &mut InteriorHashes,
-    ) -> Result<(), StoreError> {
-        let MissingHash::Held(branch, sequence) = missing else {
-            hashes.record = compute_hashes(self, record).await?;
-            return Ok(());
-        };
-        let stream = &record.get_summary().stream;
-        let mut hash = read_held_hash(self, stream, branch, sequence).await;
-        if hash == Ok(None) {
-            self.wait_for_queued_records().await?;
-            hash = read_held_hash(self, stream, branch, sequence).await;
-        }
-        match hash {
-            Ok(Some(hash)) => drop(hashes.held.insert((branch, sequence), hash)),
-            Ok(None) | Err(StoreError::Corrupt { .. }) => {}
-            Err(error) => return Err(error),
-        }
-        Ok(())
     }
 
     /// Decides and queues a record whose comparison needs interior hashes, or that is a fork.
@@ -269,29 +241,16 @@ impl Shared {
         record: StoredRecord,
         priority: Priority,
     ) -> Result<(InsertOutcome, Tickets), StoreError> {
-        let (summary, mut tickets) = (record.get_summary(), Tickets::default());
-        let (mut hashes, mut last_missing) = (InteriorHashes::default(), None);
-        let (outcome, conflict) = loop {
-            let missing = {
-                let mut state = self.state.lock();
-                let slot = state.streams.get_or_create_slot(&summary.stream);
-                match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &hashes) {
-                    Err(missing) => missing,
-                    Ok(decision) => {
-                        let (lane, record) = (choose_lane(&state.lanes, priority), record.clone());
-                        let outcome =
-                            state.apply_decision(slot, record, decision, lane, &mut tickets);
-                        self.lane_wakeups[lane].notify_one();
-                        break (outcome, decision.conflict);
-                    }
-                }
-            };
-            if last_missing.replace(missing) == Some(missing) {
-                let reason = format!("no stored record of {:?} has {missing:?}", summary.stream);
-                return Err(StoreError::Corrupt { reason });
-            }
-            self.resolve_hash(&record, missing, &mut hashes).await?;
+        let mut tickets = Tickets::default();
+        let queue = |state: &mut State, slot, decision: Decision| {
+            let lane = choose_lane(&state.lanes, priority);
+            let outcome = state.apply_decision(slot, record.clone(), decision, lane, &mut tickets);
+            self.lane_wakeups[lane].notify_one();
+            (outcome, decision.conflict)
         };
+        let (outcome, conflict) = self
+            .decide_branch(Candidate::Record(&record), queue)
+            .await?;
         let Some(branch) = conflict else {
             return Ok((outcome, tickets));
         };

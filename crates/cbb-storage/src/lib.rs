@@ -11,6 +11,7 @@ mod branching;
 mod buffer_pool;
 mod cache;
 mod catalog;
+pub mod cold;
 mod config;
 mod directory;
 mod error;

@@ -145,6 +145,18 @@ impl StreamRanges {
         }
     }
 
+    /// Whether higher generations cover `sequences` of `layer`.
+    pub fn supersedes(&self, layer: Layer, sequences: SequenceRange) -> bool {
+        let generation = layer.generation + 1;
+        self.covers(
+            Layer {
+                generation,
+                ..layer
+            },
+            sequences,
+        )
+    }
+
     /// Returns the ranges of all layers in ascending order, joined where one continues another.
     pub fn list_coalesced(&self) -> Vec<ChainRange> {
         let mut ranges: Vec<ChainRange> = self.iter().map(|(_, range)| *range).collect();

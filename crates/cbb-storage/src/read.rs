@@ -5,13 +5,14 @@ use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
 use cbb_format::{FormatError, RecordMetadata, SequenceRange, StoredRecord, StreamKey, Summary};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
+use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::StoreError;
 use crate::block::{parse_metadata, parse_records};
 use crate::directory::{FileKind, Location};
 use crate::error::ReadError;
-use crate::index::{Entry, Interrupt, Node, Order, Search, Target};
+use crate::index::{Entry, Interrupt, Node, Order, PinnedPages, Search, Target};
 use crate::ranges::Branch;
 use crate::shared::Shared;
 
@@ -21,6 +22,11 @@ const MAX_ATTEMPTS: usize = 16;
 const MAX_JOBS_PER_READ: usize = 4;
 /// Blocks in memory are decoded on the caller's thread up to this size.
 const MAX_INLINE_BYTES: usize = 128 << 10;
+
+/// The assumed ratio of a cold block's decoded size to its stored size.
+const COLD_EXPANSION_FACTOR: usize = 3;
+/// The cold blocks that one read fetches at the same time.
+const MAX_CONCURRENT_COLD_READS: usize = 16;
 
 /// Part of a stream, in ascending order of range.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -37,6 +43,8 @@ pub(crate) trait RecordPart: Sized + Send + 'static {
 
     fn parse_block(bytes: &Bytes, metadata_length: usize) -> Result<Vec<Self>, FormatError>;
 
+    fn from_record(record: &StoredRecord) -> Self;
+
     fn summary(&self) -> &Summary;
 }
 
@@ -45,6 +53,10 @@ impl RecordPart for StoredRecord {
 
     fn parse_block(bytes: &Bytes, metadata_length: usize) -> Result<Vec<Self>, FormatError> {
         parse_records(bytes, metadata_length)
+    }
+
+    fn from_record(record: &StoredRecord) -> Self {
+        record.clone()
     }
 
     fn summary(&self) -> &Summary {
@@ -59,6 +71,10 @@ impl RecordPart for RecordMetadata {
         parse_metadata(bytes)
     }
 
+    fn from_record(record: &StoredRecord) -> Self {
+        record.metadata.clone()
+    }
+
     fn summary(&self) -> &Summary {
         &self.summary
     }
@@ -71,13 +87,16 @@ fn get_metadata_length(node: &Node) -> usize {
             Target::Block {
                 metadata_length, ..
             } => metadata_length as usize,
-            Target::Page => 0,
+            _ => 0,
         },
     }
 }
 
 fn get_read_length<T: RecordPart>(node: &Node) -> usize {
     match node {
+        Node::Stored(page, index) if page[*index].object.is_some() => {
+            page[*index].location.length as usize * COLD_EXPANSION_FACTOR
+        }
         _ if T::IS_METADATA => get_metadata_length(node),
         Node::Memory(block) => block.length,
         Node::Stored(page, index) => page[*index].location.length as usize,
@@ -87,20 +106,29 @@ fn get_read_length<T: RecordPart>(node: &Node) -> usize {
 /// Parses the bytes of the block `node`, and checks that they are what the index describes.
 pub(crate) fn decode_block<T: RecordPart>(node: &Node, bytes: &Bytes) -> Result<Vec<T>, ReadError> {
     let rows = T::parse_block(bytes, get_metadata_length(node)).map_err(ReadError::damaged)?;
-    let (expected, first, last) = (
-        node.get_summary(),
-        rows[0].summary(),
-        rows[rows.len() - 1].summary(),
-    );
-    if (
-        first.stream,
-        first.range.previous_hash,
-        last.range.last_hash,
-    ) != (
-        expected.stream,
-        expected.range.previous_hash,
-        expected.range.last_hash,
-    ) {
+    check_block_ends(node.get_summary(), rows)
+}
+
+/// Returns `rows` if they start and end as `expected` does.
+pub(crate) fn check_block_ends<T: RecordPart>(
+    expected: &Summary,
+    rows: Vec<T>,
+) -> Result<Vec<T>, ReadError> {
+    let ends = rows.first().zip(rows.last()).map(|(first, last)| {
+        let (first, last) = (first.summary(), last.summary());
+        (
+            first.stream,
+            first.range.previous_hash,
+            last.range.last_hash,
+        )
+    });
+    if ends
+        != Some((
+            expected.stream,
+            expected.range.previous_hash,
+            expected.range.last_hash,
+        ))
+    {
         return Err(ReadError::damaged(
             "the block holds other records than its index names",
         ));
@@ -178,24 +206,84 @@ impl Shared {
         T: Send + 'static,
         F: Fn(&mut Search<'_>) -> Result<T, Interrupt> + Send + Sync + 'static,
     {
-        let operation = Arc::new(operation);
-        for _ in 0..MAX_ATTEMPTS {
+        let (operation, mut pinned_pages) = (Arc::new(operation), Arc::new(PinnedPages::new()));
+        let mut attempt_count = 0;
+        while attempt_count < MAX_ATTEMPTS {
             let snapshot = self.state.lock().take_snapshot(stream);
-            if let Ok(result) = operation(&mut Search::new(self, &snapshot, false)) {
-                return Ok(result);
-            }
-            let (operation, rebuild_count) = (operation.clone(), snapshot.catalog.rebuild_count);
-            let job = move |shared: &Self| operation(&mut Search::new(shared, &snapshot, true));
-            match self.run_read(job).await {
+            let rebuild_count = snapshot.catalog.rebuild_count;
+            let (operation, pages) = (operation.clone(), pinned_pages.clone());
+            let run = move |shared: &Self, can_block| {
+                let mut search = Search::new(shared, &snapshot, can_block);
+                search.pinned_pages = Some(&pages);
+                operation(&mut search)
+            };
+            let result = match run(self, false) {
+                Err(Interrupt::WouldBlock) => self.run_read(move |shared| run(shared, true)).await,
+                result => result,
+            };
+            match result {
                 Ok(result) => return Ok(result),
+                Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
                 Err(Interrupt::Unreadable(id, error)) => {
                     self.repair_index(id, rebuild_count, error.into_reason()?)
                         .await?;
+                    attempt_count += 1;
                 }
-                Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
+                Err(Interrupt::MissingPages(parents)) => {
+                    let pages = join_all(parents.iter().map(|parent| self.fetch_cold_page(parent)));
+                    for (parent, page) in parents.iter().zip(pages.await) {
+                        match page {
+                            Ok(page) => {
+                                self.cache_page((rebuild_count, parent.location), page.clone());
+                                Arc::make_mut(&mut pinned_pages).insert(parent.location, page);
+                            }
+                            Err(error) => match self.handle_cold_failure(parent, error).await? {
+                                Some(report) => return Err(report.into()),
+                                None => {
+                                    attempt_count += 1;
+                                    break;
+                                }
+                            },
+                        }
+                    }
+                }
             }
         }
         Err(describe_exhausted_attempts(stream))
+    }
+
+    /// Like [`Shared::search`], for callers that it calls itself.
+    pub fn search_boxed(
+        self: &Arc<Self>,
+        stream: StreamKey,
+        operation: impl Fn(&mut Search<'_>) -> Result<Option<Entry>, Interrupt> + Send + Sync + 'static,
+    ) -> BoxFuture<'_, Result<Option<Entry>, StoreError>> {
+        let operation: Box<dyn Fn(&mut Search<'_>) -> _ + Send + Sync> = Box::new(operation);
+        Box::pin(async move { self.search(&stream, operation).await })
+    }
+
+    /// Returns the records of cold blocks, or nothing if an extent was replaced meanwhile.
+    async fn read_cold_blocks<T: RecordPart>(
+        self: &Arc<Self>,
+        nodes: Vec<Node>,
+    ) -> Result<Option<Vec<T>>, StoreError> {
+        let read = |node: Node| async move {
+            let entry = node.get_entry().expect("a cold block has an entry");
+            match self.read_cold_block(entry).await {
+                Ok(records) => Ok(records.iter().map(T::from_record).collect::<Vec<T>>()),
+                Err(error) => Err(Box::new((entry.clone(), error))),
+            }
+        };
+        let reads = stream::iter(nodes)
+            .map(read)
+            .buffered(MAX_CONCURRENT_COLD_READS);
+        match reads.try_concat().await {
+            Ok(records) => Ok(Some(records)),
+            Err(failure) => match self.handle_cold_failure(&failure.0, failure.1).await? {
+                Some(report) => Err(report.into()),
+                None => Ok(None),
+            },
+        }
     }
 
     async fn read_page<T: RecordPart>(
@@ -209,7 +297,13 @@ impl Shared {
             move |search: &mut Search<'_>| select_blocks::<T>(search, branch, sequences, max_bytes);
         for _ in 0..MAX_ATTEMPTS {
             let (nodes, next_sequence) = self.search(stream, select).await?;
-            let (mut records, mut failures) = (Vec::new(), Vec::<(Entry, ReadError)>::new());
+            let is_cold =
+                |node: &Node| node.get_entry().is_some_and(|entry| entry.object.is_some());
+            let (cold_nodes, nodes): (Vec<Node>, Vec<Node>) = nodes.into_iter().partition(is_cold);
+            let Some(mut records) = self.read_cold_blocks::<T>(cold_nodes).await? else {
+                continue;
+            };
+            let mut failures = Vec::<(Entry, ReadError)>::new();
             for (node, result) in nodes.iter().zip(self.read_blocks::<T>(&nodes).await) {
                 match (result, node.get_entry()) {
                     (Ok(rows), _) => records.extend(rows),
@@ -240,8 +334,7 @@ impl Shared {
                 });
             }
             if let Some(report) = self.discard_blocks(failures).await?.pop() {
-                let reason = format!("{}: {}", report.path, report.reason);
-                return Err(StoreError::Corrupt { reason });
+                return Err(report.into());
             }
         }
         Err(describe_exhausted_attempts(stream))

@@ -148,6 +148,9 @@ impl<'a> Repair<'a> {
         manifest.count_garbage(&entry);
         let entries = [entry];
         self.report(DamageKind::Block, location.file, reason, &entries);
+        if let Some((report, object)) = self.reports.last_mut().zip(entries[0].object.as_ref()) {
+            report.path.clone_from(&object.path);
+        }
         self.suspect_ranges.extend(list_suspect_ranges(&entries));
         Ok(())
     }
@@ -186,7 +189,7 @@ impl<'a> Repair<'a> {
                 branches: Default::default(),
             };
             let mut search = Search::new(self.shared, &snapshot, true);
-            search.includes_obsolete = true;
+            (search.includes_obsolete, search.reads_extents) = (true, false);
             let ranges = streams.entry(*stream).or_default();
             ranges.remove(*branch, range);
             for node in
@@ -219,7 +222,7 @@ impl<'a> Repair<'a> {
                 Err(Interrupt::Unreadable(id, error)) => {
                     self.rebuild_index(id, error.into_reason()?)?
                 }
-                Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
+                Err(_) => unreachable!("the search may block, and reads no extent"),
             }
         }
         let reason = "indexes are unreadable just after they were rebuilt".into();

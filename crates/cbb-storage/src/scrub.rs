@@ -3,7 +3,9 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_format::StoredRecord;
+use cbb_format::{DecodedSegment, Segment, StoredRecord};
+use cbb_platform::WorkClass;
+use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::directory::{FileId, FileKind, Location};
@@ -13,6 +15,7 @@ use crate::read::decode_block;
 use crate::shared::Shared;
 use crate::{DamageReport, StoreError};
 
+const MAX_CONCURRENT_FILES: usize = 4;
 const READ_BYTES: u64 = 4 << 20;
 /// The pause before each pass, so that a small store is not reread all the time.
 const PASS_INTERVAL: Duration = Duration::from_secs(600);
@@ -25,9 +28,30 @@ pub struct ScrubProgress {
     pub damage: Vec<DamageReport>,
 }
 
+/// Recomputes the hashes of `records`, and compares them with their seals and summaries.
+fn verify_hashes(records: &[StoredRecord]) -> Result<(), ReadError> {
+    let mut decoded = DecodedSegment::default();
+    for record in records.iter().filter(|record| !record.is_tombstone()) {
+        (Segment::parse(record.segment.clone()).and_then(|segment| decoded.decode(&segment)))
+            .map_err(ReadError::damaged)?;
+        if decoded.get_range() != record.get_summary().range {
+            return Err(ReadError::damaged(
+                "a segment's hashes differ from its summary",
+            ));
+        }
+    }
+    Ok(())
+}
+
 impl Shared {
     /// Checks the blocks `page[start..end]`, which ascend in one file, with one read. It blocks.
-    fn check_blocks(&self, page: &Page, start: usize, end: usize) -> Vec<(Entry, ReadError)> {
+    fn check_blocks(
+        &self,
+        page: &Page,
+        start: usize,
+        end: usize,
+        checks_hashes: bool,
+    ) -> Vec<(Entry, ReadError)> {
         let (first, last) = (page[start].location, page[end - 1].location);
         let length = (last.offset - first.offset) as u32 + last.length;
         let span = self
@@ -43,12 +67,17 @@ impl Shared {
                 ),
                 Err(_) => self.read_block::<StoredRecord>(&node),
             };
+            let result = result.and_then(|records| match checks_hashes {
+                true => verify_hashes(&records),
+                false => Ok(()),
+            });
             Some((page[index].clone(), result.err()?))
         };
         (start..end).filter_map(check_block).collect()
     }
 
-    /// Checks an index and its data file, at `bytes_per_second` if that is given.
+    /// Checks an index and its data file, at `bytes_per_second` if that is given. Otherwise it
+    /// also recomputes every hash.
     async fn scrub_file(
         self: &Arc<Self>,
         id: FileId,
@@ -82,8 +111,11 @@ impl Shared {
                 .iter()
                 .map(|entry| u64::from(entry.location.length));
             let (byte_count, page) = (lengths.sum::<u64>(), page.clone());
+            let shared = self.clone();
+            let check = move || shared.check_blocks(&page, start, end, bytes_per_second.is_none());
             failures.extend(
-                self.run_read(move |shared| shared.check_blocks(&page, start, end))
+                self.platform
+                    .run_blocking(WorkClass::Background, check)
                     .await,
             );
             self.state.lock().stats.scrubbed_bytes += byte_count;
@@ -111,10 +143,15 @@ impl Shared {
             total_bytes: files.iter().map(|(_, byte_count)| byte_count).sum(),
             ..ScrubProgress::default()
         };
-        for (id, byte_count) in files {
-            report_progress(&progress);
-            progress.damage.extend(self.scrub_file(id, None).await?);
+        report_progress(&progress);
+        let scrub = |(id, byte_count)| async move { (self.scrub_file(id, None).await, byte_count) };
+        let mut results = stream::iter(files)
+            .map(scrub)
+            .buffered(MAX_CONCURRENT_FILES);
+        while let Some((damage, byte_count)) = results.next().await {
+            progress.damage.extend(damage?);
             progress.checked_bytes += byte_count;
+            report_progress(&progress);
         }
         Ok(progress)
     }

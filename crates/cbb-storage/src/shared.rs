@@ -1,17 +1,18 @@
 //! The state that the store's handle and its background tasks share.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::StreamKey;
+use cbb_format::{StoredRecord, StreamKey};
 use cbb_platform::{Platform, TaskGroup, WorkClass};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 
 use crate::cache::FifoCache;
 use crate::catalog::Catalog;
+use crate::cold::ColdTier;
 use crate::directory::{Directory, FileId, FileKind, Location};
 use crate::index::{Page, Snapshot};
 use crate::log_writer::{LANE_COUNT, LaneQueue};
@@ -99,6 +100,8 @@ pub(crate) struct Shared {
     /// Keyed by the catalog's `rebuild_count` and the page's location.
     pub page_cache: FifoCache<(u64, Location), Page>,
     pub metadata_cache: FifoCache<Location, Bytes>,
+    pub cold_block_cache: FifoCache<Location, Arc<[StoredRecord]>>,
+    pub cold_tier: OnceLock<Weak<dyn ColdTier>>,
     read_permits: Arc<Semaphore>,
     damage_sender: mpsc::Sender<DamageReport>,
     pub damage_receiver: Mutex<Option<mpsc::Receiver<DamageReport>>>,
@@ -119,6 +122,8 @@ impl Shared {
             rewrite_lock: tokio::sync::Mutex::default(),
             page_cache: FifoCache::new(config.index_cache_bytes),
             metadata_cache: FifoCache::new(config.metadata_cache_bytes),
+            cold_block_cache: FifoCache::new(config.cold_cache_bytes),
+            cold_tier: OnceLock::new(),
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             damage_sender,
             damage_receiver: Mutex::new(Some(damage_receiver)),
@@ -136,6 +141,11 @@ impl Shared {
     pub fn allocate_file_id(&self, state: &mut State) -> FileId {
         state.last_file_id = (state.last_file_id).get_successor(self.platform.generate_random());
         state.last_file_id
+    }
+
+    pub fn cache_page(&self, key: (u64, Location), page: Page) {
+        let weight = size_of_val(&*page) + key.1.length as usize / 2;
+        self.page_cache.insert(key, page, weight);
     }
 
     pub fn cache_metadata(&self, location: Location, metadata: Bytes) {

@@ -112,7 +112,7 @@ impl Store {
             .await
     }
 
-    /// Rereads every file at full speed, and handles damage as a read would.
+    /// Rereads every file at full speed, recomputes every hash, and handles damage as a read would.
     pub async fn scrub(
         &self,
         report_progress: impl FnMut(&ScrubProgress) + Send,
@@ -166,7 +166,8 @@ impl Store {
         (state.version, changed.map(Stream::get_status).collect())
     }
 
-    /// Whether the entry of `stream` at `sequence` has `hash` on some branch.
+    /// Whether the entry of `stream` at `sequence` has `hash` on some branch. An expired entry
+    /// has every hash.
     pub async fn contains(
         &self,
         stream: &StreamKey,
@@ -180,10 +181,10 @@ impl Store {
             .collect();
         for (branch, range) in ranges {
             let held_hash = match sequence == range.sequences.last {
-                true => Some(range.last_hash),
+                true => Some(Some(range.last_hash)),
                 false => read_held_hash(&self.shared, stream, branch, sequence).await?,
             };
-            if held_hash.as_ref() == Some(hash) {
+            if held_hash.is_some_and(|held| held.is_none_or(|held| held == *hash)) {
                 return Ok(true);
             }
         }

@@ -7,7 +7,8 @@ use cbb_format::{SequenceRange, Summary, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use crate::block::Block;
-use crate::directory::Location;
+use crate::cold::ObjectName;
+use crate::directory::{FileId, Location};
 use crate::ranges::Layer;
 
 /// The children of one entry, or the roots of one index file.
@@ -20,6 +21,17 @@ pub(crate) enum Target {
     Block { layer: Layer, metadata_length: u32 },
     /// A page in an index file.
     Page,
+    /// The root page of an extent in an object. `owner` is the level 0 index that imported it.
+    Extent {
+        layer: Layer,
+        owner: FileId,
+        policy_tag: u64,
+        byte_count: u64,
+    },
+    /// A lower page of an extent.
+    ColdPage { layer: Layer },
+    /// A block of an extent.
+    ColdBlock { layer: Layer },
 }
 
 /// The summary and location of a block, or of everything below a page.
@@ -32,6 +44,8 @@ pub(crate) struct Entry {
     pub final_seal: Bytes,
     pub target: Target,
     pub location: Location,
+    /// The object that `location` is in, if it is not in a file.
+    pub object: Option<Arc<ObjectName>>,
 }
 
 /// The proven times by which a window is located.
@@ -68,11 +82,12 @@ impl Entry {
                 metadata_length: block.metadata_length as u32,
             },
             location,
+            object: None,
         }
     }
 
     /// Creates the parent of `children`, which are stored at `location` and are not empty.
-    pub fn for_page(children: &[Entry], location: Location) -> Self {
+    pub fn for_page(children: &[Entry], target: Target, location: Location) -> Self {
         let (mut summary, mut times) = (children[0].summary.clone(), children[0].times);
         summary.anchors = Vec::new();
         for child in &children[1..] {
@@ -87,8 +102,9 @@ impl Entry {
             summary,
             times,
             final_seal: Bytes::new(),
-            target: Target::Page,
+            target,
             location,
+            object: None,
         }
     }
 
@@ -99,8 +115,20 @@ impl Entry {
     /// Returns the layer, unless the entry may span several.
     pub fn get_layer(&self) -> Option<Layer> {
         match self.target {
-            Target::Block { layer, .. } => Some(layer),
+            Target::Block { layer, .. }
+            | Target::Extent { layer, .. }
+            | Target::ColdPage { layer }
+            | Target::ColdBlock { layer } => Some(layer),
             Target::Page => None,
+        }
+    }
+
+    /// Returns the file of the manifest on which the entry depends, unless it is inside an extent.
+    pub fn get_owner(&self) -> Option<FileId> {
+        match self.target {
+            Target::Block { .. } | Target::Page => Some(self.location.file),
+            Target::Extent { owner, .. } => Some(owner),
+            Target::ColdPage { .. } | Target::ColdBlock { .. } => None,
         }
     }
 }

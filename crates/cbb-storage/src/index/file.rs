@@ -37,7 +37,7 @@ fn strip_checksum(mut bytes: &[u8]) -> Result<&[u8], ReadError> {
 }
 
 /// Appends a page to `output`, the contents of `file`.
-pub(crate) fn append_page(file: FileId, entries: &[Entry], output: &mut Vec<u8>) -> Location {
+fn append_page(file: FileId, entries: &[Entry], output: &mut Vec<u8>) -> Location {
     let offset = output.len();
     append_checksummed(output, |output| {
         *output = postcard::to_extend(entries, std::mem::take(output))
@@ -50,7 +50,24 @@ pub(crate) fn append_page(file: FileId, entries: &[Entry], output: &mut Vec<u8>)
     }
 }
 
-pub(crate) fn decode_page(bytes: &[u8]) -> Result<Page, ReadError> {
+/// Appends the pages of a tree over `nodes`, which are not empty, and returns its root.
+pub(crate) fn append_tree(
+    file: FileId,
+    mut nodes: Vec<Entry>,
+    page_target: Target,
+    output: &mut Vec<u8>,
+) -> Entry {
+    loop {
+        let create_parent =
+            |page: &[Entry]| Entry::for_page(page, page_target, append_page(file, page, output));
+        nodes = nodes.chunks(MAX_PAGE_ENTRIES).map(create_parent).collect();
+        if nodes.len() == 1 {
+            return nodes.remove(0);
+        }
+    }
+}
+
+pub(crate) fn decode_page(bytes: &[u8]) -> Result<Vec<Entry>, ReadError> {
     postcard::from_bytes(strip_checksum(bytes)?).map_err(ReadError::damaged)
 }
 
@@ -65,13 +82,15 @@ pub(crate) fn write_index<'a>(
     entries.sort_by_key(|entry| (entry.summary.stream, entry.get_sequences()));
     let (mut output, mut roots) = (Vec::new(), Vec::new());
     for group in entries.chunk_by(|left, right| left.summary.stream == right.summary.stream) {
-        let mut nodes: Vec<Entry> = group.iter().copied().cloned().collect();
-        while nodes.len() > 1 {
-            let create_parent =
-                |page: &[Entry]| Entry::for_page(page, append_page(id, page, &mut output));
-            nodes = nodes.chunks(MAX_PAGE_ENTRIES).map(create_parent).collect();
-        }
-        roots.append(&mut nodes);
+        roots.push(match group {
+            [entry] => (*entry).clone(),
+            _ => append_tree(
+                id,
+                group.iter().copied().cloned().collect(),
+                Target::Page,
+                &mut output,
+            ),
+        });
     }
     let roots_length = append_page(id, &roots, &mut output).length;
     append_checksummed(&mut output, |output| {
@@ -91,7 +110,7 @@ pub(crate) fn write_index<'a>(
 }
 
 pub(crate) fn read_page(directory: &Directory, location: Location) -> Result<Page, ReadError> {
-    decode_page(&directory.read(FileKind::Index, location)?)
+    decode_page(&directory.read(FileKind::Index, location)?).map(Page::from)
 }
 
 /// Reads the trailer and the roots of an index.

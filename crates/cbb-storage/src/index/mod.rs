@@ -7,6 +7,8 @@ mod entry;
 mod file;
 mod search;
 
-pub(crate) use entry::{Entry, Page, Target};
-pub(crate) use file::{IndexFile, read_all_entries, read_index, read_page, write_index};
-pub(crate) use search::{Interrupt, Node, Order, Search, Snapshot};
+pub(crate) use entry::{Entry, Page, Target, TimeBounds};
+pub(crate) use file::{
+    IndexFile, append_tree, decode_page, read_all_entries, read_index, read_page, write_index,
+};
+pub(crate) use search::{Interrupt, Node, Order, PinnedPages, Search, Snapshot};

@@ -1,7 +1,7 @@
 //! Ordered traversal of one stream's blocks, in memory and in all indexes.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BinaryHeap, HashMap};
 use std::ops::ControlFlow;
 use std::sync::Arc;
 
@@ -15,6 +15,12 @@ use crate::directory::{FileId, Location};
 use crate::error::ReadError;
 use crate::ranges::Layer;
 use crate::shared::Shared;
+
+/// The most cold pages that one attempt at a search asks for.
+const MAX_MISSING_PAGES: usize = 64;
+
+/// The cold pages that were fetched for one search, which the cache might evict before it ends.
+pub(crate) type PinnedPages = HashMap<Location, Page>;
 
 /// An entry of an index or of an unindexed bulk file, or a block of the memtable.
 #[derive(Debug, Clone)]
@@ -80,6 +86,8 @@ pub(crate) enum Interrupt {
     /// A page is not cached, and the search must not block.
     WouldBlock,
     Unreadable(FileId, ReadError),
+    /// The children of these entries must be fetched from the cold tier.
+    MissingPages(Vec<Entry>),
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -97,6 +105,9 @@ pub(crate) struct Search<'a> {
     can_block: bool,
     /// Whether to visit blocks that a higher generation has replaced.
     pub includes_obsolete: bool,
+    /// Whether to visit the blocks of an extent. If not, the extent itself is visited like a block.
+    pub reads_extents: bool,
+    pub pinned_pages: Option<&'a PinnedPages>,
 }
 
 impl<'a> Search<'a> {
@@ -106,6 +117,8 @@ impl<'a> Search<'a> {
             snapshot,
             can_block,
             includes_obsolete: false,
+            reads_extents: true,
+            pinned_pages: None,
         }
     }
 
@@ -126,14 +139,23 @@ impl<'a> Search<'a> {
                 }
             })
             .map_err(|error| Interrupt::Unreadable(location.file, error))?;
-        let weight = size_of_val(&*page) + location.length as usize / 2;
-        self.shared.page_cache.insert(key, page.clone(), weight);
+        self.shared.cache_page(key, page.clone());
         Ok(page)
     }
 
-    fn is_visible(&self, entry: &Entry) -> bool {
+    fn get_cold_page(&self, location: Location) -> Option<Page> {
+        let key = (self.snapshot.catalog.rebuild_count, location);
+        (self
+            .pinned_pages
+            .and_then(|pages| pages.get(&location))
+            .cloned())
+        .or_else(|| self.shared.page_cache.get(&key))
+    }
+
+    fn is_visible(&self, node: &Node) -> bool {
         let manifest = &self.snapshot.catalog.manifest;
-        manifest.is_present(entry) && (self.includes_obsolete || !manifest.is_obsolete(entry))
+        let is_obsolete = |layer| manifest.supersedes(node.get_summary(), layer);
+        self.includes_obsolete || !node.get_layer().is_some_and(is_obsolete)
     }
 
     /// Passes the blocks that overlap `sequences` and satisfy `predicate` to `visit_block`, until it
@@ -143,8 +165,21 @@ impl<'a> Search<'a> {
         sequences: SequenceRange,
         order: Order,
         predicate: impl Fn(&Node) -> bool,
+        visit_block: impl FnMut(Node) -> ControlFlow<()>,
+    ) -> Result<(), Interrupt> {
+        self.traverse(sequences, order, 1, predicate, visit_block)
+    }
+
+    /// Like [`Search::visit`], but goes on until `max_missing_pages` cold pages are missing.
+    fn traverse(
+        &self,
+        sequences: SequenceRange,
+        order: Order,
+        max_missing_pages: usize,
+        predicate: impl Fn(&Node) -> bool,
         mut visit_block: impl FnMut(Node) -> ControlFlow<()>,
     ) -> Result<(), Interrupt> {
+        let manifest = &self.snapshot.catalog.manifest;
         let mut queue = NodeQueue {
             order,
             keys: BinaryHeap::new(),
@@ -154,7 +189,7 @@ impl<'a> Search<'a> {
         let offer_entry = |queue: &mut NodeQueue, page: &Page, index: usize| {
             if overlaps(&page[index].summary) {
                 let node = Node::Stored(page.clone(), index);
-                if predicate(&node) && self.is_visible(&page[index]) {
+                if predicate(&node) && manifest.is_present(&page[index]) && self.is_visible(&node) {
                     queue.push(node);
                 }
             }
@@ -166,24 +201,36 @@ impl<'a> Search<'a> {
             }
         }
         for node in &self.snapshot.recent {
-            if overlaps(node.get_summary()) && predicate(node) {
+            if overlaps(node.get_summary()) && predicate(node) && self.is_visible(node) {
                 queue.push(node.clone());
             }
         }
-        while let Some(node) = queue.pop() {
-            match node.get_entry() {
-                Some(entry) if entry.target == Target::Page => {
-                    let page = self.load_page(entry.location)?;
-                    (0..page.len()).for_each(|index| offer_entry(&mut queue, &page, index));
+        let mut missing_pages = Vec::new();
+        while missing_pages.len() < max_missing_pages
+            && let Some(node) = queue.pop()
+        {
+            let page = match node.get_entry().map(|entry| (entry, entry.target)) {
+                Some((entry, Target::Page)) => self.load_page(entry.location)?,
+                Some((entry, Target::Extent { .. } | Target::ColdPage { .. }))
+                    if self.reads_extents =>
+                {
+                    let Some(page) = self.get_cold_page(entry.location) else {
+                        missing_pages.push(entry.clone());
+                        continue;
+                    };
+                    page
                 }
-                _ => {
-                    if visit_block(node).is_break() {
-                        break;
-                    }
-                }
-            }
+                _ => match visit_block(node) {
+                    ControlFlow::Break(()) => break,
+                    ControlFlow::Continue(()) => continue,
+                },
+            };
+            (0..page.len()).for_each(|index| offer_entry(&mut queue, &page, index));
         }
-        Ok(())
+        match missing_pages.is_empty() {
+            true => Ok(()),
+            false => Err(Interrupt::MissingPages(missing_pages)),
+        }
     }
 
     /// Returns the first block in `order` that [`Search::visit`] would pass on.
@@ -208,10 +255,16 @@ impl<'a> Search<'a> {
         predicate: impl Fn(&Node) -> bool,
     ) -> Result<Vec<Node>, Interrupt> {
         let mut nodes = Vec::new();
-        self.visit(sequences, Order::Ascending, predicate, |node| {
-            nodes.push(node);
-            ControlFlow::Continue(())
-        })?;
+        self.traverse(
+            sequences,
+            Order::Ascending,
+            MAX_MISSING_PAGES,
+            predicate,
+            |node| {
+                nodes.push(node);
+                ControlFlow::Continue(())
+            },
+        )?;
         Ok(nodes)
     }
 }

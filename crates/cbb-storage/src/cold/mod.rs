@@ -1,0 +1,237 @@
+//! The store's side of the cold tier.
+//!
+//! An *object* holds *extents*: for one branch of one stream, consecutive cold blocks and a search
+//! tree over them. The store indexes only each extent's root, and reads the rest through a
+//! [`ColdTier`]. An imported extent has a generation above 0, so the blocks that it covers become
+//! garbage. The `cbb-archive` crate encodes the blocks, and decides what is written and when.
+
+mod import;
+mod object;
+mod read;
+
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cbb_format::{
+    FormatError, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp,
+};
+pub use object::{ColdBlock, Extent, ObjectBuilder, ObjectName};
+
+use crate::index::{Node, Order, Search};
+use crate::ranges::Layer;
+use crate::shared::Shared;
+use crate::{DamageReport, RecordPage, Store, StoreError};
+
+/// Why bytes of an object could not be read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ColdError {
+    /// The object may be intact.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The object is missing, or its bytes are wrong.
+    #[error("{0}")]
+    Damaged(String),
+}
+
+impl From<ColdError> for StoreError {
+    fn from(error: ColdError) -> Self {
+        match error {
+            ColdError::Unavailable(reason) => Self::Archive { reason },
+            ColdError::Damaged(reason) => Self::Corrupt { reason },
+        }
+    }
+}
+
+/// Where the objects are.
+#[async_trait]
+pub trait ColdTier: Send + Sync {
+    /// Whether all replicas read the same objects. If not, a damaged extent is dropped, and peers refill it.
+    fn is_shared(&self) -> bool;
+
+    /// Reads exactly `range` of `object`.
+    async fn read_bytes(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError>;
+
+    /// Decodes and verifies the bytes of a [`ColdBlock`]. It blocks.
+    fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError>;
+
+    /// Receives damage in a shared object, which no replica can repair.
+    fn report_damage(&self, report: DamageReport);
+
+    /// Imports the new catalogue entries, and all entries of the shards of `restarted_robots`.
+    async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError>;
+}
+
+impl Shared {
+    pub fn get_cold_tier(&self) -> Result<Arc<dyn ColdTier>, ColdError> {
+        (self.cold_tier.get().and_then(Weak::upgrade))
+            .ok_or_else(|| ColdError::Unavailable("this node has no archive".into()))
+    }
+
+    fn get_shared_tier(&self) -> Option<Arc<dyn ColdTier>> {
+        self.get_cold_tier().ok().filter(|tier| tier.is_shared())
+    }
+}
+
+impl Store {
+    /// Connects the cold tier. Only the first call has an effect.
+    pub fn attach_cold_tier(&self, tier: Weak<dyn ColdTier>) {
+        let _ = self.shared.cold_tier.set(tier);
+    }
+
+    /// Returns the sequences of `stream` that other replicas can import from the archive.
+    pub fn get_archived_sequences(&self, stream: &StreamKey) -> SequenceSet {
+        if self.shared.get_shared_tier().is_none() {
+            return SequenceSet::default();
+        }
+        let catalog = self.shared.get_catalog();
+        (catalog
+            .manifest
+            .streams
+            .get(stream)
+            .iter()
+            .flat_map(|ranges| ranges.iter()))
+        .filter(|(layer, _)| layer.generation > 0)
+        .map(|(_, range)| range.sequences)
+        .collect()
+    }
+
+    /// Makes sure that a new or emptied store has read the archive's catalogue once, and imports
+    /// what it lacks of `archived`, so that history is not copied back from peers.
+    pub async fn catch_up_with_archive(
+        &self,
+        archived: &[(StreamKey, SequenceSet)],
+    ) -> Result<(), StoreError> {
+        let Some(tier) = self.shared.get_shared_tier() else {
+            return Ok(());
+        };
+        let list_lacking_robots = || -> Vec<RobotId> {
+            let is_lacking = |(stream, sequences): &&(StreamKey, SequenceSet)| {
+                let held = self
+                    .get_ranges(stream)
+                    .into_iter()
+                    .map(|range| range.sequences);
+                !sequences.subtract(&held.collect()).is_empty()
+            };
+            archived
+                .iter()
+                .filter(is_lacking)
+                .map(|(stream, _)| stream.robot)
+                .collect()
+        };
+        if self.get_import_position().is_none() || !list_lacking_robots().is_empty() {
+            tier.import_catalog(&[]).await?;
+        }
+        match list_lacking_robots() {
+            robots if robots.is_empty() => Ok(()),
+            robots => tier.import_catalog(&robots).await,
+        }
+    }
+
+    /// Returns the position that the last [`Store::import_extents`] stored.
+    pub fn get_import_position(&self) -> Option<Bytes> {
+        self.shared.get_catalog().manifest.import_position.clone()
+    }
+
+    /// Adds verified `extents`, and durably stores the caller's `position` in the same step.
+    pub async fn import_extents(
+        &self,
+        extents: Vec<Extent>,
+        position: Option<Bytes>,
+    ) -> Result<(), StoreError> {
+        let import = self.shared.clone().import_extents(extents, position);
+        self.shared.run_detached(import).await
+    }
+
+    /// Returns the extents of `stream` that no higher generation covers, each with its branch, in
+    /// ascending order.
+    pub async fn list_extents(&self, stream: &StreamKey) -> Result<Vec<(u32, Extent)>, StoreError> {
+        let collect = |search: &mut Search<'_>| {
+            search.reads_extents = false;
+            let layers = (search
+                .snapshot
+                .catalog
+                .manifest
+                .streams
+                .get(&search.snapshot.stream))
+            .into_iter()
+            .flat_map(|ranges| ranges.iter());
+            let cold = layers.filter(|(layer, _)| layer.generation > 0);
+            let Some(last) = cold.map(|(_, range)| range.sequences.last).max() else {
+                return Ok(Vec::new());
+            };
+            let is_cold = |node: &Node| node.get_layer().is_none_or(|layer| layer.generation > 0);
+            let nodes = search.collect(SequenceRange::new(0, last), is_cold)?;
+            Ok(nodes
+                .iter()
+                .filter_map(|node| Extent::from_entry(node.get_entry()?))
+                .collect())
+        };
+        self.shared.search(stream, collect).await
+    }
+
+    /// Returns the ranges of `stream` that are in no extent, each with its branch, and each cut
+    /// before its first block that was received at `received_before` or later.
+    pub async fn list_hot_ranges(
+        &self,
+        stream: &StreamKey,
+        received_before: Timestamp,
+    ) -> Result<Vec<(u32, SequenceRange)>, StoreError> {
+        let list = move |search: &mut Search<'_>| {
+            search.reads_extents = false;
+            let manifest = &search.snapshot.catalog.manifest;
+            let indexed = manifest
+                .streams
+                .get(&search.snapshot.stream)
+                .cloned()
+                .unwrap_or_default();
+            let mut ranges = Vec::new();
+            for &branch in &search.snapshot.branches {
+                let select = |is_cold: bool| -> SequenceSet {
+                    (indexed.iter())
+                        .filter(|(layer, _)| {
+                            layer.branch == branch && (layer.generation > 0) == is_cold
+                        })
+                        .map(|(_, range)| range.sequences)
+                        .collect()
+                };
+                // A block without a confirmed receipt must not hold back the older ones behind it.
+                let is_recent = |node: &Node| {
+                    let received_at = node.get_summary().received_at;
+                    received_at >= received_before
+                        && node.get_layer().is_none_or(|layer| {
+                            layer == Layer::original(branch) && received_at != Timestamp::MAX
+                        })
+                };
+                for &range in select(false).subtract(&select(true)).get_ranges() {
+                    let recent = search.find(range, Order::Ascending, is_recent)?;
+                    let end = recent.map_or(range.last + 1, |node| node.get_sequences().first);
+                    if end > range.first {
+                        ranges.push((branch, SequenceRange::new(range.first, end - 1)));
+                    }
+                }
+            }
+            Ok(ranges)
+        };
+        self.shared.search(stream, list).await
+    }
+
+    /// Like [`Store::read_records`], for one branch of [`Store::list_extents`] or [`Store::list_hot_ranges`].
+    pub async fn read_branch(
+        &self,
+        stream: &StreamKey,
+        branch: u32,
+        sequences: SequenceRange,
+        max_bytes: usize,
+    ) -> Result<RecordPage, StoreError> {
+        self.shared
+            .read_records(stream, Some(branch), sequences, max_bytes)
+            .await
+    }
+
+    /// Rereads and verifies every page and block of `extent`, and handles damage as a read would.
+    pub async fn scrub_extent(&self, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
+        self.shared.scrub_extent(extent).await
+    }
+}

@@ -1,0 +1,178 @@
+//! The layout of an object: for each extent, its blocks and then the pages of its tree.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_format::{StoredRecord, Summary};
+use serde::{Deserialize, Serialize};
+
+use crate::block::Block;
+use crate::directory::{FileId, Location};
+use crate::index::{Entry, Target, TimeBounds, append_tree};
+use crate::ranges::Layer;
+
+/// Identifies one immutable object.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ObjectName {
+    pub path: String,
+    /// In a versioned bucket, reads name the version, so a later overwrite or deletion hides nothing.
+    pub version: Option<String>,
+}
+
+/// Consecutive records, encoded by the cold tier.
+#[derive(Debug, Clone)]
+pub struct ColdBlock {
+    entry: Entry,
+    bytes: Vec<u8>,
+}
+
+impl ColdBlock {
+    /// Creates the block whose `bytes` decode to `records`, of which each continues the one before.
+    pub fn new(records: Vec<StoredRecord>, bytes: Vec<u8>) -> Self {
+        let layer = Layer::default();
+        let mut entry = Entry::for_block(&Block::from_records(layer, records), Location::default());
+        entry.target = Target::ColdBlock { layer };
+        Self { entry, bytes }
+    }
+
+    /// Returns the merged summary of the records.
+    pub fn get_summary(&self) -> &Summary {
+        &self.entry.summary
+    }
+}
+
+/// The root of the blocks that one object has of one branch. They leave no hole.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Extent {
+    /// Encloses the blocks.
+    pub summary: Summary,
+    /// At least 1, and above that of every extent that this one replaces.
+    pub generation: u32,
+    /// Identifies the retention rules and holds that were applied to the records.
+    pub policy_tag: u64,
+    pub object: Arc<ObjectName>,
+    /// The size of the blocks and pages.
+    pub byte_count: u64,
+    times: TimeBounds,
+    root: Location,
+}
+
+impl Extent {
+    /// Returns what distinguishes this extent from the others of its object.
+    pub fn get_offset(&self) -> u64 {
+        self.root.offset
+    }
+
+    pub(crate) fn to_entry(&self, branch: u32, owner: FileId) -> Entry {
+        Entry {
+            summary: self.summary.clone(),
+            times: self.times,
+            final_seal: Bytes::new(),
+            target: Target::Extent {
+                layer: Layer {
+                    branch,
+                    generation: self.generation,
+                },
+                owner,
+                policy_tag: self.policy_tag,
+                byte_count: self.byte_count,
+            },
+            location: self.root,
+            object: Some(self.object.clone()),
+        }
+    }
+
+    pub(crate) fn from_entry(entry: &Entry) -> Option<(u32, Self)> {
+        let Target::Extent {
+            layer,
+            policy_tag,
+            byte_count,
+            ..
+        } = entry.target
+        else {
+            return None;
+        };
+        let extent = Self {
+            summary: entry.summary.clone(),
+            generation: layer.generation,
+            policy_tag,
+            object: entry.object.clone()?,
+            byte_count,
+            times: entry.times,
+            root: entry.location,
+        };
+        Some((layer.branch, extent))
+    }
+}
+
+/// Lays out one object in memory.
+#[derive(Debug)]
+pub struct ObjectBuilder {
+    id: FileId,
+    bytes: Vec<u8>,
+    blocks: Vec<Entry>,
+    extents: Vec<Extent>,
+}
+
+impl ObjectBuilder {
+    /// Starts an object. `id` must be random, because it keys the caches.
+    pub fn new(id: u64) -> Self {
+        Self {
+            id: FileId(id),
+            bytes: Vec::new(),
+            blocks: Vec::new(),
+            extents: Vec::new(),
+        }
+    }
+
+    /// Returns the id given to [`ObjectBuilder::new`].
+    pub fn get_id(&self) -> u64 {
+        self.id.0
+    }
+
+    /// Returns the size so far.
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
+
+    /// Adds `block` to the open extent, which it must continue or overlap.
+    pub fn push_block(&mut self, ColdBlock { mut entry, bytes }: ColdBlock) {
+        entry.location = Location {
+            file: self.id,
+            offset: self.bytes.len() as u64,
+            length: bytes.len() as u32,
+        };
+        self.bytes.extend_from_slice(&bytes);
+        self.blocks.push(entry);
+    }
+
+    /// Ends the open extent, if it has a block. `compute_tag` gets the extent's summary.
+    pub fn finish_extent(&mut self, generation: u32, compute_tag: impl FnOnce(&Summary) -> u64) {
+        let Some(start) = self.blocks.first().map(|block| block.location.offset) else {
+            return;
+        };
+        let target = Target::ColdPage {
+            layer: Layer::default(),
+        };
+        let root = append_tree(
+            self.id,
+            std::mem::take(&mut self.blocks),
+            target,
+            &mut self.bytes,
+        );
+        self.extents.push(Extent {
+            policy_tag: compute_tag(&root.summary),
+            summary: root.summary,
+            generation,
+            object: Arc::default(),
+            byte_count: self.bytes.len() as u64 - start,
+            times: root.times,
+            root: root.location,
+        });
+    }
+
+    /// Returns the object and its finished extents, whose `object` the caller sets after the upload.
+    pub fn finish(self) -> (Bytes, Vec<Extent>) {
+        (self.bytes.into(), self.extents)
+    }
+}
