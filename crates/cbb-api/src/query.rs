@@ -15,6 +15,11 @@ pub const EXPLAIN_PATH: &str = "/v1/explain";
 /// `POST` a [`SearchRequest`].
 pub const SEARCH_PATH: &str = "/v1/search";
 
+/// The default of [`ExplainRequest::limit`].
+pub const DEFAULT_ANCESTOR_LIMIT: usize = 50;
+/// The default of [`SearchRequest::limit`].
+pub const DEFAULT_SEARCH_LIMIT: usize = 100;
+
 const COUNT_HEADERS: [&str; 3] = [
     "cbb-event-count",
     "cbb-covered-count",
@@ -192,6 +197,9 @@ pub struct ExplainRequest {
     /// For one event: the largest number of ancestors to list.
     #[serde(default)]
     pub limit: Option<usize>,
+    /// For two events: returns their hash path as a bundle, in place of JSON.
+    #[serde(default)]
+    pub proof: bool,
 }
 
 /// Asks for the events of a time range that match every given condition.
@@ -312,5 +320,61 @@ pub struct QueryResponse {
     #[serde(flatten)]
     pub summary: ResultSummary,
     /// The events in causal order.
+    pub events: Vec<EventRow>,
+}
+
+/// What led to one event.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct AncestorsResponse {
+    /// The event's robot.
+    pub robot: String,
+    /// The event's position.
+    pub sequence: u64,
+    /// The IANA time zone of the robot's site.
+    pub time_zone: String,
+    /// Whether there are earlier ancestors.
+    pub truncated: bool,
+    /// The latest ancestors and the entries that the event cites, in causal order, then the event.
+    pub events: Vec<EventRow>,
+}
+
+/// How a first event relates to a second.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct RelationResponse {
+    /// `happened_before`, `happened_after`, `earlier_by_time`, `later_by_time` or `unknown`.
+    pub relation: String,
+    /// For a relation by time: `proven`, `estimated` or `wall_clock`.
+    pub time_basis: Option<String>,
+    /// The IANA time zone of the first robot's site.
+    pub time_zone: String,
+    /// False if a path may exist that was not found.
+    pub search_complete: bool,
+    /// For each step of `path`: `start`, `citation`, `chain` or `chain_with_omissions`.
+    pub edges: Vec<String>,
+    /// From the earlier event to the later; empty if no hash path connects them.
+    pub path: Vec<EventRow>,
+}
+
+/// A robot whose record in the searched range may have a missing span.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct UnsearchedRobot {
+    /// The robot's name.
+    pub robot: String,
+    /// Why entries may be missing.
+    pub reason: String,
+}
+
+/// The response to a [`SearchRequest`].
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct SearchResponse {
+    /// The site's IANA time zone.
+    pub time_zone: String,
+    /// Whether there are more matches than the limit.
+    pub truncated: bool,
+    /// Whether the search ended before it had read the whole range.
+    pub timed_out: bool,
+    /// The robots that may have further matches. Only a query gives exact coverage.
+    pub possibly_incomplete: Vec<UnsearchedRobot>,
+    /// The matches in causal order, or in its reverse with `newest_first`.
     pub events: Vec<EventRow>,
 }

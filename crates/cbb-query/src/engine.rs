@@ -7,22 +7,20 @@ use std::time::Duration;
 
 use cbb_causality::Window;
 use cbb_control::Control;
-use cbb_evidence::Selection;
+use cbb_evidence::{Answer, Selection};
 use cbb_format::{RobotId, TimeInterval};
 use cbb_platform::Platform;
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
-use futures::FutureExt;
-use futures::future::BoxFuture;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::memory::{MemoryBudget, Reservation};
 use crate::plan::Session;
-use crate::render::MAX_ENCODING_BYTES;
+use crate::render::estimate_encoding_bytes;
 use crate::response::Responder;
 use crate::service::Service;
-use crate::{QueryError, QueryResult};
+use crate::{EventList, QueryError, QueryResult, Question, Search};
 
 /// A query starts again when a replica set changes or a replica fails under it.
 const MAX_ATTEMPTS: usize = 3;
@@ -144,9 +142,34 @@ impl QueryEngine {
 
     /// Answers `selection`. Dropping the future or the result cancels the work.
     pub async fn run_query(&self, selection: Selection) -> Result<QueryResult, QueryError> {
-        let gather = |session, selection| gather_result(session, selection).boxed();
-        let (answer, reservation, slot) = self.run_attempts(&selection, gather).await?;
-        Ok(QueryResult::new(self.0.clone(), answer, reservation, slot))
+        let selection = &selection;
+        let gather = |session: Session| async move {
+            (
+                session
+                    .gather_answer(selection)
+                    .await
+                    .map(|answer| (answer, ())),
+                session,
+            )
+        };
+        Ok(self.run_attempts(gather).await?.0)
+    }
+
+    /// Answers `question`. The list refers to the events of the result.
+    pub async fn explain(
+        &self,
+        question: Question,
+    ) -> Result<(QueryResult, EventList), QueryError> {
+        let question = &question;
+        self.run_attempts(|session| async move { (session.explain(question).await, session) })
+            .await
+    }
+
+    /// Runs `search`. The list refers to the events of the result.
+    pub async fn search(&self, search: Search) -> Result<(QueryResult, EventList), QueryError> {
+        let search = &search;
+        self.run_attempts(|session| async move { (session.search(search).await, session) })
+            .await
     }
 
     /// Returns the counters.
@@ -164,57 +187,83 @@ impl QueryEngine {
         self.0.responder.spilled_bytes.load(Ordering::Relaxed)
     }
 
-    /// Admits a query and runs `attempt` until it is not interrupted. The result comes with the
-    /// query's memory and its slot among the open queries.
-    pub(crate) async fn run_attempts<R: Clone, T>(
+    /// Admits a query, and counts its outcome.
+    async fn run_attempts<T, F>(
         &self,
-        request: &R,
-        attempt: impl Fn(Session, R) -> BoxFuture<'static, Result<(T, Session), QueryError>>,
-    ) -> Result<(T, Reservation, OwnedSemaphorePermit), QueryError> {
-        let engine = &self.0;
+        attempt: impl Fn(Session) -> F,
+    ) -> Result<(QueryResult, T), QueryError>
+    where
+        F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
+    {
         let result = async {
-            let slot = engine.open_slots.clone().try_acquire_owned().map_err(|_| {
-                let limit = engine.options.max_open_queries;
-                QueryError::Unavailable(format!(
-                    "this node has {limit} open queries, which is its limit; retry"
-                ))
-            })?;
-            let _running = tokio::time::timeout(QUEUE_TIMEOUT, engine.running_slots.acquire())
-                .await
-                .map_err(|_| {
-                    let limit = engine.options.max_running_queries;
-                    QueryError::Unavailable(format!(
-                        "{limit} other queries ran on this node for {QUEUE_TIMEOUT:?}; retry"
-                    ))
-                })?;
-            let mut remaining_attempts = MAX_ATTEMPTS;
-            loop {
-                remaining_attempts -= 1;
-                match attempt(
-                    self.start_session(remaining_attempts == 0).await,
-                    request.clone(),
-                )
-                .await
-                {
-                    Err(QueryError::Interrupted(cause)) if remaining_attempts > 0 => {
-                        tracing::debug!(cause, "starting a query again");
-                        engine.stats.retried_count.fetch_add(1, Ordering::Relaxed);
-                    }
-                    result => {
-                        return result.map(|(output, session)| (output, session.reservation, slot));
-                    }
-                }
-            }
-        }
-        .await;
+            let (open_slot, _running_slot) = self.acquire_slots().await?;
+            self.retry_if_interrupted(attempt, open_slot).await
+        };
+        let result = result.await;
+        let stats = &self.0.stats;
         match &result {
-            Ok(_) => engine.stats.answered_count.fetch_add(1, Ordering::Relaxed),
-            Err(QueryError::Unavailable(_)) => {
-                engine.stats.refused_count.fetch_add(1, Ordering::Relaxed)
-            }
+            Ok(_) => stats.answered_count.fetch_add(1, Ordering::Relaxed),
+            Err(QueryError::Unavailable(_)) => stats.refused_count.fetch_add(1, Ordering::Relaxed),
             Err(_) => 0,
         };
         result
+    }
+
+    /// Returns a slot among the open queries and one among the running queries.
+    async fn acquire_slots(
+        &self,
+    ) -> Result<(OwnedSemaphorePermit, SemaphorePermit<'_>), QueryError> {
+        let Engine {
+            open_slots,
+            running_slots,
+            options,
+            ..
+        } = &*self.0;
+        let open_slot = open_slots.clone().try_acquire_owned().map_err(|_| {
+            let limit = options.max_open_queries;
+            QueryError::Unavailable(format!(
+                "this node has {limit} open queries, which is its limit; retry"
+            ))
+        })?;
+        match tokio::time::timeout(QUEUE_TIMEOUT, running_slots.acquire()).await {
+            Ok(Ok(running_slot)) => Ok((open_slot, running_slot)),
+            _ => Err(QueryError::Unavailable(format!(
+                "{} other queries ran on this node for {QUEUE_TIMEOUT:?}; retry",
+                options.max_running_queries
+            ))),
+        }
+    }
+
+    async fn retry_if_interrupted<T, F>(
+        &self,
+        attempt: impl Fn(Session) -> F,
+        slot: OwnedSemaphorePermit,
+    ) -> Result<(QueryResult, T), QueryError>
+    where
+        F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
+    {
+        let mut remaining_attempts = MAX_ATTEMPTS;
+        loop {
+            remaining_attempts -= 1;
+            let (result, session) =
+                attempt(self.start_session(remaining_attempts == 0).await).await;
+            if let Err(QueryError::Interrupted(cause)) = &result
+                && remaining_attempts > 0
+            {
+                tracing::debug!(cause, "starting a query again");
+                self.0.stats.retried_count.fetch_add(1, Ordering::Relaxed);
+                continue;
+            }
+            let (answer, output) = result?;
+            session
+                .reservation
+                .reserve(0, estimate_encoding_bytes(&answer))
+                .await?;
+            return Ok((
+                QueryResult::new(self.0.clone(), answer, session.reservation, slot),
+                output,
+            ));
+        }
     }
 
     async fn start_session(&self, is_last_attempt: bool) -> Session {
@@ -229,14 +278,4 @@ impl QueryEngine {
             engine,
         }
     }
-}
-
-async fn gather_result(
-    session: Session,
-    selection: Selection,
-) -> Result<(cbb_evidence::Answer, Session), QueryError> {
-    let answer = session.gather_answer(&selection).await?;
-    let encoding_bytes = (answer.len() as u64 * 1024).min(MAX_ENCODING_BYTES);
-    session.reservation.reserve(0, encoding_bytes).await?;
-    Ok((answer, session))
 }

@@ -6,21 +6,30 @@
 
 mod engine;
 mod error;
+mod event_list;
+mod explain;
 mod fetch;
+mod filter;
 mod gather;
 mod hedge;
 mod loader;
 mod memory;
 mod messages;
+mod path_search;
 mod plan;
 mod presence;
 mod reconcile;
 mod render;
 mod response;
+mod scan;
+mod search;
 mod service;
 mod survey;
 
 pub use engine::{QueryEngine, QueryOptions, QueryStats};
 pub use error::QueryError;
-pub use render::{JsonLayout, QueryResult, encode_json};
+pub use event_list::EventList;
+pub use explain::{EventReference, Question};
+pub use render::{JsonLayout, QueryResult, encode_event_list, encode_json};
 pub use response::Body;
+pub use search::Search;

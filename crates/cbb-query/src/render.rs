@@ -4,7 +4,10 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_evidence::{Answer, BundleWriter, ExportInfo, Section, encode_robot_section};
+use cbb_evidence::{
+    Answer, BundleWriter, DecodeOptions, EventId, EventWriter, ExportInfo, Section, Serial,
+    encode_robot_section, evaluate,
+};
 use cbb_platform::{Platform, WorkClass};
 use cbb_tlog::LogProofs;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,6 +16,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::engine::Engine;
 use crate::memory::Reservation;
 use crate::response::Body;
+use crate::{EventList, QueryError};
 
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 8;
@@ -20,8 +24,11 @@ const MAX_CONCURRENT_JOBS: usize = 8;
 const JOB_BYTES: usize = 2 << 20;
 /// About how much JSON an event has beside its payload.
 const EVENT_JSON_BYTES: usize = 512;
-/// The most memory that the encoding jobs of one response hold, with ordinary payloads.
-pub(crate) const MAX_ENCODING_BYTES: u64 = (2 * MAX_CONCURRENT_JOBS * JOB_BYTES) as u64;
+
+/// Returns the memory that the encoding jobs of `answer` hold at once, with ordinary payloads.
+pub(crate) fn estimate_encoding_bytes(answer: &Answer) -> u64 {
+    (answer.len() * 2 * EVENT_JSON_BYTES).min(2 * MAX_CONCURRENT_JOBS * JOB_BYTES) as u64
+}
 
 /// The layout of a JSON result. Both put each event on a line of its own.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -77,6 +84,32 @@ impl QueryResult {
     pub fn into_json(self, layout: JsonLayout) -> Body {
         let source = encode_json(self.engine.platform.clone(), self.charged, layout);
         self.engine.responder.start_body(source, self.slot)
+    }
+
+    /// Starts streaming the document of an explanation or a search.
+    pub fn into_event_list(self, list: EventList) -> Body {
+        let source = encode_event_list(self.engine.platform.clone(), self.charged, list);
+        self.engine.responder.start_body(source, self.slot)
+    }
+
+    /// Reduces the result to the hash path between two of its events.
+    pub async fn extract_path(self, first: EventId, second: EventId) -> Result<Self, QueryError> {
+        let charged = Arc::into_inner(self.charged).expect("only a body shares the answer");
+        let extract = move || {
+            let evidence = charged.answer.extract_path(first, second);
+            let evidence = evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+            let answer = evaluate(evidence, DecodeOptions::default(), &Serial)?;
+            Ok::<_, QueryError>(ChargedAnswer { answer, ..charged })
+        };
+        let charged = self
+            .engine
+            .platform
+            .run_blocking(WorkClass::Query, extract)
+            .await?;
+        Ok(Self {
+            charged: Arc::new(charged),
+            ..self
+        })
     }
 
     /// Starts streaming the answer's bundle, signed with the recorder's key.
@@ -139,39 +172,81 @@ pub fn encode_json<A>(platform: Platform, answer: Arc<A>, layout: JsonLayout) ->
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let summary = serde_json::to_string((*answer).as_ref().get_summary())
-        .expect("the summary has string keys");
-    let event_count = (*answer).as_ref().len();
-    let (prefix, separator, suffix): (String, &[u8], &[u8]) = match layout {
-        JsonLayout::Document => (
-            format!("{},\"events\":[\n", &summary[..summary.len() - 1]),
-            b",\n",
-            b"\n]}\n",
-        ),
-        JsonLayout::Lines => (
-            format!("{{\"summary\":{summary}}}\n"),
-            b"\n",
-            if event_count > 0 { b"\n" } else { b"" },
-        ),
-    };
+    let summary = (*answer).as_ref().get_summary();
+    let ids: Vec<EventId> = (*answer)
+        .as_ref()
+        .events()
+        .map(|event| event.id())
+        .collect();
+    match layout {
+        JsonLayout::Document => {
+            let list = EventList::new(summary, "events", ids);
+            encode_event_list(platform, answer, list)
+        }
+        JsonLayout::Lines => {
+            let summary = serde_json::to_string(summary).expect("the summary has string keys");
+            encode_events(
+                platform,
+                answer,
+                ids,
+                format!("{{\"summary\":{summary}}}"),
+                b"\n",
+                b"\n",
+            )
+        }
+    }
+}
+
+/// Encodes `list`, whose events are those of `answer`, as one JSON document.
+pub fn encode_event_list<A>(platform: Platform, answer: Arc<A>, list: EventList) -> Body
+where
+    A: AsRef<Answer> + Send + Sync + 'static,
+{
+    let open_object = list
+        .fields
+        .strip_suffix('}')
+        .expect("the fields are an object");
+    let prefix = format!("{open_object},\"{}\":[", list.key);
+    encode_events(platform, answer, list.ids, prefix, b",\n", b"\n]}\n")
+}
+
+/// Encodes `prefix`, a line break, the events with `separator` between them, and `suffix`.
+fn encode_events<A>(
+    platform: Platform,
+    answer: Arc<A>,
+    ids: Vec<EventId>,
+    prefix: String,
+    separator: &'static [u8],
+    suffix: &'static [u8],
+) -> Body
+where
+    A: AsRef<Answer> + Send + Sync + 'static,
+{
     let (splitter, mut start) = (answer.clone(), 0);
     let jobs = std::iter::from_fn(move || {
-        let answer = (*splitter).as_ref();
         let (mut end, mut byte_count) = (start, 0);
-        while end < event_count && byte_count < JOB_BYTES {
-            byte_count += EVENT_JSON_BYTES + answer.get_event(end).estimate_length() * 4 / 3;
+        while end < ids.len() && byte_count < JOB_BYTES {
+            let event = (*splitter).as_ref().get_event_by_id(ids[end]);
+            byte_count += EVENT_JSON_BYTES + event.estimate_length() * 4 / 3;
             end += 1;
         }
-        (start < end).then(|| (std::mem::replace(&mut start, end)..end, byte_count))
+        let first = std::mem::replace(&mut start, end);
+        (first < end).then(|| (first, ids[first..end].to_vec(), byte_count))
     });
-    let encode = move |(positions, byte_count): (std::ops::Range<usize>, usize)| {
+    let encode = move |(first, ids, byte_count): (usize, Vec<EventId>, usize)| {
         let answer = answer.clone();
         platform.run_blocking(WorkClass::Query, move || {
-            let mut output = Vec::with_capacity(byte_count + byte_count / 4);
-            (*answer)
-                .as_ref()
-                .write_json(positions, separator, &mut output)
-                .map_err(io::Error::other)?;
+            let answer = (*answer).as_ref();
+            let (mut writer, mut output) = (
+                EventWriter::new(answer),
+                Vec::with_capacity(byte_count + byte_count / 4),
+            );
+            for (position, id) in (first..).zip(ids) {
+                output.extend_from_slice(if position == 0 { b"\n" } else { separator });
+                writer
+                    .write(&answer.get_event_by_id(id), &mut output)
+                    .map_err(io::Error::other)?;
+            }
             Ok(Bytes::from(output))
         })
     };

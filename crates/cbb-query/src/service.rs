@@ -16,7 +16,9 @@ use crate::messages::{
     ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse,
     Survey,
 };
+use crate::path_search::ReadEdges;
 use crate::reconcile::overlaps;
+use crate::scan::Scan;
 
 /// The size at which a page of records ends.
 const PAGE_BYTES: usize = 2 << 20;
@@ -72,6 +74,12 @@ impl Service {
         });
         service.register_quorum_read(mesh, |service, read: FindZone| async move {
             service.find_zone(read).await
+        });
+        service.register_quorum_read(mesh, |service, read: ReadEdges| async move {
+            service.read_edges(read).await
+        });
+        service.register_quorum_read(mesh, |service, read: Scan| async move {
+            service.scan(read).await
         });
         let this = service.clone();
         mesh.register(move |_, request: ContainsEntries| {

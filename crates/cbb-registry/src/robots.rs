@@ -186,6 +186,14 @@ impl Robots {
         self.get(*self.by_chain.get(chain)?)
     }
 
+    /// Returns the first chain whose id starts with `prefix`, and its robot. Recorder robots have none.
+    pub fn find_chain_by_prefix(&self, prefix: [u8; 8]) -> Option<(ChainId, RobotId)> {
+        let mut start = ChainId([0; 32]);
+        start.0[..prefix.len()].copy_from_slice(&prefix);
+        let (chain, robot) = self.iter_chains_from(start).next()?;
+        (chain.0.starts_with(&prefix) && !self.get(robot)?.is_recorder).then_some((chain, robot))
+    }
+
     /// Iterates in id order over the chains from `start` on, for look-ups by an id prefix.
     pub fn iter_chains_from(&self, start: ChainId) -> impl Iterator<Item = (ChainId, RobotId)> {
         self.by_chain

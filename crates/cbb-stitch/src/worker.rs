@@ -75,11 +75,8 @@ pub(crate) async fn run_worker(shared: Arc<Shared>) {
 
 /// Returns the registered chain whose id starts with `prefix`.
 fn find_stream(state: &ControlState, prefix: u64) -> Option<StreamKey> {
-    let mut start = ChainId([0; 32]);
-    start.0[..8].copy_from_slice(&prefix.to_be_bytes());
-    let (chain, robot) = state.robots.iter_chains_from(start).next()?;
-    let is_target = chain.0[..8] == start.0[..8] && !state.robots.get(robot)?.is_recorder;
-    is_target.then_some(StreamKey {
+    let (chain, robot) = state.robots.find_chain_by_prefix(prefix.to_be_bytes())?;
+    Some(StreamKey {
         robot,
         chain,
         class: StreamClass::Sealed,

@@ -87,11 +87,16 @@ impl Destination {
         if matches!(self, Self::Stdout) && io::stdout().is_terminal() {
             return ProgressBar::hidden();
         }
-        let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
-        progress.set_message(message);
-        progress.enable_steady_tick(Duration::from_millis(100));
-        progress
+        start_spinner(message)
     }
+}
+
+/// Starts a spinner on stderr, which disappears when it is dropped.
+pub fn start_spinner(message: &'static str) -> ProgressBar {
+    let progress = ProgressBar::new_spinner().with_finish(ProgressFinish::AndClear);
+    progress.set_message(message);
+    progress.enable_steady_tick(Duration::from_millis(100));
+    progress
 }
 
 /// Changes the layout of `progress` to the constant `template`.

@@ -5,6 +5,7 @@ mod authentication;
 mod backup;
 mod enrollment;
 mod error;
+pub mod explain;
 mod extract;
 mod findings;
 mod fleet;
@@ -66,6 +67,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
     let groups = [
         audit::build_routes(),
         enrollment::build_routes(),
+        explain::build_routes(),
         findings::build_routes(),
         fleet::build_routes(),
         backup::build_routes(),

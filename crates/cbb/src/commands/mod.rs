@@ -9,6 +9,7 @@ mod bridge;
 mod cluster;
 mod completions;
 mod discover;
+mod explain;
 mod export;
 mod findings;
 mod login;
@@ -17,6 +18,7 @@ mod node_operations;
 mod placement;
 mod query;
 mod robot;
+mod search;
 mod sim;
 mod site;
 mod status;
@@ -39,6 +41,8 @@ pub enum Command {
     Bridge(bridge::Arguments),
     Verify(verify::Arguments),
     Query(query::Arguments),
+    Search(search::Arguments),
+    Explain(explain::Arguments),
     Export(export::Arguments),
     Findings(findings::Arguments),
     TrustRoot(trust_root::Arguments),
@@ -88,6 +92,8 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Robot(arguments) => robot::run(arguments, context).await,
         Command::Verify(arguments) => verify::run(arguments, context).await,
         Command::Query(arguments) => query::run(arguments, context).await,
+        Command::Search(arguments) => search::run(arguments, context).await,
+        Command::Explain(arguments) => explain::run(arguments, context).await,
         Command::Export(arguments) => export::run(arguments, context).await,
         Command::Findings(arguments) => findings::run(arguments, context).await,
         Command::TrustRoot(arguments) => trust_root::run(arguments, context).await,

@@ -1,16 +1,17 @@
 //! Answers from an exported bundle, without a cluster.
 
-use std::path::{Path, PathBuf};
+use std::path::PathBuf;
 use std::sync::Arc;
 
-use anyhow::Context as _;
+use bytes::Bytes;
 use cbb_api::query::{QueryFormat, SelectionRequest};
-use cbb_evidence::{Answer, DecodeOptions, Selection, Threads, TrustRoot, verify_bundle};
+use cbb_evidence::{Answer, DecodeOptions, Selection};
 use cbb_platform::Platform;
 use cbb_server::http::query::{convert_format, convert_selection, count_result};
 use futures::{StreamExt, TryStreamExt};
 
 use super::EncodedResult;
+use crate::commands::verify::open_bundle;
 use crate::exit::BadInput;
 use crate::selection::SelectionArguments;
 
@@ -32,24 +33,10 @@ impl BundleArguments {
         let Some((bundle, trust_root)) = self.bundle.as_ref().zip(self.trust_root.as_ref()) else {
             return Ok(None);
         };
-        let trust_root = TrustRoot::from_json(&read_input(trust_root)?).map_err(BadInput::new)?;
-        let verified = verify_bundle(
-            read_input(bundle)?.into(),
-            &trust_root,
-            DecodeOptions::default(),
-            &Threads::new(),
-        );
         Ok(Some(
-            verified
-                .with_context(|| format!("{} failed verification", bundle.display()))?
-                .answer,
+            open_bundle(bundle, trust_root, DecodeOptions::default())?.answer,
         ))
     }
-}
-
-fn read_input(path: &Path) -> Result<Vec<u8>, BadInput> {
-    std::fs::read(path)
-        .map_err(|error| BadInput::new(format!("cannot read {}: {error}", path.display())))
 }
 
 /// Returns the selection that `arguments` give, with the bundle's own in place of those omitted.
@@ -108,4 +95,13 @@ pub fn encode_answer(answer: Answer, format: QueryFormat) -> EncodedResult {
         counts,
         chunks: chunks.err_into().boxed(),
     }
+}
+
+/// Encodes the events of an explanation or a search exactly as a node does.
+pub async fn encode_event_list(
+    answer: Answer,
+    list: cbb_query::EventList,
+) -> anyhow::Result<Bytes> {
+    let chunks = cbb_query::encode_event_list(Platform::system(), Arc::new(Box::new(answer)), list);
+    Ok(chunks.try_collect::<Vec<_>>().await?.concat().into())
 }

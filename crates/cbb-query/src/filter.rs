@@ -1,0 +1,269 @@
+//! Conditions on single events, for searches.
+
+use std::cmp::Ordering;
+
+use cbb_causality::Circle;
+use cbb_format::system::is_system_type;
+use cbb_format::{NameHash, Pose, Summary, SummaryFlags};
+use memchr::memmem;
+use serde::{Deserialize, Serialize};
+use serde_json::{Number, Value};
+
+use crate::QueryError;
+
+const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
+
+/// The conditions of a search. An event must meet all that are set.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct EventFilter {
+    /// The event has one of these types.
+    pub types: Vec<String>,
+    /// The event was recorded in one of these zones.
+    pub zones: Vec<String>,
+    /// The event has a pose in this circle.
+    pub circle: Option<Circle>,
+    /// The event is flagged as urgent.
+    pub is_urgent: bool,
+    /// Without it, `cbb.*` entries match only when `types` names them.
+    pub include_system: bool,
+    /// The payload contains these bytes.
+    pub text: Option<String>,
+    /// The payload is JSON that meets all of these.
+    pub fields: Vec<FieldCondition>,
+}
+
+impl EventFilter {
+    /// Whether the block that `summary` describes can hold a match.
+    pub(crate) fn can_match_block(&self, summary: &Summary) -> bool {
+        let has_any = |names: &[String], hashes: &[NameHash]| {
+            names.is_empty()
+                || names
+                    .iter()
+                    .any(|name| hashes.contains(&NameHash::new(name)))
+        };
+        (!self.is_urgent || summary.flags.intersects(SummaryFlags::URGENT))
+            && has_any(&self.types, &summary.types)
+            && has_any(&self.zones, &summary.zones)
+            && self.circle.is_none_or(|circle| {
+                summary
+                    .bounds
+                    .is_some_and(|bounds| circle.intersects(bounds))
+            })
+    }
+
+    /// Whether the conditions on the header hold.
+    pub fn matches_header(
+        &self,
+        event_type: &str,
+        zone: &str,
+        pose: Option<Pose>,
+        is_urgent: bool,
+    ) -> bool {
+        let lists = |names: &[String], name: &str| names.iter().any(|listed| listed == name);
+        let has_type = if self.types.is_empty() {
+            self.include_system || !is_system_type(event_type)
+        } else {
+            lists(&self.types, event_type)
+        };
+        let is_in_circle = |circle: Circle| pose.is_some_and(|pose| circle.intersects(pose.into()));
+        has_type
+            && (is_urgent || !self.is_urgent)
+            && (self.zones.is_empty() || lists(&self.zones, zone))
+            && self.circle.is_none_or(is_in_circle)
+    }
+
+    /// Whether there is a condition on the payload.
+    pub fn needs_payload(&self) -> bool {
+        self.text.is_some() || !self.fields.is_empty()
+    }
+
+    /// Whether the conditions on the payload hold.
+    pub fn matches_payload(&self, payload: &[u8]) -> bool {
+        let contains = |text: &str| memmem::find(payload, text.as_bytes()).is_some();
+        if !self.text.as_deref().is_none_or(contains) {
+            return false;
+        }
+        if self.fields.is_empty() {
+            return true;
+        }
+        // Without an escape in the payload, a key appears literally, so most payloads need no parse.
+        let is_present = |key: &String| key.parse::<usize>().is_ok() || contains(key);
+        if !self
+            .fields
+            .iter()
+            .flat_map(|field| &field.path)
+            .all(is_present)
+            && !payload.contains(&b'\\')
+        {
+            return false;
+        }
+        serde_json::from_slice::<Value>(payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(payload))
+            .is_ok_and(|document| self.fields.iter().all(|field| field.is_met_by(&document)))
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+enum Operator {
+    Exists,
+    Equal,
+    NotEqual,
+    Less,
+    LessOrEqual,
+    Greater,
+    GreaterOrEqual,
+    Contains,
+}
+
+/// Longer symbols come before their prefixes.
+const OPERATORS: [(&str, Operator); 8] = [
+    ("==", Operator::Equal),
+    ("!=", Operator::NotEqual),
+    ("<=", Operator::LessOrEqual),
+    (">=", Operator::GreaterOrEqual),
+    ("=", Operator::Equal),
+    ("<", Operator::Less),
+    (">", Operator::Greater),
+    ("~", Operator::Contains),
+];
+
+/// A condition on one field of a JSON payload: `PATH`, or `PATH` followed by one of
+/// `=`, `!=`, `<`, `<=`, `>`, `>=`, `~` and a value. `PATH` is keys and array indexes joined by dots.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FieldCondition {
+    path: Vec<String>,
+    operator: Operator,
+    operand: String,
+}
+
+impl std::str::FromStr for FieldCondition {
+    type Err = QueryError;
+
+    fn from_str(text: &str) -> Result<Self, QueryError> {
+        let invalid =
+            |cause: &str| QueryError::InvalidInput(format!("field condition {text:?} {cause}"));
+        let (path, rest) =
+            text.split_at(text.find(['=', '!', '<', '>', '~']).unwrap_or(text.len()));
+        let path: Vec<String> = path.trim().split('.').map(str::to_owned).collect();
+        if path.iter().any(String::is_empty) {
+            return Err(invalid(
+                "has an empty key; expected a form such as motor.current>12",
+            ));
+        }
+        let split = OPERATORS
+            .iter()
+            .find_map(|(symbol, operator)| Some((*operator, rest.strip_prefix(symbol)?)));
+        let (operator, operand) = match split {
+            Some((operator, operand)) => (operator, operand.trim()),
+            None if rest.is_empty() => (Operator::Exists, ""),
+            None => {
+                return Err(invalid(
+                    "has an unknown operator; expected =, !=, <, <=, >, >= or ~",
+                ));
+            }
+        };
+        let operand = serde_json::from_str(operand).unwrap_or_else(|_| operand.to_owned());
+        Ok(Self {
+            path,
+            operator,
+            operand,
+        })
+    }
+}
+
+impl FieldCondition {
+    fn is_met_by(&self, document: &Value) -> bool {
+        let field = self
+            .path
+            .iter()
+            .try_fold(document, |value, key| match value {
+                Value::Array(elements) => elements.get(key.parse::<usize>().ok()?),
+                _ => value.get(key),
+            });
+        let Some(field) = field else {
+            return false;
+        };
+        let ordering = self.compare_to_operand(field);
+        match self.operator {
+            Operator::Exists => true,
+            Operator::Equal => ordering.is_some_and(Ordering::is_eq),
+            Operator::NotEqual => !ordering.is_some_and(Ordering::is_eq),
+            Operator::Less => ordering.is_some_and(Ordering::is_lt),
+            Operator::LessOrEqual => ordering.is_some_and(Ordering::is_le),
+            Operator::Greater => ordering.is_some_and(Ordering::is_gt),
+            Operator::GreaterOrEqual => ordering.is_some_and(Ordering::is_ge),
+            Operator::Contains => field
+                .as_str()
+                .is_some_and(|text| text.contains(&self.operand)),
+        }
+    }
+
+    /// Reads the operand as a value of the field's type, and compares the two.
+    fn compare_to_operand(&self, field: &Value) -> Option<Ordering> {
+        match field {
+            Value::String(text) => Some(text.cmp(&self.operand)),
+            Value::Number(number) => compare_numbers(number, &self.operand),
+            _ => (serde_json::from_str::<Value>(&self.operand).ok()? == *field)
+                .then_some(Ordering::Equal),
+        }
+    }
+}
+
+/// Compares integers exactly, since nanosecond times exceed the precision of `f64`.
+fn compare_numbers(number: &Number, operand: &str) -> Option<Ordering> {
+    match (number.as_i128(), operand.parse::<i128>()) {
+        (Some(left), Ok(right)) => Some(left.cmp(&right)),
+        _ => number.as_f64()?.partial_cmp(&operand.parse().ok()?),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn matches_field(condition: &str, payload: &str) -> bool {
+        let filter = EventFilter {
+            fields: vec![condition.parse().unwrap()],
+            ..EventFilter::default()
+        };
+        filter.matches_payload(payload.as_bytes())
+    }
+
+    #[test]
+    fn compares_fields_by_their_type() {
+        let payload = r#"{"motor": {"current": 12.5, "ok": false}, "state": "over=heat", "id": "7",
+            "wheels": [3, 4], "time": 1800000000000000001}"#;
+        for (condition, expected) in [
+            ("motor.current>12", true),
+            ("motor.current > 100", false),
+            ("motor.current<=12.5", true),
+            ("motor.ok=false", true),
+            ("motor.ok!=false", false),
+            ("state=over=heat", true),
+            ("state==\"over=heat\"", true),
+            ("state~heat", true),
+            ("id=7", true),
+            ("wheels.1=4", true),
+            ("wheels.2", false),
+            ("motor", true),
+            ("missing!=1", false),
+            ("time=1800000000000000000", false),
+            ("time>1800000000000000000", true),
+        ] {
+            assert_eq!(matches_field(condition, payload), expected, "{condition}");
+        }
+    }
+
+    #[test]
+    fn reads_escaped_keys_and_byte_order_mark() {
+        assert!(matches_field("état=1", r#"{"\u00e9tat": 1}"#));
+        assert!(matches_field("state=1", "\u{feff}{\"state\": 1}\r\n"));
+        assert!(!matches_field("state=1", "state=1"));
+    }
+
+    #[test]
+    fn rejects_malformed_conditions() {
+        for condition in ["", "=1", "a..b=1", "a!1"] {
+            assert!(condition.parse::<FieldCondition>().is_err(), "{condition}");
+        }
+    }
+}

@@ -1,0 +1,329 @@
+//! A replica's side of a search: skips blocks by their summaries, and decodes the rest.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_causality::{ClockPolicy, Interval, Window, estimate_summary_times, to_signed_time};
+use cbb_format::{
+    DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary,
+};
+use cbb_platform::WorkClass;
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::filter::EventFilter;
+use crate::messages::{QuorumRead, Scope};
+use crate::service::{Service, ServiceError};
+
+/// After this long a replica replies with what it has found and where to continue.
+const SCAN_DURATION: Duration = Duration::from_secs(2);
+const MAX_CONCURRENT_STREAMS: usize = 4;
+
+/// An entry that matches, with an estimate of its time.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) struct Match {
+    pub(crate) time: i64,
+    pub(crate) stream: StreamKey,
+    pub(crate) sequence: u64,
+}
+
+/// The first or last matches in time, as many as a search returns.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct BestMatches {
+    pub(crate) matches: Vec<Match>,
+    pub(crate) limit: usize,
+    pub(crate) is_newest_first: bool,
+}
+
+impl BestMatches {
+    pub(crate) fn add(&mut self, matches: impl IntoIterator<Item = Match>) {
+        self.matches.extend(matches);
+        // Two replicas can estimate slightly different times for one entry.
+        self.matches
+            .sort_unstable_by_key(|found| (found.stream, found.sequence, found.time));
+        self.matches
+            .dedup_by_key(|found| (found.stream, found.sequence));
+        self.matches.sort_unstable();
+        if self.is_newest_first {
+            self.matches.reverse();
+        }
+        self.matches.truncate(self.limit);
+    }
+
+    /// Returns the part of `window` in which a match can still be among the best.
+    fn narrow(&self, window: Window) -> Window {
+        match self
+            .matches
+            .last()
+            .filter(|_| self.matches.len() == self.limit)
+        {
+            Some(last) if self.is_newest_first => Window {
+                from: window.from.max(last.time.min(window.to)),
+                ..window
+            },
+            Some(last) => Window {
+                to: window.to.min(last.time.max(window.from)),
+                ..window
+            },
+            None => window,
+        }
+    }
+}
+
+/// One robot of a [`Scan`].
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ScannedRobot {
+    pub(crate) robot: RobotId,
+    pub(crate) enrolled_at: i64,
+    /// What earlier scans left of each stream. A stream that is not listed is scanned in full.
+    pub(crate) remainders: Vec<(StreamKey, Option<SequenceRange>)>,
+}
+
+/// Asks for the best matches among some robots.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Scan {
+    pub(crate) scope: Scope,
+    pub(crate) filter: EventFilter,
+    /// The best matches so far, which a new one must improve on.
+    pub(crate) best: BestMatches,
+    pub(crate) robots: Vec<ScannedRobot>,
+}
+
+/// The progress in one stream.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct StreamScan {
+    pub(crate) stream: StreamKey,
+    pub(crate) remainder: Option<SequenceRange>,
+    /// Whether no entry between the window's proven bounds is missing.
+    pub(crate) is_unbroken: bool,
+    /// Whether an entry is proven to be after the window.
+    pub(crate) is_sealed_past: bool,
+}
+
+impl QuorumRead for Scan {
+    const METHOD: &'static str = "query.scan";
+    type Reply = (Vec<Match>, Vec<StreamScan>);
+
+    fn list_robots(&self) -> Vec<RobotId> {
+        self.robots.iter().map(|robot| robot.robot).collect()
+    }
+}
+
+/// What the scans of all streams of one request share.
+struct ScanContext {
+    scope: Scope,
+    filter: Arc<EventFilter>,
+    best: Mutex<BestMatches>,
+    deadline: Instant,
+}
+
+impl Service {
+    pub(crate) async fn scan(
+        &self,
+        request: Scan,
+    ) -> Result<(Vec<Match>, Vec<StreamScan>), ServiceError> {
+        let Scan {
+            scope,
+            filter,
+            best,
+            robots,
+        } = request;
+        let context = ScanContext {
+            scope,
+            filter: Arc::new(filter),
+            best: Mutex::new(best),
+            deadline: Instant::now() + SCAN_DURATION,
+        };
+        let mut scans = Vec::new();
+        for robot in &robots {
+            let streams = self.store.list_streams(robot.robot).into_iter();
+            scans.extend(streams.map(|status| self.scan_stream(&context, robot, status)));
+        }
+        let streams = futures::stream::iter(scans)
+            .buffered(MAX_CONCURRENT_STREAMS)
+            .try_collect()
+            .await?;
+        Ok((context.best.into_inner().matches, streams))
+    }
+
+    async fn scan_stream(
+        &self,
+        context: &ScanContext,
+        robot: &ScannedRobot,
+        status: cbb_storage::StreamStatus,
+    ) -> Result<StreamScan, ServiceError> {
+        let (stream, policy) = (
+            status.key,
+            context.scope.get_clock_policy(robot.enrolled_at),
+        );
+        let proven_range = self
+            .find_proven_range(&stream, context.scope.window)
+            .await?;
+        let earlier_remainder = robot.remainders.iter().find(|(key, _)| *key == stream);
+        let mut remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
+        while let Some(sequences) = remainder.filter(|_| Instant::now() < context.deadline) {
+            remainder = self
+                .scan_next_block(context, &stream, sequences, &policy)
+                .await?;
+            tokio::task::consume_budget().await;
+        }
+        let head = status
+            .ranges
+            .iter()
+            .map(|range| range.sequences.last)
+            .max()
+            .unwrap_or(0);
+        let is_held = |needed: SequenceRange| {
+            let ends = [needed.first.saturating_sub(1), needed.last.min(head)];
+            status
+                .ranges
+                .iter()
+                .any(|range| ends.iter().all(|end| range.sequences.contains(*end)))
+        };
+        Ok(StreamScan {
+            stream,
+            remainder,
+            is_unbroken: proven_range.is_none_or(is_held),
+            is_sealed_past: proven_range.is_some_and(|range| range.last <= head),
+        })
+    }
+
+    /// Scans the next block of `sequences` that can match, and returns what is left after it.
+    async fn scan_next_block(
+        &self,
+        context: &ScanContext,
+        stream: &StreamKey,
+        sequences: SequenceRange,
+        policy: &ClockPolicy,
+    ) -> Result<Option<SequenceRange>, ServiceError> {
+        let (window, is_newest_first) = {
+            let best = context.best.lock();
+            (best.narrow(context.scope.window), best.is_newest_first)
+        };
+        let filter = context.filter.clone();
+        let can_match = move |summary: &Summary| {
+            summary.received_at >= window.from && filter.can_match_block(summary)
+        };
+        let block = if is_newest_first {
+            self.store
+                .find_last_block(stream, sequences, can_match)
+                .await?
+        } else {
+            self.store
+                .find_first_block(stream, sequences, can_match)
+                .await?
+        };
+        let Some(block) = block else {
+            return Ok(None);
+        };
+        let SequenceRange { first, last } = block.range.sequences;
+        let [first_time, last_time] = self.estimate_block_times(stream, &block, policy).await?;
+        if if is_newest_first {
+            last_time.is_before(window)
+        } else {
+            first_time.is_after(window)
+        } {
+            return Ok(None);
+        }
+        let span = Interval::new(first_time.earliest, last_time.latest);
+        if span.overlaps(window) {
+            let records = self
+                .store
+                .read_records(stream, block.range.sequences, usize::MAX)
+                .await?
+                .records;
+            let (filter, policy, window) = (context.filter.clone(), *policy, context.scope.window);
+            let estimate_time = move |boot: u32, monotonic_time: u64| {
+                let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
+                let carried = policy.carry(last_time, from, to).intersect(span);
+                if boot == block.last.boot && !carried.is_empty() {
+                    carried
+                } else {
+                    span
+                }
+            };
+            let find = move || find_matches(records, &filter, window, estimate_time);
+            let matches = self.platform.run_blocking(WorkClass::Query, find).await?;
+            if !matches.is_empty() {
+                context.best.lock().add(matches);
+            }
+        }
+        let rest = if is_newest_first {
+            first.checked_sub(1).map(|end| SequenceRange::new(0, end))
+        } else {
+            Some(SequenceRange::new(last + 1, u64::MAX))
+        };
+        Ok(rest.and_then(|rest| rest.intersect(&sequences)))
+    }
+
+    /// Returns the bounds of the first and the last entry of `block`, from the anchors around it.
+    async fn estimate_block_times(
+        &self,
+        stream: &StreamKey,
+        block: &Summary,
+        policy: &ClockPolicy,
+    ) -> Result<[Interval; 2], ServiceError> {
+        let SequenceRange { first, last } = block.range.sequences;
+        let (mut before, mut after) = (None, None);
+        if block.anchors.is_empty() || block.first.boot != block.last.boot {
+            before = self
+                .store
+                .find_last_anchor_block(stream, SequenceRange::new(0, first))
+                .await?;
+            before.take_if(|before| before.range.sequences.last >= first);
+            after = self
+                .store
+                .find_first_anchor_block(stream, SequenceRange::new(last + 1, u64::MAX), i64::MIN)
+                .await?;
+            after.take_if(|after| after.range.sequences.first <= last);
+        }
+        let times = estimate_summary_times(before.iter().chain([block]).chain(&after), policy);
+        Ok(times[usize::from(before.is_some())])
+    }
+}
+
+fn find_matches(
+    records: Vec<StoredRecord>,
+    filter: &EventFilter,
+    window: Window,
+    estimate_time: impl Fn(u32, u64) -> Interval,
+) -> Result<Vec<Match>, ServiceError> {
+    let (mut matches, mut decoded) = (Vec::new(), DecodedSegment::default());
+    for record in records
+        .into_iter()
+        .filter(|record| filter.can_match_block(record.get_summary()))
+    {
+        let (stream, segment) = (record.get_summary().stream, Segment::parse(record.segment)?);
+        if filter.needs_payload() {
+            decoded.decode_unverified(&segment)?
+        } else {
+            decoded.decode_headers(&segment)?
+        }
+        for entry in decoded.iter_entries() {
+            let header = &entry.header;
+            let interval = estimate_time(header.boot, header.monotonic_time);
+            if interval.overlaps(window)
+                && filter.matches_header(
+                    entry.event_type,
+                    entry.zone,
+                    header.pose,
+                    header.flags.urgent,
+                )
+                && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default())
+            {
+                let time = interval
+                    .earliest
+                    .max(window.from)
+                    .midpoint(interval.latest.min(window.to));
+                matches.push(Match {
+                    time,
+                    stream,
+                    sequence: header.sequence,
+                });
+            }
+        }
+    }
+    Ok(matches)
+}
