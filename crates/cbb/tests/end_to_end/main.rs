@@ -4,6 +4,7 @@ mod agent;
 mod cluster;
 mod harness;
 mod ingest;
+mod operations;
 mod recordings;
 mod robot_faults;
 mod robot_session;
