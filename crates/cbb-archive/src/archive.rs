@@ -1,0 +1,370 @@
+//! The archive's handle and its schedule.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cbb_format::{FormatError, RobotId, StoredRecord, Timestamp};
+use cbb_platform::{Platform, TaskGroup};
+use cbb_storage::cold::{ColdError, ColdTier, ObjectName};
+use cbb_storage::{DamageReport, ScrubProgress, Store, StoreError};
+use futures::{StreamExt, stream};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use crate::objects::Objects;
+use crate::writer::Pass;
+use crate::{ArchiveError, Backend, BlockCodec, Cluster, ExpiryCounts, ShardView};
+
+/// One shard encodes while the other uploads.
+const MAX_CONCURRENT_SHARDS: usize = 2;
+/// The catalogue is read this many times per `interval`, and a failed pass is repeated as often.
+const TICKS_PER_INTERVAL: u32 = 6;
+
+/// When and how records move to the cold tier.
+#[derive(Debug, Clone)]
+pub struct ArchiveOptions {
+    /// How long after its receipt a record stays hot. With `None`, only retention moves records.
+    pub hot_period: Option<Duration>,
+    /// The time between two passes. Each pass adds one index entry per robot to every replica.
+    pub interval: Duration,
+    /// The time between two applications of the retention rules.
+    pub retention_interval: Duration,
+    /// The size at which an object is uploaded. Two are in memory at a time.
+    pub object_bytes: usize,
+    /// The zstd level; `journal/archive-encoding.md` has what higher ones gain and cost.
+    pub compression_level: i32,
+}
+
+impl Default for ArchiveOptions {
+    fn default() -> Self {
+        Self {
+            hot_period: Some(Duration::from_secs(3600)),
+            interval: Duration::from_secs(3600),
+            retention_interval: Duration::from_secs(24 * 3600),
+            object_bytes: 96 << 20,
+            compression_level: BlockCodec::new(0).level,
+        }
+    }
+}
+
+/// What a pass has committed.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PassReport {
+    pub written_objects: u64,
+    pub written_bytes: u64,
+    pub written_entries: u64,
+    pub deleted_objects: u64,
+    pub expiry: ExpiryCounts,
+}
+
+impl std::ops::AddAssign for PassReport {
+    fn add_assign(&mut self, other: Self) {
+        self.written_objects += other.written_objects;
+        self.written_bytes += other.written_bytes;
+        self.written_entries += other.written_entries;
+        self.deleted_objects += other.deleted_objects;
+        self.expiry += other.expiry;
+    }
+}
+
+/// Counters since the node started.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ArchiveStats {
+    pub totals: PassReport,
+    pub read_requests: u64,
+    pub read_bytes: u64,
+    /// Scheduled passes and imports that failed.
+    pub failure_count: u64,
+    /// The error of the latest scheduled work, unless it succeeded.
+    pub last_error: Option<String>,
+}
+
+pub(crate) struct Context {
+    pub platform: Platform,
+    pub store: Store,
+    pub cluster: Arc<dyn Cluster>,
+    pub objects: Objects,
+    pub is_shared: bool,
+    pub options: ArchiveOptions,
+    pub codec: BlockCodec,
+    pub import_lock: tokio::sync::Mutex<()>,
+    pass_lock: tokio::sync::Mutex<()>,
+    stats: Mutex<ArchiveStats>,
+}
+
+#[async_trait]
+impl ColdTier for Context {
+    fn is_shared(&self) -> bool {
+        self.is_shared
+    }
+
+    async fn read_bytes(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError> {
+        let bytes = self.objects.read_range(object, range).await?;
+        let mut stats = self.stats.lock();
+        stats.read_requests += 1;
+        stats.read_bytes += bytes.len() as u64;
+        Ok(bytes)
+    }
+
+    fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError> {
+        self.codec.decode_block(bytes)
+    }
+
+    fn report_damage(&self, report: DamageReport) {
+        self.cluster.report_damage(report);
+    }
+
+    async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError> {
+        Ok(self.import_entries(restarted_robots).await?)
+    }
+}
+
+impl Context {
+    /// Returns the shards whose objects this node writes.
+    pub fn list_written_shards(&self) -> Vec<ShardView> {
+        let mut shards = self.cluster.list_shards();
+        shards.retain(|shard| shard.is_steward || !self.is_shared);
+        shards
+    }
+
+    /// Runs `pass` over every shard, also if one fails, and imports the result.
+    async fn run_pass(
+        &self,
+        pass: Pass,
+        report_progress: impl Fn(&PassReport) + Sync,
+    ) -> Result<PassReport, ArchiveError> {
+        let _pass_lock = self.pass_lock.lock().await;
+        self.store.flush().await?;
+        self.import_entries(&[]).await?;
+        let (shards, total) = (
+            self.list_written_shards(),
+            Mutex::new(PassReport::default()),
+        );
+        let add_progress = |report: PassReport| {
+            if !pass.is_dry_run {
+                self.stats.lock().totals += report;
+            }
+            let mut total = total.lock();
+            *total += report;
+            report_progress(&total);
+        };
+        let writes: Vec<_> = shards
+            .iter()
+            .map(|shard| self.write_shard(shard, &pass, &add_progress))
+            .collect();
+        let results: Vec<_> = stream::iter(writes)
+            .buffer_unordered(MAX_CONCURRENT_SHARDS)
+            .collect()
+            .await;
+        self.import_entries(&[]).await?;
+        results.into_iter().collect::<Result<(), _>>()?;
+        if pass.retention.is_some() && !pass.is_dry_run {
+            let deleted_objects = self.collect_garbage(&shards).await?;
+            add_progress(PassReport {
+                deleted_objects,
+                ..PassReport::default()
+            });
+        }
+        Ok(*total.lock())
+    }
+
+    async fn collect_garbage(&self, shards: &[ShardView]) -> Result<u64, ArchiveError> {
+        if !self.is_shared {
+            return self.collect_private_garbage().await;
+        }
+        let mut deleted_count = 0;
+        for relatives in shards
+            .iter()
+            .map(|shard| &shard.relatives)
+            .collect::<BTreeSet<_>>()
+        {
+            deleted_count += self.collect_shared_garbage(relatives).await?;
+        }
+        Ok(deleted_count)
+    }
+
+    async fn apply_retention(
+        &self,
+        is_dry_run: bool,
+        report_progress: impl Fn(&PassReport) + Sync,
+    ) -> Result<PassReport, ArchiveError> {
+        let Some(plan) = self
+            .cluster
+            .plan_retention()
+            .await
+            .map_err(ArchiveError::Retention)?
+        else {
+            return Ok(PassReport::default());
+        };
+        let pass = Pass {
+            received_before: plan.get_latest_cutoff(),
+            retention: Some(Arc::new(plan)),
+            is_dry_run,
+            defers_remainder: false,
+        };
+        self.run_pass(pass, report_progress).await
+    }
+
+    /// Does the scheduled work that is due, and moves the deadline of each part that succeeds.
+    async fn run_due_work(&self, deadlines: &mut [Instant; 2]) -> Result<(), ArchiveError> {
+        let (now, [archiving, retention]) = (Instant::now(), deadlines);
+        if let Some(hot_period) = self.options.hot_period.filter(|_| now >= *archiving) {
+            let hot_period = Timestamp::try_from(hot_period.as_nanos()).unwrap_or(Timestamp::MAX);
+            let pass = Pass {
+                received_before: self
+                    .platform
+                    .clock
+                    .get_wall_time()
+                    .saturating_sub(hot_period),
+                retention: None,
+                is_dry_run: false,
+                defers_remainder: true,
+            };
+            self.run_pass(pass, |_| ()).await?;
+            *archiving = now + self.options.interval;
+        } else if self.is_shared {
+            self.import_entries(&[]).await?;
+        }
+        if now >= *retention {
+            self.apply_retention(false, |_| ()).await?;
+            // A hand-off or a damaged extent leaves private objects without a reference.
+            if self.get_position().is_shared == Some(false) {
+                let _pass_lock = self.pass_lock.lock().await;
+                self.import_entries(&[]).await?;
+                self.collect_private_garbage().await?;
+            }
+            *retention = now + self.options.retention_interval;
+        }
+        Ok(())
+    }
+}
+
+async fn run_schedule(context: Arc<Context>) {
+    let mut deadlines = [Instant::now(); 2];
+    loop {
+        tokio::time::sleep(context.options.interval / TICKS_PER_INTERVAL).await;
+        let error = context.run_due_work(&mut deadlines).await.err();
+        let mut stats = context.stats.lock();
+        if let Some(error) = &error {
+            tracing::warn!(%error, "archiving failed; the records stay on the replicas");
+            stats.failure_count += 1;
+        }
+        stats.last_error = error.map(|error| error.to_string());
+    }
+}
+
+/// A node's cold tier. Clones share it.
+#[derive(Clone)]
+pub struct Archive {
+    context: Arc<Context>,
+    tasks: Arc<TaskGroup>,
+}
+
+impl Archive {
+    /// Attaches the cold tier to `store` and starts its schedule. `digest_secret` keys the token digests.
+    pub fn start(
+        platform: Platform,
+        store: Store,
+        cluster: Arc<dyn Cluster>,
+        backend: Backend,
+        digest_secret: u64,
+        options: ArchiveOptions,
+    ) -> Result<Self, ArchiveError> {
+        let context = Arc::new(Context {
+            platform,
+            store,
+            cluster,
+            objects: Objects(backend.store),
+            is_shared: backend.is_shared,
+            codec: BlockCodec {
+                level: options.compression_level,
+                ..BlockCodec::new(digest_secret)
+            },
+            options,
+            import_lock: Default::default(),
+            pass_lock: Default::default(),
+            stats: Mutex::default(),
+        });
+        if let Some(was_shared) = context
+            .get_position()
+            .is_shared
+            .filter(|it| *it != context.is_shared)
+        {
+            return Err(ArchiveError::Config(match was_shared {
+                true => "this node's history is in an archive, and none is configured".into(),
+                false => "this node has compacted its history on its own disk; to use an archive, empty the \
+                          data directory of one node at a time and let its peers refill it".into(),
+            }));
+        }
+        let tier: Weak<Context> = Arc::downgrade(&context);
+        context.store.attach_cold_tier(tier);
+        let tasks = Arc::new(TaskGroup::default());
+        tasks.spawn(run_schedule(context.clone()));
+        Ok(Self { context, tasks })
+    }
+
+    /// Stops the schedule. An interrupted pass loses nothing.
+    pub fn shutdown(&self) {
+        self.tasks.stop();
+    }
+
+    /// Whether all nodes use the same objects.
+    pub fn is_shared(&self) -> bool {
+        self.context.is_shared
+    }
+
+    /// Moves the records that were received before `received_before` to the cold tier now.
+    pub async fn archive_records(
+        &self,
+        received_before: Timestamp,
+        report_progress: impl Fn(&PassReport) + Sync,
+    ) -> Result<PassReport, ArchiveError> {
+        let pass = Pass {
+            received_before,
+            retention: None,
+            is_dry_run: false,
+            defers_remainder: false,
+        };
+        self.context.run_pass(pass, report_progress).await
+    }
+
+    /// Applies the retention rules now, or with `is_dry_run` only counts what they would delete.
+    pub async fn apply_retention(
+        &self,
+        is_dry_run: bool,
+        report_progress: impl Fn(&PassReport) + Sync,
+    ) -> Result<PassReport, ArchiveError> {
+        self.context
+            .apply_retention(is_dry_run, report_progress)
+            .await
+    }
+
+    /// Imports what other nodes have committed, and frees the local copies at once.
+    pub async fn release_copies(&self) -> Result<(), ArchiveError> {
+        self.context.import_entries(&[]).await?;
+        Ok(self.context.store.collect_garbage().await?)
+    }
+
+    /// Verifies this node's files, and the extents and catalogues of the shards that it writes.
+    pub async fn scrub(
+        &self,
+        mut report_progress: impl FnMut(&ScrubProgress) + Send,
+    ) -> Result<ScrubProgress, ArchiveError> {
+        let mut progress = self.context.store.scrub(&mut report_progress).await?;
+        let _pass_lock = self.context.pass_lock.lock().await;
+        self.context
+            .scrub_extents(&mut progress, report_progress)
+            .await?;
+        Ok(progress)
+    }
+
+    /// Returns the counters.
+    pub fn get_stats(&self) -> ArchiveStats {
+        self.context.stats.lock().clone()
+    }
+}

@@ -1,0 +1,48 @@
+//! What the archive needs to know of the cluster.
+
+use async_trait::async_trait;
+use cbb_format::{Hash, RobotId, ShardId};
+use cbb_storage::DamageReport;
+
+use crate::{ExpiryCounts, RetentionPlan};
+
+/// A shard of which this node is a replica.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct ShardView {
+    pub id: ShardId,
+    /// In ascending order.
+    pub robots: Vec<RobotId>,
+    /// The shards that it was split from, whose catalogues have the earlier history of its robots.
+    pub ancestors: Vec<ShardId>,
+    /// Every shard with the same first ancestor, this one included. They can share objects.
+    pub relatives: Vec<ShardId>,
+    /// Whether this node writes the shard's objects. Two nodes may believe that at the same time.
+    pub is_steward: bool,
+}
+
+/// A catalogue entry that deletes data.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ExpiryBatch {
+    pub shard: ShardId,
+    /// [`RetentionPlan::policy_version`] of the plan that was applied.
+    pub policy_version: u64,
+    pub counts: ExpiryCounts,
+    /// The SHA-256 of the catalogue entry, which names every rewritten range.
+    pub catalog_digest: Hash,
+}
+
+/// The node's view of the control plane.
+#[async_trait]
+pub trait Cluster: Send + Sync {
+    /// Returns the shards of which this node is a replica.
+    fn list_shards(&self) -> Vec<ShardView>;
+
+    /// Returns the confirmed rules and what the holds protect, or nothing if there is no rule.
+    async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String>;
+
+    /// Logs `batch` before it takes effect. It must fail if a rule or hold has changed since the plan.
+    async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String>;
+
+    /// Reports damage in the shared archive.
+    fn report_damage(&self, report: DamageReport);
+}

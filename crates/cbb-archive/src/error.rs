@@ -1,0 +1,34 @@
+//! Why a pass over the archive failed.
+
+use cbb_storage::StoreError;
+
+/// A failure that lost nothing. The next pass repeats the work.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ArchiveError {
+    #[error("invalid archive configuration: {0}")]
+    Config(String),
+    #[error("cannot {operation} {path} in the archive: {reason}")]
+    Request {
+        operation: &'static str,
+        path: String,
+        reason: String,
+    },
+    #[error("{path} in the archive is damaged: {reason}")]
+    Damaged { path: String, reason: String },
+    /// The holds or the rules could not be confirmed, or changed during the pass.
+    #[error("retention was not applied: {0}")]
+    Retention(String),
+    #[error(transparent)]
+    Store(#[from] StoreError),
+}
+
+impl From<ArchiveError> for StoreError {
+    fn from(error: ArchiveError) -> Self {
+        match error {
+            ArchiveError::Store(error) => error,
+            other => Self::Archive {
+                reason: other.to_string(),
+            },
+        }
+    }
+}

@@ -1,0 +1,63 @@
+//! Deletes the objects that nothing refers to any more.
+
+use std::collections::BTreeSet;
+
+use cbb_format::ShardId;
+use futures::StreamExt;
+
+use crate::ArchiveError;
+use crate::archive::Context;
+use crate::catalog::get_extent_id;
+use crate::objects::{OBJECTS_PREFIX, get_shard_prefix, parse_object_id};
+
+impl Context {
+    /// Deletes the objects below `prefix` whose ids satisfy `is_garbage`, and returns their number.
+    async fn delete_objects(
+        &self,
+        prefix: &str,
+        is_garbage: impl Fn(u64) -> bool,
+    ) -> Result<u64, ArchiveError> {
+        let mut paths = self.objects.list(prefix, "").await?;
+        paths.retain(|path| parse_object_id(path).is_some_and(&is_garbage));
+        for path in &paths {
+            self.objects.delete(path).await?;
+        }
+        Ok(paths.len() as u64)
+    }
+
+    /// Deletes the objects of `relatives` of which their catalogues declare every extent replaced.
+    /// An object that no entry names is kept, because its entry may be the thing that is lost.
+    pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
+        let (mut extents, mut replaced) = (Vec::new(), BTreeSet::new());
+        for &shard in relatives {
+            let mut entries = self.read_entries(shard, self.list_entries(shard, 0).await?);
+            while let Some((_, entry)) = entries.next().await {
+                let entry = self.skip_damage(entry)?;
+                extents.extend(entry.extents.iter().map(get_extent_id));
+                replaced.extend(entry.replaced);
+            }
+        }
+        let named: BTreeSet<u64> = extents.iter().map(|extent| extent.0).collect();
+        extents.retain(|extent| !replaced.contains(extent));
+        let needed: BTreeSet<u64> = extents.iter().map(|extent| extent.0).collect();
+        let mut deleted_count = 0;
+        for &shard in relatives {
+            let is_garbage = |id| named.contains(&id) && !needed.contains(&id);
+            deleted_count += self
+                .delete_objects(&get_shard_prefix(shard), is_garbage)
+                .await?;
+        }
+        Ok(deleted_count)
+    }
+
+    /// Deletes the private objects that the store's index does not refer to.
+    pub async fn collect_private_garbage(&self) -> Result<u64, ArchiveError> {
+        let mut needed = BTreeSet::new();
+        for status in self.store.list_changed_streams(0).1 {
+            let extents = self.store.list_extents(&status.key).await?;
+            needed.extend(extents.iter().map(|(_, extent)| get_extent_id(extent).0));
+        }
+        self.delete_objects(OBJECTS_PREFIX, |id| !needed.contains(&id))
+            .await
+    }
+}

@@ -1,0 +1,25 @@
+//! The cold tier of a node: old records, recompressed into large objects.
+//!
+//! A shard's steward encodes its old records, uploads them, reads them back, and then names them in
+//! a catalogue entry. Every replica imports the catalogue into its [`cbb_storage::Store`], which
+//! makes the local copies garbage. Retention rewrites extents in the same way. Without a shared
+//! archive, each node does all of this for itself on its own disk. `docs/archive.md` has the details.
+
+mod archive;
+mod backend;
+mod catalog;
+mod cluster;
+mod codec;
+mod error;
+mod garbage;
+mod objects;
+mod retention;
+mod scrub;
+mod writer;
+
+pub use archive::{Archive, ArchiveOptions, ArchiveStats, PassReport};
+pub use backend::{Backend, S3Options, ServerSideEncryption};
+pub use cluster::{Cluster, ExpiryBatch, ShardView};
+pub use codec::BlockCodec;
+pub use error::ArchiveError;
+pub use retention::{ExpiryCounts, RetentionPlan};

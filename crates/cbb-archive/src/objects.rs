@@ -1,0 +1,196 @@
+//! Requests to the object store.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_format::ShardId;
+use cbb_storage::cold::{ColdError, ObjectName};
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::path::Path;
+use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
+
+use crate::ArchiveError;
+
+/// A query's read is sent a second time after this delay, and the first reply wins.
+const HEDGE_DELAY: Duration = Duration::from_secs(1);
+/// Below the timeout of a query's call to a replica, so that the cause reaches the query.
+const READ_TIMEOUT: Duration = Duration::from_secs(8);
+const READ_BACK_BYTES: usize = 8 << 20;
+const MAX_CONCURRENT_READ_BACKS: usize = 4;
+
+/// The prefix of all objects with records.
+pub(crate) const OBJECTS_PREFIX: &str = "objects";
+
+pub(crate) fn get_shard_prefix(shard: ShardId) -> String {
+    format!("{OBJECTS_PREFIX}/{shard}")
+}
+
+/// Returns the id that ends the path of an object with records.
+pub(crate) fn parse_object_id(path: &str) -> Option<u64> {
+    u64::from_str_radix(path.rsplit_once('/')?.1, 16).ok()
+}
+
+fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -> ArchiveError {
+    ArchiveError::Request {
+        operation,
+        path: path.to_owned(),
+        reason: error.to_string(),
+    }
+}
+
+/// The object store. Every path is written once and never changed.
+#[derive(Clone)]
+pub(crate) struct Objects(pub Arc<dyn ObjectStore>);
+
+impl Objects {
+    async fn get(&self, object: &ObjectName, options: GetOptions) -> Result<(u64, Bytes), Error> {
+        let (is_head, version) = (options.head, object.version.clone());
+        let path = Path::from(object.path.as_str());
+        let result = self
+            .0
+            .get_opts(&path, GetOptions { version, ..options })
+            .await?;
+        let length = result.meta.size;
+        Ok((
+            length,
+            if is_head {
+                Bytes::new()
+            } else {
+                result.bytes().await?
+            },
+        ))
+    }
+
+    async fn get_range(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, Error> {
+        let options = GetOptions::new().with_range(Some(range));
+        Ok(self.get(object, options).await?.1)
+    }
+
+    /// Returns the length of `object`, or nothing if it does not exist.
+    pub async fn get_length(&self, object: &ObjectName) -> Result<Option<u64>, ArchiveError> {
+        match self.get(object, GetOptions::new().with_head(true)).await {
+            Ok((length, _)) => Ok(Some(length)),
+            Err(Error::NotFound { .. }) => Ok(None),
+            Err(error) => Err(describe_failure("find", &object.path, error)),
+        }
+    }
+
+    /// Uploads `bytes` in one request, which either creates the whole object or nothing, and
+    /// returns only after it has read back the same bytes.
+    pub async fn write_verified(
+        &self,
+        path: String,
+        bytes: Bytes,
+    ) -> Result<ObjectName, ArchiveError> {
+        let result = (self
+            .0
+            .put(&Path::from(path.as_str()), bytes.clone().into())
+            .await)
+            .map_err(|error| describe_failure("upload", &path, error))?;
+        let object = ObjectName {
+            path,
+            version: result.version,
+        };
+        let compare = |start: usize| {
+            let (object, expected) = (
+                &object,
+                bytes.slice(start..bytes.len().min(start + READ_BACK_BYTES)),
+            );
+            async move {
+                match self
+                    .get_range(object, start as u64..(start + expected.len()) as u64)
+                    .await
+                {
+                    Ok(actual) if actual == expected => Ok(()),
+                    Ok(_) => Err(format!(
+                        "the bytes from offset={start} differ from the upload"
+                    )),
+                    Err(error) => Err(error.to_string()),
+                }
+            }
+        };
+        let starts = stream::iter((0..bytes.len()).step_by(READ_BACK_BYTES));
+        match starts
+            .map(compare)
+            .buffered(MAX_CONCURRENT_READ_BACKS)
+            .try_collect()
+            .await
+        {
+            Ok(()) => Ok(object),
+            Err(reason) => Err(describe_failure("read back", &object.path, reason)),
+        }
+    }
+
+    /// Reads exactly `range`, for a caller that waits.
+    pub async fn read_range(
+        &self,
+        object: &ObjectName,
+        range: Range<u64>,
+    ) -> Result<Bytes, ColdError> {
+        let describe = |reason: String| describe_failure("read", &object.path, reason).to_string();
+        let read_twice = async {
+            let hedge = async {
+                tokio::time::sleep(HEDGE_DELAY).await;
+                self.get_range(object, range.clone()).await
+            };
+            let result = tokio::select! {
+                biased;
+                result = self.get_range(object, range.clone()) => result,
+                result = hedge => result,
+            };
+            let reason = match result {
+                Ok(bytes) if bytes.len() as u64 == range.end - range.start => return Ok(bytes),
+                Ok(bytes) => format!("the reply has {} bytes for {range:?}", bytes.len()),
+                Err(error) => error.to_string(),
+            };
+            // Stores refuse a range past the end with an error that the library does not classify.
+            Err(match self.get_length(object).await {
+                Ok(None) => ColdError::Damaged("the object is missing".into()),
+                Ok(Some(length)) if length < range.end => {
+                    ColdError::Damaged(format!("the object is truncated to {length} bytes"))
+                }
+                _ => ColdError::Unavailable(describe(reason)),
+            })
+        };
+        (tokio::time::timeout(READ_TIMEOUT, read_twice).await).unwrap_or_else(|_| {
+            Err(ColdError::Unavailable(describe(format!(
+                "no reply in {READ_TIMEOUT:?}"
+            ))))
+        })
+    }
+
+    /// Reads the current version of a whole object.
+    pub async fn read(&self, path: &str) -> Result<Bytes, ArchiveError> {
+        let object = ObjectName {
+            path: path.to_owned(),
+            version: None,
+        };
+        match self.get(&object, GetOptions::new()).await {
+            Ok((_, bytes)) => Ok(bytes),
+            Err(error) => Err(describe_failure("read", path, error)),
+        }
+    }
+
+    /// Returns the paths below `prefix` that sort after `prefix/start`, from all pages, in order.
+    pub async fn list(&self, prefix: &str, start: &str) -> Result<Vec<String>, ArchiveError> {
+        let (prefix_path, offset) = (Path::from(prefix), Path::from(format!("{prefix}/{start}")));
+        let listing = self.0.list_with_offset(Some(&prefix_path), &offset);
+        let mut paths: Vec<String> = (listing
+            .map_ok(|object| object.location.into())
+            .try_collect()
+            .await)
+            .map_err(|error| describe_failure("list", prefix, error))?;
+        paths.sort_unstable();
+        Ok(paths)
+    }
+
+    /// Deletes an object. A versioned bucket keeps it until its lifecycle rule removes the version.
+    pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
+        match self.0.delete(&Path::from(path)).await {
+            Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
+            Err(error) => Err(describe_failure("delete", path, error)),
+        }
+    }
+}
