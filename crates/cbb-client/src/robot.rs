@@ -312,7 +312,9 @@ impl Robot {
         Ok(self.count_unsaved_entries() == 0)
     }
 
-    async fn wait_for_anchor(&self) {
+    /// Waits until a new time anchor is recorded. Gives up if the cluster saves everything else and
+    /// issues no time.
+    pub async fn wait_for_anchor(&self) {
         let shared = &self.shared;
         shared.uplink.lock().anchor_needed_after = Some(shared.platform.clock.get_monotonic_time());
         self.reconnect_now();

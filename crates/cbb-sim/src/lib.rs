@@ -3,6 +3,7 @@
 
 mod audit;
 mod bench;
+mod demo;
 mod error;
 mod latency;
 mod measurements;
@@ -19,6 +20,7 @@ mod world;
 
 pub use bench::node_faults::create_faulty_platform;
 pub use bench::{BenchOptions, run_bench};
+pub use demo::{Incident, Warehouse};
 pub use error::SimError;
 pub use partition::Partition;
 pub use plan::Plan;

@@ -16,6 +16,7 @@ use super::nodes::{LocalNodes, list_files};
 use crate::SimError;
 use crate::audit::violation::{AuditResult, Check};
 use crate::random::{Stream, create_rng};
+use crate::run::resources::DeferredWork;
 use crate::scenario::servers::{ServerFault, ServerFaultKind as Kind};
 use crate::scenario::timeline::CutMode;
 use crate::scenario::{ScenarioError, seconds_to_ns};
@@ -88,11 +89,20 @@ pub async fn run_server_faults(
     {
         let now_ns = world.get_run_time_ns();
         runner.heal_faults(now_ns).await?;
-        while let Some((_, fault)) = schedule.pop_if(|(time_ns, _)| *time_ns <= now_ns) {
-            runner.start_fault(fault, now_ns).await?;
+        while let Some(&(_, fault)) = schedule.last().filter(|(time_ns, _)| *time_ns <= now_ns)
+            && (fault.overlap || runner.is_cluster_healthy().await)
+        {
+            schedule.pop();
+            runner.start_fault(fault, world.get_run_time_ns()).await?;
         }
         runner.write_injected_faults()?;
         runner.check_processes()?;
+    }
+    if !schedule.is_empty() {
+        eprintln!(
+            "{} server faults did not start before the load ended",
+            schedule.len()
+        );
     }
     runner.heal_faults(i64::MAX).await?;
     runner.write_injected_faults()?;
@@ -263,6 +273,13 @@ impl<'a> FaultRunner<'a> {
             }
         }
         Ok(())
+    }
+
+    /// Returns whether no fault is in force and every node has caught up.
+    async fn is_cluster_healthy(&self) -> bool {
+        self.active_faults.is_empty()
+            && DeferredWork::new(&self.nodes.meter.fetch_statuses(false).await).unready_node_count
+                <= self.departed_nodes.len()
     }
 
     fn is_stopped(&self, node_index: usize) -> bool {

@@ -231,7 +231,11 @@ fn select_members(
             .map(|name| plan.get_group(name))
             .collect::<Result<Vec<_>, _>>()
     };
-    let (within, except) = (get_groups(&group.within)?, get_groups(&group.except)?);
+    let (within, mut except) = (get_groups(&group.within)?, get_groups(&group.except)?);
+    let exclusive_groups = plan.scenario.groups[..group_index]
+        .iter()
+        .filter(|earlier| earlier.exclusive && group.exclusive);
+    except.extend(exclusive_groups.map(|earlier| plan.groups[&earlier.name].as_slice()));
     let is_in_any = |groups: &[&[usize]], index: &usize| {
         groups
             .iter()

@@ -126,6 +126,9 @@ pub struct GroupSpec {
     /// No members of these classes or earlier groups.
     #[serde(default)]
     pub except: Vec<String>,
+    /// No members of earlier exclusive groups.
+    #[serde(default)]
+    pub exclusive: bool,
     /// A random subset of this size before scaling; at least 1 after scaling.
     pub count: Option<usize>,
     /// A random subset of this share.

@@ -47,6 +47,9 @@ pub struct ServerFault {
     pub holding: Option<String>,
     /// Time until the node is restarted or healed; at the end of the load if absent.
     pub duration_s: Option<f64>,
+    /// Whether the fault starts on time even if another is in force or a node has not caught up.
+    #[serde(default)]
+    pub overlap: bool,
     /// The size of a `slow_disk` or `wrong_clock` fault.
     pub amount_ms: Option<f64>,
 }

@@ -8,6 +8,7 @@ mod bootstrap;
 mod bridge;
 mod cluster;
 mod completions;
+mod demo;
 mod discover;
 mod explain;
 mod export;
@@ -33,6 +34,7 @@ use crate::logging::initialize_logging;
 /// The subcommands, in the order of `--help`. Each is described by its `Arguments`.
 #[derive(clap::Subcommand)]
 pub enum Command {
+    Demo(demo::Arguments),
     Cluster(cluster::Arguments),
     Status(status::Arguments),
     Site(site::Arguments),
@@ -107,6 +109,7 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Login(arguments) => login::run(arguments, context).await,
         Command::Audit(arguments) => audit::run(arguments, context).await,
         Command::Discover(arguments) => discover::run(arguments, context).await,
+        Command::Demo(arguments) => demo::run(arguments, context).await,
         Command::Sim(arguments) => sim::run(arguments, context).await,
         Command::Bench(arguments) => bench::run(arguments, context).await,
         Command::Completions(arguments) => completions::run(arguments, context).await,
