@@ -18,5 +18,6 @@ mod status;
 
 pub use cluster::{ClusterOptions, Lifetime, LocalCluster};
 pub use error::ClusterError;
+pub use ports::reserve_addresses;
 pub use process::format_node_name;
 pub use status::{LocalClusterStatus, LocalNodeStatus};

@@ -16,7 +16,7 @@ const BLOCK_SIZE: u16 = 3;
 const MAX_ATTEMPTS: usize = 1000;
 
 /// Reserves three consecutive free ports for the node in `node_directory`, an absolute path.
-pub(crate) fn reserve_addresses(node_directory: &Path) -> Result<[SocketAddr; 3], ClusterError> {
+pub fn reserve_addresses(node_directory: &Path) -> Result<[SocketAddr; 3], ClusterError> {
     let user_id = rustix::process::getuid().as_raw();
     let reservations = std::env::temp_dir().join(format!("cbb-ports-{user_id}"));
     let mut builder = std::fs::DirBuilder::new();

@@ -199,9 +199,8 @@ fn add_cluster_metrics(metrics: &mut Snapshot, status: &ClusterStatus) {
     metrics.add_family("cbb_cluster_offline_robots", "Robots without a connection.", "site", read_sites(|site| site.offline_robot_count as f64));
     metrics.add_family("cbb_cluster_backlog_bytes", "What connected robots have yet to upload.", "site", read_sites(|site| site.backlog_bytes as f64));
     metrics.add_family("cbb_cluster_findings", "Recorded findings.", "kind", status.findings.iter().map(|(kind, count)| (&**kind, Value::Gauge(*count as f64))));
-    if let Some(age) = status.checkpoint_age_seconds {
-        metrics.add_gauge("cbb_cluster_checkpoint_age_seconds", "The age of the latest checkpoint.", age);
-    }
+    let checkpoint_age = status.checkpoint_age_seconds.unwrap_or(f64::INFINITY);
+    metrics.add_gauge("cbb_cluster_checkpoint_age_seconds", "The age of the latest checkpoint; infinite before the first.", checkpoint_age);
 }
 
 /// Reads every metric. Only the leader reports those of the whole cluster.

@@ -3,16 +3,22 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
+use std::time::Duration;
 
 use cbb_api::audit::{AuditEntryInfo, AuditList};
 use cbb_api::window::format_time;
+use cbb_control::ControlError;
 use cbb_format::{Hash, NodeId};
 use cbb_platform::WorkClass;
 use cbb_registry::{AuditHead, ControlState};
 use futures::future::join_all;
+use tokio::time::{Instant, sleep};
 
 use super::chain::{Act, Entry};
 use super::copies::{CALL_TIMEOUT, Copies, ListUncommittedHeads};
+
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// Selects entries of the audit log.
 #[derive(Clone, Debug)]
@@ -81,6 +87,17 @@ fn describe_entry(state: &ControlState, chain: Hash, entry: Entry, hash: Hash) -
     }
 }
 
+/// Brings the control state up to date, retrying for `timeout` while a leader is elected.
+async fn confirm_version(copies: &Copies, timeout: Duration) -> Result<u64, ControlError> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match copies.control.confirm_version().await {
+            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
 /// Returns the longest known head of each chain, and notes in `problems` if others may exist.
 async fn gather_heads(copies: &Copies, problems: &mut Vec<String>) -> Vec<AuditHead> {
     let members = copies.control.get_state().nodes.clone();
@@ -108,7 +125,12 @@ async fn gather_heads(copies: &Copies, problems: &mut Vec<String>) -> Vec<AuditH
         ));
     }
     // A node forgets a head once it is committed, so the state is read after the calls.
-    if let Err(error) = copies.control.confirm_version().await {
+    let election_timeout = if unreachable_names.len() > 1 {
+        Duration::ZERO
+    } else {
+        ELECTION_TIMEOUT
+    };
+    if let Err(error) = confirm_version(copies, election_timeout).await {
         problems.push(format!("the list of chains may be out of date: {error}"));
     }
     let mut heads: BTreeMap<_, _> = copies

@@ -43,6 +43,10 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
         || build_refusal("unknown token: it is mistyped, expired or from another cluster");
     let (secret, version) = TokenSecret::parse_credential(credential).ok_or_else(unknown)?;
     let control = &state.node.control;
+    if !control.get_status().can_vote {
+        // A node that has just started may have an old disk, which lacks a revocation.
+        state.get_recent_state().await;
+    }
     let find = || {
         control
             .get_state()

@@ -1,10 +1,17 @@
 //! Tests of the `cbb` binary against clusters of real node processes.
 
+mod access;
 mod agent;
+mod audit_log;
+mod bootstrap;
 mod cluster;
 mod harness;
+mod http;
 mod ingest;
 mod operations;
+mod login;
+mod monitoring;
 mod recordings;
+mod registry;
 mod robot_faults;
 mod robot_session;

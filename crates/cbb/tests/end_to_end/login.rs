@@ -1,0 +1,236 @@
+//! OpenID Connect login against a mock provider on loopback.
+
+use std::collections::HashMap;
+use std::sync::{Arc, Mutex};
+
+use aws_lc_rs::rsa::{KeyPair, KeySize, PublicKeyComponents};
+use aws_lc_rs::signature::{KeyPair as _, RSA_PKCS1_SHA256};
+use axum::extract::{Form, Query};
+use axum::http::StatusCode;
+use axum::response::Redirect;
+use axum::routing::{get, post};
+use axum::{Json, Router};
+use base64::Engine;
+use base64::prelude::BASE64_URL_SAFE_NO_PAD;
+use cbb_api::Method;
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, BufReader};
+
+use crate::harness::{TestCluster, list_field, wait_until};
+use crate::http::{create_http_client, get_loopback_address, send_request, start_mock_server};
+
+type Parameters = HashMap<String, String>;
+
+struct ProviderKey {
+    id: &'static str,
+    pair: KeyPair,
+}
+
+impl ProviderKey {
+    fn generate(id: &'static str) -> Arc<Self> {
+        Arc::new(Self {
+            id,
+            pair: KeyPair::generate(KeySize::Rsa2048).unwrap(),
+        })
+    }
+
+    fn to_jwk(&self) -> Value {
+        let PublicKeyComponents::<Vec<u8>> { n, e } = self.pair.public_key().into();
+        json!({"kty": "RSA", "alg": "RS256", "kid": self.id, "n": BASE64_URL_SAFE_NO_PAD.encode(n), "e": BASE64_URL_SAFE_NO_PAD.encode(e)})
+    }
+
+    fn sign_token(&self, algorithm: &str, claims: &Value) -> String {
+        let message = [&json!({"alg": algorithm, "kid": self.id}), claims]
+            .map(|part| BASE64_URL_SAFE_NO_PAD.encode(part.to_string()))
+            .join(".");
+        let mut signature = vec![0; self.pair.public_modulus_len()];
+        self.pair
+            .sign(
+                &RSA_PKCS1_SHA256,
+                &aws_lc_rs::rand::SystemRandom::new(),
+                message.as_bytes(),
+                &mut signature,
+            )
+            .unwrap();
+        format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
+    }
+}
+
+fn build_claims(issuer: &str) -> Value {
+    let expiry = jiff::Timestamp::now().as_second() + 3600;
+    json!({"iss": issuer, "aud": "cbb", "sub": "17", "exp": expiry, "email": "alice@example.com", "email_verified": true, "groups": ["staff", "safety"]})
+}
+
+/// A provider that signs everybody in as Alice. Its authorization code is the PKCE challenge.
+fn build_provider(issuer: &str, key: Arc<Mutex<Arc<ProviderKey>>>) -> Router {
+    let metadata = json!({
+        "issuer": issuer,
+        "authorization_endpoint": format!("{issuer}/authorize"),
+        "token_endpoint": format!("{issuer}/token"),
+        "jwks_uri": format!("{issuer}/keys"),
+    });
+    let authorize = async |Query(query): Query<Parameters>| {
+        assert_eq!(
+            (
+                &*query["client_id"],
+                &*query["code_challenge_method"],
+                &*query["scope"]
+            ),
+            ("cbb", "S256", "openid email")
+        );
+        Redirect::to(&format!(
+            "{}?code={}&state={}",
+            query["redirect_uri"], query["code_challenge"], query["state"]
+        ))
+    };
+    let (claims, signing_key) = (build_claims(issuer), key.clone());
+    let exchange_code = async move |Form(form): Form<Parameters>| {
+        let challenge = BASE64_URL_SAFE_NO_PAD
+            .encode(cbb_crypto::sha256(&[form["code_verifier"].as_bytes()]).0);
+        let id_token = signing_key.lock().unwrap().sign_token("RS256", &claims);
+        (challenge == form["code"])
+            .then(|| Json(json!({ "id_token": id_token })))
+            .ok_or(StatusCode::BAD_REQUEST)
+    };
+    Router::new()
+        .route(
+            "/.well-known/openid-configuration",
+            get(async move || Json(metadata)),
+        )
+        .route(
+            "/keys",
+            get(async move || {
+                Json(json!({"keys": [{"kty": "future"}, key.lock().unwrap().to_jwk()]}))
+            }),
+        )
+        .route("/authorize", get(authorize))
+        .route("/token", post(exchange_code))
+}
+
+async fn start_cluster(key: Arc<Mutex<Arc<ProviderKey>>>) -> (TestCluster, String) {
+    let issuer = start_mock_server(|issuer| build_provider(issuer, key)).await;
+    let grants = "[{ users = ['root@example.com'], role = 'administrator' }, { groups = ['safety'], role = 'investigator', sites = ['plant'] }]";
+    (
+        TestCluster::start_with(
+            3,
+            &format!("[oidc]\nissuer = '{issuer}'\nclient_id = 'cbb'\ngrants = {grants}"),
+        )
+        .await,
+        issuer,
+    )
+}
+
+#[tokio::test]
+async fn signs_in_through_the_browser_and_is_audited_by_name() {
+    let (cluster, _) = start_cluster(Arc::new(Mutex::new(ProviderKey::generate("first")))).await;
+    cluster
+        .run("login")
+        .await
+        .assert_error(2, "would overwrite");
+    cluster
+        .run("discover --output alice.toml")
+        .await
+        .assert_success();
+    cluster
+        .run("status --config alice.toml")
+        .await
+        .assert_error(1, "no credential");
+
+    let mut login = cluster
+        .build_command(["login", "--config", "alice.toml"])
+        .spawn()
+        .unwrap();
+    let mut lines = BufReader::new(login.stdout.take().unwrap()).lines();
+    lines.next_line().await.unwrap();
+    let url: reqwest::Url = lines.next_line().await.unwrap().unwrap().parse().unwrap();
+    let redirect_uri = url
+        .query_pairs()
+        .find(|(name, _)| name == "redirect_uri")
+        .unwrap()
+        .1;
+    let browser = create_http_client();
+    assert_eq!(
+        browser
+            .get(format!("{redirect_uri}?code=x&state=wrong"))
+            .send()
+            .await
+            .unwrap()
+            .status(),
+        400
+    );
+    assert_eq!(browser.get(url.clone()).send().await.unwrap().status(), 200);
+    assert_eq!(
+        lines.next_line().await.unwrap().unwrap(),
+        "Signed in as \"oidc:alice@example.com\" with role investigator."
+    );
+    assert!(login.wait().await.unwrap().success());
+
+    cluster.run("query --site plant --from 2027-01-01T00:00:00Z --to 2027-01-01T00:00:30Z --config alice.toml").await.assert_success();
+    cluster
+        .run("site create depot --config alice.toml")
+        .await
+        .assert_error(1, "lacks permission");
+    let audit = cluster
+        .run("audit --user oidc:alice@example.com --format json")
+        .await
+        .parse_json();
+    assert_eq!(
+        list_field(&audit["entries"], "action"),
+        ["query", "access.denied"]
+    );
+}
+
+#[tokio::test]
+async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
+    let first_key = ProviderKey::generate("first");
+    let published_key = Arc::new(Mutex::new(first_key.clone()));
+    let (cluster, issuer) = start_cluster(published_key.clone()).await;
+    let call = async |token: &str| {
+        send_request(
+            get_loopback_address(&cluster, 0),
+            Method::GET,
+            "/v1/caller",
+            token,
+            "",
+        )
+        .await
+    };
+    let claims = build_claims(&issuer);
+    let valid_token = first_key.sign_token("RS256", &claims);
+    assert_eq!(
+        call(&valid_token).await.1,
+        r#"{"name":"oidc:alice@example.com","role":"investigator","sites":["plant"]}"#
+    );
+
+    for (claim, value, expected_status) in [
+        ("exp", json!(1_000_000), 401),
+        ("exp", Value::Null, 401),
+        ("nbf", claims["exp"].clone(), 401),
+        ("aud", json!("other-client"), 401),
+        ("iss", json!("https://example.com"), 401),
+        ("email_verified", json!(false), 401),
+        ("groups", json!(["staff"]), 403),
+    ] {
+        let mut changed_claims = claims.clone();
+        changed_claims[claim] = value;
+        let (status, body) = call(&first_key.sign_token("RS256", &changed_claims)).await;
+        assert_eq!(status, expected_status, "{changed_claims}: {body}");
+    }
+    let second_key = ProviderKey::generate("second");
+    let impostor_token = ProviderKey::generate("first").sign_token("RS256", &claims);
+    for token in [
+        impostor_token,
+        second_key.sign_token("RS256", &claims),
+        first_key.sign_token("none", &claims),
+        first_key.sign_token("HS256", &claims),
+    ] {
+        assert_eq!(call(&token).await.0, 401);
+    }
+
+    *published_key.lock().unwrap() = second_key.clone();
+    wait_until("the new key is accepted", async || {
+        (call(&second_key.sign_token("RS256", &claims)).await.0 == 200).then_some(())
+    })
+    .await;
+    assert_eq!(call(&valid_token).await.0, 401);
+}
