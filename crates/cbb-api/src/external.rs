@@ -79,11 +79,11 @@ impl ExternalClient {
         self.0.post(url.clone())
     }
 
-    /// Sends `request`, whose URL is `url`, and returns the body of a successful response.
-    pub async fn fetch_bytes(
+    /// Sends `request`, whose URL is `url`, and returns the status and the body of any response.
+    pub async fn fetch_response(
         url: &Url,
         request: reqwest::RequestBuilder,
-    ) -> Result<Vec<u8>, ExternalError> {
+    ) -> Result<(reqwest::StatusCode, Vec<u8>), ExternalError> {
         let convert = |error: reqwest::Error| {
             ExternalError::new(url, describe_root_cause(&error.without_url()))
         };
@@ -98,14 +98,23 @@ impl ExternalClient {
                 ));
             }
         }
-        if !response.status().is_success() {
+        Ok((response.status(), body))
+    }
+
+    /// Like [`Self::fetch_response`], and fails unless the status is a success.
+    pub async fn fetch_bytes(
+        url: &Url,
+        request: reqwest::RequestBuilder,
+    ) -> Result<Vec<u8>, ExternalError> {
+        let (status, body) = Self::fetch_response(url, request).await?;
+        if !status.is_success() {
             let quoted: String = String::from_utf8_lossy(&body)
                 .chars()
                 .take(QUOTED_CHARACTER_COUNT)
                 .collect();
             return Err(ExternalError::new(
                 url,
-                format!("status {}: {quoted:?}", response.status()),
+                format!("status {status}: {quoted:?}"),
             ));
         }
         Ok(body)

@@ -29,6 +29,7 @@ impl ControlState {
             MAX_RESTORATIONS,
         )?;
         self.restorations.push_back(restoration);
+        self.start_log_origin();
         Ok(())
     }
 

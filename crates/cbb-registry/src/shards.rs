@@ -292,6 +292,9 @@ impl ControlState {
             }
         }
         self.shards.change_load(id, moved_load, 0)?;
+        self.transparency
+            .trees
+            .insert(child, self.transparency.get_trees(id));
         let recorder_robot = self.get_next_robot_id();
         self.shards.store(Shard {
             id: child,

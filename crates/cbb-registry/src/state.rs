@@ -79,7 +79,7 @@ pub struct ControlState {
 impl ControlState {
     /// Creates the state of a cluster without nodes or sites.
     pub fn new(fleet: Fleet) -> Self {
-        Self {
+        let mut state = Self {
             version: 0,
             registry_version: 0,
             fleet: Arc::new(fleet),
@@ -94,7 +94,9 @@ impl ControlState {
             retention: Default::default(),
             transparency: Default::default(),
             restorations: Default::default(),
-        }
+        };
+        state.start_log_origin();
+        state
     }
 
     /// Applies `command` as the next version.
@@ -120,6 +122,17 @@ impl ControlState {
     fn dispatch(&mut self, command: Command) -> Result<Outcome, CommandError> {
         if command.changes_registry() {
             self.registry_version = self.version;
+        }
+        if command.changes_registry()
+            || matches!(
+                command,
+                Command::Hold(_)
+                    | Command::Retention(_)
+                    | Command::Access(AccessCommand::AdvanceAuditHead(_))
+            )
+        {
+            self.transparency
+                .queue_change(self.version, PendingChange::Command(command.clone()));
         }
         match command {
             Command::Atomic(commands) => {
@@ -190,7 +203,7 @@ impl ControlState {
             Command::Access(command) => self.access.apply(command),
             Command::Hold(command) => self.holds.apply(command),
             Command::Retention(command) => self.retention.apply(command),
-            Command::Transparency(command) => self.transparency.apply(command),
+            Command::Transparency(command) => self.transparency.apply(command, self.version),
         }
         .map(|()| Outcome::Done)
     }

@@ -1,6 +1,7 @@
 //! One recorder node: its configuration, the assembly of its components, and
 //! the HTTP API.
 
+mod attestation_client;
 pub mod audit;
 pub mod bootstrap;
 mod certificates;

@@ -148,6 +148,10 @@ fn add_node_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_resolved_citations", "Citations that matched their target.", status.resolved_citations);
     metrics.add_gauge("cbb_unstitched_events", "Saved events with unchecked citations.", status.unstitched_events as f64);
     metrics.add_gauge("cbb_unlogged_events", "Saved events not in the transparency log.", status.unlogged_events as f64);
+    let log = node.transparency.get_stats();
+    metrics.add_counter("cbb_log_leaves", "Ranges that the node has logged.", log.leaf_count.load(Relaxed));
+    metrics.add_counter("cbb_log_record_bytes", "Bytes of its log records, before compression.", log.record_bytes.load(Relaxed));
+    metrics.add_counter("cbb_log_attestation_failures", "Failed requests to witnesses and timestamp authorities.", log.attestation_failure_count.load(Relaxed));
     metrics.add_counter("cbb_panics", "Tasks that panicked.", process::get_panic_count());
     metrics.add_value("process_cpu_seconds", "User and kernel CPU time.", Value::Counter(status.cpu_seconds));
     metrics.add_gauge("process_resident_memory_bytes", "Resident memory.", process::read_memory_bytes("VmRSS") as f64);

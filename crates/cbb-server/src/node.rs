@@ -11,7 +11,9 @@ use cbb_query::QueryEngine;
 use cbb_replica::Replica;
 use cbb_stitch::{Stitcher, StitcherOptions};
 use cbb_storage::Store;
+use cbb_transparency::Transparency;
 
+use crate::attestation_client::AttestationClient;
 use crate::audit::AuditLog;
 use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
@@ -55,6 +57,8 @@ pub struct Node {
     pub store: Store,
     /// Ingest, replication and repair.
     pub replica: Replica,
+    /// The transparency log.
+    pub transparency: Transparency,
     /// Queries and exports.
     pub queries: QueryEngine,
     /// Checks citations against their targets.
@@ -119,6 +123,14 @@ impl Node {
             replica.clone(),
             StitcherOptions::new(data_directory.join("stitch")),
         );
+        let transparency = Transparency::start(
+            platform.clone(),
+            mesh.clone(),
+            control.clone(),
+            store.clone(),
+            replica.clone(),
+            Arc::new(AttestationClient::default()),
+        );
         let queries = QueryEngine::start(
             platform.clone(),
             mesh.clone(),
@@ -155,6 +167,7 @@ impl Node {
             control,
             store,
             replica,
+            transparency,
             queries,
             stitcher,
             audit,
@@ -182,6 +195,7 @@ impl Node {
     /// Stops every component, those that accept work first.
     pub async fn shut_down(&self) {
         self.tasks.stop();
+        self.transparency.shutdown();
         self.replica.shutdown();
         self.stitcher.shutdown().await;
         self.control.shutdown().await;

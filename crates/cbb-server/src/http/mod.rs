@@ -11,6 +11,7 @@ mod findings;
 mod fleet;
 mod health;
 mod listener;
+mod log;
 pub mod lookup;
 mod nodes;
 mod oidc;
@@ -73,6 +74,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         backup::build_routes(),
         nodes::build_routes(),
         placement::build_routes(),
+        log::build_routes(),
         openapi::build_routes(),
         query::build_routes(),
         robots::build_routes(),

@@ -198,7 +198,11 @@ pub(crate) async fn collect_cluster_status(
         .sites
         .iter()
         .filter(|site| is_site_visible(Some(&site.name)));
-    let checkpoint_time = state.transparency.head.as_ref().map(|head| head.time);
+    let checkpoint_time = state
+        .transparency
+        .rounds
+        .get_latest()
+        .map(|round| round.time_ns);
     ClusterStatus {
         fleet: state.fleet.name.clone(),
         problems: list_problems(node, &nodes),

@@ -83,7 +83,7 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
         resolved_citations: stitching.resolved_count,
         defective_citations: stitching.mismatch_count + stitching.lost_tail_count,
         unstitched_events: stitching.unstitched_entry_count,
-        unlogged_events: 0,
+        unlogged_events: node.transparency.count_unlogged_entries(),
         missing_copies: None,
         problems: conditions
             .iter()

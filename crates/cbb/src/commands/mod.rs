@@ -13,6 +13,7 @@ mod discover;
 mod explain;
 mod export;
 mod findings;
+mod log;
 mod login;
 mod node;
 mod node_operations;
@@ -26,6 +27,7 @@ mod status;
 mod token;
 mod trust_root;
 mod verify;
+mod witness;
 
 use crate::context::Context;
 use crate::exit::CommandResult;
@@ -48,6 +50,8 @@ pub enum Command {
     Export(export::Arguments),
     Findings(findings::Arguments),
     TrustRoot(trust_root::Arguments),
+    Log(log::Arguments),
+    Witness(witness::Arguments),
     Init(bootstrap::InitArguments),
     Join(bootstrap::JoinArguments),
     Node(node::Arguments),
@@ -98,6 +102,8 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Explain(arguments) => explain::run(arguments, context).await,
         Command::Export(arguments) => export::run(arguments, context).await,
         Command::Findings(arguments) => findings::run(arguments, context).await,
+        Command::Log(arguments) => log::run(arguments, context).await,
+        Command::Witness(arguments) => witness::run(arguments).await,
         Command::TrustRoot(arguments) => trust_root::run(arguments, context).await,
         Command::Init(arguments) => bootstrap::run_init(arguments, context).await,
         Command::Join(arguments) => bootstrap::run_join(arguments, context).await,

@@ -1,0 +1,30 @@
+//! The transparency log of a cluster.
+//!
+//! - The steward of each shard builds a Merkle tree over the ranges that it has not logged yet
+//!   (`tree_builder`).
+//! - The Raft leader appends the roots, the findings, the registry's changes and the sites' rosters
+//!   to one log (`sequencer`), and has its checkpoints cosigned and timestamped (`attestation`).
+//! - Any node assembles the proofs for a bundle (`prover`).
+//!
+//! Each step first saves a record as replicated shard data, and then links it from the control
+//! state by compare-and-swap (`records`). A node that dies in between leaves only an unlinked
+//! record, and no node keeps state that another could not reload.
+
+mod attestation;
+mod context;
+mod error;
+mod log_reader;
+mod prover;
+mod records;
+mod rosters;
+mod sequencer;
+mod shard_tree;
+mod transparency;
+mod tree_builder;
+
+pub use attestation::{HttpClient, HttpResponse};
+pub use context::Stats;
+pub use error::LogError;
+pub use log_reader::sign_head;
+pub use prover::{ProofRequest, RangeRequest};
+pub use transparency::Transparency;

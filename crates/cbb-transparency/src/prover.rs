@@ -1,0 +1,494 @@
+//! Assembles the log proofs of a bundle.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_format::{ChainId, RobotId, SequenceRange, SequenceSet, ShardId, SiteId};
+use cbb_platform::WorkClass;
+use cbb_registry::{AttestationKind, ControlState, RecordLink};
+use cbb_tlog::{
+    CheckpointProofs, LeafProof, LogEntry, LogProofs, Note, RosterProof, ShardProof, TimestampLink,
+    TimestampedCheckpoint,
+};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::time::{Instant, timeout_at};
+
+use crate::LogError;
+use crate::attestation::AttestedCheckpoint;
+use crate::context::Context;
+use crate::error::skip_lost;
+use crate::log_reader::{LogReader, sign_frontier};
+use crate::records::Record;
+use crate::rosters::RosterSource;
+use crate::sequencer::{RequestRosters, Round};
+use crate::shard_tree::ShardTree;
+
+const MAX_CONCURRENT_SHARDS: usize = 16;
+const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Rosters are logged every five rounds. A site that has none after this many did not exist yet.
+const MAX_ROSTER_SEARCH_ROUNDS: usize = 64;
+
+/// Entries of one chain that a bundle holds.
+#[derive(Debug, Clone, Copy)]
+pub struct RangeRequest {
+    /// The chain's robot.
+    pub robot: RobotId,
+    /// The chain.
+    pub chain: ChainId,
+    /// The entries.
+    pub sequences: SequenceRange,
+}
+
+/// What a bundle needs from the log.
+#[derive(Debug, Clone)]
+pub struct ProofRequest {
+    /// The site whose roster is proven.
+    pub site: SiteId,
+    /// The roster is the first one logged at or after this time, or else the latest.
+    pub window_end_ns: i64,
+    /// The proofs have each leaf that overlaps one of these. A leaf may extend beyond them.
+    pub ranges: Vec<RangeRequest>,
+    /// How long to wait until everything is logged and witnessed. What is still missing then is left
+    /// out or unwitnessed, and the verifier says so.
+    pub timeout: Duration,
+}
+
+/// The requested entries of one shard.
+#[derive(Default)]
+struct ShardRanges(BTreeMap<(RobotId, ChainId), SequenceSet>);
+
+impl ShardRanges {
+    /// Returns how many of the entries `tree` and its predecessors hold. An entry that is saved in
+    /// several classes counts in each. The count never decreases along a shard's history.
+    fn count_logged(&self, tree: &ShardTree) -> u64 {
+        let rows = self.0.iter().flat_map(|(&(robot, chain), sequences)| {
+            tree.iter_chain(robot, chain)
+                .map(move |row| (sequences, row))
+        });
+        rows.map(|(sequences, row)| sequences.intersect(&row.logged).get_count())
+            .sum()
+    }
+
+    fn is_fully_logged(&self, tree: &ShardTree) -> bool {
+        self.0.iter().all(|(&(robot, chain), sequences)| {
+            tree.iter_chain(robot, chain)
+                .fold(sequences.clone(), |rest, row| rest.subtract(&row.logged))
+                .is_empty()
+        })
+    }
+
+    fn prove_leaves(&self, tree: &ShardTree) -> Result<Vec<LeafProof>, LogError> {
+        let mut proofs = Vec::new();
+        for (leaf_index, (robot, leaf)) in (0..).zip(tree.iter_leaves()) {
+            let leaf_sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
+            let ranges = self
+                .0
+                .get(&(robot, ChainId(leaf.chain)))
+                .map_or(&[][..], SequenceSet::get_ranges);
+            if ranges
+                .iter()
+                .any(|range| range.intersect(&leaf_sequences).is_some())
+            {
+                proofs.push(LeafProof {
+                    leaf,
+                    leaf_index,
+                    path: tree.get_tree().prove_inclusion(leaf_index)?,
+                });
+            }
+        }
+        Ok(proofs)
+    }
+}
+
+fn group_by_shard(state: &ControlState, ranges: &[RangeRequest]) -> BTreeMap<ShardId, ShardRanges> {
+    let mut shards = BTreeMap::<ShardId, ShardRanges>::new();
+    for range in ranges {
+        if let Some(robot) = state.robots.get(range.robot) {
+            shards
+                .entry(robot.shard)
+                .or_default()
+                .0
+                .entry((range.robot, range.chain))
+                .or_default()
+                .insert(range.sequences);
+        }
+    }
+    shards
+}
+
+impl Context {
+    pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
+        let deadline = Instant::now() + request.timeout;
+        let state = self.wait_until_logged(request, deadline).await?;
+        let searches = group_by_shard(&state, &request.ranges)
+            .into_iter()
+            .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges));
+        let shards: Vec<ShardProof> = stream::iter(Vec::from_iter(searches))
+            .buffered(MAX_CONCURRENT_SHARDS)
+            .try_concat()
+            .await?;
+        let roster =
+            skip_lost(find_roster(&mut LogReader::new(self, state), request).await)?.flatten();
+
+        let last_index = shards
+            .iter()
+            .map(|proof| proof.log_index)
+            .chain(roster.iter().map(|proof| proof.log_index))
+            .max();
+        let is_witnessed = |state: &Arc<ControlState>| {
+            let log = &state.transparency;
+            log.settings.witnesses.is_empty()
+                || last_index
+                    < Some(
+                        log.get_attestations(AttestationKind::Cosignatures)
+                            .get_log_position(),
+                    )
+        };
+        let _ = timeout_at(deadline, self.control.subscribe().wait_for(is_witnessed)).await;
+
+        let mut assembler = Assembler {
+            reader: LogReader::new(self, self.control.get_state()),
+            checkpoints: BTreeMap::new(),
+            satisfies_policy: BTreeMap::new(),
+        };
+        for proof in shards {
+            for (size, path) in
+                skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default()
+            {
+                assembler.get_checkpoint(size).shards.push(ShardProof {
+                    path,
+                    ..proof.clone()
+                });
+            }
+        }
+        if let Some(proof) = roster {
+            for (size, path) in
+                skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default()
+            {
+                assembler.get_checkpoint(size).rosters.push(RosterProof {
+                    path,
+                    ..proof.clone()
+                });
+            }
+        }
+        assembler.finish().await
+    }
+
+    /// Returns the first state whose log has the requested ranges and roster, or that at `deadline`.
+    async fn wait_until_logged(
+        &self,
+        request: &ProofRequest,
+        deadline: Instant,
+    ) -> Result<Arc<ControlState>, LogError> {
+        let mut states = self.control.subscribe();
+        let has_window_ended = request.window_end_ns <= self.get_time();
+        loop {
+            let state = states.borrow_and_update().clone();
+            let log = &state.transparency;
+            let lacks_roster = has_window_ended
+                && state.shards.iter().len() > 0
+                && log
+                    .roster_round
+                    .is_none_or(|round| round.time_ns < request.window_end_ns);
+            if lacks_roster && let Some(leader) = self.control.get_status().leader {
+                let _ = timeout_at(
+                    deadline,
+                    self.mesh
+                        .call(leader, &RequestRosters, ROSTER_REQUEST_TIMEOUT),
+                )
+                .await;
+            }
+            let mut is_logged = !lacks_roster;
+            for (shard, ranges) in group_by_shard(&state, &request.ranges) {
+                is_logged = match log.get_trees(shard).get_latest() {
+                    Some(latest) if is_logged => {
+                        let tree = skip_lost(self.read_record::<ShardTree>(latest.address).await)?;
+                        tree.is_some_and(|tree| ranges.is_fully_logged(&tree))
+                    }
+                    _ => false,
+                };
+            }
+            let next_round = states
+                .wait_for(|next| next.transparency.rounds.get_latest() != log.rounds.get_latest());
+            if is_logged
+                || !timeout_at(deadline, next_round)
+                    .await
+                    .is_ok_and(|result| result.is_ok())
+            {
+                return Ok(state.clone());
+            }
+        }
+    }
+
+    /// Returns the proofs, still without paths in the log, from each tree that logged some of `ranges`.
+    async fn prove_shard(
+        &self,
+        state: &ControlState,
+        shard: ShardId,
+        ranges: ShardRanges,
+    ) -> Result<Vec<ShardProof>, LogError> {
+        let mut trees: Vec<(RecordLink, Arc<Record<ShardTree>>)> = Vec::new();
+        // Each search is a list of links, the number of the tree before them, and that tree's count.
+        let mut searches = vec![(
+            state.transparency.get_trees(shard).get_links().to_vec(),
+            0,
+            0,
+        )];
+        while let Some((links, floor_number, floor_count)) = searches.pop() {
+            let mut newer: Option<(RecordLink, Arc<Record<ShardTree>>, u64)> = None;
+            for link in links
+                .into_iter()
+                .rev()
+                .take_while(|link| link.number > floor_number)
+                .map(Some)
+                .chain([None])
+            {
+                let current = match link {
+                    Some(link) => {
+                        let tree = skip_lost(self.read_record::<ShardTree>(link.address).await)?;
+                        tree.map(|tree| (link, tree.clone(), ranges.count_logged(&tree)))
+                    }
+                    None => None,
+                };
+                let (number, count) = current
+                    .as_ref()
+                    .map_or((floor_number, floor_count), |(link, _, count)| {
+                        (link.number, *count)
+                    });
+                if let Some((newer_link, newer_tree, newer_count)) =
+                    std::mem::replace(&mut newer, current)
+                    && newer_count > count
+                {
+                    // The count rises after `number`: in the newer tree, or in one that it links to.
+                    searches.push((newer_tree.history.get_links().to_vec(), number, count));
+                    trees.push((newer_link, newer_tree));
+                }
+                if count <= floor_count {
+                    break;
+                }
+            }
+        }
+        let prove_trees = move || {
+            let mut proofs = Vec::new();
+            trees.sort_unstable_by_key(|(link, _)| link.number);
+            for (link, tree) in trees {
+                let leaves = ranges.prove_leaves(&tree)?;
+                if !leaves.is_empty() {
+                    proofs.push(ShardProof {
+                        shard_root: tree.get_root(),
+                        log_index: link.log_position,
+                        path: Vec::new(),
+                        leaves,
+                    });
+                }
+            }
+            Ok(proofs)
+        };
+        self.platform
+            .run_blocking(WorkClass::Query, prove_trees)
+            .await
+    }
+}
+
+/// Returns the roster of the request's site, still without its path in the log.
+async fn find_roster(
+    reader: &mut LogReader<'_>,
+    request: &ProofRequest,
+) -> Result<Option<RosterProof>, LogError> {
+    let Some(latest) = reader.state.transparency.roster_round else {
+        return Ok(None);
+    };
+    let is_late_enough =
+        |link: &RecordLink| link.time_ns >= request.window_end_ns || link.number >= latest.number;
+    let Some(first_round) = reader.find_round(is_late_enough).await? else {
+        return Ok(None);
+    };
+    let mut next_index = first_round.start.get_size();
+    for _ in 0..MAX_ROSTER_SEARCH_ROUNDS {
+        if next_index >= latest.log_position {
+            break;
+        }
+        let round = reader.read_round(next_index).await?;
+        if let Some(proof) = open_roster(reader.context, &round, request.site).await? {
+            return Ok(Some(proof));
+        }
+        next_index = round.get_extension().get_indexes().end;
+    }
+    let latest_round = reader.read_round(latest.log_position - 1).await?;
+    open_roster(reader.context, &latest_round, request.site).await
+}
+
+async fn open_roster(
+    context: &Context,
+    round: &Round,
+    SiteId(site): SiteId,
+) -> Result<Option<RosterProof>, LogError> {
+    let commitment =
+        (round.start.get_size()..)
+            .zip(&round.entries)
+            .find_map(|(log_index, entry)| match entry {
+                LogEntry::Roster(commitment) if commitment.site == site => {
+                    Some((log_index, *commitment))
+                }
+                _ => None,
+            });
+    let Some((log_index, commitment)) = commitment else {
+        return Ok(None);
+    };
+    let mut source = round.rosters.get(&site).cloned();
+    if let Some(RosterSource::Round(address)) = source {
+        source = context
+            .read_record::<Round>(address)
+            .await?
+            .rosters
+            .get(&site)
+            .cloned();
+    }
+    let Some(RosterSource::Inline(roster)) = source else {
+        return Err(LogError::Corrupt(format!(
+            "entry {log_index} has no roster bytes"
+        )));
+    };
+    Ok(Some(RosterProof {
+        site,
+        registry_version: commitment.registry_version,
+        time_ns: commitment.time_ns,
+        roster: roster.into(),
+        log_index,
+        path: Vec::new(),
+    }))
+}
+
+/// Groups log entries under the checkpoints that prove them.
+struct Assembler<'a> {
+    reader: LogReader<'a>,
+    checkpoints: BTreeMap<u64, CheckpointProofs>,
+    /// Whether the cosignatures of each checkpoint, by size, meet the present threshold.
+    satisfies_policy: BTreeMap<u64, bool>,
+}
+
+impl Assembler<'_> {
+    fn get_checkpoint(&mut self, size: u64) -> &mut CheckpointProofs {
+        self.checkpoints
+            .get_mut(&size)
+            .expect("prove_entry adds each size that it returns")
+    }
+
+    /// Returns the checkpoint sizes and inclusion proofs for entry `index`. That is the first
+    /// witnessed checkpoint, which shows the earliest time; and the latest one too, if the witnesses
+    /// have changed since. An entry that is not witnessed is proven in the head of its own round.
+    async fn prove_entry(
+        &mut self,
+        index: u64,
+    ) -> Result<Vec<(u64, Vec<cbb_tlog::Hash>)>, LogError> {
+        let (context, state) = (self.reader.context, self.reader.state.clone());
+        let history = state
+            .transparency
+            .get_attestations(AttestationKind::Cosignatures);
+        let mut sizes = Vec::new();
+        if let Some((first, attested)) = context
+            .find_first_record::<AttestedCheckpoint>(history, |link| link.log_position > index)
+            .await?
+        {
+            sizes.push(self.add_checkpoint(first.log_position, || attested.note.clone()));
+            let is_sufficient = *self
+                .satisfies_policy
+                .entry(first.log_position)
+                .or_insert_with(|| {
+                    count_cosigners(&state, &attested.note)
+                        >= state.transparency.settings.witness_threshold
+                });
+            if let Some(latest) = history
+                .get_latest()
+                .filter(|latest| !is_sufficient && *latest != first)
+            {
+                let attested = context
+                    .read_record::<AttestedCheckpoint>(latest.address)
+                    .await?;
+                sizes.push(self.add_checkpoint(latest.log_position, || attested.note.clone()));
+            }
+        } else {
+            let round = self.reader.read_round(index).await?;
+            let frontier = round.get_extension().compute_frontier();
+            sizes.push(self.add_checkpoint(frontier.get_size(), || {
+                sign_frontier(&state, &frontier).to_string()
+            }));
+        }
+        let mut proofs = Vec::new();
+        for size in sizes {
+            proofs.push((size, self.reader.prove_inclusion(index, size).await?));
+        }
+        Ok(proofs)
+    }
+
+    fn add_checkpoint(&mut self, size: u64, get_note: impl FnOnce() -> String) -> u64 {
+        self.checkpoints
+            .entry(size)
+            .or_insert_with(|| CheckpointProofs {
+                note: get_note(),
+                timestamp: None,
+                shards: Vec::new(),
+                rosters: Vec::new(),
+            });
+        size
+    }
+
+    /// Links each checkpoint to the first timestamped one that extends it.
+    async fn finish(mut self) -> Result<LogProofs, LogError> {
+        let history = self
+            .reader
+            .state
+            .transparency
+            .get_attestations(AttestationKind::Timestamp)
+            .clone();
+        let (mut proofs, mut timestamped_size) = (LogProofs::default(), 0);
+        for (size, mut checkpoint) in self.checkpoints {
+            if timestamped_size < size
+                && let Some((link, attested)) = self
+                    .reader
+                    .context
+                    .find_first_record::<AttestedCheckpoint>(&history, |link| {
+                        link.log_position >= size
+                    })
+                    .await?
+            {
+                let note: Note = attested.note.parse().map_err(|error| {
+                    LogError::Corrupt(format!(
+                        "timestamped checkpoint {}: {error}",
+                        link.log_position
+                    ))
+                })?;
+                proofs.timestamps.push(TimestampedCheckpoint {
+                    text: note.text,
+                    token: attested.token.clone(),
+                });
+                timestamped_size = link.log_position;
+            }
+            if timestamped_size >= size {
+                let path = self
+                    .reader
+                    .prove_consistency(size, timestamped_size)
+                    .await?;
+                checkpoint.timestamp = Some(TimestampLink {
+                    index: proofs.timestamps.len() - 1,
+                    path,
+                });
+            }
+            proofs.checkpoints.push(checkpoint);
+        }
+        Ok(proofs)
+    }
+}
+
+/// Returns how many of the present witnesses have a line in `note`. They were verified on receipt.
+fn count_cosigners(state: &ControlState, note: &str) -> usize {
+    let signatures = note
+        .parse::<Note>()
+        .map(|note| note.signatures)
+        .unwrap_or_default();
+    let witnesses = state.transparency.settings.witnesses.iter();
+    witnesses
+        .filter(|witness| signatures.iter().any(|line| line.names_key(&witness.key)))
+        .count()
+}

@@ -1,0 +1,153 @@
+//! The record of one shard tree, and how saved segments become its leaves.
+
+use std::sync::OnceLock;
+
+use cbb_format::{
+    ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary,
+};
+use cbb_tlog::merkle::MerkleTree;
+use cbb_tlog::{Hash, RangeLeaf, ShardRoot};
+use serde::{Deserialize, Serialize};
+
+use crate::records::RecordBody;
+
+/// The longest stretch of a chain that several segments merge into one leaf. A bundle extends to
+/// the end of a leaf, so this bounds its excess.
+const MAX_LEAF_SPAN_NS: u64 = 2_500_000_000;
+
+/// A [`RangeLeaf`] without the fields that its stream implies.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct StreamLeaf {
+    pub sequences: SequenceRange,
+    pub last_hash: Hash,
+    pub seal_digest: Hash,
+    pub first_received_ns: i64,
+    pub last_received_ns: i64,
+}
+
+/// One stream's part of a tree.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct StreamLeaves {
+    pub stream: StreamKey,
+    /// Everything in this tree or an earlier one. It lets a successor continue from one record, and
+    /// a reader find a range by binary search, without relying on any clock.
+    pub logged: SequenceSet,
+    pub leaves: Vec<StreamLeaf>,
+}
+
+/// The ranges that a shard saved since its previous tree.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct ShardTree {
+    pub shard: ShardId,
+    pub time_ns: i64,
+    /// Every stream of the shard that has been logged, in ascending order.
+    pub streams: Vec<StreamLeaves>,
+    #[serde(skip)]
+    tree: OnceLock<MerkleTree>,
+}
+
+impl RecordBody for ShardTree {
+    const EVENT_TYPE: &'static str = "cbb.log.tree.v1";
+}
+
+impl ShardTree {
+    pub fn new(shard: ShardId, time_ns: i64, streams: Vec<StreamLeaves>) -> Self {
+        Self {
+            shard,
+            time_ns,
+            streams,
+            tree: OnceLock::new(),
+        }
+    }
+
+    /// Returns the leaves in the tree's order, each with its robot.
+    pub fn iter_leaves(&self) -> impl Iterator<Item = (RobotId, RangeLeaf)> {
+        self.streams
+            .iter()
+            .flat_map(|StreamLeaves { stream, leaves, .. }| {
+                leaves.iter().map(|leaf| {
+                    let leaf = RangeLeaf {
+                        chain: stream.chain.0,
+                        first_sequence: leaf.sequences.first,
+                        last_sequence: leaf.sequences.last,
+                        last_hash: leaf.last_hash,
+                        seal_digest: leaf.seal_digest,
+                        class: stream.class as u8,
+                        first_received_ns: leaf.first_received_ns,
+                        last_received_ns: leaf.last_received_ns,
+                    };
+                    (stream.robot, leaf)
+                })
+            })
+    }
+
+    /// Returns the Merkle tree, which is built on first use.
+    pub fn get_tree(&self) -> &MerkleTree {
+        self.tree.get_or_init(|| {
+            MerkleTree::new(
+                self.iter_leaves()
+                    .map(|(_, leaf)| leaf.compute_leaf_hash())
+                    .collect(),
+            )
+        })
+    }
+
+    /// Returns the log entry of this tree.
+    pub fn get_root(&self) -> ShardRoot {
+        let tree = self.get_tree();
+        ShardRoot {
+            shard: self.shard.0,
+            time_ns: self.time_ns,
+            leaf_count: tree.get_size(),
+            root: tree.get_root(),
+        }
+    }
+
+    /// Returns the streams of `chain`, one for each class.
+    pub fn iter_chain(
+        &self,
+        robot: RobotId,
+        chain: ChainId,
+    ) -> impl Iterator<Item = &StreamLeaves> {
+        let start = self
+            .streams
+            .partition_point(|row| (row.stream.robot, row.stream.chain) < (robot, chain));
+        self.streams[start..]
+            .iter()
+            .take_while(move |row| (row.stream.robot, row.stream.chain) == (robot, chain))
+    }
+}
+
+/// Merges consecutive segments into leaves, whose `seal_digest` is still zero. A leaf ends wherever
+/// the zone or the boot changes, so that the log binds the seal that ends each stay.
+pub(crate) fn merge_segments(summaries: &[Summary]) -> Vec<StreamLeaf> {
+    let mut leaves: Vec<StreamLeaf> = Vec::new();
+    let mut open_leaf: Option<(&Summary, &Summary)> = None;
+    for summary in summaries {
+        let continued_leaf = open_leaf.filter(|(first, last)| {
+            last.range.is_continued_by(&summary.range)
+                && summary.zones[..] == [NameHash::new(&last.last_zone)]
+                && summary.last.boot == first.first.boot
+                && summary
+                    .last
+                    .monotonic_time
+                    .saturating_sub(first.first.monotonic_time)
+                    <= MAX_LEAF_SPAN_NS
+        });
+        let mut leaf = StreamLeaf {
+            sequences: summary.range.sequences,
+            last_hash: summary.range.last_hash.0,
+            seal_digest: [0; 32],
+            first_received_ns: summary.received_at,
+            last_received_ns: summary.received_at,
+        };
+        if let Some(earlier) = leaves.pop_if(|_| continued_leaf.is_some()) {
+            leaf.sequences.first = earlier.sequences.first;
+            leaf.first_received_ns = leaf.first_received_ns.min(earlier.first_received_ns);
+            leaf.last_received_ns = leaf.last_received_ns.max(earlier.last_received_ns);
+        }
+        leaves.push(leaf);
+        open_leaf = Some((continued_leaf.map_or(summary, |(first, _)| first), summary));
+    }
+    leaves
+}
