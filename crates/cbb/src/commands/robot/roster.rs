@@ -37,6 +37,8 @@ pub enum RosterError {
     },
     #[error("line {line}: a quoted cell continues on the next line; close its quote")]
     LineBreak { line: u64 },
+    #[error("line {line}: {text:?} contains a control character")]
+    ControlCharacter { line: u64, text: String },
     #[error("line {line}: robot {name:?} is already listed on line {first_line}")]
     Duplicate {
         line: u64,
@@ -158,6 +160,15 @@ pub fn parse_roster(
         if name.contains('\n') || site.contains('\n') {
             return Err(RosterError::LineBreak { line });
         }
+        if let Some(text) = [name, site]
+            .into_iter()
+            .find(|text| text.contains(char::is_control))
+        {
+            return Err(RosterError::ControlCharacter {
+                line,
+                text: text.to_owned(),
+            });
+        }
         if let Some(expected) = default_site.filter(|expected| *expected != site) {
             return Err(RosterError::OtherSite {
                 line,
@@ -241,6 +252,10 @@ mod tests {
             (
                 "name,site\na,plant\nb,plant\na,plant\n",
                 "line 4: robot \"a\" is already listed on line 2",
+            ),
+            (
+                "name,site\na\tb,plant\n",
+                "line 2: \"a\\tb\" contains a control",
             ),
             ("name,site\n", "no robots"),
         ] {
