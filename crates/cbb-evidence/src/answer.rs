@@ -186,6 +186,13 @@ impl Answer {
         self.loaded.iter().map(|&id| self.get_event_by_id(id))
     }
 
+    /// Returns the listed events chain by chain, which reads memory in order.
+    pub(crate) fn iter_by_chain(&self) -> impl Iterator<Item = Event<'_>> {
+        let ids = (0..self.robots.len()).flat_map(|robot_index| self.list_entry_ids(robot_index));
+        ids.filter(|&id| self.listings.get(id) != Listing::Omitted)
+            .map(|id| self.get_event_by_id(id))
+    }
+
     /// Returns a loaded entry. `id` must come from this answer.
     #[inline]
     pub fn get_event_by_id(&self, id: EventId) -> Event<'_> {
@@ -204,7 +211,7 @@ impl Answer {
         let ids = branches.filter_map(|(branch_index, branch)| {
             Some(EventId {
                 lane: self.table.get_lane(robot_index, branch_index),
-                index: branch.search(sequence).ok()? as u32,
+                index: branch.search(sequence)? as u32,
             })
         });
         ids.map(|id| self.get_event_by_id(id)).collect()

@@ -35,14 +35,33 @@ pub(crate) struct Branch {
     pub entries: Vec<ChainEntry>,
     pub locations: Vec<Location>,
     pub timeline: Timeline,
+    /// The sequence and the index of the first entry after each hole. Searching this short list
+    /// touches far fewer cache lines than searching `entries`.
+    run_starts: Vec<(u64, usize)>,
 }
 
 impl Branch {
-    /// Returns the index of the entry at `sequence`, or the index at which it would be.
+    /// Returns the index of the entry at `sequence`.
     #[inline]
-    pub fn search(&self, sequence: u64) -> Result<usize, usize> {
-        self.entries
-            .binary_search_by_key(&sequence, |entry| entry.sequence)
+    pub fn search(&self, sequence: u64) -> Option<usize> {
+        let next_run = self
+            .run_starts
+            .partition_point(|&(first, _)| first <= sequence);
+        let (first, start) = self.run_starts[next_run.checked_sub(1)?];
+        let end = self
+            .run_starts
+            .get(next_run)
+            .map_or(self.entries.len(), |&(_, start)| start);
+        (sequence - first < (end - start) as u64).then(|| start + (sequence - first) as usize)
+    }
+
+    #[inline]
+    fn push(&mut self, entry: ChainEntry, location: Location) {
+        if !entry.is_linked || self.entries.is_empty() {
+            self.run_starts.push((entry.sequence, self.entries.len()));
+        }
+        self.entries.push(entry);
+        self.locations.push(location);
     }
 
     #[inline]
@@ -70,7 +89,7 @@ pub(crate) fn find_entry(
         .enumerate()
         .filter(|(_, branch)| branch.chain == chain)
         .find_map(|(branch_index, branch)| {
-            let index = branch.search(sequence).ok()?;
+            let index = branch.search(sequence)?;
             (branch.get_hash(index, segments) == hash).then_some(Position {
                 branch: branch_index,
                 index,
@@ -100,7 +119,7 @@ pub(crate) fn link_segments(segments: &[LoadedSegment]) -> Option<Vec<Branch>> {
         );
     }
     // The best class comes first, so that an entry that is held twice gets that class.
-    parts.sort_by_key(|(class, index, rows)| {
+    parts.sort_by_cached_key(|(class, index, rows)| {
         let LoadedSegment {
             segment,
             decoded,
@@ -179,12 +198,10 @@ impl Linker<'_> {
                 )
             }
         };
-        self.branches[branch].entries.push(ChainEntry::new(
-            header.sequence,
-            header.into(),
-            is_linked,
-        ));
-        self.branches[branch].locations.push(location);
+        self.branches[branch].push(
+            ChainEntry::new(header.sequence, header.into(), is_linked),
+            location,
+        );
         Some(branch)
     }
 
@@ -224,14 +241,19 @@ impl Linker<'_> {
                 }
             }
         }
-        let (entries, locations, timeline) = (Vec::new(), Vec::new(), Timeline::default());
+        // The first branch usually gets every entry.
+        let segments = self.segments.iter().filter(|_| self.branches.is_empty());
+        let capacity = segments
+            .map(|loaded| loaded.decoded.get_entry_count())
+            .sum();
         self.branches.push(Branch {
             chain,
             class,
             parent,
-            entries,
-            locations,
-            timeline,
+            entries: Vec::with_capacity(capacity),
+            locations: Vec::with_capacity(capacity),
+            timeline: Timeline::default(),
+            run_starts: Vec::new(),
         });
         self.branches.len() - 1
     }

@@ -158,7 +158,7 @@ fn classify_unresolved(robot: &DecodedRobot, token: &Token) -> CitationStatus {
             Some(entry) if (token.durable_count..=token.sequence).contains(&entry.sequence) => {
                 return CitationStatus::LostTail;
             }
-            _ if branch.search(token.sequence).is_ok() => status = CitationStatus::Mismatch,
+            _ if branch.search(token.sequence).is_some() => status = CitationStatus::Mismatch,
             _ => {}
         }
     }

@@ -179,7 +179,8 @@ impl<'a> Event<'a> {
 
     /// Whether the evidence has only the payload's digest.
     pub fn is_redacted(&self) -> bool {
-        matches!(self.get_entry().payload, Payload::Redacted { .. })
+        self.segment.decoded.has_redaction()
+            && matches!(self.get_entry().payload, Payload::Redacted { .. })
     }
 
     /// Whether the entry is flagged as urgent.

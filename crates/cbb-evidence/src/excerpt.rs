@@ -177,7 +177,7 @@ impl Answer {
         Ok(excerpts)
     }
 
-    fn list_entry_ids(&self, robot_index: usize) -> impl Iterator<Item = EventId> {
+    pub(crate) fn list_entry_ids(&self, robot_index: usize) -> impl Iterator<Item = EventId> {
         self.robots[robot_index]
             .branches
             .iter()

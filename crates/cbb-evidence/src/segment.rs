@@ -103,7 +103,7 @@ impl SegmentDecoder<'_> {
         executor: &impl Executor,
     ) -> Result<Vec<LoadedSegment>, EvidenceError> {
         let mut batches: Vec<Vec<LoadedSegment>> = Vec::new();
-        let mut batch_bytes = BATCH_BYTES;
+        let (segment_count, mut batch_bytes) = (inputs.len(), BATCH_BYTES);
         for input in inputs {
             let loaded = self.parse_envelope(input)?;
             if batch_bytes >= BATCH_BYTES {
@@ -116,7 +116,9 @@ impl SegmentDecoder<'_> {
         let batches = executor.try_map(batches, |mut batch| {
             self.decode_batch(&mut batch).map(|()| batch)
         })?;
-        Ok(batches.into_iter().flatten().collect())
+        let mut segments = Vec::with_capacity(segment_count);
+        batches.into_iter().for_each(|batch| segments.extend(batch));
+        Ok(segments)
     }
 
     fn parse_envelope(&self, input: EvidenceSegment) -> Result<LoadedSegment, EvidenceError> {

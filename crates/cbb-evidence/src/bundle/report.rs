@@ -114,7 +114,7 @@ impl Report {
     fn describe_events(&mut self, bundle: &VerifiedBundle) {
         let answer = &bundle.answer;
         let counts = answer
-            .events()
+            .iter_by_chain()
             .fold(EventCounts::default(), EventCounts::add_event);
         let signed_count = answer.len() - counts.unsealed - counts.excerpts;
         add(

@@ -122,7 +122,7 @@ pub fn verify_bundle(
         .min(last_receipt.unwrap_or(manifest.export.exported_at));
     let roster = check_rosters(&answer, &log.rosters, roster_time)?;
     let redaction = &manifest.export.redaction;
-    if let Some(event) = answer.events().find(|event| {
+    if let Some(event) = answer.iter_by_chain().find(|event| {
         event.is_redacted() && !redaction.applies_to(event.robot(), event.event_type())
     }) {
         return Err(VerifyError::UndeclaredRedaction {
