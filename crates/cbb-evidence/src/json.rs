@@ -47,6 +47,8 @@ impl TimeWriter {
 /// Writes the events of one answer as JSON objects. Use one per thread.
 #[derive(Debug)]
 pub struct EventWriter<'a> {
+    /// If false, no event is marked as context, as suits events that were chosen one by one.
+    pub marks_context: bool,
     payloads: PayloadReader<'a>,
     interval_writer: TimeWriter,
     /// One element per lane, because each robot's wall clock can be in another minute.
@@ -60,6 +62,7 @@ impl<'a> EventWriter<'a> {
             .map(|_| TimeWriter::default())
             .collect();
         Self {
+            marks_context: true,
             payloads: answer.payload_reader(),
             interval_writer: TimeWriter::default(),
             wall_time_writers,
@@ -85,7 +88,7 @@ impl<'a> EventWriter<'a> {
         } else {
             b",\"saved\":false"
         });
-        output.extend_from_slice(if event.is_context() {
+        output.extend_from_slice(if self.marks_context && event.is_context() {
             b",\"context\":true"
         } else {
             b",\"context\":false"

@@ -11,6 +11,8 @@ pub struct EventList {
     /// The name of the field that lists `ids`.
     pub(crate) key: &'static str,
     pub(crate) ids: Vec<EventId>,
+    /// Whether `ids` are the answer's own listing, which has context events.
+    pub(crate) marks_context: bool,
 }
 
 impl EventList {
@@ -19,6 +21,7 @@ impl EventList {
             fields: serde_json::to_string(fields).expect("the fields have string keys"),
             key,
             ids,
+            marks_context: false,
         }
     }
 

@@ -178,21 +178,15 @@ where
         .events()
         .map(|event| event.id())
         .collect();
+    let list = EventList {
+        marks_context: true,
+        ..EventList::new(summary, "events", ids)
+    };
     match layout {
-        JsonLayout::Document => {
-            let list = EventList::new(summary, "events", ids);
-            encode_event_list(platform, answer, list)
-        }
+        JsonLayout::Document => encode_event_list(platform, answer, list),
         JsonLayout::Lines => {
-            let summary = serde_json::to_string(summary).expect("the summary has string keys");
-            encode_events(
-                platform,
-                answer,
-                ids,
-                format!("{{\"summary\":{summary}}}"),
-                b"\n",
-                b"\n",
-            )
+            let prefix = format!("{{\"summary\":{}}}", list.fields);
+            encode_events(platform, answer, list, prefix, b"\n", b"\n")
         }
     }
 }
@@ -207,14 +201,14 @@ where
         .strip_suffix('}')
         .expect("the fields are an object");
     let prefix = format!("{open_object},\"{}\":[", list.key);
-    encode_events(platform, answer, list.ids, prefix, b",\n", b"\n]}\n")
+    encode_events(platform, answer, list, prefix, b",\n", b"\n]}\n")
 }
 
 /// Encodes `prefix`, a line break, the events with `separator` between them, and `suffix`.
 fn encode_events<A>(
     platform: Platform,
     answer: Arc<A>,
-    ids: Vec<EventId>,
+    list: EventList,
     prefix: String,
     separator: &'static [u8],
     suffix: &'static [u8],
@@ -222,6 +216,9 @@ fn encode_events<A>(
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
+    let EventList {
+        ids, marks_context, ..
+    } = list;
     let (splitter, mut start) = (answer.clone(), 0);
     let jobs = std::iter::from_fn(move || {
         let (mut end, mut byte_count) = (start, 0);
@@ -241,6 +238,7 @@ where
                 EventWriter::new(answer),
                 Vec::with_capacity(byte_count + byte_count / 4),
             );
+            writer.marks_context = marks_context;
             for (position, id) in (first..).zip(ids) {
                 output.extend_from_slice(if position == 0 { b"\n" } else { separator });
                 writer

@@ -11,6 +11,7 @@ mod ingest;
 mod login;
 mod monitoring;
 mod operations;
+mod investigation;
 mod recordings;
 mod registry;
 mod robot_faults;

@@ -1,0 +1,97 @@
+//! Queries, exports, explanations, searches and stitching.
+
+mod explain;
+mod limits;
+mod query;
+mod replicas;
+mod search;
+mod stitching;
+
+use jiff::Timestamp;
+use serde_json::Value;
+
+use crate::harness::TestCluster;
+use crate::robot_session::{enroll_robot, run_agent};
+
+const OFFLINE: &str = "--bundle incident.cbb --trust-root cluster/trust-root.json";
+
+async fn start_with_robots(node_settings: &str, robots: &[&str]) -> TestCluster {
+    let cluster = TestCluster::start_with(3, node_settings).await;
+    futures::future::join_all(robots.iter().map(|robot| enroll_robot(&cluster, robot))).await;
+    cluster
+}
+
+/// Records `events` in one run of the agent with `options`, and returns their receipts.
+async fn record_with(
+    cluster: &TestCluster,
+    robot: &str,
+    options: &str,
+    events: &[Value],
+) -> Vec<Value> {
+    let input: String = events.iter().map(|event| format!("{event}\n")).collect();
+    let mut lines = run_agent(cluster, robot, options, &input)
+        .await
+        .parse_json_lines();
+    lines.retain(|line| line["saved"].is_null());
+    assert!(
+        lines.iter().all(|line| line["token"].is_string()),
+        "{lines:?}"
+    );
+    lines
+}
+
+/// Records and saves one event, and returns its receipt.
+async fn record_event(cluster: &TestCluster, robot: &str, event: Value) -> Value {
+    record_with(cluster, robot, "", &[event]).await.remove(0)
+}
+
+/// Returns the selection from `start` until now, once `robots` are sealed past it.
+async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&str]) -> String {
+    let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
+    let seal_past_window = async |robot: &&str| {
+        let probe = async || {
+            record_with(cluster, robot, "", &[]).await;
+            let answer = crate::robot_session::run_query(
+                cluster,
+                &format!("{selection} --robot {robot} --type none"),
+            )
+            .await;
+            (!list_reasons(&answer)
+                .iter()
+                .any(|row| row.ends_with("not_sealed")))
+            .then_some(())
+        };
+        crate::harness::wait_until("the robot is sealed past the window", probe).await;
+    };
+    futures::future::join_all(robots.iter().map(seal_past_window)).await;
+    selection
+}
+
+/// Returns the type of each event, with a `*` after those that are context.
+fn list_types(events: &Value) -> Vec<String> {
+    let describe = |event: &Value| {
+        format!(
+            "{}{}",
+            event["type"].as_str().unwrap(),
+            if event["context"] == true { "*" } else { "" }
+        )
+    };
+    events.as_array().unwrap().iter().map(describe).collect()
+}
+
+/// Returns `ROBOT REASON` for each missing span.
+fn list_reasons(answer: &Value) -> Vec<String> {
+    let describe = |row: &Value| {
+        format!(
+            "{} {}",
+            row["robot"].as_str().unwrap(),
+            row["reason"].as_str().unwrap()
+        )
+    };
+    answer["incomplete"]
+        .as_array()
+        .unwrap()
+        .iter()
+        .map(describe)
+        .collect()
+}

@@ -1,0 +1,130 @@
+//! Findings about citations, and citations that wait for their target.
+
+use cbb_api::status::{NODE_STATUS_PATH, NodeStatus};
+use cbb_client::RobotDirectory;
+use cbb_format::Citation;
+use cbb_platform::Platform;
+use jiff::Timestamp;
+use serde_json::{Value, json};
+
+use super::*;
+use crate::harness::wait_until;
+use crate::robot_session::run_query;
+
+/// Returns the token of `receipt` with another hash.
+pub fn change_hash(receipt: &Value) -> Citation {
+    let mut citation: Citation = receipt["token"].as_str().unwrap().parse().unwrap();
+    citation.token.hash.0[0] ^= 1;
+    citation
+}
+
+/// Waits until all entries are stitched and the live nodes have `expected_count` pending citations.
+async fn wait_for_pending(cluster: &TestCluster, expected_count: u64) {
+    wait_until(
+        &format!("{expected_count} citations are pending"),
+        async || {
+            let (mut pending_count, mut unstitched_count) = (0, 0);
+            for index in 0..cluster.nodes.node_count() {
+                let client = cluster.nodes.client().with_single_endpoint(index);
+                if let Ok(status) = client.get_json::<NodeStatus>(NODE_STATUS_PATH).await {
+                    pending_count += status.pending_citations;
+                    unstitched_count += status.unstitched_events;
+                }
+            }
+            (pending_count == expected_count && unstitched_count == 0).then_some(())
+        },
+    )
+    .await;
+}
+
+async fn wait_for_one_finding(cluster: &TestCluster) -> Value {
+    let mut findings = wait_until("there is a finding", async || {
+        let findings = cluster.run("findings --format json").await.parse_json()["findings"].take();
+        (findings != json!([])).then_some(findings)
+    })
+    .await;
+    assert_eq!(findings.as_array().unwrap().len(), 1, "{findings}");
+    findings[0].take()
+}
+
+#[tokio::test]
+async fn keeps_citations_pending_across_a_restart_and_reports_only_the_mismatch() {
+    let cluster = start_with_robots("", &["door", "cart"]).await;
+    let start = Timestamp::now();
+    let targets = record_with(
+        &cluster,
+        "door",
+        "--offline",
+        &vec![json!({"type": "open"}); 50],
+    )
+    .await;
+    let mut events: Vec<_> = targets
+        .iter()
+        .map(|receipt| json!({"type": "react", "citations": [receipt["token"]]}))
+        .collect();
+    events.push(json!({"type": "forged", "citations": [change_hash(&targets[7]).to_string()]}));
+    let mut unregistered = change_hash(&targets[0]);
+    unregistered.token.chain.0[0] ^= 1;
+    events.push(json!({"type": "dangling", "citations": [unregistered.to_string()]}));
+    let receipts = record_with(&cluster, "cart", "", &events).await;
+    wait_for_pending(&cluster, 52).await;
+
+    for index in 0..3 {
+        cluster.nodes.stop_node(index).await.unwrap();
+    }
+    futures::future::try_join_all((0..3).map(|index| cluster.nodes.start_node(index)))
+        .await
+        .unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    wait_for_pending(&cluster, 52).await;
+
+    let selection = close_window(&cluster, start, &["door", "cart"]).await;
+    wait_for_pending(&cluster, 1).await;
+    let finding = wait_for_one_finding(&cluster).await;
+    assert_eq!(
+        (&finding["kind"], &finding["robot"], &finding["other_robot"]),
+        (&json!("mismatch"), &json!("cart"), &json!("door"))
+    );
+    assert_eq!(
+        (&finding["sequence"], &finding["blames_robot"]),
+        (&receipts[50]["sequence"], &json!(false))
+    );
+    let answer = run_query(
+        &cluster,
+        &format!("{selection} --type forged --require-complete"),
+    )
+    .await;
+    assert_eq!(answer["events"][0]["citations"][0]["status"], "mismatch");
+}
+
+#[tokio::test]
+async fn reports_fork_when_a_signed_token_contradicts_the_chain() {
+    let cluster = start_with_robots("", &["door", "cart"]).await;
+    let start = Timestamp::now();
+    let open = record_event(&cluster, "door", json!({"type": "open"})).await;
+    let key = RobotDirectory::new(&Platform::system(), &cluster.get_path("door"))
+        .read_identity_key()
+        .unwrap();
+    let signed = Citation::sign(change_hash(&open).token, &key);
+    record_event(
+        &cluster,
+        "cart",
+        json!({"type": "react", "citations": [signed.to_string()]}),
+    )
+    .await;
+
+    let finding = wait_for_one_finding(&cluster).await;
+    assert_eq!(
+        (
+            &finding["kind"],
+            &finding["robot"],
+            &finding["blames_robot"]
+        ),
+        (&json!("fork"), &json!("door"), &json!(true))
+    );
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    let is_named = async || {
+        (list_reasons(&run_query(&cluster, &selection).await) == ["door fork"]).then_some(())
+    };
+    wait_until("the query names the fork", is_named).await;
+}
