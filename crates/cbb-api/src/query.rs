@@ -79,6 +79,9 @@ impl std::fmt::Display for ResultCounts {
     }
 }
 
+/// Response header of a bundle that will not verify with the present trust root: the reason.
+pub const LOG_WARNING_HEADER: &str = "cbb-log-warning";
+
 /// A circle in the site's map coordinates.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]

@@ -28,6 +28,7 @@ pub struct DecodedRobot {
     /// `None` for a robot that only gives context.
     pub(crate) coverage: Option<Coverage>,
     options: DecodeOptions,
+    clock_error_bound_ns: i64,
 }
 
 /// The entries of a branch that the steps across robots visit.
@@ -88,6 +89,7 @@ impl DecodedRobot {
             indexes,
             coverage,
             options,
+            clock_error_bound_ns: 0,
         };
         robot.relink(header)?;
         Ok(robot)
@@ -148,6 +150,11 @@ impl DecodedRobot {
             .is_some_and(|coverage| coverage.missing.is_empty())
     }
 
+    /// Returns the site's clock error bound with which the intervals were computed.
+    pub fn get_clock_error_bound(&self) -> i64 {
+        self.clock_error_bound_ns
+    }
+
     /// Returns the number of distinct entries.
     pub fn get_entry_count(&self) -> usize {
         self.branches
@@ -171,6 +178,7 @@ impl DecodedRobot {
                 field: "branches",
                 limit: MAX_BRANCHES,
             })?;
+        self.clock_error_bound_ns = header.site.clock_error_bound_ns;
         if self.has_excerpts() {
             self.apply_attested_times()?;
         } else {

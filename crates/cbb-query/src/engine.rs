@@ -188,7 +188,7 @@ impl QueryEngine {
     }
 
     /// Admits a query, and counts its outcome.
-    async fn run_attempts<T, F>(
+    pub(crate) async fn run_attempts<T, F>(
         &self,
         attempt: impl Fn(Session) -> F,
     ) -> Result<(QueryResult, T), QueryError>

@@ -93,6 +93,16 @@ impl Session {
 
     /// Answers `selection`.
     pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
+        let answer = self.gather_evidence(selection).await?.finish().await?;
+        self.prioritize_backlog(&answer);
+        Ok(answer)
+    }
+
+    /// Loads everything that the answer to `selection` needs.
+    pub(crate) async fn gather_evidence(
+        &self,
+        selection: &Selection,
+    ) -> Result<Loader<'_>, QueryError> {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
         let mut plans = self
@@ -117,9 +127,7 @@ impl Session {
         loader.load_plans(plans).await?;
 
         load_context(&mut loader).await?;
-        let answer = loader.finish().await?;
-        self.prioritize_backlog(&answer);
-        Ok(answer)
+        Ok(loader)
     }
 
     fn list_window_needs(&self, site: &Site, selection: &Selection) -> Vec<(Arc<Robot>, Need)> {
@@ -146,7 +154,7 @@ impl Session {
     }
 
     /// Asks the robots that still hold a part of the window to upload it first.
-    fn prioritize_backlog(&self, answer: &Answer) {
+    pub(crate) fn prioritize_backlog(&self, answer: &Answer) {
         use cbb_evidence::Reason::{BacklogPending, NotSealed};
         let summary = answer.get_summary();
         let spans = summary

@@ -5,18 +5,17 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_evidence::{
-    Answer, BundleWriter, DecodeOptions, EventId, EventWriter, ExportInfo, Section, Serial,
-    encode_robot_section, evaluate,
+    Answer, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_robot_section,
 };
 use cbb_platform::{Platform, WorkClass};
 use cbb_tlog::LogProofs;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::EventList;
 use crate::engine::Engine;
 use crate::memory::Reservation;
 use crate::response::Body;
-use crate::{EventList, QueryError};
 
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 8;
@@ -90,26 +89,6 @@ impl QueryResult {
     pub fn into_event_list(self, list: EventList) -> Body {
         let source = encode_event_list(self.engine.platform.clone(), self.charged, list);
         self.engine.responder.start_body(source, self.slot)
-    }
-
-    /// Reduces the result to the hash path between two of its events.
-    pub async fn extract_path(self, first: EventId, second: EventId) -> Result<Self, QueryError> {
-        let charged = Arc::into_inner(self.charged).expect("only a body shares the answer");
-        let extract = move || {
-            let evidence = charged.answer.extract_path(first, second);
-            let evidence = evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
-            let answer = evaluate(evidence, DecodeOptions::default(), &Serial)?;
-            Ok::<_, QueryError>(ChargedAnswer { answer, ..charged })
-        };
-        let charged = self
-            .engine
-            .platform
-            .run_blocking(WorkClass::Query, extract)
-            .await?;
-        Ok(Self {
-            charged: Arc::new(charged),
-            ..self
-        })
     }
 
     /// Starts streaming the answer's bundle, signed with the recorder's key.

@@ -12,6 +12,7 @@ use cbb_replica::Replica;
 use cbb_storage::{Store, StoreError};
 use tokio::sync::Semaphore;
 
+use crate::export::ReadSeals;
 use crate::messages::{
     ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse,
     Survey,
@@ -95,6 +96,15 @@ impl Service {
             let this = this.clone();
             async move {
                 this.admit(this.read_presence(request))
+                    .await
+                    .map_err(|error| error.to_string())
+            }
+        });
+        let this = service.clone();
+        mesh.register(move |_, ReadSeals(requests)| {
+            let this = this.clone();
+            async move {
+                this.admit(async { Ok(this.store.read_seals(requests).await?) })
                     .await
                     .map_err(|error| error.to_string())
             }

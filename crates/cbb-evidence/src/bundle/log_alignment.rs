@@ -13,7 +13,7 @@ use cbb_tlog::RangeLeaf;
 use super::log_junction::{Run, get_class_code, get_leaf_sequences};
 use crate::coverage::assess_coverage;
 use crate::segment::LoadedSegment;
-use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, Interval};
+use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment};
 
 /// Entries of one stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -24,8 +24,6 @@ pub struct LogRange {
     pub class: StreamClass,
     /// The entries.
     pub sequences: SequenceRange,
-    /// The span of their receipt times; unbounded for a presence seal.
-    pub received: Interval,
 }
 
 impl DecodedRobot {
@@ -35,29 +33,16 @@ impl DecodedRobot {
             chain: seal.body.chain,
             class: StreamClass::Sealed,
             sequences: SequenceRange::new(seal.body.sequence, seal.body.sequence),
-            received: Interval::UNBOUNDED,
         });
         let runs = if self.is_accountable(header) {
             Run::list(&self.segments)
         } else {
             Vec::new()
         };
-        let runs = runs.iter().map(|run| {
-            let times = || {
-                run.iter()
-                    .flat_map(|loaded| &loaded.receipts)
-                    .map(|receipt| receipt.received_at)
-            };
-            let received = Interval::new(
-                times().min().unwrap_or(i64::MIN),
-                times().max().unwrap_or(i64::MAX),
-            );
-            LogRange {
-                chain: run.chain,
-                class: run.class,
-                sequences: run.sequences,
-                received,
-            }
+        let runs = runs.iter().map(|run| LogRange {
+            chain: run.chain,
+            class: run.class,
+            sequences: run.sequences,
         });
         seals.chain(runs).collect()
     }
@@ -115,6 +100,12 @@ impl DecodedRobot {
             (self.presence_seals, self.reference_seal) = original;
         }
         self.list_leaf_end_seals(leaves).is_empty()
+    }
+
+    /// Makes the robot's coverage depend on its segments, which the caller then adds.
+    pub fn discard_presence_seals(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
+        (self.presence_seals, self.reference_seal, self.is_continuous) = (Vec::new(), None, false);
+        self.apply_selection(header)
     }
 
     /// Adds the `remainders`, cut at the end of their leaves, and raises each receipt that is

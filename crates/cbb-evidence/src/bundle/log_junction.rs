@@ -25,7 +25,7 @@ pub struct RangeStatus {
     /// Whether a signed checkpoint commits to the entries, their last seal and their receipts.
     #[serde(rename = "logged")]
     pub is_logged: bool,
-    /// When the recorder received the last of the entries, according to the log.
+    /// When the recorder began to receive the last leaf's entries, according to the log.
     #[serde(serialize_with = "serialize_optional_time")]
     pub received_at: Option<i64>,
     /// The time by which enough trusted witnesses had cosigned all of it.
@@ -313,7 +313,7 @@ fn create_status(
         last_sequence: sequences.last,
         is_logged: !alternatives.is_empty(),
         received_at: get_earliest(|range| {
-            Some(range.leaf.last_received_ns).filter(|&time| time != i64::MAX)
+            Some(range.leaf.first_received_ns).filter(|&time| time != i64::MAX)
         }),
         witnessed_before: get_earliest(|range| range.attestation.witnessed_before_ns),
         timestamped_before: get_earliest(|range| range.attestation.timestamped_before_ns),

@@ -32,6 +32,12 @@ impl Roster {
         }
     }
 
+    /// Decodes the result of [`Roster::encode`].
+    pub fn decode(bytes: &[u8]) -> Result<Self, FormatError> {
+        serde_json::from_slice(&read_compressed("the roster", bytes)?)
+            .map_err(|error| FormatError::malformed("the roster", error))
+    }
+
     /// Returns the bytes that are logged.
     pub fn encode(&self) -> Vec<u8> {
         let mut bytes = Vec::new();
@@ -62,10 +68,7 @@ pub(super) fn check_rosters(
 ) -> Result<Option<RosterStatus>, VerifyError> {
     let mut statuses = Vec::new();
     for LoggedRoster { proof, attestation } in rosters {
-        let json = read_compressed("the roster", &proof.roster)?;
-        let roster: Roster = serde_json::from_slice(&json)
-            .map_err(|error| FormatError::malformed("the roster", error))?;
-        roster
+        Roster::decode(&proof.roster)?
             .check_answer(answer)
             .map_err(VerifyError::LogMismatch)?;
         if proof.time_ns >= earliest_time {

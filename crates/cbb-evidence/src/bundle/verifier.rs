@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use cbb_crypto::sha256;
 use cbb_format::PublicKey;
-use cbb_tlog::LogProofs;
+use cbb_tlog::{LogPolicy, LogProofs};
 
 use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
 use super::log_junction::check_ranges;
@@ -110,17 +110,8 @@ pub fn verify_bundle(
     answer.check_excerpts()?;
     manifest.claims.check(&Claims::new(answer.get_summary()))?;
 
-    let log = log_proofs.verify(&trust_root.log)?;
-    let ranges = check_ranges(&answer, &log.ranges)?;
-    // A roster from before the end of the window lacks the robots that came later. If the window
-    // had not ended at export, the roster must at least be as recent as the data.
-    let last_receipt = ranges.iter().filter_map(|range| range.received_at).max();
-    let roster_time = answer
-        .header
-        .selection
-        .to
-        .min(last_receipt.unwrap_or(manifest.export.exported_at));
-    let roster = check_rosters(&answer, &log.rosters, roster_time)?;
+    let (ranges, roster) =
+        answer.check_log(&log_proofs, &trust_root.log, manifest.export.exported_at)?;
     let redaction = &manifest.export.redaction;
     if let Some(event) = answer.iter_by_chain().find(|event| {
         event.is_redacted() && !redaction.applies_to(event.robot(), event.event_type())
@@ -130,38 +121,55 @@ pub fn verify_bundle(
             sequence: event.sequence(),
         });
     }
-    let bundle = VerifiedBundle {
+    Ok(VerifiedBundle {
         answer,
         manifest,
         signer,
         ranges,
         roster,
-    };
-    bundle.check_witness_threshold(trust_root.log.witness_threshold)?;
-    Ok(bundle)
+    })
 }
 
-impl VerifiedBundle {
+impl Answer {
+    /// Checks the evidence against `proofs`, and returns when its ranges and roster were witnessed.
+    ///
     /// With a threshold, nothing may be unwitnessed: a forger would otherwise just drop the proofs.
-    fn check_witness_threshold(&self, threshold: usize) -> Result<(), VerifyError> {
-        let has_roster = !self.answer.header.path.is_empty()
-            || self
-                .roster
+    pub fn check_log(
+        &self,
+        proofs: &LogProofs,
+        policy: &LogPolicy,
+        exported_at: i64,
+    ) -> Result<(Vec<RangeStatus>, Option<RosterStatus>), VerifyError> {
+        let log = proofs.verify(policy)?;
+        let ranges = check_ranges(self, &log.ranges)?;
+        // A roster from before the end of the window lacks the robots that came later. If the
+        // window had not ended at export, the roster must at least be as recent as the data.
+        let last_receipt = ranges.iter().filter_map(|range| range.received_at).max();
+        let roster = check_rosters(
+            self,
+            &log.rosters,
+            self.header
+                .selection
+                .to
+                .min(last_receipt.unwrap_or(exported_at)),
+        )?;
+
+        let threshold = policy.witness_threshold;
+        let has_roster = !self.header.path.is_empty()
+            || roster
                 .as_ref()
                 .is_some_and(|roster| roster.witnessed_before.is_some());
-        let subject = match self
-            .ranges
-            .iter()
-            .find(|range| range.witnessed_before.is_none())
-        {
-            _ if threshold == 0 => return Ok(()),
-            Some(range) => format!(
+        let subject = match ranges.iter().find(|range| range.witnessed_before.is_none()) {
+            Some(range) => Some(format!(
                 "range {} to {} of robot {:?}",
                 range.first_sequence, range.last_sequence, range.robot
-            ),
-            None if has_roster => return Ok(()),
-            None => "the list of the site's robots at the end of the window".to_owned(),
+            )),
+            None => (!has_roster)
+                .then(|| "the list of the site's robots at the end of the window".to_owned()),
         };
-        Err(VerifyError::Unwitnessed { subject, threshold })
+        match subject {
+            Some(subject) if threshold > 0 => Err(VerifyError::Unwitnessed { subject, threshold }),
+            _ => Ok((ranges, roster)),
+        }
     }
 }

@@ -107,15 +107,12 @@ async fn explain_events(
         exported_at: state.node.get_wall_time(),
         ..ExportInfo::default()
     };
-    let body = result
-        .extract_path(first, last)
-        .await?
-        .into_bundle(export, Default::default());
-    Ok((
-        [(CONTENT_TYPE, "application/octet-stream")],
-        Body::from_stream(body),
-    )
-        .into_response())
+    let (result, log) = state
+        .node
+        .queries
+        .export_path(result, [first, last], &state.node.transparency)
+        .await?;
+    Ok(super::query::respond_with_bundle(result, log, export))
 }
 
 /// Finds the first or last events of a time range that meet every condition.

@@ -9,11 +9,12 @@ use axum::response::{IntoResponse, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::query::{
-    ExportRequest, QueryFormat, QueryRequest, QueryResponse, ResultCounts, SelectionRequest,
+    ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest, QueryResponse, ResultCounts,
+    SelectionRequest,
 };
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, Circle, ExportInfo, Redaction, Selection};
-use cbb_query::{JsonLayout, QueryError};
+use cbb_query::{JsonLayout, LogEvidence, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -146,8 +147,12 @@ async fn export_bundle(
         Some(&request.selection.site),
         &request,
     );
-    let ((), result) = tokio::try_join!(audit, async {
-        Ok(state.node.queries.run_query(selection).await?)
+    let ((), (result, log)) = tokio::try_join!(audit, async {
+        Ok(state
+            .node
+            .queries
+            .run_export(selection, &state.node.transparency)
+            .await?)
     })?;
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let control_state = state.node.control.get_state();
@@ -162,7 +167,28 @@ async fn export_bundle(
             robots: request.redacted_robots,
         },
     };
-    let headers = count_result(result.get_answer()).to_headers();
-    let body = Body::from_stream(result.into_bundle(export, Default::default()));
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], headers, body).into_response())
+    Ok(respond_with_bundle(result, log, export))
+}
+
+/// Streams the bundle of `result`, with its counts and any warning in the headers.
+pub(super) fn respond_with_bundle(
+    result: QueryResult,
+    log: LogEvidence,
+    export: ExportInfo,
+) -> Response {
+    let counts = count_result(result.get_answer()).to_headers();
+    let warning = log.warning.map(|text| {
+        [(
+            LOG_WARNING_HEADER,
+            text.replace(|character| !matches!(character, ' '..='~'), "?"),
+        )]
+    });
+    let body = Body::from_stream(result.into_bundle(export, log.proofs));
+    (
+        [(CONTENT_TYPE, "application/octet-stream")],
+        counts,
+        warning,
+        body,
+    )
+        .into_response()
 }

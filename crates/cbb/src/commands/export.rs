@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use cbb_api::Request;
-use cbb_api::query::{EXPORT_PATH, ExportRequest, ResultCounts};
+use cbb_api::query::{EXPORT_PATH, ExportRequest, LOG_WARNING_HEADER, ResultCounts};
 use indicatif::HumanBytes;
 
 use crate::context::Context;
@@ -62,6 +62,15 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         arguments.output.display(),
         HumanBytes(progress.position())
     );
+    if let Some(warning) = response
+        .headers()
+        .get(LOG_WARNING_HEADER)
+        .and_then(|value| value.to_str().ok())
+    {
+        eprintln!(
+            "warning: the bundle does not verify with the cluster's trust root: {warning}; check `cbb log status`, and export again"
+        );
+    }
     let is_refused = arguments.require_complete && counts.incomplete_count > 0;
     Ok(if is_refused {
         ExitStatus::Incomplete

@@ -1,0 +1,383 @@
+//! Gathers the evidence of a bundle, together with its proofs from the transparency log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_evidence::{
+    Answer, DecodeOptions, DecodedRobot, EventId, Evidence, EvidenceSegment, Roster, Selection,
+    decode_robot,
+};
+use cbb_format::{ChainId, RobotId, Seal, SequenceSet, StreamClass, StreamKey};
+use cbb_platform::WorkClass;
+use cbb_protocol::{MeshLane, Rpc};
+use cbb_tlog::{LogProofs, RangeLeaf};
+use cbb_transparency::{ProofRequest, RangeRequest, Transparency};
+use futures::future::join_all;
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+use crate::hedge::collect_replies;
+use crate::loader::Loader;
+use crate::messages::{ChainNeed, Need};
+use crate::plan::Session;
+use crate::{QueryEngine, QueryError, QueryResult};
+
+/// How long an export waits for the log and its witnesses, if the cluster has witnesses.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long the proofs of what is already logged may take to assemble.
+const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long seals are awaited from one replica before another is asked too.
+const SEAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
+const MAX_CONCURRENT_READS: usize = 16;
+
+/// Asks for the seals at the given sequences.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadSeals(pub(crate) Vec<(StreamKey, u64)>);
+
+impl Rpc for ReadSeals {
+    const METHOD: &'static str = "query.read_seals";
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = Result<Vec<Option<Seal>>, String>;
+}
+
+/// What the transparency log contributes to a bundle.
+pub struct LogEvidence {
+    /// The proofs.
+    pub proofs: LogProofs,
+    /// Why the bundle will not verify with the cluster's present trust root.
+    pub warning: Option<String>,
+}
+
+impl QueryEngine {
+    /// Answers `selection` for a bundle.
+    ///
+    /// Without witnesses, the bundle has proofs of what is logged already, and nothing waits.
+    pub async fn run_export(
+        &self,
+        selection: Selection,
+        log: &Transparency,
+    ) -> Result<(QueryResult, LogEvidence), QueryError> {
+        let selection = &selection;
+        self.run_attempts(|session: Session| async move {
+            let result =
+                async { finish_export(session.gather_evidence(selection).await?, log).await }.await;
+            (result, session)
+        })
+        .await
+    }
+
+    /// Reduces `result` to the hash path between two of its events, for a bundle.
+    pub async fn export_path(
+        &self,
+        result: QueryResult,
+        [first, second]: [EventId; 2],
+        log: &Transparency,
+    ) -> Result<(QueryResult, LogEvidence), QueryError> {
+        let extract = move || result.get_answer().extract_path(first, second);
+        let evidence = self
+            .0
+            .platform
+            .run_blocking(WorkClass::Query, extract)
+            .await;
+        let evidence = &evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        self.run_attempts(|session: Session| async move {
+            let result =
+                async { finish_export(load_path(&session, evidence.clone()).await?, log).await }
+                    .await;
+            (result, session)
+        })
+        .await
+    }
+}
+
+async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
+    let Evidence { header, robots } = evidence;
+    let first_robot = session.find_robot(robots.first().map_or("", |robot| &robot.record.name))?;
+    let site = first_robot
+        .site_history
+        .last()
+        .and_then(|stay| session.state.sites.get(stay.site));
+    let site = site
+        .ok_or_else(|| QueryError::NotFound(format!("robot {:?} has no site", first_robot.name)))?;
+    let mut loader = Loader::new(session, site, header.selection.clone());
+    loader.header = Arc::new(header);
+    for robot in robots {
+        let (id, header) = (
+            session.find_robot(&robot.record.name)?.id,
+            loader.header.clone(),
+        );
+        let decode = move || decode_robot(&header, robot, DecodeOptions::default());
+        loader.robots.insert(
+            id,
+            session
+                .engine
+                .platform
+                .run_blocking(WorkClass::Query, decode)
+                .await?,
+        );
+    }
+    Ok(loader)
+}
+
+async fn finish_export(
+    mut loader: Loader<'_>,
+    log: &Transparency,
+) -> Result<(Answer, LogEvidence), QueryError> {
+    let session = loader.session;
+    let policy = session.state.transparency.settings.build_policy();
+    let timeout = if policy.witnesses.is_empty() {
+        Duration::ZERO
+    } else {
+        WITNESS_TIMEOUT
+    };
+    let mut proofs = request_proofs(&loader, log, timeout).await;
+    let unaligned = align_presence_seals(&mut loader, &proofs).await;
+    if !unaligned.is_empty() && !policy.witnesses.is_empty() {
+        // No logged seal proves what these robots' seals do, so their entries must.
+        let mut needs = Vec::new();
+        for (id, robot) in loader
+            .robots
+            .iter_mut()
+            .filter(|(id, _)| unaligned.contains(id))
+        {
+            robot.discard_presence_seals(&loader.header)?;
+            needs.extend(session.state.robots.get(*id).map(|robot| {
+                (
+                    robot.clone(),
+                    Need::Window {
+                        accepts_seals: false,
+                    },
+                )
+            }));
+        }
+        loader
+            .load_plans(session.plan_reads(&loader.scope, needs).await?)
+            .await?;
+        proofs = request_proofs(&loader, log, timeout).await;
+    }
+    adopt_logged_clock_bound(&mut loader, &proofs);
+    align_runs(&mut loader, &proofs).await?;
+
+    let answer = loader.finish().await?;
+    session.prioritize_backlog(&answer);
+    let now = session.get_time();
+    let check = move || {
+        let warning = answer
+            .check_log(&proofs, &policy, now)
+            .err()
+            .map(|error| error.to_string());
+        (answer, LogEvidence { proofs, warning })
+    };
+    Ok(session
+        .engine
+        .platform
+        .run_blocking(WorkClass::Query, check)
+        .await)
+}
+
+impl Session {
+    fn get_time(&self) -> i64 {
+        self.engine.platform.clock.get_wall_time()
+    }
+}
+
+/// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
+async fn request_proofs(loader: &Loader<'_>, log: &Transparency, timeout: Duration) -> LogProofs {
+    let (session, header) = (loader.session, &loader.header);
+    let ranges = loader.robots.iter().flat_map(|(&robot, decoded)| {
+        let ranges = decoded.list_log_ranges(header).into_iter();
+        ranges.map(move |range| RangeRequest {
+            robot,
+            chain: range.chain,
+            sequences: range.sequences,
+        })
+    });
+    let request = ProofRequest {
+        site: session
+            .state
+            .sites
+            .get_by_name(&header.selection.site)
+            .map(|site| site.id)
+            .unwrap_or_default(),
+        window_end_ns: header.selection.to.min(session.get_time()),
+        ranges: ranges.collect(),
+        timeout,
+    };
+    let result = tokio::time::timeout(timeout + ASSEMBLY_TIMEOUT, log.prove(&request)).await;
+    let result = result
+        .map_err(|error| error.to_string())
+        .and_then(|result| result.map_err(|error| error.to_string()));
+    let mut proofs = result
+        .inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs"))
+        .unwrap_or_default();
+    if !header.path.is_empty() {
+        proofs
+            .checkpoints
+            .iter_mut()
+            .for_each(|checkpoint| checkpoint.rosters.clear());
+    }
+    proofs
+}
+
+fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<RobotId, Vec<RangeLeaf>> {
+    let mut leaves: BTreeMap<RobotId, Vec<RangeLeaf>> = BTreeMap::new();
+    for leaf in proofs.iter_leaves() {
+        if let Some(robot) = session.state.robots.get_by_chain(&ChainId(leaf.chain)) {
+            leaves.entry(robot.id).or_default().push(*leaf);
+        }
+    }
+    leaves
+}
+
+/// A bound that was lowered after the window must not narrow the window's intervals.
+fn adopt_logged_clock_bound(loader: &mut Loader<'_>, proofs: &LogProofs) {
+    let rosters = proofs
+        .checkpoints
+        .iter()
+        .flat_map(|checkpoint| &checkpoint.rosters);
+    let site = &mut Arc::make_mut(&mut loader.header).site;
+    for roster in rosters.filter_map(|proof| Roster::decode(&proof.roster).ok()) {
+        site.clock_error_bound_ns = site
+            .clock_error_bound_ns
+            .max(roster.site.clock_error_bound_ns);
+    }
+}
+
+/// Replaces presence seals with those that end their leaves. Returns the robots for which that failed.
+async fn align_presence_seals(loader: &mut Loader<'_>, proofs: &LogProofs) -> Vec<RobotId> {
+    let session = loader.session;
+    let leaves = group_leaves(session, proofs);
+    let requests = leaves.iter().filter_map(|(id, leaves)| {
+        let (robot, sequences) = (
+            session.state.robots.get(*id)?,
+            loader.robots.get(id)?.list_leaf_end_seals(leaves),
+        );
+        let stream = StreamKey {
+            robot: *id,
+            chain: robot.chains.first()?.id,
+            class: StreamClass::Sealed,
+        };
+        Some(
+            sequences
+                .into_iter()
+                .map(move |sequence| (robot.clone(), (stream, sequence))),
+        )
+    });
+    let reads = session.group_by_shard(requests.flatten()).into_iter().map(
+        |(shard, requests)| async move {
+            let request = &ReadSeals(requests.into_iter().map(|(_, request)| request).collect());
+            let mut nodes = Vec::from_iter(shard.list_nodes());
+            session.sort_by_preference(&mut nodes);
+            let call = |node| async move {
+                session
+                    .engine
+                    .mesh
+                    .call(node, request, session.get_call_timeout(node))
+                    .await
+                    .ok()?
+                    .ok()
+            };
+            let has_all = |replies: &[(_, Vec<Option<Seal>>)]| {
+                replies
+                    .iter()
+                    .any(|(_, seals)| seals.iter().all(Option::is_some))
+            };
+            let replies = collect_replies(&nodes, 1, SEAL_HEDGE_DELAY, call, has_all).await;
+            let answered = replies
+                .into_iter()
+                .flat_map(|(_, seals)| seals.into_iter().zip(&request.0));
+            let mut seals: BTreeMap<RobotId, Vec<Seal>> = request
+                .0
+                .iter()
+                .map(|(stream, _)| (stream.robot, Vec::new()))
+                .collect();
+            answered.for_each(|(seal, (stream, _))| {
+                seals.entry(stream.robot).or_default().extend(seal)
+            });
+            seals
+        },
+    );
+    let mut unaligned = Vec::new();
+    for (id, seals) in join_all(reads).await.into_iter().flatten() {
+        if let Some(robot) = loader.robots.get_mut(&id)
+            && !robot.replace_presence_seals(&loader.header, &leaves[&id], &seals)
+        {
+            unaligned.push(id);
+        }
+    }
+    unaligned
+}
+
+/// Extends each run to the end of its last leaf.
+async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), QueryError> {
+    let (session, header) = (loader.session, &loader.header);
+    let mut leaves = group_leaves(session, proofs);
+    let needs = leaves.iter().filter_map(|(id, leaves)| {
+        let mut chains: BTreeMap<ChainId, SequenceSet> = BTreeMap::new();
+        for range in loader.robots.get(id)?.list_leaf_remainders(header, leaves) {
+            chains
+                .entry(range.chain)
+                .or_default()
+                .insert(range.sequences);
+        }
+        let needs: Vec<_> = chains
+            .into_iter()
+            .map(|(chain, sequences)| ChainNeed {
+                chain,
+                sequences,
+                min_boot: u32::MAX,
+            })
+            .collect();
+        (!needs.is_empty())
+            .then_some((session.state.robots.get(*id)?.clone(), Need::Entries(needs)))
+    });
+    let plans = session.plan_reads(&loader.scope, needs.collect()).await?;
+    let mut plans: BTreeMap<RobotId, _> = plans
+        .into_iter()
+        .map(|plan| (plan.robot.id, plan))
+        .collect();
+
+    let with_entries = loader
+        .robots
+        .extract_if(.., |_, robot| robot.get_entry_count() > 0);
+    let jobs: Vec<_> = with_entries
+        .map(|(id, robot)| {
+            (
+                id,
+                robot,
+                leaves.remove(&id).unwrap_or_default(),
+                plans.remove(&id),
+            )
+        })
+        .collect();
+    let align = |(id, mut robot, leaves, plan): (RobotId, DecodedRobot, Vec<RangeLeaf>, _)| async move {
+        let remainders: Vec<EvidenceSegment> = match &plan {
+            Some(plan) => session.fetch_segments(plan).await?.segments,
+            None => Vec::new(),
+        };
+        if leaves.is_empty() && robot.get_clock_error_bound() == header.site.clock_error_bound_ns {
+            return Ok((id, robot));
+        }
+        let header = header.clone();
+        let job = move || {
+            robot
+                .align_with_log(&header, &leaves, remainders)
+                .map(|()| (id, robot))
+        };
+        Ok::<_, QueryError>(
+            session
+                .engine
+                .platform
+                .run_blocking(WorkClass::Query, job)
+                .await?,
+        )
+    };
+    let aligned: Vec<_> = futures::stream::iter(jobs)
+        .map(align)
+        .buffer_unordered(MAX_CONCURRENT_READS)
+        .try_collect()
+        .await?;
+    loader.robots.extend(aligned);
+    Ok(())
+}
