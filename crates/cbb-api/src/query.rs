@@ -256,6 +256,9 @@ pub struct EventRow {
     /// Whether the entry was sealed with a revoked key.
     #[serde(default)]
     pub after_revocation: bool,
+    /// Whether a bridge observed the event and matched its citations. Its subject signed neither.
+    #[serde(default)]
+    pub observed: bool,
     /// The lower bound of the true time.
     pub earliest: String,
     /// The upper bound of the true time.

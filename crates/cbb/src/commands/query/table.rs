@@ -148,6 +148,7 @@ fn list_notes(event: &EventRow) -> Vec<String> {
         (!event.saved, "not saved"),
         (event.unsealed, "unsealed"),
         (event.after_revocation, "after revocation"),
+        (event.observed, "observed"),
     ];
     let mut notes: Vec<String> = flags
         .into_iter()
@@ -161,7 +162,12 @@ fn list_notes(event: &EventRow) -> Vec<String> {
         } else {
             format!(" ({})", citation.status)
         };
-        notes.push(format!("cites {robot}:{}{status}", citation.sequence));
+        let verb = if event.observed {
+            "matched with"
+        } else {
+            "cites"
+        };
+        notes.push(format!("{verb} {robot}:{}{status}", citation.sequence));
     }
     if event.citations.len() > MAX_LISTED_CITATIONS {
         notes.push(format!(
