@@ -102,6 +102,8 @@ pub struct EnrollmentOffer {
     pub fleet: FleetId,
     /// The robot's name and site.
     pub robot: RobotPlacement,
+    /// Whether the token replaces the keys of a robot that is already enrolled.
+    pub replace: bool,
 }
 
 /// Revokes a robot's keys. What it uploads afterwards is saved, marked, and gives no coverage.

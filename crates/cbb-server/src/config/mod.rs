@@ -351,6 +351,20 @@ mod tests {
     }
 
     #[test]
+    fn documented_example_is_valid_with_and_without_its_commented_keys() {
+        let text = include_str!("../../../../deploy/node.toml");
+        let uncomment = |line: &'static str| {
+            line.strip_prefix('#')
+                .filter(|rest| !rest.starts_with(' '))
+                .unwrap_or(line)
+        };
+        let complete_text = text.lines().map(uncomment).collect::<Vec<_>>().join("\n");
+        let [minimal, complete] = [text, &complete_text]
+            .map(|text| NodeConfig::parse(text, Path::new("/etc/cbb")).unwrap());
+        assert!(minimal.oidc.is_none() && complete.oidc.is_some());
+    }
+
+    #[test]
     fn errors_name_the_key_and_the_fix() {
         let cases = [
             (

@@ -89,10 +89,20 @@ fn build_enroll_command(
     now: i64,
 ) -> Result<Command, HttpError> {
     let RobotKeys { public_key, chain } = robot.keys;
-    let is_repeated = state
-        .robots
-        .get_by_public_key(&public_key)
-        .is_some_and(|owner| owner.name == robot.name);
+    let owner = state.robots.get_by_public_key(&public_key);
+    if owner
+        .and_then(|owner| owner.get_key(public_key.get_id()))
+        .is_some_and(|key| key.revocation.is_some())
+    {
+        return Err(HttpError::new(
+            ErrorCode::Conflict,
+            format!(
+                "key {} is revoked; enroll into a new directory, with --replace",
+                public_key.get_id()
+            ),
+        ));
+    }
+    let is_repeated = owner.is_some_and(|owner| owner.name == robot.name);
     if !is_repeated
         && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)?
     {
@@ -216,10 +226,11 @@ async fn get_enrollment_offer(
     State(state): State<AppState>,
     token: OneUseToken,
 ) -> Result<Json<EnrollmentOffer>, HttpError> {
-    let (robot, _) = get_enrollment_grant(&token)?;
+    let (robot, replace) = get_enrollment_grant(&token)?;
     Ok(Json(EnrollmentOffer {
         fleet: state.node.control.get_state().fleet.id,
         robot,
+        replace,
     }))
 }
 

@@ -242,6 +242,12 @@ async fn replaced_key_is_revoked_and_earlier_data_still_verifies() {
         cluster.run("robot list --format json").await.parse_json()["robots"][0]["state"].clone()
     };
     assert_eq!(get_state().await, "revoked");
+    let enroll_old = "robot enroll cart --site plant --robot-dir old";
+    cluster.run(enroll_old).await.assert_error(2, "is revoked");
+    cluster
+        .run(&format!("{enroll_old} --replace"))
+        .await
+        .assert_error(2, "would keep its key");
     cluster
         .run("robot enroll cart --site plant --robot-dir new --replace")
         .await

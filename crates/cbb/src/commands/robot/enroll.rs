@@ -9,7 +9,7 @@ use cbb_api::robots::{
     ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, FLEET_PATH,
     FleetInfo, NewRobot, ROBOTS_PATH, RobotKeys,
 };
-use cbb_client::{ClientError, Enrollment, RobotOptions};
+use cbb_client::{ClientError, Enrollment, RobotDirectory, RobotOptions};
 use cbb_format::FleetId;
 use cbb_platform::Platform;
 
@@ -46,7 +46,19 @@ fn prepare_directory(
     directory: &Path,
     fleet: FleetId,
     name: &str,
+    replace: bool,
 ) -> anyhow::Result<(Enrollment, RobotKeys)> {
+    if replace
+        && RobotDirectory::new(&Platform::system(), directory)
+            .read_config()
+            .is_ok()
+    {
+        let message = format!(
+            "{} is enrolled already and would keep its key; replace the robot's key in a new directory",
+            directory.display()
+        );
+        return Err(BadInput::new(message).into());
+    }
     let enrollment =
         Enrollment::prepare(&Platform::system(), directory, fleet, name).map_err(|error| {
             match error {
@@ -65,7 +77,11 @@ async fn enroll_with_token(
     client: &Client,
     arguments: &Arguments,
 ) -> anyhow::Result<(RobotPlacement, Enrollment, EnrolledRobot)> {
-    let EnrollmentOffer { fleet, robot } = client.get_json(ENROLLMENT_PATH).await?;
+    let EnrollmentOffer {
+        fleet,
+        robot,
+        replace,
+    } = client.get_json(ENROLLMENT_PATH).await?;
     if [
         (&arguments.name, &robot.name),
         (&arguments.site, &robot.site),
@@ -79,7 +95,7 @@ async fn enroll_with_token(
         ))
         .into());
     }
-    let (enrollment, keys) = prepare_directory(&arguments.robot_dir, fleet, &robot.name)?;
+    let (enrollment, keys) = prepare_directory(&arguments.robot_dir, fleet, &robot.name, replace)?;
     Ok((
         robot,
         enrollment,
@@ -97,7 +113,8 @@ async fn enroll_as_operator(
         .zip(arguments.site.clone())
         .context("NAME and --site are required")?;
     let fleet: FleetInfo = client.get_json(FLEET_PATH).await?;
-    let (enrollment, keys) = prepare_directory(&arguments.robot_dir, fleet.id, &name)?;
+    let (enrollment, keys) =
+        prepare_directory(&arguments.robot_dir, fleet.id, &name, arguments.replace)?;
     let robot = NewRobot {
         name: name.clone(),
         site: site.clone(),
