@@ -11,6 +11,7 @@ pub mod access;
 pub mod audit;
 pub mod external;
 pub mod findings;
+pub mod history;
 pub mod log;
 pub mod nodes;
 pub mod operations;

@@ -18,7 +18,7 @@ use tokio::time::Instant;
 
 use crate::objects::Objects;
 use crate::writer::Pass;
-use crate::{ArchiveError, Backend, BlockCodec, Cluster, ExpiryCounts, ShardView};
+use crate::{ArchiveError, Backend, BlockCodec, Cluster, ExpiryCounts, RetentionPlan, ShardView};
 
 /// One shard encodes while the other uploads.
 const MAX_CONCURRENT_SHARDS: usize = 2;
@@ -190,17 +190,10 @@ impl Context {
 
     async fn apply_retention(
         &self,
+        plan: RetentionPlan,
         is_dry_run: bool,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        let Some(plan) = self
-            .cluster
-            .plan_retention()
-            .await
-            .map_err(ArchiveError::Retention)?
-        else {
-            return Ok(PassReport::default());
-        };
         let pass = Pass {
             received_before: plan.get_latest_cutoff(),
             retention: Some(Arc::new(plan)),
@@ -231,7 +224,14 @@ impl Context {
             self.import_entries(&[]).await?;
         }
         if now >= *retention {
-            self.apply_retention(false, |_| ()).await?;
+            if let Some(plan) = self
+                .cluster
+                .plan_retention()
+                .await
+                .map_err(ArchiveError::Retention)?
+            {
+                self.apply_retention(plan, false, |_| ()).await?;
+            }
             // A hand-off or a damaged extent leaves private objects without a reference.
             if self.get_position().is_shared == Some(false) {
                 let _pass_lock = self.pass_lock.lock().await;
@@ -279,8 +279,8 @@ impl Archive {
             platform,
             store,
             cluster,
-            objects: Objects(backend.store),
-            is_shared: backend.is_shared,
+            is_shared: backend.is_shared(),
+            objects: Objects(backend),
             codec: BlockCodec {
                 level: options.compression_level,
                 ..BlockCodec::new(digest_secret)
@@ -333,14 +333,15 @@ impl Archive {
         self.context.run_pass(pass, report_progress).await
     }
 
-    /// Applies the retention rules now, or with `is_dry_run` only counts what they would delete.
+    /// Applies `plan` now, or with `is_dry_run` only counts what it would delete.
     pub async fn apply_retention(
         &self,
+        plan: RetentionPlan,
         is_dry_run: bool,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
         self.context
-            .apply_retention(is_dry_run, report_progress)
+            .apply_retention(plan, is_dry_run, report_progress)
             .await
     }
 

@@ -1,9 +1,10 @@
 //! Where objects are kept.
 
-use std::path::Path;
-use std::sync::Arc;
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use cbb_platform::{FileSystem, SystemFileSystem};
 use object_store::aws::{AmazonS3Builder, AmazonS3ConfigKey, Checksum};
 use object_store::local::LocalFileSystem;
 use object_store::prefix::PrefixStore;
@@ -40,9 +41,19 @@ pub struct S3Options {
 
 /// An object store, and whether all nodes use the same one.
 #[derive(Debug, Clone)]
-pub struct Backend {
-    pub store: Arc<dyn ObjectStore>,
-    pub is_shared: bool,
+pub struct Backend(Location);
+
+#[derive(Debug, Clone)]
+enum Location {
+    Shared(Arc<dyn ObjectStore>),
+    /// A directory of this node, which is created on first use.
+    Private(PathBuf, OnceLock<Arc<dyn ObjectStore>>),
+}
+
+fn open_directory(directory: &Path) -> object_store::Result<Arc<dyn ObjectStore>> {
+    Ok(Arc::new(
+        LocalFileSystem::new_with_prefix(directory)?.with_fsync(true),
+    ))
 }
 
 fn describe_error(error: impl ToString) -> ArchiveError {
@@ -50,29 +61,26 @@ fn describe_error(error: impl ToString) -> ArchiveError {
 }
 
 impl Backend {
-    /// Uses `directory` on this node's own disk. It is not touched before the first object is written.
-    pub fn new_private(directory: &Path) -> Result<Self, ArchiveError> {
-        let prefix = object_store::path::Path::from_absolute_path(
-            std::path::absolute(directory).map_err(describe_error)?,
-        );
-        let store = LocalFileSystem::new().with_fsync(true);
-        Ok(Self {
-            store: Arc::new(PrefixStore::new(store, prefix.map_err(describe_error)?)),
-            is_shared: false,
-        })
+    /// Uses `directory` on this node's own disk. It is not touched before the first request.
+    pub fn new_private(directory: PathBuf) -> Self {
+        Self(Location::Private(directory, OnceLock::new()))
+    }
+
+    /// Uses the objects below `prefix` in `store`, which all nodes reach.
+    pub fn new_shared(store: Arc<dyn ObjectStore>, prefix: &str) -> Self {
+        Self(Location::Shared(Arc::new(PrefixStore::new(store, prefix))))
     }
 
     /// Uses `directory`, which all nodes mount. It must exist, so that a missing mount is noticed.
-    pub fn new_directory(directory: &Path) -> Result<Self, ArchiveError> {
-        let store = LocalFileSystem::new_with_prefix(directory).map_err(describe_error)?;
-        Ok(Self {
-            store: Arc::new(store.with_fsync(true)),
-            is_shared: true,
-        })
+    pub fn new_directory(directory: &Path, prefix: &str) -> Result<Self, ArchiveError> {
+        Ok(Self::new_shared(
+            open_directory(directory).map_err(describe_error)?,
+            prefix,
+        ))
     }
 
     /// Uses a bucket. No request is sent yet.
-    pub fn new_s3(options: &S3Options) -> Result<Self, ArchiveError> {
+    pub fn new_s3(options: &S3Options, prefix: &str) -> Result<Self, ArchiveError> {
         let is_plain_http =
             (options.endpoint.as_ref()).is_some_and(|url| url.starts_with("http://"));
         let client = ClientOptions::new()
@@ -106,15 +114,31 @@ impl Backend {
             Some(ServerSideEncryption::Kms(key_id)) => builder.with_sse_kms_encryption(key_id),
             None => builder,
         };
-        Ok(Self {
-            store: Arc::new(builder.build().map_err(describe_error)?),
-            is_shared: true,
-        })
+        Ok(Self::new_shared(
+            Arc::new(builder.build().map_err(describe_error)?),
+            prefix,
+        ))
     }
 
-    /// Keeps all objects below `prefix`.
-    pub fn with_prefix(self, prefix: &str) -> Self {
-        let store = Arc::new(PrefixStore::new(self.store, prefix));
-        Self { store, ..self }
+    pub(crate) fn is_shared(&self) -> bool {
+        matches!(self.0, Location::Shared(_))
+    }
+
+    pub(crate) fn get_store(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
+        let (directory, store) = match &self.0 {
+            Location::Shared(store) => return Ok(store),
+            Location::Private(directory, store) => (directory, store),
+        };
+        if let Some(store) = store.get() {
+            return Ok(store);
+        }
+        SystemFileSystem
+            .create_directories(directory)
+            .map_err(|error| object_store::Error::Generic {
+                store: "private directory",
+                source: error.into(),
+            })?;
+        let opened = open_directory(directory)?;
+        Ok(store.get_or_init(|| opened))
     }
 }

@@ -1,7 +1,6 @@
 //! Requests to the object store.
 
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -11,7 +10,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
 
-use crate::ArchiveError;
+use crate::{ArchiveError, Backend};
 
 /// A query's read is sent a second time after this delay, and the first reply wins.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -41,8 +40,7 @@ fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -
 }
 
 /// The object store. Every path is written once and never changed.
-#[derive(Clone)]
-pub(crate) struct Objects(pub Arc<dyn ObjectStore>);
+pub(crate) struct Objects(pub Backend);
 
 impl Objects {
     async fn get(&self, object: &ObjectName, options: GetOptions) -> Result<(u64, Bytes), Error> {
@@ -50,6 +48,7 @@ impl Objects {
         let path = Path::from(object.path.as_str());
         let result = self
             .0
+            .get_store()?
             .get_opts(&path, GetOptions { version, ..options })
             .await?;
         let length = result.meta.size;
@@ -84,10 +83,13 @@ impl Objects {
         path: String,
         bytes: Bytes,
     ) -> Result<ObjectName, ArchiveError> {
-        let result = (self
-            .0
-            .put(&Path::from(path.as_str()), bytes.clone().into())
-            .await)
+        let result = (async {
+            self.0
+                .get_store()?
+                .put(&Path::from(path.as_str()), bytes.clone().into())
+                .await
+        }
+        .await)
             .map_err(|error| describe_failure("upload", &path, error))?;
         let object = ObjectName {
             path,
@@ -176,7 +178,11 @@ impl Objects {
     /// Returns the paths below `prefix` that sort after `prefix/start`, from all pages, in order.
     pub async fn list(&self, prefix: &str, start: &str) -> Result<Vec<String>, ArchiveError> {
         let (prefix_path, offset) = (Path::from(prefix), Path::from(format!("{prefix}/{start}")));
-        let listing = self.0.list_with_offset(Some(&prefix_path), &offset);
+        let store = self
+            .0
+            .get_store()
+            .map_err(|error| describe_failure("list", prefix, error))?;
+        let listing = store.list_with_offset(Some(&prefix_path), &offset);
         let mut paths: Vec<String> = (listing
             .map_ok(|object| object.location.into())
             .try_collect()
@@ -188,7 +194,7 @@ impl Objects {
 
     /// Deletes an object. A versioned bucket keeps it until its lifecycle rule removes the version.
     pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
-        match self.0.delete(&Path::from(path)).await {
+        match async { self.0.get_store()?.delete(&Path::from(path)).await }.await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(describe_failure("delete", path, error)),
         }

@@ -429,7 +429,13 @@ impl ShardWriter<'_> {
             self.uploaded_paths.clear();
             self.context.commit_entry(self.shard.id, bytes).await?;
         }
-        (self.add_progress)(report);
+        // Without a shared archive every replica deletes the same events, and one counts them.
+        let expiry = if self.shard.is_steward {
+            report.expiry
+        } else {
+            ExpiryCounts::default()
+        };
+        (self.add_progress)(PassReport { expiry, ..report });
         Ok(())
     }
 

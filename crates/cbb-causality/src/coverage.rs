@@ -143,6 +143,19 @@ pub fn find_missing_spans(
         }
     }
 
+    // Entries whose payloads have expired are still there, so they leave no hole.
+    for defect in status
+        .defects
+        .iter()
+        .filter(|defect| defect.reason == Reason::Expired)
+    {
+        let start = entries.partition_point(|entry| entry.sequence < *defect.sequences.start());
+        let end = entries.partition_point(|entry| entry.sequence <= *defect.sequences.end());
+        if start < end {
+            add_span(Reason::Expired, Some(start), times[end - 1].interval.latest);
+        }
+    }
+
     let last_index = entries.len().checked_sub(1);
     // A chain that continued after its replacement has a second writer, so its end stays open.
     let last_earliest = last_index.map_or(i64::MIN, |index| times[index].interval.earliest);

@@ -9,6 +9,7 @@ use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
 
 use crate::QueryError;
+use crate::expiry::has_expiry;
 use crate::hedge::collect_replies;
 use crate::messages::ReadRecords;
 use crate::plan::{RobotPlan, Session};
@@ -23,6 +24,8 @@ pub(crate) const DECODED_ENTRY_BYTES: u64 = 200;
 /// What was read of one robot.
 pub(crate) struct Fetched {
     pub(crate) segments: Vec<EvidenceSegment>,
+    /// The tombstones, and the records with expired payloads.
+    pub(crate) expired: Vec<StoredRecord>,
     /// Whether a quorum was surveyed and everything that it holds was read.
     pub(crate) is_available: bool,
 }
@@ -41,6 +44,7 @@ impl Session {
         let mut can_repair = plan.is_available;
         // A record can straddle two portions. It is saved only if both say so.
         let mut segments = BTreeMap::new();
+        let mut expired = Vec::new();
         for (stream, portion) in &plan.portions {
             let mut holders = portion.holders.clone();
             self.sort_by_preference(&mut holders);
@@ -62,7 +66,13 @@ impl Session {
                     can_repair = self.repair_records(page.records.clone()).await;
                 }
                 let is_saved = portion.is_saved || can_repair;
-                for record in &page.records {
+                expired.extend(
+                    page.records
+                        .iter()
+                        .filter(|record| has_expiry(record))
+                        .cloned(),
+                );
+                for record in page.records.iter().filter(|record| !record.is_tombstone()) {
                     (segments.entry((*stream, record.get_summary().range)))
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
                         .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));
@@ -72,6 +82,7 @@ impl Session {
         }
         Ok(Fetched {
             segments: segments.into_values().collect(),
+            expired,
             is_available,
         })
     }
@@ -152,6 +163,9 @@ impl Session {
 }
 
 fn estimate_memory(record: &StoredRecord) -> u64 {
+    if record.is_tombstone() {
+        return record.get_length() as u64;
+    }
     record.get_length() as u64
         + record.get_summary().range.sequences.get_count() * DECODED_ENTRY_BYTES
 }

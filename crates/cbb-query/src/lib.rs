@@ -7,6 +7,7 @@
 mod engine;
 mod error;
 mod event_list;
+mod expiry;
 mod explain;
 mod export;
 mod fetch;

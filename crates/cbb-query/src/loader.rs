@@ -13,6 +13,7 @@ use cbb_registry::{Robot, Site};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::QueryError;
+use crate::expiry::list_expiry_defects;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::messages::{ChainNeed, Need, Scope};
 use crate::plan::{RobotPlan, Session};
@@ -161,6 +162,8 @@ impl<'a> Loader<'a> {
         for (plan, loaded) in job {
             let fetched = self.session.fetch_segments(&plan).await?;
             let mut evidence = self.create_evidence(&plan.robot);
+            (evidence.record.defects)
+                .extend(list_expiry_defects(fetched.expired, &self.header.selection));
             (evidence.segments, evidence.is_available) = (fetched.segments, fetched.is_available);
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);

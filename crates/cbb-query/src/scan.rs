@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cbb_causality::{ClockPolicy, Interval, Window, estimate_summary_times, to_signed_time};
 use cbb_format::{
-    DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary,
+    DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, SummaryFlags,
 };
 use cbb_platform::WorkClass;
 use futures::{StreamExt, TryStreamExt};
@@ -100,6 +100,8 @@ pub(crate) struct StreamScan {
     pub(crate) is_unbroken: bool,
     /// Whether an entry is proven to be after the window.
     pub(crate) is_sealed_past: bool,
+    /// Whether retention has removed something that the search would have read.
+    pub(crate) has_expiry: bool,
 }
 
 impl QuorumRead for Scan {
@@ -182,7 +184,23 @@ impl Service {
                 .iter()
                 .any(|range| ends.iter().all(|end| range.sequences.contains(*end)))
         };
+        let filter = context.filter.clone();
+        let hides_match = move |summary: &Summary| {
+            summary.flags.intersects(SummaryFlags::EXPIRED)
+                || (summary.flags.intersects(SummaryFlags::REDACTED)
+                    && filter.needs_payload()
+                    && filter.can_match_block(summary))
+        };
+        let has_expiry = match proven_range {
+            Some(range) => self
+                .store
+                .find_first_block(&stream, range, hides_match)
+                .await?
+                .is_some(),
+            None => false,
+        };
         Ok(StreamScan {
+            has_expiry,
             stream,
             remainder,
             is_unbroken: proven_range.is_none_or(is_held),
@@ -293,7 +311,7 @@ fn find_matches(
     let (mut matches, mut decoded) = (Vec::new(), DecodedSegment::default());
     for record in records
         .into_iter()
-        .filter(|record| filter.can_match_block(record.get_summary()))
+        .filter(|record| !record.is_tombstone() && filter.can_match_block(record.get_summary()))
     {
         let (stream, segment) = (record.get_summary().stream, Segment::parse(record.segment)?);
         if filter.needs_payload() {

@@ -290,6 +290,9 @@ fn find_reason(views: &[StreamScan]) -> Option<Reason> {
             .iter()
             .filter(|view| view.stream.class == StreamClass::Sealed)
     };
+    if views.iter().any(|view| view.has_expiry) {
+        return Some(Reason::Expired);
+    }
     if sealed().any(|view| !sealed().any(|other| other.stream == view.stream && other.is_unbroken))
     {
         return Some(Reason::BacklogPending);

@@ -268,7 +268,7 @@ fn narrow_stream(scope: &Scope, subject: &Subject, summaries: &[Summary]) -> (St
                 .iter()
                 .any(|name| scope.subjects.contains(name))
     };
-    let needed: SequenceSet = match subject.need {
+    let mut needed: SequenceSet = match subject.need {
         Need::ProvenWindow => summaries
             .iter()
             .map(|summary| summary.range.sequences)
@@ -286,6 +286,7 @@ fn narrow_stream(scope: &Scope, subject: &Subject, summaries: &[Summary]) -> (St
             .map(|range| SequenceRange::new(*range.start(), *range.end()))
             .collect(),
     };
+    crate::expiry::shrink_tombstones(&mut needed, summaries);
     let status = &subject.status;
     let accepts_seals = matches!(
         subject.need,

@@ -8,24 +8,58 @@ use serde::{Deserialize, Serialize};
 
 use crate::{CommandError, validate_name};
 
-/// A time window of a site that must be kept.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Hold {
-    pub name: String,
+/// The most holds, released ones included.
+pub const MAX_HOLD_COUNT: usize = 10_000;
+const MAX_HOLD_BYTES: usize = 64 << 10;
+
+/// What a hold keeps: the result of this query, and everything that its bundle needs.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct HoldSelection {
+    /// The site.
     pub site: SiteId,
+    /// The first instant of the window.
     pub from: i64,
+    /// The last instant of the window.
     pub to: i64,
+    /// The zones that select robots.
+    pub zones: Vec<String>,
+    /// The x, y and radius of a circle that selects robots.
+    pub near: Option<[f64; 3]>,
+    /// The selected robots; empty means all.
+    pub robots: Vec<String>,
+    /// The selected event types; empty means all.
+    pub types: Vec<String>,
+}
+
+/// A named selection that must be kept.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hold {
+    /// Unique, and never reused.
+    pub name: String,
+    /// What is kept.
+    pub selection: HoldSelection,
+    /// Why it is kept.
+    pub reason: String,
+    /// The user who created it.
+    pub created_by: String,
+    /// When it was created.
     pub created_at: i64,
+    /// When it ended.
     pub released_at: Option<i64>,
 }
 
 /// A change of the holds.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum HoldCommand {
-    /// Adds a hold with a new name.
-    Create(Hold),
+    /// Adds a hold. Repeating an active hold's name and selection changes nothing.
+    Create(Box<Hold>),
     /// Ends a hold. It stays listed.
-    Release { name: String, time: i64 },
+    Release {
+        /// The hold's name.
+        name: String,
+        /// The present time.
+        time: i64,
+    },
 }
 
 /// The table of holds.
@@ -33,8 +67,13 @@ pub enum HoldCommand {
 pub struct Holds(OrdMap<String, Arc<Hold>>);
 
 impl Holds {
+    /// Returns the hold named `name`.
+    pub fn get(&self, name: &str) -> Option<&Arc<Hold>> {
+        self.0.get(name)
+    }
+
     /// Iterates in name order over all holds, released ones included.
-    pub fn iter(&self) -> impl Iterator<Item = &Arc<Hold>> {
+    pub fn iter(&self) -> impl ExactSizeIterator<Item = &Arc<Hold>> {
         self.0.values()
     }
 
@@ -42,9 +81,33 @@ impl Holds {
         match command {
             HoldCommand::Create(hold) => {
                 validate_name("hold name", &hold.name)?;
-                if let Some(existing) = self.0.insert(hold.name.clone(), Arc::new(hold)) {
-                    return Err(CommandError::already_exists("hold", &existing.name));
+                if let Some(existing) = self.0.get(&hold.name) {
+                    return match existing.released_at.is_none()
+                        && existing.selection == hold.selection
+                    {
+                        true => Ok(()),
+                        false => Err(CommandError::already_exists("hold", &hold.name)),
+                    };
                 }
+                let HoldSelection {
+                    zones,
+                    robots,
+                    types,
+                    ..
+                } = &hold.selection;
+                let texts = zones
+                    .iter()
+                    .chain(robots)
+                    .chain(types)
+                    .chain([&hold.reason]);
+                let length: usize = texts.map(|text| text.len() + 1).sum();
+                if length > MAX_HOLD_BYTES || self.0.len() >= MAX_HOLD_COUNT {
+                    let reason = format!(
+                        "the limits are {MAX_HOLD_COUNT} holds, and {MAX_HOLD_BYTES} bytes of text in each"
+                    );
+                    return Err(CommandError::invalid("hold", reason));
+                }
+                self.0.insert(hold.name.clone(), hold.into());
             }
             HoldCommand::Release { name, time } => {
                 let hold = self

@@ -202,8 +202,8 @@ impl ControlState {
             } => self.findings.annotate(finding, annotation),
             Command::Access(command) => self.access.apply(command),
             Command::Hold(command) => self.holds.apply(command),
-            Command::Retention(command) => self.retention.apply(command),
             Command::Transparency(command) => self.transparency.apply(command, self.version),
+            Command::Retention(command) => self.retention.apply(command, &self.holds),
         }
         .map(|()| Outcome::Done)
     }

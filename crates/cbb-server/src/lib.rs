@@ -8,6 +8,7 @@ mod certificates;
 pub mod config;
 mod credentials;
 mod findings;
+mod history;
 pub mod http;
 mod identity;
 mod metrics;

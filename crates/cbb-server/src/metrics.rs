@@ -181,6 +181,11 @@ fn add_storage_and_query_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_gauge("cbb_stored_bytes", "Recorded data and indexes on the disk.", store.stored_bytes as f64);
     metrics.add_counter("cbb_disk_written_bytes", "Bytes written by the store.", store.written_bytes);
     metrics.add_counter("cbb_disk_read_bytes", "Bytes read by the store.", store.read_bytes);
+    let archive = node.history.archive.get_stats();
+    metrics.add_counter("cbb_archive_written_bytes", "Bytes committed to the cold tier.", archive.totals.written_bytes);
+    metrics.add_counter("cbb_archive_read_bytes", "Bytes read from the cold tier.", archive.read_bytes);
+    metrics.add_counter("cbb_archive_failures", "Scheduled archiving and retention passes that failed.", archive.failure_count);
+    metrics.add_gauge("cbb_archive_healthy", "Whether the latest scheduled archiving work succeeded.", archive.last_error.is_none().into());
     metrics.add_counter("cbb_scrubbed_bytes", "Bytes reread by the scrubber.", store.scrubbed_bytes);
     metrics.add_counter("cbb_damaged_blocks", "Reads that failed their checksum.", store.damage_count);
     metrics.add_gauge("cbb_query_memory_bytes", "Memory that queries hold.", node.queries.get_reserved_bytes() as f64);

@@ -17,6 +17,7 @@ use crate::attestation_client::AttestationClient;
 use crate::audit::AuditLog;
 use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
+use crate::history::History;
 use crate::identity::list_seeds;
 use crate::status::Samples;
 use crate::webhook::Webhook;
@@ -37,6 +38,9 @@ pub enum StartError {
     /// The store could not be opened.
     #[error(transparent)]
     Store(#[from] cbb_storage::StoreError),
+    /// The cold tier could not be attached.
+    #[error(transparent)]
+    Archive(#[from] cbb_archive::ArchiveError),
 }
 
 /// The running components of one node.
@@ -55,6 +59,8 @@ pub struct Node {
     pub control: Control,
     /// The segments on this node's disk.
     pub store: Store,
+    /// The cold tier and retention.
+    pub history: History,
     /// Ingest, replication and repair.
     pub replica: Replica,
     /// The transparency log.
@@ -107,6 +113,7 @@ impl Node {
         let data_directory = &config.data_directory;
         let store =
             Store::open(platform.clone(), config.storage.to_options(data_directory)).await?;
+        let history = History::start(&platform, &config, &control, &store)?;
         let replica = Replica::start(
             platform.clone(),
             mesh.clone(),
@@ -166,6 +173,7 @@ impl Node {
             mesh,
             control,
             store,
+            history,
             replica,
             transparency,
             queries,
@@ -176,6 +184,7 @@ impl Node {
         });
         crate::status::start_reporting(&node);
         crate::operations::start(&node);
+        crate::history::connect_node(&node);
         Ok(node)
     }
 
@@ -196,6 +205,7 @@ impl Node {
     pub async fn shut_down(&self) {
         self.tasks.stop();
         self.transparency.shutdown();
+        self.history.archive.shutdown();
         self.replica.shutdown();
         self.stitcher.shutdown().await;
         self.control.shutdown().await;

@@ -15,6 +15,14 @@ pub(crate) const METADATA_PAGE_BYTES: usize = 256 << 10;
 /// Targets closer than this are read together, since they probably share a block.
 const COALESCED_GAP_ENTRIES: u64 = 1024;
 
+/// Whether `record` stands for entries that retention has deleted.
+pub(crate) fn is_tombstone(record: &RecordMetadata) -> bool {
+    record
+        .summary
+        .flags
+        .intersects(cbb_format::SummaryFlags::EXPIRED)
+}
+
 impl Shared {
     pub(crate) fn list_arrivals(&self, request: &ListArrivals) -> Vec<Arrival> {
         let progress = self.progress.lock();
@@ -82,10 +90,12 @@ impl Shared {
                     .iter()
                     .take_while(|(sequence, _)| *sequence <= sequences.last);
                 for ((sequence, digest), comparison) in inside.zip(&mut comparisons[start..]) {
-                    if record
-                        .get_token_digests()
-                        .get((sequence - sequences.first) as usize)
-                        == Some(&digest.to_le_bytes())
+                    // An expired entry can no longer contradict a citation.
+                    if is_tombstone(&record)
+                        || record
+                            .get_token_digests()
+                            .get((sequence - sequences.first) as usize)
+                            == Some(&digest.to_le_bytes())
                     {
                         *comparison = Comparison::Equal;
                     }
@@ -115,7 +125,7 @@ impl Shared {
         if page
             .records
             .iter()
-            .all(|record| !record.get_token_digests().is_empty())
+            .all(|record| is_tombstone(record) || !record.get_token_digests().is_empty())
         {
             return Ok((page.records, page.next_sequence));
         }
@@ -127,6 +137,9 @@ impl Shared {
         let rehash = move || {
             let mut decoded = DecodedSegment::default();
             let rehash_record = |record: StoredRecord| {
+                if record.is_tombstone() {
+                    return Ok(record.metadata);
+                }
                 let segment = Segment::parse(record.segment)?;
                 decoded.decode(&segment)?;
                 Ok(
@@ -165,7 +178,11 @@ impl Shared {
         };
         self.platform
             .run_blocking(WorkClass::Background, move || {
-                page.records.into_iter().map(decode).collect()
+                page.records
+                    .into_iter()
+                    .filter(|record| !record.is_tombstone())
+                    .map(decode)
+                    .collect()
             })
             .await
     }

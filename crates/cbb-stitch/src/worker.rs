@@ -475,10 +475,11 @@ impl Shared {
                 if entry_count >= MAX_ENTRIES_PER_STREAM_AND_ROUND || rows.len() >= BATCH_ROWS {
                     return Ok(false);
                 }
-                let records;
+                let mut records;
                 (records, next_sequence) = self
                     .read_digests(&status.key, SequenceRange::new(first, range.last))
                     .await?;
+                records.retain(|record| !crate::target::is_tombstone(record));
                 let sequences =
                     SequenceRange::new(first, next_sequence.map_or(range.last, |next| next - 1));
                 entry_count += sequences.get_count();

@@ -2,7 +2,7 @@
 //! followed by all their segments. So summaries and digests can be read without the segments.
 
 use bytes::{Bytes, BytesMut};
-use cbb_format::{FormatError, RecordMetadata, Segment, StoredRecord, Summary};
+use cbb_format::{FormatError, RecordMetadata, Segment, StoredRecord, Summary, SummaryFlags};
 use smallvec::{SmallVec, smallvec};
 
 use crate::ranges::Layer;
@@ -59,6 +59,9 @@ impl Block {
     pub fn can_append(&self, next: &Self) -> bool {
         self.summary.range.is_continued_by(&next.summary.range)
             && (self.summary.stream, self.layer) == (next.summary.stream, next.layer)
+            && ![self, next]
+                .iter()
+                .any(|block| block.summary.flags.intersects(SummaryFlags::EXPIRED))
             && self.records.len() + next.records.len() <= MAX_BLOCK_RECORDS
             && self.length + next.length <= MAX_BLOCK_BYTES
     }

@@ -9,6 +9,7 @@ mod logging;
 mod output;
 mod scenario;
 mod selection;
+mod storage_job;
 
 use std::path::PathBuf;
 use std::process::ExitCode;

@@ -18,6 +18,8 @@ pub(crate) struct StreamInventory {
     pub key: StreamKey,
     pub ranges: Vec<ChainRange>,
     pub is_forked: bool,
+    /// What the receiver can import from the archive instead of fetching it.
+    pub archived: SequenceSet,
 }
 
 impl StreamInventory {
@@ -125,6 +127,7 @@ impl Context {
                 key: stream.key,
                 ranges: stream.ranges,
                 is_forked: stream.is_forked,
+                archived: self.store.get_archived_sequences(&stream.key),
             })
             .collect();
         streams.sort_unstable_by_key(|stream| stream.key);

@@ -204,6 +204,10 @@ impl Context {
         generation: u64,
     ) {
         let was_up_to_date = self.is_up_to_date(state, shard.id);
+        // After a restore from a backup, no peer knows what the archive holds.
+        if let Err(error) = self.store.catch_up_with_archive(&[]).await {
+            return tracing::warn!(%error, "cannot recover without the archive's catalogue");
+        }
         if self.wait_for_accepted_writes().await.is_err() {
             return;
         }

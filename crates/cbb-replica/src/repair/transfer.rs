@@ -141,6 +141,14 @@ impl Context {
         inventory: &Inventory,
         should_compare: impl Fn(&StreamKey, &ChainRange) -> bool,
     ) -> Result<(), TransferError> {
+        let streams = inventory
+            .streams
+            .iter()
+            .filter(|stream| !stream.archived.is_empty());
+        let archived: Vec<_> = streams
+            .map(|stream| (stream.key, stream.archived.clone()))
+            .collect();
+        self.store.catch_up_with_archive(&archived).await?;
         let spans: Vec<_> = inventory
             .streams
             .iter()

@@ -1,5 +1,6 @@
 //! `node.toml`: one node's settings. `deploy/node.toml` documents each key.
 
+mod archive;
 mod components;
 
 use std::collections::BTreeSet;
@@ -12,6 +13,7 @@ use cbb_api::access::Role;
 use cbb_api::external::{Url, parse_secure_url};
 use serde::Deserialize;
 
+pub use archive::ArchiveConfig;
 pub use components::*;
 
 /// The contents of `node.toml`. Relative paths start at the file's directory.
@@ -38,6 +40,9 @@ pub struct NodeConfig {
     /// The local store.
     #[serde(default)]
     pub storage: StorageConfig,
+    /// The cold tier.
+    #[serde(default)]
+    pub archive: ArchiveConfig,
     /// Queries and exports.
     #[serde(default)]
     pub query: QueryConfig,
@@ -275,6 +280,7 @@ impl NodeConfig {
         {
             *path = base_directory.join(&*path);
         }
+        config.archive.resolve(base_directory)?;
         config.validate()?;
         Ok(config)
     }

@@ -10,6 +10,7 @@ mod extract;
 mod findings;
 mod fleet;
 mod health;
+mod history;
 mod listener;
 mod log;
 pub mod lookup;
@@ -72,6 +73,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         findings::build_routes(),
         fleet::build_routes(),
         backup::build_routes(),
+        history::build_routes(),
         nodes::build_routes(),
         placement::build_routes(),
         log::build_routes(),

@@ -25,8 +25,10 @@ pub(crate) fn start(node: &Arc<Node>) {
 }
 
 /// Serves `R` for as long as `node` exists. The mesh must not keep the node alive.
-fn register<R, T, F>(node: &Arc<Node>, handler: impl Fn(Arc<Node>, R) -> F + Send + Sync + 'static)
-where
+pub(crate) fn register<R, T, F>(
+    node: &Arc<Node>,
+    handler: impl Fn(Arc<Node>, R) -> F + Send + Sync + 'static,
+) where
     R: Rpc<Response = Result<T, String>>,
     F: Future<Output = R::Response> + Send + 'static,
 {

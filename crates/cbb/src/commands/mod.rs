@@ -1,6 +1,7 @@
 //! One module per subcommand. Each has `Arguments` and `run`.
 
 mod agent;
+mod archive;
 mod audit;
 mod backup;
 mod bench;
@@ -13,13 +14,16 @@ mod discover;
 mod explain;
 mod export;
 mod findings;
+mod hold;
 mod log;
 mod login;
 mod node;
 mod node_operations;
 mod placement;
 mod query;
+mod retention;
 mod robot;
+mod scrub;
 mod search;
 mod sim;
 mod site;
@@ -56,6 +60,10 @@ pub enum Command {
     Join(bootstrap::JoinArguments),
     Node(node::Arguments),
     Placement(placement::Arguments),
+    Hold(hold::Arguments),
+    Retention(retention::Arguments),
+    Archive(archive::Arguments),
+    Scrub(scrub::Arguments),
     Backup(backup::BackupArguments),
     Restore(backup::RestoreArguments),
     Token(token::Arguments),
@@ -109,6 +117,10 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Join(arguments) => bootstrap::run_join(arguments, context).await,
         Command::Node(arguments) => node::run(arguments, context).await,
         Command::Placement(arguments) => placement::run(arguments, context).await,
+        Command::Hold(arguments) => hold::run(arguments, context).await,
+        Command::Retention(arguments) => retention::run(arguments, context).await,
+        Command::Archive(arguments) => archive::run(arguments, context).await,
+        Command::Scrub(arguments) => scrub::run(arguments, context).await,
         Command::Backup(arguments) => backup::run_backup(arguments, context).await,
         Command::Restore(arguments) => backup::run_restore(arguments, context).await,
         Command::Token(arguments) => token::run(arguments, context).await,

@@ -1,0 +1,171 @@
+//! `cbb retention`.
+
+use cbb_api::Client;
+use cbb_api::history::{ChangeRetention, JobKind, JobStatus, RETENTION_PATH, RetentionPolicy};
+use indicatif::{DecimalBytes, HumanCount};
+
+use crate::context::Context;
+use crate::exit::{CommandResult, ExitStatus};
+use crate::input::parse_duration_seconds;
+use crate::output::{ListFormat, print_json, print_line, print_table, shorten_time};
+use crate::storage_job::{report_errors, run_job, run_rewrite, sum_counter};
+
+/// Decide how long events are kept. Without a rule, nothing is ever deleted
+#[derive(clap::Args)]
+#[command(
+    after_help = "Ages count from the receipt of an event. Rules are applied daily, and holds override them.
+
+Examples:
+  cbb retention set --type lidar --type camera --max-age 30d --dry-run
+  cbb retention set --other-types --max-age 396d
+  cbb retention apply"
+)]
+pub struct Arguments {
+    #[command(subcommand)]
+    command: Command,
+    #[arg(long, value_enum, default_value_t, global = true)]
+    format: ListFormat,
+}
+
+/// The events that a rule concerns.
+#[derive(clap::Args)]
+#[group(required = true, multiple = false)]
+struct EventClass {
+    /// An event type; may repeat
+    #[arg(long = "type", value_name = "TYPE")]
+    types: Vec<String>,
+    /// Every type that has no rule of its own
+    #[arg(long)]
+    other_types: bool,
+}
+
+#[derive(clap::Subcommand)]
+enum Command {
+    /// Show the rules and the latest expiries
+    List,
+    /// Let a class of events expire
+    Set {
+        #[command(flatten)]
+        class: EventClass,
+        /// How long the events are kept, such as 30d
+        #[arg(long, value_name = "DURATION", value_parser = parse_duration_seconds)]
+        max_age: u64,
+        /// Change nothing, and count what would be deleted now
+        #[arg(long)]
+        dry_run: bool,
+    },
+    /// Remove a rule. A type then follows the rule for other types, if there is one
+    Remove {
+        #[command(flatten)]
+        class: EventClass,
+    },
+    /// Apply the rules now
+    Apply {
+        /// Delete nothing, and count what would be deleted
+        #[arg(long)]
+        dry_run: bool,
+    },
+}
+
+pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
+    let (client, format) = (context.create_client()?, arguments.format);
+    let policy: RetentionPolicy = match arguments.command {
+        Command::List => client.get_json(RETENTION_PATH).await?,
+        Command::Set {
+            class,
+            max_age,
+            dry_run,
+        } => {
+            let change = ChangeRetention {
+                types: class.types,
+                max_age_seconds: Some(max_age),
+            };
+            if dry_run {
+                return preview_expiry(&client, Some(change), format).await;
+            }
+            client.post_json(RETENTION_PATH, &change).await?
+        }
+        Command::Remove { class } => {
+            let change = ChangeRetention {
+                types: class.types,
+                max_age_seconds: None,
+            };
+            client.post_json(RETENTION_PATH, &change).await?
+        }
+        Command::Apply { dry_run: true } => return preview_expiry(&client, None, format).await,
+        Command::Apply { dry_run: false } => {
+            return print_expiry(
+                &run_rewrite(&client, JobKind::Expire, "Expiring").await?,
+                "Deleted",
+                format,
+            );
+        }
+    };
+    match format {
+        ListFormat::Json => print_json(&policy)?,
+        ListFormat::Table => print_policy(&policy)?,
+    }
+    Ok(ExitStatus::Success)
+}
+
+async fn preview_expiry(
+    client: &Client,
+    change: Option<ChangeRetention>,
+    format: ListFormat,
+) -> CommandResult {
+    let status = run_job(client, JobKind::PreviewExpiry { change }, "Counting").await?;
+    print_expiry(&status, "Would delete", format)
+}
+
+fn print_expiry(status: &JobStatus, verb: &str, format: ListFormat) -> CommandResult {
+    match format {
+        ListFormat::Json => print_json(status)?,
+        ListFormat::Table => print_line(format!(
+            "{verb} {} whole entries and the payloads of {} more, {} before compression. Holds keep {} entries.",
+            HumanCount(sum_counter(status, |node| node.deleted_entries)),
+            HumanCount(sum_counter(status, |node| node.redacted_events)),
+            DecimalBytes(sum_counter(status, |node| node.expired_payload_bytes)),
+            HumanCount(sum_counter(status, |node| node.held_entries)),
+        ))?,
+    }
+    Ok(report_errors(status))
+}
+
+fn format_age(seconds: u64) -> String {
+    let mut units = [(86_400, 'd'), (3600, 'h'), (60, 'm')].into_iter();
+    let (length, unit) = units
+        .find(|(length, _)| seconds.is_multiple_of(*length))
+        .unwrap_or((1, 's'));
+    format!("{}{unit}", seconds / length)
+}
+
+fn print_policy(policy: &RetentionPolicy) -> std::io::Result<()> {
+    const LISTED_EXPIRY_COUNT: usize = 10;
+    let rules = policy
+        .type_max_age_seconds
+        .iter()
+        .map(|(name, age)| [name.clone(), format_age(*age)]);
+    let default_age = policy
+        .default_max_age_seconds
+        .map_or("for ever".into(), format_age);
+    print_table(
+        ["TYPE", "KEPT"],
+        rules.chain([["(other types)".into(), default_age]]),
+    )?;
+    if policy.expiries.is_empty() {
+        return Ok(());
+    }
+    let rows = policy
+        .expiries
+        .iter()
+        .rev()
+        .take(LISTED_EXPIRY_COUNT)
+        .map(|expiry| {
+            let [shard, node] = [expiry.shard, expiry.node].map(|id| id.to_string());
+            let [entries, payloads] =
+                [expiry.deleted_entries, expiry.redacted_events].map(|count| count.to_string());
+            [shorten_time(&expiry.time), shard, node, entries, payloads]
+        });
+    print_line("")?;
+    print_table(["EXPIRED", "SHARD", "NODE", "ENTRIES", "PAYLOADS"], rows)
+}
