@@ -26,6 +26,8 @@ const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(500);
 /// Bounds the size of a record. A shard with more work builds the next tree without a pause.
 const MAX_TREE_LEAVES: usize = 16_384;
 const MAX_METADATA_BYTES_PER_STREAM: usize = 1 << 20;
+/// Bounds the reads for a robot that changes zones constantly. Its earlier stays share one leaf.
+const MAX_STAYS_PER_LEAF: usize = 16;
 const MAX_CONCURRENT_READS: usize = 8;
 
 /// Keeps one task running for each shard of which this node is the steward.
@@ -290,25 +292,55 @@ async fn read_leaves(
         is_complete &= page.next_sequence.is_none();
         summaries.extend(page.records.into_iter().map(|record| record.summary));
     }
-    let mut leaves = merge_segments(&summaries);
-    let seals = context
-        .store
-        .read_seals(
-            leaves
-                .iter()
-                .map(|leaf| (status.key, leaf.sequences.last))
-                .collect(),
-        )
-        .await?;
-    for (leaf, seal) in leaves.iter_mut().zip(seals) {
-        // In a forked stream the seal may be the other branch's.
-        if let Some(seal) = seal.filter(|seal| seal.body.hash.0 == leaf.last_hash) {
-            leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
-        }
-    }
+    let leaves = bind_seals(context, &status, merge_segments(&summaries)).await?;
     Ok(StreamProgress {
         status,
         leaves,
         is_complete,
     })
+}
+
+/// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a stay ends inside one of
+/// its segments. A proof of absence needs that seal, and only a leaf's last seal is logged.
+async fn bind_seals(
+    context: &Context,
+    status: &StreamStatus,
+    mut leaves: Vec<StreamLeaf>,
+) -> Result<Vec<StreamLeaf>, StoreError> {
+    // Each request is the index of a leaf, and the sequence of its last seal or of an earlier one.
+    let mut requests: Vec<(usize, u64)> = leaves
+        .iter()
+        .map(|leaf| leaf.sequences.last)
+        .enumerate()
+        .collect();
+    for _ in 0..MAX_STAYS_PER_LEAF {
+        if requests.is_empty() {
+            break;
+        }
+        let positions = requests.iter().map(|&(_, sequence)| (status.key, sequence));
+        let seals = context.store.read_seals(positions.collect()).await?;
+        for ((mut index, sequence), seal) in std::mem::take(&mut requests).into_iter().zip(seals) {
+            let Some(seal) = seal else { continue };
+            if sequence < leaves[index].sequences.last {
+                let sequences = SequenceRange::new(leaves[index].sequences.first, sequence);
+                leaves[index].sequences.first = sequence + 1;
+                leaves.push(StreamLeaf {
+                    sequences,
+                    last_hash: seal.body.hash.0,
+                    ..leaves[index]
+                });
+                index = leaves.len() - 1;
+            }
+            // In a forked stream the seal may be the other branch's.
+            let leaf = &mut leaves[index];
+            if seal.body.hash.0 == leaf.last_hash {
+                leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
+            }
+            if !status.is_forked && seal.body.zone_since_sequence > leaf.sequences.first {
+                requests.push((index, seal.body.zone_since_sequence - 1));
+            }
+        }
+    }
+    leaves.sort_by_key(|leaf| leaf.sequences.first);
+    Ok(leaves)
 }
