@@ -1,13 +1,17 @@
-// Usage: record_latency open|connect PATH EVENTS_PER_SECOND EVENT_COUNT
+// Usage: record_latency open|connect PATH EVENTS_PER_SECOND EVENT_COUNT record|reference
 // Prints the latency of cbb_record for 400-byte payloads, and the process's resource use, as JSON.
+// `reference` times cbb_format_token instead, which takes a quarter of a microsecond in a loop. It
+// shows what the machine adds to any call that follows a sleep.
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <sys/resource.h>
 #include <time.h>
 
 #include "cbb.h"
+
+// Above this many events per second, the caller spins between events.
+#define MAX_SLEEPING_RATE 1000
 
 static int64_t read_clock_ns(clockid_t clock) {
   struct timespec now;
@@ -21,7 +25,7 @@ static int compare_latencies(const void *left, const void *right) {
 }
 
 int main(int argc, char **argv) {
-  if (argc != 5 || atol(argv[3]) <= 0 || atol(argv[4]) <= 0) return 2;
+  if (argc != 6 || atol(argv[3]) <= 0 || atol(argv[4]) <= 0) return 2;
   CbbRecorder *recorder;
   const CbbStatus status = strcmp(argv[1], "open") == 0
                                ? cbb_open(argv[2], NULL, false, &recorder)
@@ -35,6 +39,9 @@ int main(int argc, char **argv) {
   // A third of each payload is random, so that it compresses about three times.
   unsigned char payload[400] = {0};
   const CbbEvent event = {.event_type = "pose", .payload = payload, .payload_size = sizeof payload};
+  const bool is_reference = strcmp(argv[5], "reference") == 0;
+  CbbToken token = {{1}};
+  char text[CBB_TOKEN_TEXT_SIZE];
   long missing_token_count = 0;
   int64_t record_total_ns = 0;
   const int64_t start_ns = read_clock_ns(CLOCK_MONOTONIC);
@@ -43,11 +50,12 @@ int main(int argc, char **argv) {
   for (long index = 0; index < event_count; index++) {
     const int64_t due_ns = start_ns + index * 1000000000LL / event_rate;
     const struct timespec due = {due_ns / 1000000000, due_ns % 1000000000};
-    clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, NULL);
+    if (event_rate <= MAX_SLEEPING_RATE) clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &due, NULL);
+    while (read_clock_ns(CLOCK_MONOTONIC) < due_ns) continue;
     for (size_t offset = 0; offset < sizeof payload / 3; offset++) payload[offset] = rand();
-    CbbToken token;
     const int64_t before_ns = read_clock_ns(CLOCK_MONOTONIC);
-    missing_token_count += cbb_record(recorder, &event, &token) != CBB_STATUS_OK;
+    missing_token_count += (is_reference ? cbb_format_token(&token, text, sizeof text)
+                                         : cbb_record(recorder, &event, &token)) != CBB_STATUS_OK;
     latencies_ns[index] = read_clock_ns(CLOCK_MONOTONIC) - before_ns;
     record_total_ns += latencies_ns[index];
   }
@@ -55,16 +63,14 @@ int main(int argc, char **argv) {
                              read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - other_threads_start_ns +
                              record_total_ns;
   const int64_t elapsed_ns = read_clock_ns(CLOCK_MONOTONIC) - start_ns;
-  struct rusage usage;
-  getrusage(RUSAGE_SELF, &usage);
   char recorder_status[4096] = "null";
   cbb_get_status(recorder, 1000, recorder_status, sizeof recorder_status);
   qsort(latencies_ns, (size_t)event_count, sizeof *latencies_ns, compare_latencies);
   printf("{\"p50_us\": %.2f, \"p99_us\": %.2f, \"max_us\": %.1f, \"missing_token_count\": %ld, "
-         "\"library_core_percent\": %.2f, \"block_write_bytes\": %ld, \"status\": %s}\n",
+         "\"library_core_percent\": %.2f, \"status\": %s}\n",
          latencies_ns[event_count / 2] / 1e3, latencies_ns[event_count * 99 / 100] / 1e3,
          latencies_ns[event_count - 1] / 1e3, missing_token_count, 100.0 * library_ns / elapsed_ns,
-         usage.ru_oublock * 512, recorder_status);
+         recorder_status);
   cbb_close(recorder, 0);
   free(latencies_ns);
   return 0;

@@ -1,12 +1,13 @@
 """Measures what recording costs a robot, against a local cluster.
 
-Usage: robot_costs.py RECORD_LATENCY [latency|wear|memory|query]...
+Usage: robot_costs.py RECORD_LATENCY [latency|wear|memory|replay|query]...
 
 RECORD_LATENCY is the program that bindings/c builds. `cbb` must be on PATH. `memory` writes 2 GB.
 """
 
 import json
 import os
+import random
 import re
 import signal
 import subprocess
@@ -18,9 +19,13 @@ from contextlib import contextmanager
 from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
+import mcap.writer
+
 import cbb
 
 EVENTS_PER_SECOND = 150
+# A caller at this rate spins between events, and so keeps its caches warm.
+BUSY_EVENTS_PER_SECOND = 5000
 MEASURED_SECONDS = 30
 LINK_BYTES_PER_SECOND = 1_000_000
 SECONDS_PER_DAY = 86_400
@@ -77,17 +82,27 @@ def read_cpu_seconds(process_id: int) -> float:
     return (int(user_ticks) + int(kernel_ticks)) / os.sysconf("SC_CLK_TCK")
 
 
-def measure_from_c(mode: str, path: object, seconds: int = MEASURED_SECONDS) -> dict[str, float]:
-    output = run_command(sys.argv[1], mode, path, EVENTS_PER_SECOND, EVENTS_PER_SECOND * seconds)
+def measure_from_c(
+    mode: str,
+    path: object,
+    seconds: int = MEASURED_SECONDS,
+    rate: int = EVENTS_PER_SECOND,
+    call: str = "record",
+) -> dict[str, float]:
+    output = run_command(sys.argv[1], mode, path, rate, rate * seconds, call)
     result = json.loads(output)
     status = result.pop("status")
     return dict(result, backlog_bytes=status["backlog_bytes"], sent_bytes=status["sent_bytes"])
 
 
-def measure_from_python(recorder: cbb.Recorder) -> dict[str, float]:
-    latencies_ns = []
-    for _ in range(EVENTS_PER_SECOND * MEASURED_SECONDS):
-        time.sleep(1 / EVENTS_PER_SECOND)
+def measure_from_python(directory: Path, seconds: int, rate: int) -> dict[str, float]:
+    recorder, latencies_ns = cbb.Recorder.open(directory), []
+    for _ in range(rate * seconds):
+        due = time.perf_counter() + 1 / rate
+        if rate == EVENTS_PER_SECOND:
+            time.sleep(1 / rate)
+        while time.perf_counter() < due:
+            pass
         payload, start_ns = create_payload(), time.perf_counter_ns()
         recorder.record("pose", payload)
         latencies_ns.append(time.perf_counter_ns() - start_ns)
@@ -98,18 +113,21 @@ def measure_from_python(recorder: cbb.Recorder) -> dict[str, float]:
 
 def measure_latency() -> None:
     limit = f"upload_limit_bytes_per_second = {LINK_BYTES_PER_SECOND}"
-    for case, backlog_event_count in [("live", 0), ("draining", 300_000)]:
-        c_robot, python_robot, agent_robot = (
-            enroll_robot(f"{route}-{case}", backlog_event_count, limit)
-            for route in ("c", "python", "agent")
-        )
-        print(case, "C", measure_from_c("open", c_robot))
-        print(case, "Python", measure_from_python(cbb.Recorder.open(python_robot)))
-        with run_agent(agent_robot) as agent:
-            start_seconds = read_cpu_seconds(agent)
-            print(case, "socket", measure_from_c("connect", "agent.sock"))
-            core_share = (read_cpu_seconds(agent) - start_seconds) / MEASURED_SECONDS
-            print(case, f"agent_core_percent={100 * core_share:.2f}")
+    print("reference", measure_from_c("open", enroll_robot("reference"), 15, call="reference"))
+    for rate, seconds in [(EVENTS_PER_SECOND, 15), (BUSY_EVENTS_PER_SECOND, 5)]:
+        for backlog_event_count in [0, 150_000]:
+            case = f"{rate=} {backlog_event_count=}"
+            c_robot, python_robot, agent_robot = (
+                enroll_robot(f"{route}-{rate}-{backlog_event_count}", backlog_event_count, limit)
+                for route in ("c", "python", "agent")
+            )
+            print(case, "C", measure_from_c("open", c_robot, seconds, rate))
+            print(case, "Python", measure_from_python(python_robot, seconds, rate))
+            with run_agent(agent_robot) as agent:
+                start_seconds = read_cpu_seconds(agent)
+                print(case, "socket", measure_from_c("connect", "agent.sock", seconds, rate))
+                core_share = (read_cpu_seconds(agent) - start_seconds) / seconds
+                print(case, f"agent_core_percent={100 * core_share:.2f}")
 
 
 def measure_wear() -> None:
@@ -137,11 +155,30 @@ def measure_memory() -> None:
             print(f"{field}_mb={read_process_field(agent, file_name, field) * 1024 / 1e6:.1f}")
 
 
+def measure_replay() -> None:
+    with open("large.mcap", "wb") as file:
+        writer = mcap.writer.Writer(file, index_types=mcap.writer.IndexType.NONE)
+        writer.start()
+        channel_id = writer.register_channel("/scan", "raw", 0)
+        for _ in range(500_000):
+            log_time = random.getrandbits(40)
+            writer.add_message(channel_id, log_time, create_payload() * 10, log_time)
+        writer.finish()  # type: ignore[no-untyped-call]
+    command = ["cbb", "robot", "replay", "large.mcap", "--speed=0", "--offline"]
+    start = time.monotonic()
+    with subprocess.Popen([*command, f"--robot-dir={enroll_robot('replay')}"]) as process:
+        peak_mb = os.wait4(process.pid, 0)[2].ru_maxrss * 1024 / 1e6
+    print(f"payload_gb=2.0 {peak_mb=:.0f} seconds={time.monotonic() - start:.1f}")
+
+
 def measure_query() -> None:
     start, names = datetime.now(UTC) - timedelta(seconds=1), [f"query-{n}" for n in range(40)]
     for name in names:
         cbb.Recorder.open(enroll_robot(name, EVENTS_PER_SECOND * 30)).close()
     end = datetime.now(UTC)
+    time.sleep(1)
+    for name in names:
+        cbb.Recorder.open(name).close()
     options = ["--site=plant", f"--from={start.isoformat()}", f"--to={end.isoformat()}"]
     options += [f"--robot={name}" for name in names]
     for _ in range(7):
@@ -160,6 +197,7 @@ def main() -> None:
         "latency": measure_latency,
         "wear": measure_wear,
         "memory": measure_memory,
+        "replay": measure_replay,
         "query": measure_query,
     }
     with tempfile.TemporaryDirectory() as directory:

@@ -20,8 +20,8 @@ const WRITE_BUFFER_BYTES: u64 = 16 << 20;
 /// The part of the write buffer that only urgent events may use.
 const WRITE_BUFFER_RESERVE_BYTES: u64 = 2 << 20;
 const MAX_SPOOL_RESERVE_BYTES: u64 = 64 << 20;
-/// A larger builder is freed instead of reused.
-const MAX_REUSED_BUILDER_BYTES: usize = 32 << 10;
+/// A builder's buffers are freed instead of reused if they exceed what doubling explains by this much.
+const MAX_UNUSED_BUILDER_BYTES: usize = 64 << 10;
 
 /// Entries up to a seal, ready to be signed and compressed.
 pub(crate) struct ClosedSegment {
@@ -461,7 +461,10 @@ impl ChainWriter {
 
     /// Keeps the buffers of `builder`, so that recording seldom allocates.
     pub fn reuse_builder(&mut self, mut builder: SegmentBuilder) {
-        if builder.get_uncompressed_length() <= MAX_REUSED_BUILDER_BYTES {
+        let length = builder.get_uncompressed_length();
+        if length <= 2 * SEGMENT_TARGET_BYTES
+            && builder.get_capacity() <= 3 * length + MAX_UNUSED_BUILDER_BYTES
+        {
             builder.reset(ChainId::ZERO, 0, Hash::ZERO);
             self.spare_builder = Some(builder);
         }

@@ -348,7 +348,7 @@ impl LiveLane {
         if let Some((_, sent_at)) = primary.time_request {
             // A late reply is already a lower bound on the queueing delay.
             if probe_at.is_some_and(|probe_at| deadline.is_due(probe_at + COALESCING_TIME)) {
-                self.shared.pacer.lock().add_late_probe(now - sent_at, now);
+                self.shared.pacer.lock().add_late_probe(now - sent_at);
                 self.probed_at = now;
             }
             return;
@@ -460,7 +460,7 @@ impl LiveLane {
                 Some((expected, sent_at)),
             ) if request_monotonic_time == expected => {
                 if slot == 0 {
-                    self.shared.pacer.lock().add_round_trip(now - sent_at, now);
+                    self.shared.pacer.lock().add_round_trip(sent_at, now);
                 }
                 let reply_monotonic_time = self.shared.platform.clock.get_monotonic_time();
                 let anchor = time.map(|(beacon, node_time)| Anchor {

@@ -12,6 +12,10 @@ const TARGET_DELAY: f64 = 0.06;
 const PRIORITIZED_TARGET_DELAY: f64 = 0.18;
 /// The time in which the controller tries to correct the delay, in seconds.
 const CORRECTION_TIME: f64 = 0.5;
+/// Below this queueing delay, in seconds, the link counts as not full.
+const SHORT_QUEUE_DELAY: f64 = 0.015;
+/// The lowest load, as a share of the link's capacity, that the controller infers or aims for.
+const MIN_LOAD: f64 = 0.25;
 const INITIAL_RATE: f64 = 32e3;
 const MIN_RATE: f64 = 2e3;
 const MAX_RATE: f64 = 100e9;
@@ -43,6 +47,8 @@ impl Bucket {
 pub(crate) struct Pacer {
     /// The backlog rate, in bytes per second.
     rate: f64,
+    /// The rates that the last two samples set, the older first.
+    probed_rates: [f64; 2],
     min_rate: f64,
     backlog_bucket: Bucket,
     is_backlog_active: bool,
@@ -51,7 +57,7 @@ pub(crate) struct Pacer {
     is_rate_limited: bool,
     was_rate_limited: bool,
     short_queue_sample_count: u32,
-    /// The time and queueing delay of the last sample.
+    /// When the last answered probe was sent, and its queueing delay.
     last_sample: (Instant, f64),
     /// The lowest round-trip times of the previous and the current period.
     base_round_trips: [Duration; 2],
@@ -67,6 +73,7 @@ impl Pacer {
     pub fn new(limit: Option<NonZeroU64>, now: Instant) -> Self {
         Self {
             rate: INITIAL_RATE,
+            probed_rates: [INITIAL_RATE; 2],
             min_rate: MIN_RATE,
             backlog_bucket: Bucket(now),
             is_backlog_active: false,
@@ -100,6 +107,7 @@ impl Pacer {
             self.is_prioritized,
         ) = (is_active, true, false);
         (self.rate, self.short_queue_sample_count) = (INITIAL_RATE, SLOW_START_SAMPLE_COUNT);
+        self.probed_rates = [INITIAL_RATE; 2];
     }
 
     /// Announces the backlog segment that is written next.
@@ -126,55 +134,71 @@ impl Pacer {
         Duration::from_secs_f64(self.last_sample.1)
     }
 
-    /// Takes the time that an unanswered probe has waited, if that already shows a longer queue.
-    pub fn add_late_probe(&mut self, elapsed: Duration, now: Instant) {
-        let base_round_trip = self.base_round_trips[0].min(self.base_round_trips[1]);
-        if elapsed.saturating_sub(base_round_trip) > self.get_queueing_delay() {
-            self.add_round_trip(elapsed, now);
+    fn get_target_delay(&self) -> f64 {
+        if self.is_prioritized {
+            PRIORITIZED_TARGET_DELAY
+        } else {
+            TARGET_DELAY
+        }
+    }
+
+    fn compute_queueing_delay(&self, round_trip: Duration) -> f64 {
+        round_trip
+            .saturating_sub(self.base_round_trips[0].min(self.base_round_trips[1]))
+            .as_secs_f64()
+    }
+
+    /// Takes the time that an unanswered probe has waited, which bounds the delay from below.
+    pub fn add_late_probe(&mut self, elapsed: Duration) {
+        let excess = self.compute_queueing_delay(elapsed) - self.get_target_delay();
+        if excess > CORRECTION_TIME / 2.0 {
+            let limit = self.probed_rates[1] * (1.0 - excess / CORRECTION_TIME).max(MIN_LOAD);
+            self.rate = self.rate.min(limit).max(MIN_RATE);
         }
     }
 
     /// Takes a round trip of the live lane, which has crossed the same queues as the backlog.
-    pub fn add_round_trip(&mut self, round_trip: Duration, now: Instant) {
+    pub fn add_round_trip(&mut self, sent_at: Instant, now: Instant) {
         if now >= self.base_period_end {
             self.base_round_trips = [self.base_round_trips[1], Duration::MAX];
             self.base_period_end = now + BASE_DELAY_PERIOD;
         }
-        self.base_round_trips[1] = self.base_round_trips[1].min(round_trip);
-        let delay =
-            (round_trip - self.base_round_trips[0].min(self.base_round_trips[1])).as_secs_f64();
-        let (last_time, last_delay) = std::mem::replace(&mut self.last_sample, (now, delay));
+        self.base_round_trips[1] = self.base_round_trips[1].min(now - sent_at);
+        let delay = self.compute_queueing_delay(now - sent_at);
+        let (last_sent_at, last_delay) = std::mem::replace(&mut self.last_sample, (sent_at, delay));
         if !self.is_backlog_active {
             return;
         }
-        let target = if self.is_prioritized {
-            PRIORITIZED_TARGET_DELAY
-        } else {
-            TARGET_DELAY
-        };
-        let factor = if delay < target - TARGET_DELAY * 0.75 {
+        let target = self.get_target_delay();
+        let rate = if delay < SHORT_QUEUE_DELAY {
             self.short_queue_sample_count += 1;
-            if self.short_queue_sample_count > SLOW_START_SAMPLE_COUNT {
-                1.5
-            } else {
-                1.05
-            }
+            self.rate
+                * if self.short_queue_sample_count > SLOW_START_SAMPLE_COUNT {
+                    1.5
+                } else {
+                    1.05
+                }
         } else {
             self.short_queue_sample_count = 0;
-            // The queue grows by the excess of the offered load over the link's capacity.
-            let elapsed = (now - last_time).max(FAST_PROBE_INTERVAL).as_secs_f64();
-            let load = (1.0 + (delay - last_delay) / elapsed).max(0.25);
-            let desired_load = (1.0 + (target - delay) / CORRECTION_TIME).max(0.25);
-            (desired_load / load)
+            // Between two probes, the queue grew by the excess of the load over the link's capacity.
+            let elapsed = (sent_at - last_sent_at)
+                .max(FAST_PROBE_INTERVAL)
+                .as_secs_f64();
+            let load = (1.0 + (delay - last_delay) / elapsed).max(MIN_LOAD);
+            let desired_load = (1.0 + (target - delay) / CORRECTION_TIME).max(MIN_LOAD);
+            // That load came from the rate before the last change. Going halfway damps noise.
+            let desired_rate = self.probed_rates[0] * desired_load / load;
+            (self.rate * desired_rate)
                 .sqrt()
-                .clamp(0.5, if delay > 2.0 * target { 0.8 } else { 1.25 })
+                .clamp(self.rate * 0.5, self.rate * 1.25)
         };
         self.was_rate_limited =
             std::mem::take(&mut self.is_rate_limited) || self.backlog_bucket.0 > now;
-        if factor < 1.0 || self.was_rate_limited {
+        if rate < self.rate || self.was_rate_limited {
             let increment = if delay < target { RATE_INCREMENT } else { 0.0 };
-            self.rate = (self.rate * factor + increment).clamp(MIN_RATE, MAX_RATE);
+            self.rate = (rate + increment).clamp(MIN_RATE, MAX_RATE);
         }
+        self.probed_rates = [self.probed_rates[1], self.rate];
     }
 
     /// Returns how many backlog bytes may be written now, or when to ask again.

@@ -92,6 +92,11 @@ impl SegmentBuilder {
         self.headers.len() + self.payloads.len()
     }
 
+    /// Returns the allocated size of both sections.
+    pub fn get_capacity(&self) -> usize {
+        self.headers.capacity() + self.payloads.capacity()
+    }
+
     /// Whether one more entry with `payload_length` bytes, and a seal, stay within the limits.
     /// An empty builder has capacity for every valid entry.
     pub fn has_capacity(&self, payload_length: usize) -> bool {

@@ -82,6 +82,8 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
         // A robot has few cores and little memory to spare.
         Command::Agent(_) | Command::Bridge(_) => {
             initialize_logging("warn", false);
+            // The allocator would round each thread's heap up to huge pages. A refusal only costs memory.
+            let _ = rustix::thread::disable_transparent_huge_pages(true);
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             builder.worker_threads(1).enable_all().build()?
         }
