@@ -24,25 +24,16 @@ pub struct SiteLinks {
 impl SiteLinks {
     /// Creates the links of `site`, with `capacity_factor` times their stated bandwidth.
     pub fn new(site: &SitePlan, capacity_factor: f64) -> Self {
-        let create_link = |spec: &SharedLinkSpec| {
-            Arc::new(Bottleneck::new(
-                spec.bandwidth_mbit_s * capacity_factor,
-                spec.queue_ms,
-            ))
-        };
+        let create_link = |spec: &SharedLinkSpec, factor: f64| Arc::new(Bottleneck::new(spec.bandwidth_mbit_s * factor, spec.queue_ms));
+        // Fewer robots get fewer access points rather than slower ones.
         let create_access_points = |spec: &SharedLinkSpec| {
-            (0..spec.count.unwrap_or(1))
-                .map(|_| create_link(spec))
-                .collect()
+            let exact_count = spec.count.unwrap_or(1) as f64 * capacity_factor;
+            let count = exact_count.round().clamp(1.0, site.robot_indexes.len().max(1) as f64);
+            (0..count as usize).map(|_| create_link(spec, exact_count / count)).collect()
         };
         Self {
-            uplink: site.spec.uplink.as_ref().map(create_link),
-            access_points: site
-                .spec
-                .access_points
-                .as_ref()
-                .map(create_access_points)
-                .unwrap_or_default(),
+            uplink: site.spec.uplink.as_ref().map(|spec| create_link(spec, capacity_factor)),
+            access_points: site.spec.access_points.as_ref().map(create_access_points).unwrap_or_default(),
         }
     }
 

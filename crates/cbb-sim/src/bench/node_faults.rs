@@ -3,6 +3,7 @@
 
 use std::collections::BTreeMap;
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -76,7 +77,8 @@ impl UndoLog {
 struct Injector {
     faults: RwLock<NodeFaults>,
     links: Mutex<BTreeMap<String, Link>>,
-    undo_logs: Mutex<Vec<Arc<Mutex<UndoLog>>>>,
+    /// By inode, because a sync through one handle covers the writes through all.
+ undo_logs: Mutex<BTreeMap<u64, Arc<Mutex<UndoLog>>>>,
     /// Writes and syncs hold this shared; a power loss holds it exclusively.
     power: RwLock<()>,
 }
@@ -85,7 +87,7 @@ impl Injector {
     fn apply_faults(&self, faults: NodeFaults) {
         if faults.has_lost_power {
             let _no_more_writes = self.power.write();
-            for undo_log in self.undo_logs.lock().iter() {
+            for undo_log in self.undo_logs.lock().values() {
                 undo_log
                     .lock()
                     .roll_back()
@@ -145,15 +147,11 @@ impl FileSystem for FaultyMachine {
         let file = SystemFileSystem.open(path, mode)?;
         let mut undo_log = None;
         if mode != OpenMode::Read && self.0.faults.read().tracks_unsynced_writes {
-            let log = UndoLog {
-                file: SystemFileSystem.open(path, OpenMode::Write)?,
-                durable_length: file.get_length()?,
-                overwritten: Vec::new(),
-            };
+            let log = UndoLog { file: SystemFileSystem.open(path, OpenMode::Write)?, durable_length: file.get_length()?, overwritten: Vec::new() };
             let mut undo_logs = self.0.undo_logs.lock();
             // Closing a file does not sync it, so only the logs of closed, clean files are dropped.
-            undo_logs.retain(|log| Arc::strong_count(log) > 1 || is_dirty(&log.lock()));
-            undo_log = Some(undo_logs.push_mut(Arc::new(Mutex::new(log))).clone());
+            undo_logs.retain(|_, log| Arc::strong_count(log) > 1 || !log.lock().overwritten.is_empty());
+            undo_log = Some(undo_logs.entry(std::fs::metadata(path)?.ino()).or_insert_with(|| Arc::new(Mutex::new(log))).clone());
         }
         Ok(Arc::new(FaultyFile {
             file,
@@ -188,14 +186,6 @@ impl FileSystem for FaultyMachine {
         let limit_bytes = self.0.faults.read().available_bytes.unwrap_or(u64::MAX);
         Ok(SystemFileSystem.get_available_bytes(path)?.min(limit_bytes))
     }
-}
-
-fn is_dirty(log: &UndoLog) -> bool {
-    !log.overwritten.is_empty()
-        || log
-            .file
-            .get_length()
-            .is_ok_and(|length| length > log.durable_length)
 }
 
 struct FaultyFile {
@@ -312,9 +302,7 @@ mod tests {
 
         machine
             .0
-            .undo_logs
-            .lock()
-            .iter()
+            .undo_logs.lock().values()
             .for_each(|log| log.lock().roll_back().unwrap());
         assert_eq!(std::fs::read(&path).unwrap(), b"synced");
     }

@@ -6,6 +6,8 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use cbb_api::Request;
+use cbb_api::operations::{MEMBERSHIP_PATH, MembershipAction, MembershipChange};
 use cbb_api::robots::{ROBOTS_PATH, RobotList};
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
@@ -197,8 +199,13 @@ impl<'a> FaultRunner<'a> {
         if fault.kind == Kind::PowerLoss {
             self.cut_power(&node_indexes).await?;
         }
-        for &index in &node_indexes {
-            if fault.kind.stops_process() {
+        for (&index, node) in node_indexes.iter().zip(names) {
+ if fault.kind == Kind::Leave {
+   self.world.client.fetch_bytes(&Request::post(MEMBERSHIP_PATH, &MembershipChange { node, action: MembershipAction::Drain })).await?;
+   self.departed_nodes.insert(index);
+   return Ok(());
+ }
+ if fault.kind.stops_process() {
                 self.nodes.kill_node(index).await?;
             }
             let data_directory = self.nodes.cluster.get_node_data_directory(index);

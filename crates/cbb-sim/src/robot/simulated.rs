@@ -32,6 +32,9 @@ use crate::world::World;
 pub(super) const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// The spool limit of a robot whose scenario sets none.
 const UNLIMITED_SPOOL_BYTES: u64 = 1 << 40;
+/// The robot library deletes acknowledged segments a file of this size at a time.
+const LIVE_SPOOL_BYTES: u64 = 1 << 20;
+const TYPICAL_SPOOLED_EVENT_BYTES: f64 = 220.0;
 /// Shortest time between two random steps of a wall clock.
 const MIN_CLOCK_STEP_INTERVAL_NS: i64 = 1_000_000;
 /// Events that one robot records in one pass, so that one that is behind does not block the others.
@@ -215,6 +218,12 @@ impl SimulatedRobot {
     /// Returns whether the robot is enrolled before the run rather than by a timeline entry.
     pub fn exists_at_start(&self) -> bool {
         self.get_plan().start_time_ns <= 0
+    }
+
+    /// Estimates how large its spool grows during the load while it is connected.
+    pub fn estimate_live_spool_bytes(&self) -> u64 {
+        let event_count = self.rate_hz * self.world.plan.load_end_ns as f64 / 1e9;
+        ((event_count * TYPICAL_SPOOLED_EVENT_BYTES) as u64).min(LIVE_SPOOL_BYTES)
     }
 
     /// Creates its key and genesis entry, for `enroll_robots`.

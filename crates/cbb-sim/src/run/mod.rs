@@ -33,6 +33,7 @@ use crate::report::{ClusterTotals, Report};
 use crate::robot::SimulatedRobot;
 use crate::robot::clock::TrueClock;
 use crate::robot::enrollment::enroll_robots;
+use crate::robot::flash::reserve_flash_memory;
 use crate::scenario::require;
 use crate::truth::RobotTruth;
 use crate::world::World;
@@ -181,6 +182,7 @@ pub async fn run_scenario(
         ..investigations.await.expect("the investigations panicked")
     };
     measurements.merge(workers.finish().await?);
+ reserve_flash_memory(0);
 
     // The leader's servers are measured before any partition's audit adds to their load.
     let mut totals = ClusterTotals {
@@ -328,6 +330,7 @@ async fn create_robots(
             .filter(|robot| robot.exists_at_start())
             .try_for_each(SimulatedRobot::start_first_boot)?;
         history::generate_history(&mut robots);
+ reserve_flash_memory(robots.iter().map(SimulatedRobot::estimate_live_spool_bytes).sum());
         Ok::<_, SimError>(robots)
     };
     let robots = tokio::task::spawn_blocking(generate)
