@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use cbb_format::FindingKind;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::violation::{Check, Violation};
@@ -96,7 +97,7 @@ pub struct Report {
     events_refused: u64,
     citations: u64,
     cross_partition_citations: u64,
-    findings: usize,
+    findings: BTreeMap<FindingKind, usize>,
     payload_bytes: u64,
     robot_sent_bytes: u64,
     stored_bytes_per_copy: u64,
@@ -122,8 +123,8 @@ pub struct ClusterTotals {
     pub final_usage: Vec<NodeUsage>,
     /// Bytes on all nodes' disks.
     pub stored_bytes: u64,
-    /// Findings that the cluster lists.
-    pub finding_count: usize,
+    /// Findings that the cluster lists, by kind.
+    pub finding_counts: BTreeMap<FindingKind, usize>,
 }
 
 fn divide(numerator: f64, denominator: f64) -> Option<f64> {
@@ -255,7 +256,7 @@ impl Report {
             events_refused: measured.refused_event_count,
             citations: measured.citation_count,
             cross_partition_citations: measured.cross_partition_citation_count,
-            findings: cluster.finding_count,
+            findings: cluster.finding_counts.clone(),
             payload_bytes: measured.payload_bytes,
             robot_sent_bytes: measured.sites.values().map(|site| site.sent_bytes).sum(),
             stored_bytes_per_copy: cluster.stored_bytes / COPY_COUNT,

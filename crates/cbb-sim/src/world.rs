@@ -1,5 +1,6 @@
 //! The state that all robots and investigators of one process share.
 
+use std::sync::atomic::AtomicBool;
 use std::sync::{Arc, OnceLock};
 
 use cbb_api::Client;
@@ -10,6 +11,7 @@ use crate::plan::{Plan, SitePlan};
 use crate::robot::clock::TrueClock;
 use crate::robot::shaping::Bottleneck;
 use crate::robot::token_board::TokenBoard;
+use crate::run::SimOptions;
 use crate::scenario::fleet::SharedLinkSpec;
 use crate::truth::FleetTruth;
 
@@ -24,16 +26,34 @@ pub struct SiteLinks {
 impl SiteLinks {
     /// Creates the links of `site`, with `capacity_factor` times their stated bandwidth.
     pub fn new(site: &SitePlan, capacity_factor: f64) -> Self {
-        let create_link = |spec: &SharedLinkSpec, factor: f64| Arc::new(Bottleneck::new(spec.bandwidth_mbit_s * factor, spec.queue_ms));
+        let create_link = |spec: &SharedLinkSpec, factor: f64| {
+            Arc::new(Bottleneck::new(
+                spec.bandwidth_mbit_s * factor,
+                spec.queue_ms,
+            ))
+        };
         // Fewer robots get fewer access points rather than slower ones.
         let create_access_points = |spec: &SharedLinkSpec| {
             let exact_count = spec.count.unwrap_or(1) as f64 * capacity_factor;
-            let count = exact_count.round().clamp(1.0, site.robot_indexes.len().max(1) as f64);
-            (0..count as usize).map(|_| create_link(spec, exact_count / count)).collect()
+            let count = exact_count
+                .round()
+                .clamp(1.0, site.robot_indexes.len().max(1) as f64);
+            (0..count as usize)
+                .map(|_| create_link(spec, exact_count / count))
+                .collect()
         };
         Self {
-            uplink: site.spec.uplink.as_ref().map(|spec| create_link(spec, capacity_factor)),
-            access_points: site.spec.access_points.as_ref().map(create_access_points).unwrap_or_default(),
+            uplink: site
+                .spec
+                .uplink
+                .as_ref()
+                .map(|spec| create_link(spec, capacity_factor)),
+            access_points: site
+                .spec
+                .access_points
+                .as_ref()
+                .map(create_access_points)
+                .unwrap_or_default(),
         }
     }
 
@@ -57,6 +77,8 @@ pub struct World {
     pub plan: Plan,
     /// The robots that run here.
     pub partition: Partition,
+    /// Whether the other partitions are known to run too.
+    pub is_coordinated: bool,
     /// The reference clock.
     pub clock: TrueClock,
     /// What has happened.
@@ -73,18 +95,20 @@ pub struct World {
     pub history_end_ns: i64,
     /// True time at which the warm-up starts, once it is known.
     pub live_start_ns: OnceLock<i64>,
+    /// Keeps the load going past its duration while server faults are still to come.
+    pub has_pending_faults: AtomicBool,
 }
 
 impl World {
     /// Creates the state of a run whose history ends at the true time `history_end_ns`.
     pub fn new(
         plan: Plan,
-        partition: Partition,
+        options: &SimOptions,
         clock: TrueClock,
-        client: Client,
         trust_root: TrustRoot,
         history_end_ns: i64,
     ) -> Self {
+        let partition = options.partition;
         let capacity_factor = plan.scenario.run.scale / partition.count as f64;
         Self {
             truth: FleetTruth::new(plan.robots.len()),
@@ -95,10 +119,12 @@ impl World {
                 .map(|site| SiteLinks::new(site, capacity_factor))
                 .collect(),
             live_start_ns: OnceLock::new(),
+            has_pending_faults: AtomicBool::new(false),
+            is_coordinated: options.coordinator.is_some(),
+            client: options.client.clone(),
             plan,
             partition,
             clock,
-            client,
             trust_root,
             history_end_ns,
         }
@@ -118,6 +144,12 @@ impl World {
         self.live_start_ns
             .get()
             .map_or(-1, |start_ns| self.clock.get_time_ns() - start_ns)
+    }
+
+    /// Returns whether the cluster is known to have a robot, so that a query can name it.
+    pub fn is_enrolled(&self, robot_index: usize) -> bool {
+        self.is_coordinated && self.plan.robots[robot_index].start_time_ns <= 0
+            || !self.truth.lock_robot(robot_index).boots.is_empty()
     }
 
     /// Waits until `run_time_ns`.

@@ -78,7 +78,7 @@ struct Injector {
     faults: RwLock<NodeFaults>,
     links: Mutex<BTreeMap<String, Link>>,
     /// By inode, because a sync through one handle covers the writes through all.
- undo_logs: Mutex<BTreeMap<u64, Arc<Mutex<UndoLog>>>>,
+    undo_logs: Mutex<BTreeMap<u64, Arc<Mutex<UndoLog>>>>,
     /// Writes and syncs hold this shared; a power loss holds it exclusively.
     power: RwLock<()>,
 }
@@ -147,11 +147,21 @@ impl FileSystem for FaultyMachine {
         let file = SystemFileSystem.open(path, mode)?;
         let mut undo_log = None;
         if mode != OpenMode::Read && self.0.faults.read().tracks_unsynced_writes {
-            let log = UndoLog { file: SystemFileSystem.open(path, OpenMode::Write)?, durable_length: file.get_length()?, overwritten: Vec::new() };
+            let log = UndoLog {
+                file: SystemFileSystem.open(path, OpenMode::Write)?,
+                durable_length: file.get_length()?,
+                overwritten: Vec::new(),
+            };
             let mut undo_logs = self.0.undo_logs.lock();
             // Closing a file does not sync it, so only the logs of closed, clean files are dropped.
-            undo_logs.retain(|_, log| Arc::strong_count(log) > 1 || !log.lock().overwritten.is_empty());
-            undo_log = Some(undo_logs.entry(std::fs::metadata(path)?.ino()).or_insert_with(|| Arc::new(Mutex::new(log))).clone());
+            undo_logs
+                .retain(|_, log| Arc::strong_count(log) > 1 || !log.lock().overwritten.is_empty());
+            undo_log = Some(
+                undo_logs
+                    .entry(std::fs::metadata(path)?.ino())
+                    .or_insert_with(|| Arc::new(Mutex::new(log)))
+                    .clone(),
+            );
         }
         Ok(Arc::new(FaultyFile {
             file,
@@ -302,7 +312,9 @@ mod tests {
 
         machine
             .0
-            .undo_logs.lock().values()
+            .undo_logs
+            .lock()
+            .values()
             .for_each(|log| log.lock().roll_back().unwrap());
         assert_eq!(std::fs::read(&path).unwrap(), b"synced");
     }

@@ -4,11 +4,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::sync::atomic::Ordering;
+use std::time::{Duration, Instant};
 
 use cbb_api::Request;
 use cbb_api::operations::{MEMBERSHIP_PATH, MembershipAction, MembershipChange};
 use cbb_api::robots::{ROBOTS_PATH, RobotList};
+use cbb_api::status::NodeState;
+use cbb_cluster::format_node_name;
 use rand::seq::IndexedRandom;
 use rand::{Rng, rngs::SmallRng};
 use tokio_util::sync::CancellationToken;
@@ -18,10 +21,9 @@ use super::nodes::{LocalNodes, list_files};
 use crate::SimError;
 use crate::audit::violation::{AuditResult, Check};
 use crate::random::{Stream, create_rng};
-use crate::run::resources::DeferredWork;
+use crate::scenario::seconds_to_ns;
 use crate::scenario::servers::{ServerFault, ServerFaultKind as Kind};
 use crate::scenario::timeline::CutMode;
-use crate::scenario::{ScenarioError, seconds_to_ns};
 use crate::world::World;
 
 const WATCH_INTERVAL: Duration = Duration::from_millis(20);
@@ -46,8 +48,10 @@ struct FaultRunner<'a> {
     rng: SmallRng,
     active_faults: Vec<ActiveFault<'a>>,
     written_faults: BTreeMap<usize, NodeFaults>,
-    /// Nodes that have left the cluster, or that exited by themselves and were reported.
+    /// Nodes that have left the cluster, or whose failure has been reported.
     departed_nodes: BTreeSet<usize>,
+    /// Since when a due fault has waited for a node to catch up.
+    waiting_since: Option<Instant>,
     result: AuditResult,
 }
 
@@ -76,6 +80,7 @@ pub async fn run_server_faults(
         active_faults,
         written_faults,
         departed_nodes,
+        waiting_since: None,
         result,
     };
     if schedule
@@ -92,19 +97,17 @@ pub async fn run_server_faults(
         let now_ns = world.get_run_time_ns();
         runner.heal_faults(now_ns).await?;
         while let Some(&(_, fault)) = schedule.last().filter(|(time_ns, _)| *time_ns <= now_ns)
-            && (fault.overlap || runner.is_cluster_healthy().await)
+            && (fault.overlap || runner.can_start_fault().await)
         {
             schedule.pop();
             runner.start_fault(fault, world.get_run_time_ns()).await?;
         }
+        world.has_pending_faults.store(
+            !schedule.is_empty() || runner.has_timed_fault(),
+            Ordering::Relaxed,
+        );
         runner.write_injected_faults()?;
         runner.check_processes()?;
-    }
-    if !schedule.is_empty() {
-        eprintln!(
-            "{} server faults did not start before the load ended",
-            schedule.len()
-        );
     }
     runner.heal_faults(i64::MAX).await?;
     runner.write_injected_faults()?;
@@ -150,7 +153,7 @@ impl<'a> FaultRunner<'a> {
                 .find(|robot| Some(&robot.name) == name)
                 .map(|robot| robot.replicas)
                 .unwrap_or_default();
-            candidates.retain(|&index| replicas.contains(&cbb_cluster::format_node_name(index)));
+            candidates.retain(|&index| replicas.contains(&format_node_name(index)));
         }
         match fault.node.as_deref().unwrap_or("random") {
             "all" => return Ok(candidates),
@@ -163,16 +166,7 @@ impl<'a> FaultRunner<'a> {
                         .is_some_and(|status| status.is_leader)
                 });
             }
-            name => {
-                candidates.retain(|&index| cbb_cluster::format_node_name(index) == name);
-                if candidates.is_empty() {
-                    return Err(ScenarioError::Invalid(format!(
-                        "server fault {:?} names node {name:?}, which does not exist then",
-                        fault.kind
-                    ))
-                    .into());
-                }
-            }
+            name => candidates.retain(|&index| format_node_name(index) == name),
         }
         Ok(candidates
             .choose(&mut self.rng)
@@ -188,7 +182,7 @@ impl<'a> FaultRunner<'a> {
         let node_indexes = self.choose_nodes(fault).await?;
         let names: Vec<String> = node_indexes
             .iter()
-            .map(|&index| cbb_cluster::format_node_name(index))
+            .map(|&index| format_node_name(index))
             .collect();
         eprintln!(
             "Fault at {:.1} s: {:?} on {}",
@@ -200,12 +194,21 @@ impl<'a> FaultRunner<'a> {
             self.cut_power(&node_indexes).await?;
         }
         for (&index, node) in node_indexes.iter().zip(names) {
- if fault.kind == Kind::Leave {
-   self.world.client.fetch_bytes(&Request::post(MEMBERSHIP_PATH, &MembershipChange { node, action: MembershipAction::Drain })).await?;
-   self.departed_nodes.insert(index);
-   return Ok(());
- }
- if fault.kind.stops_process() {
+            if fault.kind == Kind::Leave {
+                self.world
+                    .client
+                    .fetch_bytes(&Request::post(
+                        MEMBERSHIP_PATH,
+                        &MembershipChange {
+                            node,
+                            action: MembershipAction::Drain,
+                        },
+                    ))
+                    .await?;
+                self.departed_nodes.insert(index);
+                return Ok(());
+            }
+            if fault.kind.stops_process() {
                 self.nodes.kill_node(index).await?;
             }
             let data_directory = self.nodes.cluster.get_node_data_directory(index);
@@ -246,11 +249,9 @@ impl<'a> FaultRunner<'a> {
             self.nodes.meter.set_process(index, None);
             self.nodes.set_faults(index, &faults)?;
         }
-        let deadline = tokio::time::Instant::now() + POWER_LOSS_TIMEOUT;
+        let deadline = Instant::now() + POWER_LOSS_TIMEOUT;
         for &index in node_indexes {
-            while self.nodes.cluster.get_pid(index)?.is_some()
-                && tokio::time::Instant::now() < deadline
-            {
+            while self.nodes.cluster.get_pid(index)?.is_some() && Instant::now() < deadline {
                 tokio::time::sleep(WATCH_INTERVAL).await;
             }
             self.nodes.set_faults(index, &self.nodes.base_faults)?;
@@ -282,11 +283,50 @@ impl<'a> FaultRunner<'a> {
         Ok(())
     }
 
-    /// Returns whether no fault is in force and every node has caught up.
-    async fn is_cluster_healthy(&self) -> bool {
-        self.active_faults.is_empty()
-            && DeferredWork::new(&self.nodes.meter.fetch_statuses(false).await).unready_node_count
-                <= self.departed_nodes.len()
+    fn has_timed_fault(&self) -> bool {
+        self.active_faults
+            .iter()
+            .any(|active| active.end_ns < i64::MAX)
+    }
+
+    /// Returns whether the last fault has ended, and every node has caught up that no permanent
+    /// fault affects. A node that takes too long is a violation, and is no longer waited for.
+    async fn can_start_fault(&mut self) -> bool {
+        if self.has_timed_fault() {
+            return false;
+        }
+        let statuses = self.nodes.meter.fetch_statuses(false).await;
+        let is_awaited = |index: &usize| {
+            let is_faulty = self
+                .active_faults
+                .iter()
+                .any(|active| active.node_indexes.contains(index));
+            !is_faulty
+                && !self.departed_nodes.contains(index)
+                && statuses[*index]
+                    .as_ref()
+                    .is_none_or(|status| status.state != NodeState::Up)
+        };
+        let Some(index) = (0..statuses.len()).find(is_awaited) else {
+            self.waiting_since = None;
+            return true;
+        };
+        let timeout_s = self.world.plan.scenario.run.drain_timeout_s;
+        if self
+            .waiting_since
+            .get_or_insert_with(Instant::now)
+            .elapsed()
+            .as_secs_f64()
+            > timeout_s
+        {
+            let name = format_node_name(index);
+            self.result.add_violation(
+                Check::Stalled,
+                format_args!("{name} did not catch up within drain_timeout_s={timeout_s}"),
+            );
+            self.departed_nodes.insert(index);
+        }
+        false
     }
 
     fn is_stopped(&self, node_index: usize) -> bool {
@@ -376,7 +416,7 @@ impl<'a> FaultRunner<'a> {
                 && self.departed_nodes.insert(index)
             {
                 let (name, log) = (
-                    cbb_cluster::format_node_name(index),
+                    format_node_name(index),
                     cluster.read_node_log_tail(index).unwrap_or_default(),
                 );
                 self.result.add_violation(
@@ -405,7 +445,7 @@ impl<'a> FaultRunner<'a> {
             .enumerate()
             .filter(|(_, usage)| usage.peak_rss_bytes > limit_bytes)
         {
-            let name = cbb_cluster::format_node_name(index);
+            let name = format_node_name(index);
             let message = format_args!(
                 "{name}: peak_rss_bytes={}, memory_limit_bytes={limit_bytes}",
                 usage.peak_rss_bytes

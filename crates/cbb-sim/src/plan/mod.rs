@@ -7,17 +7,21 @@
 mod fleet;
 pub mod profile;
 pub mod site;
+#[cfg(test)]
+mod tests;
 mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
+use cbb_cluster::format_node_name;
 use profile::{Profile, ProfileBuilder};
 use site::SiteLayout;
 pub use timeline::{Action, PlannedAction};
 
 use crate::random::{Stream, derive_stream_seed};
 use crate::scenario::fleet::SiteSpec;
+use crate::scenario::servers::ServerFaultKind;
 use crate::scenario::{Scenario, ScenarioError, require, seconds_to_ns};
 
 /// One site of the fleet.
@@ -251,14 +255,36 @@ impl Plan {
             self.get_mark(Some(&incident.around))?;
             self.get_mark(Some(&incident.start))?;
         }
+        let servers = &self.scenario.servers;
+        require!(
+            (3..=MAX_NODE_COUNT).contains(&servers.count),
+            "servers.count must be from 3 to {MAX_NODE_COUNT}, found {}",
+            servers.count
+        );
+        require!(servers.cores != Some(0), "servers.cores must be at least 1");
         for fault in &self.scenario.server_faults {
             self.get_mark(fault.after.as_deref())?;
+            let join_count = self
+                .scenario
+                .server_faults
+                .iter()
+                .filter(|fault| fault.kind == ServerFaultKind::Join)
+                .count();
+            let node_count = servers.count + join_count;
+            let node = fault.node.as_deref().unwrap_or("random");
+            require!(
+                ["random", "leader", "all"].contains(&node)
+                    || (0..node_count).any(|index| format_node_name(index) == node),
+                "unknown node {node:?}; expected random, leader, all or node-1 to node-{node_count}"
+            );
             self.get_group(fault.holding.as_deref().unwrap_or(ALL_GROUP))?;
         }
         Ok(())
     }
 }
 
+/// Most nodes of a local cluster.
+const MAX_NODE_COUNT: usize = 256;
 /// The predefined group of all robots.
 pub const ALL_GROUP: &str = "all";
 

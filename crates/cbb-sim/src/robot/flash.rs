@@ -20,8 +20,16 @@ static SPARE_PAGES: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
 
 /// Maps `byte_count` bytes of spare pages now. Freed pages refill the reserve up to that size.
 pub fn reserve_flash_memory(byte_count: u64) {
-    let pages = (0..byte_count / PAGE_BYTES as u64).into_par_iter().map(|_| vec![1; PAGE_BYTES]).collect();
+    let pages = (0..byte_count / PAGE_BYTES as u64)
+        .into_par_iter()
+        .map(|_| vec![1; PAGE_BYTES])
+        .collect();
     *SPARE_PAGES.lock() = pages;
+}
+
+/// Frees the spare pages.
+pub fn release_flash_memory() {
+    *SPARE_PAGES.lock() = Vec::new();
 }
 
 /// All pages but the last are full.
@@ -36,10 +44,16 @@ impl Contents {
         while !bytes.is_empty() {
             if self.length.is_multiple_of(PAGE_BYTES) {
                 // Short files, such as keys, take no whole page.
-                let spare_page = (self.length > 0).then(|| SPARE_PAGES.lock().pop().unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES)));
+                let spare_page = (self.length > 0).then(|| {
+                    SPARE_PAGES
+                        .lock()
+                        .pop()
+                        .unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES))
+                });
                 self.pages.push_mut(spare_page.unwrap_or_default()).clear();
             }
-            let (part, rest) = bytes.split_at(bytes.len().min(PAGE_BYTES - self.length % PAGE_BYTES));
+            let (part, rest) =
+                bytes.split_at(bytes.len().min(PAGE_BYTES - self.length % PAGE_BYTES));
             self.pages[self.length / PAGE_BYTES].extend_from_slice(part);
             (self.length, bytes) = (self.length + part.len(), rest);
         }
@@ -56,10 +70,16 @@ impl Contents {
     }
 
     /// Calls `visit` with each stored part of `length` bytes from `offset`, and its position among them.
-    fn visit_parts(&mut self, offset: usize, length: usize, mut visit: impl FnMut(&mut [u8], Range<usize>)) {
+    fn visit_parts(
+        &mut self,
+        offset: usize,
+        length: usize,
+        mut visit: impl FnMut(&mut [u8], Range<usize>),
+    ) {
         let mut position = 0;
         while position < length {
-            let page = &mut self.pages[(offset + position) / PAGE_BYTES][(offset + position) % PAGE_BYTES..];
+            let page = &mut self.pages[(offset + position) / PAGE_BYTES]
+                [(offset + position) % PAGE_BYTES..];
             let part_length = page.len().min(length - position);
             visit(&mut page[..part_length], position..position + part_length);
             position += part_length;
@@ -71,7 +91,11 @@ impl Drop for Contents {
     fn drop(&mut self) {
         let mut spare_pages = SPARE_PAGES.lock();
         let missing_count = spare_pages.capacity() - spare_pages.len();
-        spare_pages.extend(self.pages.drain(..self.pages.len().min(missing_count)).filter(|page| page.capacity() >= PAGE_BYTES));
+        spare_pages.extend(
+            self.pages
+                .drain(..self.pages.len().min(missing_count))
+                .filter(|page| page.capacity() >= PAGE_BYTES),
+        );
     }
 }
 
@@ -84,7 +108,9 @@ impl File for FlashFile {
         if offset as usize + buffer.len() > contents.length {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        contents.visit_parts(offset as usize, buffer.len(), |part, positions| buffer[positions].copy_from_slice(part));
+        contents.visit_parts(offset as usize, buffer.len(), |part, positions| {
+            buffer[positions].copy_from_slice(part)
+        });
         Ok(())
     }
 
@@ -94,7 +120,9 @@ impl File for FlashFile {
             contents.resize(offset);
         }
         let (overwritten, appended) = bytes.split_at(bytes.len().min(contents.length - offset));
-        contents.visit_parts(offset, overwritten.len(), |part, positions| part.copy_from_slice(&overwritten[positions]));
+        contents.visit_parts(offset, overwritten.len(), |part, positions| {
+            part.copy_from_slice(&overwritten[positions])
+        });
         contents.append(appended);
         Ok(())
     }
@@ -210,15 +238,21 @@ mod tests {
 
     #[test]
     fn file_matches_a_byte_vector_across_pages() {
-        let (flash, path, mut rng) = (Flash::default(), Path::new("/file"), SmallRng::seed_from_u64(1));
+        let (flash, path, mut rng) = (
+            Flash::default(),
+            Path::new("/file"),
+            SmallRng::seed_from_u64(1),
+        );
         let (file, mut expected) = (flash.open(path, OpenMode::Write).unwrap(), Vec::new());
         for round in 0..500 {
-            let [offset, length] = [(); 2].map(|()| rng.random_range(0..5) * PAGE_BYTES / 2 + rng.random_range(0..2));
+            let [offset, length] =
+                [(); 2].map(|()| rng.random_range(0..5) * PAGE_BYTES / 2 + rng.random_range(0..2));
             if round % 3 == 0 {
                 file.set_length(length as u64).unwrap();
                 expected.resize(length, 0);
             } else {
-                file.write_all_at(&vec![round as u8; length], offset as u64).unwrap();
+                file.write_all_at(&vec![round as u8; length], offset as u64)
+                    .unwrap();
                 expected.resize(expected.len().max(offset + length), 0);
                 expected[offset..offset + length].fill(round as u8);
             }

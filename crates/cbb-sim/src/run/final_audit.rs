@@ -204,7 +204,7 @@ pub async fn audit_all_events(
             if !is_shared && world.partition.count > 1 && selection.robot_indexes.is_empty() {
                 selection.robot_indexes = site
                     .iter_robot_indexes()
-                    .filter(|&index| world.partition.owns(index))
+                    .filter(|&index| world.is_enrolled(index))
                     .collect();
             }
             selections.push(selection);

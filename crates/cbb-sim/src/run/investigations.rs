@@ -173,12 +173,21 @@ async fn investigate_incident(
 ) -> Measurements {
     let mut measurements = Measurements::default();
     let plan = &world.plan;
-    let robot_indexes = plan.groups[&incident.group].clone();
+    let robot_indexes: Vec<usize> = plan.groups[&incident.group]
+        .iter()
+        .copied()
+        .filter(|&index| world.is_enrolled(index))
+        .collect();
     let (centre_ns, half_window_ns) = (
         world.get_true_time_ns(plan.marks[&incident.around]),
         seconds_to_ns(incident.window_s / 2.0),
     );
-    let site_index = plan.robots[robot_indexes[0]].site_index;
+    let Some(site_index) = robot_indexes
+        .first()
+        .map(|&index| plan.robots[index].site_index)
+    else {
+        return measurements;
+    };
     let selection = Selection {
         robot_indexes,
         ..Selection::new(

@@ -2,6 +2,7 @@
 //! servers, decides when each stage ends, and measures the interval that the report describes.
 
 use std::collections::BTreeSet;
+use std::sync::atomic::Ordering;
 use std::time::{Duration, Instant};
 
 use rand::seq::IndexedRandom;
@@ -280,7 +281,11 @@ impl<'a> LoadMonitor<'a> {
         if is_draining && now_ns >= self.last_release_ns {
             is_draining = self.check_storm(progress, now_ns).await;
         }
-        if now_ns < plan.load_end_ns || is_draining && plan.scenario.run.until_drained {
+        let has_pending_faults = self.world.has_pending_faults.load(Ordering::Relaxed);
+        if now_ns < plan.load_end_ns
+            || has_pending_faults
+            || is_draining && plan.scenario.run.until_drained
+        {
             return false;
         }
         if self.result.end.is_none() {

@@ -8,6 +8,7 @@ mod query_generator;
 pub mod resources;
 mod worker;
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -15,6 +16,7 @@ use cbb_api::findings::{FINDINGS_PATH, FindingList};
 use cbb_api::sites::{SITES_PATH, SiteSettings};
 use cbb_api::{Client, ErrorCode, Request};
 use cbb_evidence::TrustRoot;
+use cbb_format::FindingKind;
 use futures::{StreamExt, TryStreamExt, stream};
 use rayon::prelude::*;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -33,7 +35,7 @@ use crate::report::{ClusterTotals, Report};
 use crate::robot::SimulatedRobot;
 use crate::robot::clock::TrueClock;
 use crate::robot::enrollment::enroll_robots;
-use crate::robot::flash::reserve_flash_memory;
+use crate::robot::flash::{release_flash_memory, reserve_flash_memory};
 use crate::scenario::require;
 use crate::truth::RobotTruth;
 use crate::world::World;
@@ -44,6 +46,8 @@ const START_DELAY_NS: i64 = 200_000_000;
 const FINDING_TIMEOUT: Duration = Duration::from_secs(5);
 /// Robots below which a further worker thread does not pay.
 const MIN_ROBOTS_PER_THREAD: usize = 25;
+/// Robots per thread that generates history. With fewer, threads mostly wait for each slice to end.
+const MIN_ROBOTS_PER_GENERATOR: usize = 3;
 const CONCURRENT_SITE_REQUESTS: usize = 16;
 
 /// Where and how a run executes.
@@ -69,7 +73,10 @@ pub struct SimOptions {
 }
 
 /// Runs `plan` against an existing cluster and audits it. Server faults are left to the operator.
-pub async fn run_sim(plan: Plan, options: SimOptions) -> Result<Report, SimError> {
+pub async fn run_sim(plan: Plan, mut options: SimOptions) -> Result<Report, SimError> {
+    options.client = options
+        .client
+        .with_preferred_endpoint(options.partition.index);
     require!(
         plan.scenario.run.start_date.is_none(),
         "run.start_date needs `cbb bench`, which sets the servers' clocks"
@@ -134,9 +141,8 @@ pub async fn run_scenario(
         .await?;
     let world = Arc::new(World::new(
         plan,
-        *partition,
+        &options.sim,
         clock,
-        client.clone(),
         fetch_trust_root(client).await?,
         history_end_ns,
     ));
@@ -182,14 +188,14 @@ pub async fn run_scenario(
         ..investigations.await.expect("the investigations panicked")
     };
     measurements.merge(workers.finish().await?);
- reserve_flash_memory(0);
+    release_flash_memory();
 
     // The leader's servers are measured before any partition's audit adds to their load.
     let mut totals = ClusterTotals {
         initial_usage,
         final_usage: Vec::new(),
         stored_bytes: 0,
-        finding_count: 0,
+        finding_counts: BTreeMap::new(),
     };
     let mut load = load::LoadResult::default();
     let measure_servers = async || {
@@ -224,7 +230,7 @@ pub async fn run_scenario(
                 .for_each(|(index, truth)| *world.truth.lock_robot(index) = truth);
         }
         audit.merge(std::mem::take(&mut load.audit));
-        audit.merge(audit_findings(&world, &mut totals.finding_count).await?);
+        audit.merge(audit_findings(&world, &mut totals.finding_counts).await?);
         let (saved_count, audited_count) = (
             measurements.saved_event_count,
             measurements.audit.audited_event_count,
@@ -319,21 +325,42 @@ async fn create_robots(
         )
     };
     let mut robots: Vec<SimulatedRobot> = indexes.iter().enumerate().map(create_robot).collect();
+    let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let pool = rayon::ThreadPoolBuilder::new()
+        .num_threads(
+            robots
+                .len()
+                .div_ceil(MIN_ROBOTS_PER_GENERATOR)
+                .clamp(1, core_count),
+        )
+        .build();
+    let pool = pool.map_err(|error| {
+        SimError::from_io("start the threads that generate history")(std::io::Error::other(error))
+    })?;
     let prepared = robots
         .par_iter()
         .filter(|robot| robot.exists_at_start())
         .map(SimulatedRobot::prepare_enrollment);
-    enroll_robots(&world.client, &prepared.collect::<Result<Vec<_>, _>>()?).await?;
+    enroll_robots(
+        &world.client,
+        &pool.install(|| prepared.collect::<Result<Vec<_>, _>>())?,
+    )
+    .await?;
     let generate = move || {
         robots
             .par_iter_mut()
             .filter(|robot| robot.exists_at_start())
             .try_for_each(SimulatedRobot::start_first_boot)?;
         history::generate_history(&mut robots);
- reserve_flash_memory(robots.iter().map(SimulatedRobot::estimate_live_spool_bytes).sum());
+        reserve_flash_memory(
+            robots
+                .iter()
+                .map(SimulatedRobot::estimate_live_spool_bytes)
+                .sum(),
+        );
         Ok::<_, SimError>(robots)
     };
-    let robots = tokio::task::spawn_blocking(generate)
+    let robots = tokio::task::spawn_blocking(move || pool.install(generate))
         .await
         .expect("history generation panicked")?;
     robots
@@ -344,15 +371,21 @@ async fn create_robots(
 }
 
 /// Compares the cluster's findings with the truth, waiting a little for any that is missing.
-async fn audit_findings(world: &World, finding_count: &mut usize) -> Result<AuditResult, SimError> {
+async fn audit_findings(
+    world: &World,
+    finding_counts: &mut BTreeMap<FindingKind, usize>,
+) -> Result<AuditResult, SimError> {
     let deadline = Instant::now() + FINDING_TIMEOUT;
     loop {
         let FindingList { findings } = world.client.get_json(FINDINGS_PATH).await?;
-        *finding_count = findings.len();
+
         let result = check_findings(&world.plan, &world.truth, &findings);
         if !result.violation_counts.contains_key(&Check::MissedFinding)
             || Instant::now() >= deadline
         {
+            findings
+                .iter()
+                .for_each(|finding| *finding_counts.entry(finding.kind).or_default() += 1);
             return Ok(result);
         }
         tokio::time::sleep(FINDING_TIMEOUT / 10).await;

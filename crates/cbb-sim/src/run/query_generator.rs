@@ -35,6 +35,10 @@ pub fn choose_selection(
         .copied()
         .filter(|&index| plan.robots[index].site_index == site_index)
         .collect();
+    candidates.retain(|&index| world.is_enrolled(index));
+    if candidates.is_empty() {
+        return None;
+    }
     let mut sample = |value: &Option<Distribution>, default| {
         value.as_ref().map_or(default, |value| value.sample(rng))
     };

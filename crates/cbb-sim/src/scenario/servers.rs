@@ -82,8 +82,8 @@ pub enum ServerFaultKind {
     WrongClock,
     /// A new node joins.
     Join,
- /// The node is drained: its shards and its vote move to other nodes.
- Leave,
+    /// The node is drained: its shards and its vote move to other nodes.
+    Leave,
 }
 
 impl ServerFaultKind {

@@ -87,6 +87,12 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
             let mut builder = tokio::runtime::Builder::new_multi_thread();
             builder.worker_threads(1).enable_all().build()?
         }
+        // Hundreds of partitions can share a machine, and robots have their own threads.
+        Command::Sim(_) => {
+            initialize_logging("warn", false);
+            let mut builder = tokio::runtime::Builder::new_multi_thread();
+            builder.worker_threads(2).enable_all().build()?
+        }
         _ => {
             initialize_logging("warn", false);
             tokio::runtime::Runtime::new()?

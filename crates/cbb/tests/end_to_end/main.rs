@@ -16,3 +16,4 @@ mod recordings;
 mod registry;
 mod robot_faults;
 mod robot_session;
+mod simulation;
