@@ -136,7 +136,9 @@ impl Context {
             let robot = record.get_summary().stream.robot;
             let is_accepted = !removed_robots.contains(&robot)
                 && state.get_robot_shard(robot).is_some_and(|shard| {
-                    shard.epoch <= coordinator_version && shard.replicas.contains(&self.node_id)
+                    shard.epoch <= coordinator_version
+                        && shard.replicas.contains(&self.node_id)
+                        && self.has_recovered_fences(&state, shard)
                 });
             placements.push(if is_accepted {
                 Placement::Durable

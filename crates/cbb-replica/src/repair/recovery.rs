@@ -153,6 +153,18 @@ impl Context {
         self.repair.needs_recovery.notify_one();
     }
 
+    /// Whether `state` has every epoch of `shard` for which this node was ever fenced. An old disk has
+    /// an old control state, under which the node would confirm the writes of a superseded epoch. A
+    /// cluster of three nodes has no other epoch, and keeps recording while two of them restart.
+    pub(crate) fn has_recovered_fences(&self, state: &ControlState, shard: &Shard) -> bool {
+        let recovery = self.repair.recovery.read();
+        state.nodes.count_members() <= shard.replicas.len()
+            || recovery
+                .confirmed_version
+                .is_some_and(|version| version <= state.version)
+            || recovery.is_recovered(state, shard)
+    }
+
     pub(super) fn needs_recovery(&self, state: &ControlState, shard: &Shard) -> bool {
         let needs_copy =
             shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id);

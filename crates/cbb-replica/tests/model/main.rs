@@ -1,0 +1,127 @@
+//! An exhaustive model of quorum writes, changes of replicas and disk rollback.
+
+mod protocol;
+mod state;
+
+use protocol::{Defect, IS_DURABLE, IS_VISIBLE, Protocol};
+use state::NodeSet;
+use stateright::{Checker, HasDiscoveries, Model};
+
+const NO_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2])];
+const ONE_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2]), NodeSet::new([0, 1, 3])];
+const TWO_MOVES: &[NodeSet] = &[
+    NodeSet::new([0, 1, 2]),
+    NodeSet::new([0, 1, 3]),
+    NodeSet::new([0, 2, 3]),
+];
+
+/// Returns the correct protocol without restarts. `CBB_MODEL_RECOVERIES` raises the bound on
+/// concurrent recoveries, which multiplies the states.
+fn create_model(replica_sets: &'static [NodeSet]) -> Protocol {
+    let bound =
+        std::env::var("CBB_MODEL_RECOVERIES").map_or(1, |text| text.parse().expect("a number"));
+    Protocol {
+        replica_sets,
+        max_restart_count: 0,
+        allows_loss: false,
+        has_slow_sync: true,
+        max_concurrent_recoveries: bound,
+        defect: None,
+    }
+}
+
+fn create_rollback_model(replica_sets: &'static [NodeSet]) -> Protocol {
+    Protocol {
+        max_restart_count: 1,
+        has_slow_sync: false,
+        ..create_model(replica_sets)
+    }
+}
+
+fn check_model(model: Protocol) {
+    let thread_count = std::thread::available_parallelism()
+        .map_or(1, usize::from)
+        .min(8);
+    let checker = model
+        .checker()
+        .threads(thread_count)
+        .finish_when(HasDiscoveries::AnyFailures)
+        .spawn_dfs()
+        .join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn writes_survive_three_restarts_with_a_disk_fault() {
+    check_model(Protocol {
+        max_restart_count: 3,
+        allows_loss: true,
+        ..create_model(NO_MOVE)
+    });
+}
+
+#[test]
+fn writes_survive_a_move_and_a_lost_node() {
+    check_model(Protocol {
+        allows_loss: true,
+        max_concurrent_recoveries: 4,
+        ..create_model(ONE_MOVE)
+    });
+}
+
+#[test]
+fn writes_survive_a_move_and_a_rollback() {
+    check_model(create_rollback_model(ONE_MOVE));
+}
+
+#[test]
+fn writes_survive_two_moves() {
+    check_model(Protocol {
+        has_slow_sync: false,
+        ..create_model(TWO_MOVES)
+    });
+}
+
+#[test]
+fn finds_every_planted_defect() {
+    let cases = [
+        (Defect::ConfirmBeforeSync, create_model(NO_MOVE)),
+        (Defect::TrustDiskAfterStart, create_rollback_model(NO_MOVE)),
+        (Defect::RecoverFromOnePeer, create_rollback_model(NO_MOVE)),
+        (Defect::CountOldIncarnation, create_rollback_model(NO_MOVE)),
+        (Defect::AcceptOldEpoch, create_model(ONE_MOVE)),
+        (Defect::ListWithoutFence, create_model(ONE_MOVE)),
+        (Defect::ListWithoutBarrier, create_model(ONE_MOVE)),
+        (Defect::ReadCurrentSetOnly, create_model(ONE_MOVE)),
+        (Defect::AcknowledgeWithoutFence, create_model(ONE_MOVE)),
+        (
+            Defect::AcceptWithOldRegistry,
+            create_rollback_model(ONE_MOVE),
+        ),
+        (
+            Defect::RecoverWithOldRegistry,
+            create_rollback_model(ONE_MOVE),
+        ),
+        (Defect::DropWithoutHandOff, create_rollback_model(ONE_MOVE)),
+    ];
+    for (defect, model) in cases {
+        let model = Protocol {
+            defect: Some(defect),
+            ..model
+        };
+        let checker = model
+            .checker()
+            .finish_when(HasDiscoveries::AnyFailures)
+            .spawn_bfs()
+            .join();
+        let path = checker
+            .discovery(IS_DURABLE)
+            .or_else(|| checker.discovery(IS_VISIBLE));
+        println!(
+            "{defect:?}: {:?}",
+            path.unwrap_or_else(|| panic!("{defect:?} violates no property"))
+                .into_actions()
+        );
+    }
+}
