@@ -6,6 +6,10 @@ use cbb_format::{Citation, TimeInterval};
 /// The monotonic clock's rate is within one part in this many (200 ppm) of true time.
 const DRIFT_DIVISOR: u64 = 5000;
 
+/// 2000-01-01, which is before any true time. The tokens of robots that have never connected are
+/// below it, so such robots merge each other's, and queries need not walk their citations.
+const CERTAIN_PAST_NS: u64 = 946_684_800_000_000_000;
+
 /// What one boot knows about true time. The wall clock has no part in it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct TimeBounds {
@@ -53,24 +57,29 @@ impl TimeBounds {
     /// Returns the `hlc` of an entry at `monotonic_time` that has `citations`.
     ///
     /// A token above the upper bound is not merged, so no peer can move this clock past true time.
-    /// Without an anchor there is no upper bound, and no token is merged. Every input is at most
-    /// `i64::MAX`, which leaves more increments than a chain has sequence numbers.
+    /// Without an anchor there is no upper bound, and only a token below [`CERTAIN_PAST_NS`] is
+    /// merged. Every input is at most `i64::MAX`, which leaves more increments than a chain has
+    /// sequence numbers.
     pub fn compute_hlc(
         &self,
         previous_hlc: u64,
         monotonic_time: u64,
         citations: &[Citation],
     ) -> u64 {
-        let Some(estimate) = self.estimate_time(monotonic_time) else {
-            let (bound, since) = self.inherited;
-            return advance_lower_bound(bound, since, monotonic_time)
-                .min(i64::MAX as u64)
-                .max(previous_hlc + 1);
+        let (lower_bound, merge_limit) = match self.estimate_time(monotonic_time) {
+            Some(estimate) => (estimate.earliest as u64, estimate.latest.max(0) as u64),
+            None => {
+                let (bound, since) = self.inherited;
+                (
+                    advance_lower_bound(bound, since, monotonic_time).min(i64::MAX as u64),
+                    CERTAIN_PAST_NS,
+                )
+            }
         };
         (citations.iter().map(|citation| citation.token.hlc))
-            .filter(|&hlc| hlc < estimate.latest.max(0) as u64)
+            .filter(|&hlc| hlc < merge_limit)
             .fold(previous_hlc, u64::max)
             .saturating_add(1)
-            .max(estimate.earliest as u64)
+            .max(lower_bound)
     }
 }
