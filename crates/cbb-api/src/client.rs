@@ -33,6 +33,8 @@ pub(crate) const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(5);
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
 /// Shorter than the time after which a node closes an idle connection.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long nodes that refuse connections are retried; covers a process that has just been started.
+const CONNECT_RETRY_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// A request that can be sent to several nodes.
@@ -216,14 +218,18 @@ impl Client {
 
     /// Returns the first successful response, whose body is then streamed.
     pub async fn send_request(&self, request: &Request) -> Result<Response, ApiError> {
-        let deadline = Instant::now() + self.retry_timeout;
+        let start = Instant::now();
         loop {
-            match self.try_each_endpoint(request).await {
-                Err(error) if is_unavailable(&error) && Instant::now() < deadline => {
-                    sleep(RETRY_INTERVAL).await;
-                }
-                result => return result,
+            let result = self.try_each_endpoint(request).await;
+            let retry_timeout = match &result {
+                Err(ApiError::Unreachable { .. }) => self.retry_timeout.min(CONNECT_RETRY_TIMEOUT),
+                Err(error) if is_unavailable(error) => self.retry_timeout,
+                _ => return result,
+            };
+            if start.elapsed() >= retry_timeout {
+                return result;
             }
+            sleep(RETRY_INTERVAL).await;
         }
     }
 

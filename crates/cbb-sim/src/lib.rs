@@ -27,3 +27,4 @@ pub use plan::Plan;
 pub use report::Report;
 pub use run::{SimOptions, run_sim};
 pub use scenario::{Scenario, ScenarioError};
+pub use workload::payload::{PayloadGenerator, RecordingCache};

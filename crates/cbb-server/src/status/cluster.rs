@@ -1,6 +1,6 @@
 //! The status of the whole cluster, gathered from its members.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -20,6 +20,7 @@ use crate::findings::format_finding_kind;
 /// Longer than a node waits for a paused peer while it counts missing copies.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_LISTED_OFFLINE_ROBOTS: usize = 10;
+const REQUIRED_DOMAIN_COUNT: usize = 3;
 const LOW_DAYS_UNTIL_FULL: f64 = 7.0;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -114,6 +115,10 @@ fn count_findings(
 
 fn list_problems(node: &Node, members: &[MemberStatus]) -> Vec<String> {
     let mut problems = Vec::new();
+    let domain_count = BTreeSet::from_iter(members.iter().map(|member| &member.failure_domain)).len();
+    if domain_count < REQUIRED_DOMAIN_COUNT {
+        problems.push(format!("the nodes span {domain_count} of the {REQUIRED_DOMAIN_COUNT} failure domains that recording needs"));
+    }
     if node.control.get_status().leader.is_none() {
         problems.push(
             "the control plane has no leader; ingest and queries continue on cached state"

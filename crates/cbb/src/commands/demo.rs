@@ -1,8 +1,10 @@
 //! `cbb demo`.
 
+use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
+use cbb_api::log::{LOG_PATH, LogChange, LogStatus, WitnessInfo};
 use cbb_api::query::{
     EXPORT_PATH, EventRow, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, QueryResponse,
     ResultSummary,
@@ -11,10 +13,14 @@ use cbb_api::{Client, Request};
 use cbb_cluster::{ClusterOptions, LocalCluster};
 use cbb_evidence::{DecodeOptions, Threads, TrustRoot, VerifiedBundle, VerifyError, verify_bundle};
 use cbb_sim::{Incident, Warehouse};
+use cbb_witness::{Witness, WitnessDirectory, serve_witness};
+use tokio::net::TcpListener;
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::print_table;
+
+const WITNESS_NAME: &str = "insurer.example/witness";
 
 /// Stage a collision in a simulated warehouse on three local nodes, and investigate it
 #[derive(clap::Args)]
@@ -41,7 +47,10 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
             temporary_directory.path()
         }
     };
-    println!("1. Starting three nodes in {}", directory.display());
+    println!(
+        "1. Starting three nodes and an insurer's witness in {}",
+        directory.display()
+    );
     let cluster =
         LocalCluster::start(ClusterOptions::new(std::env::current_exe()?, directory)).await?;
     let outcome = tokio::select! {
@@ -54,6 +63,7 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
 
 async fn run_demo(cluster: &LocalCluster, should_exit: bool) -> anyhow::Result<()> {
     let client = cluster.client();
+    start_witness(cluster).await?;
     let warehouse = Warehouse::start(client).await?;
     let Incident {
         selection,
@@ -98,6 +108,26 @@ async fn run_demo(cluster: &LocalCluster, should_exit: bool) -> anyhow::Result<(
         print_next_steps(cluster, &warehouse.incident, &bundle_path);
         warehouse.keep_driving().await?;
     }
+    Ok(())
+}
+
+/// Runs a witness until the process exits, and makes the trust root require it.
+async fn start_witness(cluster: &LocalCluster) -> anyhow::Result<()> {
+    let (client, trust_root_path) = (cluster.client(), cluster.get_trust_root_path());
+    let directory = WitnessDirectory::create(&cluster.directory().join("witness"), WITNESS_NAME)?;
+    let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, 0)).await?;
+    let witness = WitnessInfo {
+        key: directory.get_signer().verifier_key().to_string(),
+        url: format!("http://{}", listener.local_addr()?),
+    };
+    let _: LogStatus = client
+        .post_json(LOG_PATH, &LogChange::AddWitness(witness))
+        .await?;
+    let trust_root = client.fetch_bytes(&Request::get("/v1/trust-root")).await?;
+    std::fs::write(&trust_root_path, &trust_root)
+        .with_context(|| format!("cannot write {}", trust_root_path.display()))?;
+    let log_keys = TrustRoot::from_json(&trust_root)?.log.log_keys;
+    tokio::spawn(serve_witness(listener, Witness::new(directory, log_keys)?));
     Ok(())
 }
 
@@ -196,6 +226,15 @@ async fn export_and_verify(cluster: &LocalCluster, incident: &Incident) -> anyho
         "Verified offline against the trust root: all {} events are authentic.",
         verified.answer.len()
     );
+
+    ensure!(
+        verified
+            .ranges
+            .iter()
+            .all(|range| range.witnessed_before.is_some()),
+        "expected every range to be witnessed"
+    );
+    println!("{WITNESS_NAME} has cosigned all of it, so not even the operator can rewrite it.");
 
     let offset = bundle.len() / 2;
     bundle[offset] ^= 1;

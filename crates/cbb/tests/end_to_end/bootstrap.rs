@@ -52,6 +52,7 @@ async fn builds_a_cluster_from_init_and_one_use_join_tokens() {
         .assert_error(2, "already belongs to a cluster");
     let mut first_node = start_node(&workspace, "cluster");
     wait_until_up(&workspace, 1).await;
+    assert!(workspace.run("status").await.stdout.contains("1 of the 3 failure domains"));
     workspace.run("site create plant").await.assert_success();
     let enroll = "robot enroll cart --site plant --robot-dir cart";
     workspace

@@ -17,3 +17,4 @@ mod registry;
 mod robot_faults;
 mod robot_session;
 mod simulation;
+mod transparency;

@@ -51,7 +51,7 @@ async fn cause_finding(cluster: &TestCluster, name: &str) {
     wait_until("the finding is reported", is_reported).await;
 }
 
-async fn find_leader_index(cluster: &TestCluster) -> usize {
+pub async fn find_leader_index(cluster: &TestCluster) -> usize {
     let find_index = async || {
         let nodes = cluster.nodes.get_status().await.unwrap().nodes;
         nodes.iter().position(|node| {
