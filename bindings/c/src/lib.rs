@@ -12,9 +12,7 @@ use cbb_agent::{AgentError, Recorder};
 use cbb_client::Event;
 use cbb_format::{ChannelSchema, Citation, Name, Pose, SchemaDefinition, Token};
 
-use crate::arguments::{
-    create_argument_error, read_optional_text, read_slice, read_text, require_argument,
-};
+use crate::arguments::{create_argument_error, read_optional_text, read_slice, read_text, require_argument};
 pub use crate::status::{CbbStatus, cbb_get_last_error};
 use crate::status::{Failure, guard_call};
 
@@ -106,11 +104,7 @@ pub unsafe extern "C" fn cbb_open(
     unsafe {
         create_handle(recorder, || {
             let directory = read_text(robot_directory, "robot_directory")?;
-            Ok(Recorder::open(
-                directory.as_ref(),
-                read_optional_text(source, "source")?,
-                offline,
-            )?)
+            Ok(Recorder::open(directory.as_ref(), read_optional_text(source, "source")?, offline)?)
         })
     }
 }
@@ -132,11 +126,7 @@ pub unsafe extern "C" fn cbb_connect(
     unsafe {
         create_handle(recorder, || {
             let path = read_text(socket_path, "socket_path")?;
-            Ok(Recorder::connect(
-                path.as_ref(),
-                read_optional_text(source, "source")?,
-                timeout,
-            )?)
+            Ok(Recorder::connect(path.as_ref(), read_optional_text(source, "source")?, timeout)?)
         })
     }
 }
@@ -147,9 +137,7 @@ fn decode_token(token: &CbbToken, name: &str) -> Result<Citation, Failure> {
 
 fn encode_token(token: Token) -> CbbToken {
     let bytes = Citation::from(token).to_bytes().try_into();
-    CbbToken {
-        bytes: bytes.expect("an unsigned token has CBB_TOKEN_SIZE bytes"),
-    }
+    CbbToken { bytes: bytes.expect("an unsigned token has CBB_TOKEN_SIZE bytes") }
 }
 
 /// Records `event` without waiting for disk or network. On `CBB_STATUS_OK` it writes the event's
@@ -166,28 +154,20 @@ pub unsafe extern "C" fn cbb_record(
     // SAFETY: the caller's contract covers each pointer. `token` may be one of the citations, so
     // it is written only after they have been copied.
     guard_call(|| unsafe {
-        let (recorder, event) = (
-            require_argument(recorder, "recorder")?,
-            require_argument(event, "event")?,
-        );
+        let (recorder, event) = (require_argument(recorder, "recorder")?, require_argument(event, "event")?);
         let citations = (read_slice(event.citations, event.citation_count, "citations")?.iter())
             .map(|token| decode_token(token, "citations"))
             .collect::<Result<Vec<_>, _>>()?;
         let subjects = (read_slice(event.subjects, event.subject_count, "subjects")?.iter())
             .map(|&name| read_text(name, "subjects").map(Name::from))
             .collect::<Result<Vec<_>, _>>()?;
-        let pose = event
-            .pose
-            .as_ref()
-            .map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));
+        let pose = event.pose.as_ref().map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));
         let recorded = recorder.0.record(&Event {
             event_type: read_text(event.event_type, "event_type")?,
             payload: read_slice(event.payload.cast(), event.payload_size, "payload")?,
             zone: read_optional_text(event.zone, "zone")?,
             citations: &citations,
-            pose: pose
-                .transpose()
-                .map_err(|error| create_argument_error("pose", error))?,
+            pose: pose.transpose().map_err(|error| create_argument_error("pose", error))?,
             subjects: &subjects,
             source: None,
             urgent: event.urgent,
@@ -229,9 +209,7 @@ pub unsafe extern "C" fn cbb_record_schema(
                 data: read_slice(data.cast::<u8>(), data_size, "data")?.into(),
             }),
         };
-        require_argument(recorder, "recorder")?
-            .0
-            .record_schema(read_text(event_type, "event_type")?, &schema)?;
+        require_argument(recorder, "recorder")?.0.record_schema(read_text(event_type, "event_type")?, &schema)?;
         Ok(CbbStatus::Ok)
     })
 }
@@ -241,25 +219,16 @@ pub unsafe extern "C" fn cbb_record_schema(
 pub extern "C" fn cbb_flush(recorder: Option<&CbbRecorder>, timeout_ms: u32) -> CbbStatus {
     guard_call(|| {
         let timeout = Duration::from_millis(timeout_ms.into());
-        require_argument(recorder, "recorder")?
-            .0
-            .execute_command(Command::Flush {}, timeout)?;
+        require_argument(recorder, "recorder")?.0.execute_command(Command::Flush {}, timeout)?;
         Ok(CbbStatus::Ok)
     })
 }
 
 /// # Safety
 /// `buffer` is null or has `buffer_size` writable bytes.
-unsafe fn write_text(
-    text: &str,
-    buffer: *mut c_char,
-    buffer_size: usize,
-) -> Result<CbbStatus, Failure> {
+unsafe fn write_text(text: &str, buffer: *mut c_char, buffer_size: usize) -> Result<CbbStatus, Failure> {
     if buffer.is_null() || buffer_size <= text.len() {
-        let cause = format!(
-            "address={buffer:?}, buffer_size={buffer_size}, required_size={}",
-            text.len() + 1
-        );
+        let cause = format!("address={buffer:?}, buffer_size={buffer_size}, required_size={}", text.len() + 1);
         return Err(create_argument_error("buffer", cause));
     }
     // SAFETY: `buffer` has space for `text` and its terminator.
@@ -283,9 +252,7 @@ pub unsafe extern "C" fn cbb_get_status(
 ) -> CbbStatus {
     guard_call(|| {
         let timeout = Duration::from_millis(timeout_ms.into());
-        let status = require_argument(recorder, "recorder")?
-            .0
-            .execute_command(Command::GetStatus {}, timeout)?;
+        let status = require_argument(recorder, "recorder")?.0.execute_command(Command::GetStatus {}, timeout)?;
         // SAFETY: the contract is the same.
         unsafe { write_text(&serde_json::json!(status).to_string(), buffer, buffer_size) }
     })
@@ -313,16 +280,11 @@ pub unsafe extern "C" fn cbb_format_token(
 /// # Safety
 /// `text` is NUL-terminated.
 #[unsafe(no_mangle)]
-pub unsafe extern "C" fn cbb_parse_token(
-    text: *const c_char,
-    token: Option<&mut CbbToken>,
-) -> CbbStatus {
+pub unsafe extern "C" fn cbb_parse_token(text: *const c_char, token: Option<&mut CbbToken>) -> CbbStatus {
     guard_call(|| {
         // SAFETY: the contract is the same.
         let text = unsafe { read_text(text, "text") }?;
-        let parsed: Citation = text
-            .parse()
-            .map_err(|error| create_argument_error("text", error))?;
+        let parsed: Citation = text.parse().map_err(|error| create_argument_error("text", error))?;
         *require_argument(token, "token")? = encode_token(parsed.token);
         Ok(CbbStatus::Ok)
     })
@@ -354,18 +316,13 @@ mod tests {
     fn header_matches_the_source() {
         let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR"));
         let config = cbindgen::Config::from_file(directory.join("cbindgen.toml")).unwrap();
-        let builder = cbindgen::Builder::new()
-            .with_config(config)
-            .with_src(directory.join("src/lib.rs"));
+        let builder = cbindgen::Builder::new().with_config(config).with_src(directory.join("src/lib.rs"));
         let mut header = Vec::new();
         builder.generate().unwrap().write(&mut header);
         let path = directory.join("include/cbb.h");
         if std::env::var_os("CBB_UPDATE_HEADER").is_some() {
             std::fs::write(&path, &header).unwrap();
         }
-        assert!(
-            std::fs::read(&path).unwrap() == header,
-            "run this test with CBB_UPDATE_HEADER=1"
-        );
+        assert!(std::fs::read(&path).unwrap() == header, "run this test with CBB_UPDATE_HEADER=1");
     }
 }

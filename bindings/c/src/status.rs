@@ -66,9 +66,7 @@ pub(crate) fn guard_call(body: impl FnOnce() -> Result<CbbStatus, Failure>) -> C
 /// Returns the message of this thread's last error. It is valid until this thread's next error.
 #[unsafe(no_mangle)]
 pub extern "C" fn cbb_get_last_error() -> *const c_char {
-    LAST_ERROR
-        .try_with(|message| message.borrow().as_ptr())
-        .unwrap_or(c"".as_ptr())
+    LAST_ERROR.try_with(|message| message.borrow().as_ptr()).unwrap_or(c"".as_ptr())
 }
 
 #[cfg(test)]

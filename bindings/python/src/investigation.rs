@@ -25,14 +25,9 @@ impl Evaluation {
     fn new(bundle: Bytes, trust_root: &[u8]) -> PyResult<Self> {
         let trust_root = TrustRoot::from_json(trust_root)
             .map_err(|error| create_input_error(format!("invalid trust root: {error}")))?;
-        let options = DecodeOptions {
-            keep_payloads: true,
-            ..DecodeOptions::default()
-        };
+        let options = DecodeOptions { keep_payloads: true, ..DecodeOptions::default() };
         let bundle = cbb_evidence::verify_bundle(bundle, &trust_root, options, &Threads);
-        let answer = bundle
-            .map_err(|error| VerificationError::new_err(error.to_string()))?
-            .answer;
+        let answer = bundle.map_err(|error| VerificationError::new_err(error.to_string()))?.answer;
         Ok(Self {
             batches: cbb_export::build_event_batches(&answer, &Threads).map_err(create_error)?,
             summary_json: serde_json::to_string(answer.get_summary()).map_err(create_error)?,
@@ -54,15 +49,8 @@ impl Evaluation {
         requested_schema: Option<Bound<'py, PyAny>>,
     ) -> PyResult<Bound<'py, PyCapsule>> {
         drop(requested_schema);
-        let reader = RecordBatchIterator::new(
-            self.batches.clone().into_iter().map(Ok),
-            self.batches[0].schema(),
-        );
-        PyCapsule::new_with_value(
-            python,
-            FFI_ArrowArrayStream::new(Box::new(reader)),
-            c"arrow_array_stream",
-        )
+        let reader = RecordBatchIterator::new(self.batches.clone().into_iter().map(Ok), self.batches[0].schema());
+        PyCapsule::new_with_value(python, FFI_ArrowArrayStream::new(Box::new(reader)), c"arrow_array_stream")
     }
 }
 
@@ -81,9 +69,7 @@ pub struct Connection {
 
 fn convert_error(error: ApiError) -> PyErr {
     match error.get_code() {
-        Some(ErrorCode::InvalidInput | ErrorCode::NotFound | ErrorCode::TooLarge) => {
-            create_input_error(error)
-        }
+        Some(ErrorCode::InvalidInput | ErrorCode::NotFound | ErrorCode::TooLarge) => create_input_error(error),
         _ => create_error(error),
     }
 }
@@ -95,9 +81,7 @@ fn create_export_request(selection_json: &str) -> PyResult<Request> {
 
 impl Connection {
     fn fetch_bytes(&self, request: &Request) -> PyResult<Bytes> {
-        self.runtime
-            .block_on(self.client.fetch_bytes(request))
-            .map_err(convert_error)
+        self.runtime.block_on(self.client.fetch_bytes(request)).map_err(convert_error)
     }
 }
 
@@ -105,27 +89,14 @@ impl Connection {
 impl Connection {
     #[new]
     fn new(config_path: PathBuf) -> PyResult<Self> {
-        let client = ClientConfig::load(&config_path)
-            .and_then(|config| Client::new(&config))
-            .map_err(create_input_error)?;
-        Ok(Self {
-            client,
-            runtime: tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .build()?,
-        })
+        let client =
+            ClientConfig::load(&config_path).and_then(|config| Client::new(&config)).map_err(create_input_error)?;
+        Ok(Self { client, runtime: tokio::runtime::Builder::new_current_thread().enable_all().build()? })
     }
 
-    fn export_bundle<'py>(
-        &self,
-        python: Python<'py>,
-        selection_json: &str,
-    ) -> PyResult<Bound<'py, PyBytes>> {
+    fn export_bundle<'py>(&self, python: Python<'py>, selection_json: &str) -> PyResult<Bound<'py, PyBytes>> {
         let request = create_export_request(selection_json)?;
-        Ok(PyBytes::new(
-            python,
-            &python.detach(|| self.fetch_bytes(&request))?,
-        ))
+        Ok(PyBytes::new(python, &python.detach(|| self.fetch_bytes(&request))?))
     }
 
     /// A bundle is several times smaller than the JSON of the same events, and is decoded in parallel.
@@ -133,10 +104,7 @@ impl Connection {
         let request = create_export_request(selection_json)?;
         python.detach(|| {
             let bundle = self.fetch_bytes(&request)?;
-            Evaluation::new(
-                bundle,
-                &self.fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH))?,
-            )
+            Evaluation::new(bundle, &self.fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH))?)
         })
     }
 }

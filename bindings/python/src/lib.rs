@@ -8,18 +8,8 @@ use pyo3::{PyErr, create_exception, pymodule};
 
 create_exception!(cbb, CbbError, PyException, "Any error of this package.");
 create_exception!(cbb, InvalidInputError, CbbError, "An argument is invalid.");
-create_exception!(
-    cbb,
-    SpoolFullError,
-    CbbError,
-    "An event was refused for lack of space."
-);
-create_exception!(
-    cbb,
-    VerificationError,
-    CbbError,
-    "A bundle is not authentic."
-);
+create_exception!(cbb, SpoolFullError, CbbError, "An event was refused for lack of space.");
+create_exception!(cbb, VerificationError, CbbError, "A bundle is not authentic.");
 
 fn create_error(cause: impl ToString) -> PyErr {
     CbbError::new_err(cause.to_string())

@@ -54,10 +54,7 @@ pub(crate) struct AgentClient {
 
 impl AgentClient {
     pub(crate) fn connect(path: &Path, response_timeout: Duration) -> Result<Self, AgentError> {
-        let stream = connect_stream(path).map_err(|cause| AgentError::Socket {
-            path: path.into(),
-            cause,
-        })?;
+        let stream = connect_stream(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
         let connection = Connection {
             path: path.into(),
             stream: Some(stream),
@@ -71,29 +68,18 @@ impl AgentClient {
             dropped_events: None,
             has_retry_thread: false,
         };
-        Ok(Self {
-            connection: Arc::new(Mutex::new(connection)),
-            response_timeout,
-        })
+        Ok(Self { connection: Arc::new(Mutex::new(connection)), response_timeout })
     }
 
     /// Sends one event. Returns `None` if it is queued but not answered within the response
     /// timeout. While earlier requests are unanswered, it does not wait at all.
-    pub(crate) fn send_event(
-        &self,
-        request: &impl Serialize,
-    ) -> Result<Option<Response>, AgentError> {
+    pub(crate) fn send_event(&self, request: &impl Serialize) -> Result<Option<Response>, AgentError> {
         let mut connection = self.connection.lock();
         connection.exchange_messages();
         let can_wait = connection.is_idle();
         let id = connection.enqueue_request(request, 1)?;
         connection.awaited.push((id, None));
-        let deadline = Instant::now()
-            + if can_wait {
-                self.response_timeout
-            } else {
-                Duration::ZERO
-            };
+        let deadline = Instant::now() + if can_wait { self.response_timeout } else { Duration::ZERO };
         connection.write_or_disconnect();
         while !connection.is_idle() && connection.wait_for_socket(deadline) {
             connection.exchange_messages();
@@ -104,26 +90,17 @@ impl AgentClient {
     }
 
     /// Sends `command` and waits for its response, without holding up other threads' events.
-    pub(crate) fn send_command(
-        &self,
-        command: &Command,
-        timeout: Duration,
-    ) -> Result<Response, AgentError> {
+    pub(crate) fn send_command(&self, command: &Command, timeout: Duration) -> Result<Response, AgentError> {
         let start = Instant::now();
         let mut connection = self.connection.lock();
         let id = connection.enqueue_request(command, 0)?;
         connection.awaited.push((id, None));
         loop {
             connection.exchange_messages();
-            let is_answered = connection
-                .awaited
-                .iter()
-                .any(|(key, response)| *key == id && response.is_some());
+            let is_answered = connection.awaited.iter().any(|(key, response)| *key == id && response.is_some());
             if is_answered || start.elapsed() >= timeout {
                 self.start_retry_thread(&mut connection)?;
-                return connection
-                    .take_response(id)
-                    .ok_or(AgentError::Timeout(timeout));
+                return connection.take_response(id).ok_or(AgentError::Timeout(timeout));
             }
             MutexGuard::unlocked(&mut connection, || std::thread::sleep(RETRY_INTERVAL));
         }
@@ -162,17 +139,10 @@ fn retry_until_idle(connection: &Weak<Mutex<Connection>>) {
     }
 }
 
-fn count_dropped_events(
-    dropped_events: &mut Option<(u64, Instant)>,
-    event_count: u64,
-    event_time: Instant,
-) {
+fn count_dropped_events(dropped_events: &mut Option<(u64, Instant)>, event_count: u64, event_time: Instant) {
     if event_count > 0 {
         let (count, first_time) = dropped_events.unwrap_or((0, event_time));
-        *dropped_events = Some((
-            count.saturating_add(event_count),
-            first_time.min(event_time),
-        ));
+        *dropped_events = Some((count.saturating_add(event_count), first_time.min(event_time)));
     }
 }
 
@@ -189,16 +159,10 @@ impl Connection {
         self.unsent.is_empty() && self.unanswered.is_empty() && self.dropped_events.is_none()
     }
 
-    fn enqueue_request(
-        &mut self,
-        request: &impl Serialize,
-        event_count: u64,
-    ) -> Result<u64, AgentError> {
+    fn enqueue_request(&mut self, request: &impl Serialize, event_count: u64) -> Result<u64, AgentError> {
         if self.unsent_bytes >= SEND_BUFFER_BYTES {
             count_dropped_events(&mut self.dropped_events, event_count, Instant::now());
-            return Err(AgentError::SendBufferFull {
-                limit_bytes: SEND_BUFFER_BYTES,
-            });
+            return Err(AgentError::SendBufferFull { limit_bytes: SEND_BUFFER_BYTES });
         }
         self.enqueue_drop_report();
         Ok(self.push_request(request, event_count, Instant::now()))
@@ -207,33 +171,16 @@ impl Connection {
     fn enqueue_drop_report(&mut self) {
         if let Some((event_count, event_time)) = self.dropped_events.take() {
             let age_ms = event_time.elapsed().as_millis() as u64 + 1;
-            self.push_request(
-                &Command::ReportDroppedEvents {
-                    event_count,
-                    age_ms,
-                },
-                event_count,
-                event_time,
-            );
+            self.push_request(&Command::ReportDroppedEvents { event_count, age_ms }, event_count, event_time);
         }
     }
 
-    fn push_request(
-        &mut self,
-        request: &impl Serialize,
-        event_count: u64,
-        event_time: Instant,
-    ) -> u64 {
+    fn push_request(&mut self, request: &impl Serialize, event_count: u64, event_time: Instant) -> u64 {
         let mut line = Vec::with_capacity(1024);
         append_line(&mut line, request);
         self.unsent_bytes += line.len();
         self.next_request_id += 1;
-        self.unsent.push_back(Request {
-            id: self.next_request_id,
-            line,
-            event_count,
-            event_time,
-        });
+        self.unsent.push_back(Request { id: self.next_request_id, line, event_count, event_time });
         self.next_request_id
     }
 
@@ -271,11 +218,7 @@ impl Connection {
         self.splitter = LineSplitter::default();
         self.written_bytes = 0;
         for request in self.unanswered.drain(..) {
-            count_dropped_events(
-                &mut self.dropped_events,
-                request.event_count,
-                request.event_time,
-            );
+            count_dropped_events(&mut self.dropped_events, request.event_count, request.event_time);
         }
     }
 
@@ -285,11 +228,7 @@ impl Connection {
         };
         while let Some(request) = self.unsent.front_mut() {
             // A C host process may not ignore SIGPIPE.
-            match net::send(
-                stream,
-                &request.line[self.written_bytes..],
-                SendFlags::NOSIGNAL,
-            ) {
+            match net::send(stream, &request.line[self.written_bytes..], SendFlags::NOSIGNAL) {
                 Ok(length) => self.written_bytes += length,
                 Err(rustix::io::Errno::AGAIN) => break,
                 Err(error) => return Err(error.into()),
@@ -317,26 +256,12 @@ impl Connection {
             };
             while let Some(line) = self.splitter.read_line(&mut input) {
                 let response = serde_json::from_slice(line.map_err(io::Error::other)?)?;
-                let request = self
-                    .unanswered
-                    .pop_front()
-                    .ok_or(io::ErrorKind::InvalidData)?;
+                let request = self.unanswered.pop_front().ok_or(io::ErrorKind::InvalidData)?;
                 match self.awaited.iter_mut().find(|(id, _)| *id == request.id) {
                     Some((_, slot)) => *slot = Some(response),
                     // The caller was told that the event is queued, so its refusal is a loss.
-                    None if matches!(
-                        response,
-                        Response::Error {
-                            overflow: false,
-                            ..
-                        }
-                    ) =>
-                    {
-                        count_dropped_events(
-                            &mut self.dropped_events,
-                            request.event_count,
-                            request.event_time,
-                        );
+                    None if matches!(response, Response::Error { overflow: false, .. }) => {
+                        count_dropped_events(&mut self.dropped_events, request.event_count, request.event_time);
                     }
                     None => {}
                 }
@@ -351,12 +276,7 @@ impl Connection {
         let (Some(stream), Ok(timeout)) = (&self.stream, Timespec::try_from(remaining)) else {
             return false;
         };
-        let events = if self.unsent.is_empty() {
-            PollFlags::IN
-        } else {
-            PollFlags::OUT
-        };
-        !remaining.is_zero()
-            && rustix::event::poll(&mut [PollFd::new(stream, events)], Some(&timeout)) != Ok(0)
+        let events = if self.unsent.is_empty() { PollFlags::IN } else { PollFlags::OUT };
+        !remaining.is_zero() && rustix::event::poll(&mut [PollFd::new(stream, events)], Some(&timeout)) != Ok(0)
     }
 }

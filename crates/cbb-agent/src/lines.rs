@@ -40,9 +40,7 @@ impl LineSplitter {
             end?;
             self.is_line_complete = true;
             if self.line_bytes > MAX_LINE_BYTES {
-                return Some(Err(LineTooLong {
-                    line_bytes: self.line_bytes,
-                }));
+                return Some(Err(LineTooLong { line_bytes: self.line_bytes }));
             }
             if !trim_line(&self.line).is_empty() {
                 return Some(Ok(trim_line(&self.line)));
@@ -52,9 +50,7 @@ impl LineSplitter {
 }
 
 fn trim_line(line: &[u8]) -> &[u8] {
-    line.strip_prefix(BYTE_ORDER_MARK)
-        .unwrap_or(line)
-        .trim_ascii()
+    line.strip_prefix(BYTE_ORDER_MARK).unwrap_or(line).trim_ascii()
 }
 
 #[cfg(test)]
@@ -83,12 +79,7 @@ mod tests {
     #[test]
     fn continues_after_oversized_line() {
         let input = [vec![b'x'; MAX_LINE_BYTES + 1], b"\nnext\n".to_vec()].concat();
-        let error = LineTooLong {
-            line_bytes: MAX_LINE_BYTES + 1,
-        };
-        assert_eq!(
-            split_lines(&input, 4096),
-            [Err(error), Ok(b"next".to_vec())]
-        );
+        let error = LineTooLong { line_bytes: MAX_LINE_BYTES + 1 };
+        assert_eq!(split_lines(&input, 4096), [Err(error), Ok(b"next".to_vec())]);
     }
 }

@@ -56,10 +56,7 @@ impl<'a> From<&Event<'a>> for EventRequest<'a> {
             payload_base64: Some(BASE64_STANDARD.encode(event.payload)),
             zone: event.zone.map(Cow::from),
             citations: event.citations.iter().map(ToString::to_string).collect(),
-            pose: event
-                .pose
-                .map(Pose::to_metres)
-                .map(|(x, y, heading)| PoseRequest { x, y, heading }),
+            pose: event.pose.map(Pose::to_metres).map(|(x, y, heading)| PoseRequest { x, y, heading }),
             subjects: event.subjects.to_vec(),
             source: event.source.map(Cow::from),
             urgent: event.urgent,

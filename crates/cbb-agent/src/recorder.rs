@@ -32,37 +32,22 @@ pub struct Recorder {
 
 impl Recorder {
     /// Runs the robot library on a background thread of this process, which locks `robot_directory`.
-    pub fn open(
-        robot_directory: &Path,
-        source: Option<&str>,
-        is_offline: bool,
-    ) -> Result<Self, AgentError> {
+    pub fn open(robot_directory: &Path, source: Option<&str>, is_offline: bool) -> Result<Self, AgentError> {
         let runtime = tokio::runtime::Builder::new_multi_thread()
             .worker_threads(1)
             .thread_name("cbb-recorder")
             .enable_all()
             .build()?;
         let _guard = runtime.enter();
-        let robot = OfflineRobot::open(Platform::system(), robot_directory)?
-            .with_upload_paused(is_offline)
-            .start(Arc::new(()));
-        Ok(Self {
-            backend: Backend::Embedded { robot, runtime },
-            source: source.map(Into::into),
-        })
+        let robot =
+            OfflineRobot::open(Platform::system(), robot_directory)?.with_upload_paused(is_offline).start(Arc::new(()));
+        Ok(Self { backend: Backend::Embedded { robot, runtime }, source: source.map(Into::into) })
     }
 
     /// Connects to the agent at `socket_path`, and reconnects whenever the agent restarts.
-    pub fn connect(
-        socket_path: &Path,
-        source: Option<&str>,
-        response_timeout: Duration,
-    ) -> Result<Self, AgentError> {
+    pub fn connect(socket_path: &Path, source: Option<&str>, response_timeout: Duration) -> Result<Self, AgentError> {
         let backend = Backend::Agent(AgentClient::connect(socket_path, response_timeout)?);
-        Ok(Self {
-            backend,
-            source: source.map(Into::into),
-        })
+        Ok(Self { backend, source: source.map(Into::into) })
     }
 
     /// Records `event` and returns its token.
@@ -70,10 +55,7 @@ impl Recorder {
     /// Returns `None` if the agent has not answered within the response timeout. The event then
     /// stays queued, and is recorded when the agent continues.
     pub fn record(&self, event: &Event<'_>) -> Result<Option<Token>, AgentError> {
-        let event = Event {
-            source: event.source.or(self.source.as_deref()),
-            ..*event
-        };
+        let event = Event { source: event.source.or(self.source.as_deref()), ..*event };
         let client = match &self.backend {
             Backend::Embedded { robot, .. } => return Ok(Some(robot.record(&event)?.token)),
             Backend::Agent(client) => client,
@@ -83,20 +65,14 @@ impl Recorder {
             None => Ok(None),
             Some(Response::Receipt { token, .. }) => match token.parse::<Citation>() {
                 Ok(citation) => Ok(Some(citation.token)),
-                Err(error) => Err(AgentError::Refused(format!(
-                    "the agent sent an invalid token: {error}"
-                ))),
+                Err(error) => Err(AgentError::Refused(format!("the agent sent an invalid token: {error}"))),
             },
             Some(response) => Err(convert_to_error(response)),
         }
     }
 
     /// Records `schema` as the retained description of the payloads of `event_type`.
-    pub fn record_schema(
-        &self,
-        event_type: &str,
-        schema: &ChannelSchema,
-    ) -> Result<(), AgentError> {
+    pub fn record_schema(&self, event_type: &str, schema: &ChannelSchema) -> Result<(), AgentError> {
         self.record(&Event {
             event_type: &ChannelSchema::get_entry_type(event_type),
             payload: &schema.encode(),
@@ -109,20 +85,14 @@ impl Recorder {
     /// Declares `event_count` events as lost before they reached the recorder.
     pub fn report_dropped_events(&self, event_count: u64) -> Result<(), AgentError> {
         match &self.backend {
-            Backend::Embedded { robot, .. } => {
-                robot.report_dropped_events(event_count, Duration::ZERO)
-            }
+            Backend::Embedded { robot, .. } => robot.report_dropped_events(event_count, Duration::ZERO),
             Backend::Agent(client) => client.report_dropped_events(event_count)?,
         }
         Ok(())
     }
 
     /// Executes `command`, waiting at most `timeout`, and returns the resulting status.
-    pub fn execute_command(
-        &self,
-        command: Command,
-        timeout: Duration,
-    ) -> Result<RobotStatus, AgentError> {
+    pub fn execute_command(&self, command: Command, timeout: Duration) -> Result<RobotStatus, AgentError> {
         match &self.backend {
             Backend::Embedded { robot, runtime } => runtime.block_on(async {
                 let result = tokio::time::timeout(timeout, execute_command(robot, command)).await;
@@ -139,9 +109,7 @@ impl Recorder {
     /// saved by the cluster, or durable in the agent's spool.
     pub fn close(&self, drain_timeout: Duration) -> Result<bool, AgentError> {
         match &self.backend {
-            Backend::Embedded { robot, runtime } => {
-                Ok(runtime.block_on(robot.shutdown(drain_timeout))?)
-            }
+            Backend::Embedded { robot, runtime } => Ok(runtime.block_on(robot.shutdown(drain_timeout))?),
             Backend::Agent(_) => match self.execute_command(Command::Flush {}, drain_timeout) {
                 Err(AgentError::Timeout(_)) => Ok(false),
                 result => result.map(|_| true),
@@ -152,13 +120,8 @@ impl Recorder {
 
 fn convert_to_error(response: Response) -> AgentError {
     match response {
-        Response::Error {
-            error,
-            overflow: true,
-        } => AgentError::AgentOverflow(error),
+        Response::Error { error, overflow: true } => AgentError::AgentOverflow(error),
         Response::Error { error, .. } => AgentError::Refused(error),
-        response => {
-            AgentError::Refused(format!("unexpected response from the agent: {response:?}"))
-        }
+        response => AgentError::Refused(format!("unexpected response from the agent: {response:?}")),
     }
 }

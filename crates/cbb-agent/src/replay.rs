@@ -101,42 +101,23 @@ impl<R: Read> MessageReader<R> {
                 // Files repeat definitions in each chunk and in the summary section.
                 Record::Schema { header, data } if !self.schemas.contains_key(&header.id) => {
                     self.definition_bytes += body.len();
-                    let schema = SchemaDefinition {
-                        name: header.name,
-                        encoding: header.encoding,
-                        data: data.into_owned(),
-                    };
+                    let schema =
+                        SchemaDefinition { name: header.name, encoding: header.encoding, data: data.into_owned() };
                     self.schemas.insert(header.id, schema);
                 }
                 Record::Channel(record) if !self.channels.contains_key(&record.id) => {
                     let schema = self.schemas.get(&record.schema_id).cloned();
                     if schema.is_none() && record.schema_id != 0 {
-                        return Err(ReplayError::UndefinedId {
-                            kind: "schema",
-                            id: record.schema_id,
-                        });
+                        return Err(ReplayError::UndefinedId { kind: "schema", id: record.schema_id });
                     }
-                    self.definition_bytes +=
-                        body.len() + schema.as_ref().map_or(0, |schema| schema.data.len());
-                    let schema = ChannelSchema {
-                        message_encoding: record.message_encoding,
-                        metadata: record.metadata,
-                        schema,
-                    };
-                    self.channels.insert(
-                        record.id,
-                        Arc::new(Channel {
-                            topic: record.topic,
-                            schema,
-                        }),
-                    );
+                    self.definition_bytes += body.len() + schema.as_ref().map_or(0, |schema| schema.data.len());
+                    let schema =
+                        ChannelSchema { message_encoding: record.message_encoding, metadata: record.metadata, schema };
+                    self.channels.insert(record.id, Arc::new(Channel { topic: record.topic, schema }));
                 }
                 Record::Message { header, data } => {
                     let id = header.channel_id;
-                    let channel = self.channels.get(&id).ok_or(ReplayError::UndefinedId {
-                        kind: "channel",
-                        id,
-                    })?;
+                    let channel = self.channels.get(&id).ok_or(ReplayError::UndefinedId { kind: "channel", id })?;
                     return Ok(Some(Message {
                         channel: channel.clone(),
                         log_time_ns: header.log_time,
@@ -222,10 +203,7 @@ fn record_message(
 ) -> Result<(), RecordError> {
     let channel = &message.channel;
     let is_in_force = |current: &Arc<Channel>| Arc::ptr_eq(current, channel) || current == channel;
-    if !channels_in_force
-        .get(&channel.topic)
-        .is_some_and(is_in_force)
-    {
+    if !channels_in_force.get(&channel.topic).is_some_and(is_in_force) {
         robot.record(&Event {
             event_type: &ChannelSchema::get_entry_type(&channel.topic),
             payload: &channel.schema.encode(),
@@ -234,10 +212,6 @@ fn record_message(
         })?;
         channels_in_force.insert(channel.topic.clone(), channel.clone());
     }
-    robot.record(&Event {
-        event_type: &channel.topic,
-        payload: &message.payload,
-        ..Event::default()
-    })?;
+    robot.record(&Event { event_type: &channel.topic, payload: &message.payload, ..Event::default() })?;
     Ok(())
 }

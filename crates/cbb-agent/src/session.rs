@@ -54,15 +54,8 @@ pub(crate) struct Session {
 
 impl Session {
     pub(crate) fn new(robot: Robot, peer: Option<Peer>) -> Self {
-        let executor = RequestExecutor {
-            robot,
-            peer,
-            is_spool_stalled: false,
-        };
-        Self {
-            splitter: LineSplitter::default(),
-            executor,
-        }
+        let executor = RequestExecutor { robot, peer, is_spool_stalled: false };
+        Self { splitter: LineSplitter::default(), executor }
     }
 
     /// Executes each line that ends in `input`, and appends the responses to `output`.
@@ -93,9 +86,7 @@ impl RequestExecutor {
         struct CommandProbe {
             command: Option<IgnoredAny>,
         }
-        let text = str::from_utf8(line)
-            .ok()
-            .filter(|text| !text.contains('\0'));
+        let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
         let text = text.ok_or(RequestError::Encoding)?;
         if !text.starts_with('{') {
             return Err(RequestError::NotObject);
@@ -105,15 +96,9 @@ impl RequestExecutor {
                 self.wait_for_spool().await;
                 self.record_event(request)
             }
-            Err(_)
-                if serde_json::from_str::<CommandProbe>(text)?
-                    .command
-                    .is_some() =>
-            {
+            Err(_) if serde_json::from_str::<CommandProbe>(text)?.command.is_some() => {
                 let status = execute_command(&self.robot, serde_json::from_str(text)?).await?;
-                Ok(Response::Status {
-                    status: status.into(),
-                })
+                Ok(Response::Status { status: status.into() })
             }
             Err(error) => Err(error.into()),
         }
@@ -137,24 +122,15 @@ impl RequestExecutor {
         };
         let citations = (request.citations.iter().enumerate())
             .map(|(index, text)| {
-                text.parse::<Citation>()
-                    .map_err(|error| RequestError::Citation {
-                        index,
-                        cause: error.to_string(),
-                    })
+                text.parse::<Citation>().map_err(|error| RequestError::Citation { index, cause: error.to_string() })
             })
             .collect::<Result<Vec<_>, _>>()?;
         let peer_source = self.peer.as_ref().map(|peer| {
             let name = request.source.as_deref().unwrap_or(&peer.process_name);
             let credentials = format!(" pid={} uid={}", peer.process_id, peer.user_id);
-            format!(
-                "{}{credentials}",
-                &name[..name.floor_char_boundary(MAX_NAME_BYTES - credentials.len())]
-            )
+            format!("{}{credentials}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - credentials.len())])
         });
-        let pose = request
-            .pose
-            .map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));
+        let pose = request.pose.map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));
         let receipt = self.robot.record(&Event {
             event_type: &request.event_type,
             payload: &payload,
@@ -171,19 +147,12 @@ impl RequestExecutor {
             true => self.robot.sign_token(&receipt.token).to_string(),
             false => Citation::from(receipt.token).to_string(),
         };
-        Ok(Response::Receipt {
-            sequence: receipt.sequence,
-            hash: receipt.token.hash.to_string(),
-            token,
-        })
+        Ok(Response::Receipt { sequence: receipt.sequence, hash: receipt.token.hash.to_string(), token })
     }
 }
 
 /// Executes `command` and returns the resulting status.
-pub(crate) async fn execute_command(
-    robot: &Robot,
-    command: Command,
-) -> Result<RobotStatus, ClientError> {
+pub(crate) async fn execute_command(robot: &Robot, command: Command) -> Result<RobotStatus, ClientError> {
     match command {
         Command::GetStatus {} => {}
         Command::Flush {} => robot.flush().await?,
@@ -191,10 +160,9 @@ pub(crate) async fn execute_command(
         Command::ResumeUpload {} => robot.set_upload_paused(false),
         Command::SetUploadLimit { bytes_per_second } => robot.set_upload_limit(bytes_per_second),
         Command::RotateKey {} => robot.rotate_key().await?,
-        Command::ReportDroppedEvents {
-            event_count,
-            age_ms,
-        } => robot.report_dropped_events(event_count, Duration::from_millis(age_ms)),
+        Command::ReportDroppedEvents { event_count, age_ms } => {
+            robot.report_dropped_events(event_count, Duration::from_millis(age_ms))
+        }
     }
     Ok(robot.get_status())
 }

@@ -29,14 +29,8 @@ pub struct SocketServer {
 impl SocketServer {
     /// Binds `path`, replacing a socket that no process listens on.
     pub fn bind(path: &Path) -> Result<Self, AgentError> {
-        let listener = bind_listener(path).map_err(|cause| AgentError::Socket {
-            path: path.into(),
-            cause,
-        })?;
-        Ok(Self {
-            listener,
-            path: path.into(),
-        })
+        let listener = bind_listener(path).map_err(|cause| AgentError::Socket { path: path.into(), cause })?;
+        Ok(Self { listener, path: path.into() })
     }
 
     /// Serves connections until `stop` completes, and then closes them.
@@ -87,13 +81,7 @@ fn bind_listener(path: &Path) -> io::Result<UnixListener> {
 async fn refuse_connection(mut stream: UnixStream) {
     let error = format!("the agent has too many connections: limit={MAX_CONNECTION_COUNT}");
     let mut line = Vec::new();
-    append_line(
-        &mut line,
-        &Response::Error {
-            error,
-            overflow: false,
-        },
-    );
+    append_line(&mut line, &Response::Error { error, overflow: false });
     // The line fits the empty socket buffer, and a client that is gone needs no answer.
     let _ = stream.write_all(&line).await;
 }
@@ -105,22 +93,14 @@ async fn serve_connection(mut stream: UnixStream, robot: Robot) -> io::Result<()
         Ok(name) => name.trim_end().replace(char::is_control, "?"),
         Err(_) => "unknown".to_owned(),
     };
-    let peer = Peer {
-        process_name,
-        process_id,
-        user_id: credentials.uid(),
-    };
+    let peer = Peer { process_name, process_id, user_id: credentials.uid() };
     let mut session = Session::new(robot, Some(peer));
     let mut buffer = vec![0; READ_BUFFER_BYTES];
     let mut lines = Vec::new();
     let mut is_client_reading = true;
     loop {
         let length = stream.read(&mut buffer).await?;
-        let input = if length == 0 {
-            b"\n"
-        } else {
-            &buffer[..length]
-        };
+        let input = if length == 0 { b"\n" } else { &buffer[..length] };
         session.handle_input(input, &mut lines).await;
         // The requests of a client that has exited are still recorded.
         is_client_reading = is_client_reading && stream.write_all(&lines).await.is_ok();

@@ -24,11 +24,7 @@ pub struct SavedRanges {
 impl SavedRanges {
     /// Creates an observer that ignores the remainders of chains before `chain`.
     pub fn new(chain: ChainId) -> Self {
-        Self {
-            chain,
-            ranges: Mutex::default(),
-            changed: Notify::new(),
-        }
+        Self { chain, ranges: Mutex::default(), changed: Notify::new() }
     }
 
     fn drain_into(&self, output: &mut Vec<u8>) {
@@ -111,10 +107,7 @@ async fn serve_requests(
     write_lines(output, &mut lines).await
 }
 
-async fn write_lines(
-    output: &mut (impl AsyncWrite + Unpin),
-    lines: &mut Vec<u8>,
-) -> io::Result<()> {
+async fn write_lines(output: &mut (impl AsyncWrite + Unpin), lines: &mut Vec<u8>) -> io::Result<()> {
     output.write_all(lines).await?;
     lines.clear();
     output.flush().await

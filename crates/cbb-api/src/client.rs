@@ -50,12 +50,7 @@ impl Request {
     /// Creates a request without a body. `path` starts with `/v1/` and holds no
     /// user input; that goes in query parameters or the body.
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self {
-            method,
-            path: path.into(),
-            query: Vec::new(),
-            body: None,
-        }
+        Self { method, path: path.into(), query: Vec::new(), body: None }
     }
 
     /// Creates a `GET` request.
@@ -77,8 +72,7 @@ impl Request {
 
     /// Adds a query parameter if `value` is present.
     pub fn with_parameter(mut self, name: &str, value: Option<impl ToString>) -> Self {
-        self.query
-            .extend(value.map(|value| (name.to_owned(), value.to_string())));
+        self.query.extend(value.map(|value| (name.to_owned(), value.to_string())));
         self
     }
 }
@@ -136,12 +130,10 @@ impl Client {
         if config.endpoints.is_empty() {
             return Err(invalid("endpoints", "list at least one node".into()));
         }
-        let endpoints = config.endpoints.iter().map(|text| {
-            Ok(Endpoint {
-                base_url: Arc::new(parse_endpoint(text)?),
-                http: http.clone(),
-            })
-        });
+        let endpoints = config
+            .endpoints
+            .iter()
+            .map(|text| Ok(Endpoint { base_url: Arc::new(parse_endpoint(text)?), http: http.clone() }));
         let authorization = config.token.as_ref().map(|token| {
             let mut value = HeaderValue::try_from(format!("Bearer {}", token.expose_text().trim()))
                 .map_err(|_| invalid("token", "contains a control character".into()))?;
@@ -163,10 +155,7 @@ impl Client {
 
     /// Returns a client that tries node `index` (modulo the count) first, to spread load.
     pub fn with_preferred_endpoint(&self, index: usize) -> Self {
-        Self {
-            preferred_index: Arc::new(AtomicUsize::new(index % self.endpoints.len())),
-            ..self.clone()
-        }
+        Self { preferred_index: Arc::new(AtomicUsize::new(index % self.endpoints.len())), ..self.clone() }
     }
 
     /// Returns a client of node `index` (modulo the count) alone, which does not retry.
@@ -185,21 +174,15 @@ impl Client {
     }
 
     /// Sends `body` as JSON with `POST path` and parses the JSON response.
-    pub async fn post_json<T: DeserializeOwned>(
-        &self,
-        path: &str,
-        body: &impl Serialize,
-    ) -> Result<T, ApiError> {
+    pub async fn post_json<T: DeserializeOwned>(&self, path: &str, body: &impl Serialize) -> Result<T, ApiError> {
         self.fetch_json(&Request::post(path, body)).await
     }
 
     /// Like [`Self::fetch_bytes`], and parses the body as JSON.
     pub async fn fetch_json<T: DeserializeOwned>(&self, request: &Request) -> Result<T, ApiError> {
         let body = self.fetch_bytes(request).await?;
-        serde_json::from_slice(&body).map_err(|error| ApiError::InvalidResponse {
-            endpoint: request.path.clone(),
-            cause: error.to_string(),
-        })
+        serde_json::from_slice(&body)
+            .map_err(|error| ApiError::InvalidResponse { endpoint: request.path.clone(), cause: error.to_string() })
     }
 
     /// Returns the whole response body. If it is interrupted, repeats the request on another node.
@@ -274,20 +257,15 @@ impl Client {
 
     async fn try_endpoint(&self, index: usize, request: &Request) -> Result<Response, ApiError> {
         let endpoint = self.endpoints[index].clone();
-        let unreachable = |cause: String| ApiError::Unreachable {
-            failures: vec![format!("{}: {cause}", endpoint.base_url)],
-        };
-        let mut builder = endpoint
-            .http
-            .request(request.method.clone(), endpoint.build_url(&request.path))
-            .query(&request.query);
+        let unreachable =
+            |cause: String| ApiError::Unreachable { failures: vec![format!("{}: {cause}", endpoint.base_url)] };
+        let mut builder =
+            endpoint.http.request(request.method.clone(), endpoint.build_url(&request.path)).query(&request.query);
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
         }
         if let Some((content_type, body)) = &request.body {
-            builder = builder
-                .header(CONTENT_TYPE, *content_type)
-                .body(body.clone());
+            builder = builder.header(CONTENT_TYPE, *content_type).body(body.clone());
         }
         let inner = tokio::select! {
             sent = builder.send() => sent.map_err(|error| unreachable(describe_root_cause(&error)))?,
@@ -296,10 +274,7 @@ impl Client {
             }
         };
         let status = inner.status();
-        let mut response = Response {
-            inner,
-            endpoint: endpoint.clone(),
-        };
+        let mut response = Response { inner, endpoint: endpoint.clone() };
         if status.is_success() {
             return Ok(response);
         }
@@ -307,9 +282,7 @@ impl Client {
         let body = body.map_err(|error| unreachable(error.to_string()))?;
         match serde_json::from_slice::<ErrorBody>(&body) {
             Ok(error_body) => Err(ApiError::Refused(error_body)),
-            Err(_) => Err(unreachable(format!(
-                "HTTP status {status} without an error body"
-            ))),
+            Err(_) => Err(unreachable(format!("HTTP status {status} without an error body"))),
         }
     }
 }
@@ -319,10 +292,7 @@ fn is_unavailable(error: &ApiError) -> bool {
 }
 
 fn parse_endpoint(text: &str) -> Result<Url, ConfigError> {
-    crate::external::parse_secure_url(text).map_err(|message| ConfigError::Value {
-        key: "endpoints",
-        message,
-    })
+    crate::external::parse_secure_url(text).map_err(|message| ConfigError::Value { key: "endpoints", message })
 }
 
 fn build_tls_config(ca_certificate: &str) -> Result<rustls::ClientConfig, ConfigError> {
@@ -330,12 +300,10 @@ fn build_tls_config(ca_certificate: &str) -> Result<rustls::ClientConfig, Config
         key: "ca_certificate",
         message: format!("expected the cluster's PEM certificate: {cause}"),
     };
-    let certificate = CertificateDer::from_pem_slice(ca_certificate.as_bytes())
-        .map_err(|error| invalid(error.to_string()))?;
+    let certificate =
+        CertificateDer::from_pem_slice(ca_certificate.as_bytes()).map_err(|error| invalid(error.to_string()))?;
     let mut roots = rustls::RootCertStore::empty();
-    roots
-        .add(certificate)
-        .map_err(|error| invalid(error.to_string()))?;
+    roots.add(certificate).map_err(|error| invalid(error.to_string()))?;
     let provider = Arc::new(rustls::crypto::aws_lc_rs::default_provider());
     Ok(rustls::ClientConfig::builder_with_provider(provider)
         .with_protocol_versions(&[&rustls::version::TLS13])

@@ -48,9 +48,7 @@ pub enum ConfigError {
         message: String,
     },
     /// The text is not an invitation.
-    #[error(
-        "invalid or truncated one-use token: expected one line that starts with {INVITATION_PREFIX:?}"
-    )]
+    #[error("invalid or truncated one-use token: expected one line that starts with {INVITATION_PREFIX:?}")]
     Invitation,
     /// A key has an unusable value.
     #[error("invalid client configuration: key `{key}`: {message}")]
@@ -65,10 +63,8 @@ pub enum ConfigError {
 impl ClientConfig {
     /// Reads and parses the file at `path`.
     pub fn load(path: &Path) -> Result<Self, ConfigError> {
-        let text = std::fs::read_to_string(path).map_err(|source| ConfigError::Read {
-            path: path.to_owned(),
-            source,
-        })?;
+        let text =
+            std::fs::read_to_string(path).map_err(|source| ConfigError::Read { path: path.to_owned(), source })?;
         let config: Self = toml::from_str(&text).map_err(|error| ConfigError::Parse {
             path: path.to_owned(),
             line_number: find_line_number(&text, &error),
@@ -91,13 +87,9 @@ impl ClientConfig {
 
     /// Decodes the result of [`Self::to_invitation`], ignoring a byte order mark and surrounding whitespace.
     pub fn from_invitation(text: &str) -> Result<Self, ConfigError> {
-        let encoded = text
-            .trim_start_matches('\u{feff}')
-            .trim()
-            .strip_prefix(INVITATION_PREFIX);
+        let encoded = text.trim_start_matches('\u{feff}').trim().strip_prefix(INVITATION_PREFIX);
         let json = encoded.and_then(|encoded| BASE64_URL_SAFE_NO_PAD.decode(encoded).ok());
-        json.and_then(|json| serde_json::from_slice(&json).ok())
-            .ok_or(ConfigError::Invitation)
+        json.and_then(|json| serde_json::from_slice(&json).ok()).ok_or(ConfigError::Invitation)
     }
 
     /// Returns the text of the file, including the token.
@@ -110,9 +102,5 @@ impl ClientConfig {
 /// `error` quotes that line, which may hold a secret.
 pub fn find_line_number(text: &str, error: &toml::de::Error) -> usize {
     let offset = error.span().map_or(0, |span| span.start);
-    text.bytes()
-        .take(offset)
-        .filter(|&byte| byte == b'\n')
-        .count()
-        + 1
+    text.bytes().take(offset).filter(|&byte| byte == b'\n').count() + 1
 }

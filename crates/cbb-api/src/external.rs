@@ -24,10 +24,7 @@ pub struct ExternalError {
 
 impl ExternalError {
     fn new(url: &Url, cause: impl ToString) -> Self {
-        Self {
-            host: url.origin().ascii_serialization(),
-            cause: cause.to_string(),
-        }
+        Self { host: url.origin().ascii_serialization(), cause: cause.to_string() }
     }
 }
 
@@ -35,13 +32,10 @@ impl ExternalError {
 pub fn parse_secure_url(text: &str) -> Result<Url, String> {
     let is_loopback = |url: &Url| {
         let host = url.host_str().unwrap_or_default().trim_matches(['[', ']']);
-        host.parse::<IpAddr>()
-            .is_ok_and(|address| address.is_loopback())
+        host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback())
     };
     match Url::parse(text) {
-        Ok(url) if url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)) => {
-            Ok(url)
-        }
+        Ok(url) if url.scheme() == "https" || (url.scheme() == "http" && is_loopback(&url)) => Ok(url),
         _ => Err("expected a URL that starts with https://, or with http://127.0.0.1".to_owned()),
     }
 }
@@ -68,9 +62,7 @@ impl ExternalClient {
     pub fn new() -> Result<Self, reqwest::Error> {
         // It fails only if a provider is installed already.
         let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-        let builder = reqwest::Client::builder()
-            .timeout(REQUEST_TIMEOUT)
-            .redirect(reqwest::redirect::Policy::none());
+        let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).redirect(reqwest::redirect::Policy::none());
         builder.build().map(Self)
     }
 
@@ -84,38 +76,24 @@ impl ExternalClient {
         url: &Url,
         request: reqwest::RequestBuilder,
     ) -> Result<(reqwest::StatusCode, Vec<u8>), ExternalError> {
-        let convert = |error: reqwest::Error| {
-            ExternalError::new(url, describe_root_cause(&error.without_url()))
-        };
+        let convert = |error: reqwest::Error| ExternalError::new(url, describe_root_cause(&error.without_url()));
         let mut response = request.send().await.map_err(convert)?;
         let mut body = Vec::new();
         while let Some(chunk) = response.chunk().await.map_err(convert)? {
             body.extend_from_slice(&chunk);
             if body.len() > MAX_RESPONSE_BYTES {
-                return Err(ExternalError::new(
-                    url,
-                    format!("the response exceeds {MAX_RESPONSE_BYTES} bytes"),
-                ));
+                return Err(ExternalError::new(url, format!("the response exceeds {MAX_RESPONSE_BYTES} bytes")));
             }
         }
         Ok((response.status(), body))
     }
 
     /// Like [`Self::fetch_response`], and fails unless the status is a success.
-    pub async fn fetch_bytes(
-        url: &Url,
-        request: reqwest::RequestBuilder,
-    ) -> Result<Vec<u8>, ExternalError> {
+    pub async fn fetch_bytes(url: &Url, request: reqwest::RequestBuilder) -> Result<Vec<u8>, ExternalError> {
         let (status, body) = Self::fetch_response(url, request).await?;
         if !status.is_success() {
-            let quoted: String = String::from_utf8_lossy(&body)
-                .chars()
-                .take(QUOTED_CHARACTER_COUNT)
-                .collect();
-            return Err(ExternalError::new(
-                url,
-                format!("status {status}: {quoted:?}"),
-            ));
+            let quoted: String = String::from_utf8_lossy(&body).chars().take(QUOTED_CHARACTER_COUNT).collect();
+            return Err(ExternalError::new(url, format!("status {status}: {quoted:?}")));
         }
         Ok(body)
     }
@@ -125,8 +103,7 @@ impl ExternalClient {
         url: &Url,
         request: reqwest::RequestBuilder,
     ) -> Result<T, ExternalError> {
-        serde_json::from_slice(&Self::fetch_bytes(url, request).await?)
-            .map_err(|error| ExternalError::new(url, error))
+        serde_json::from_slice(&Self::fetch_bytes(url, request).await?).map_err(|error| ExternalError::new(url, error))
     }
 
     /// Sends `GET url` and parses the JSON response.
@@ -136,22 +113,13 @@ impl ExternalClient {
 
     /// Fetches the discovery document of `issuer`, and checks that it describes that issuer.
     pub async fn discover_provider(&self, issuer: &str) -> Result<ProviderMetadata, ExternalError> {
-        let text = format!(
-            "{}/.well-known/openid-configuration",
-            issuer.trim_end_matches('/')
-        );
-        let url = parse_secure_url(&text).map_err(|cause| ExternalError {
-            host: issuer.to_owned(),
-            cause,
-        })?;
+        let text = format!("{}/.well-known/openid-configuration", issuer.trim_end_matches('/'));
+        let url = parse_secure_url(&text).map_err(|cause| ExternalError { host: issuer.to_owned(), cause })?;
         let metadata: ProviderMetadata = self.get_json(&url).await?;
         if metadata.issuer != issuer {
             return Err(ExternalError::new(
                 &url,
-                format!(
-                    "the provider calls itself {:?}, but oidc.issuer is {issuer:?}",
-                    metadata.issuer
-                ),
+                format!("the provider calls itself {:?}, but oidc.issuer is {issuer:?}", metadata.issuer),
             ));
         }
         Ok(metadata)

@@ -20,11 +20,7 @@ pub const DEFAULT_ANCESTOR_LIMIT: usize = 50;
 /// The default of [`SearchRequest::limit`].
 pub const DEFAULT_SEARCH_LIMIT: usize = 100;
 
-const COUNT_HEADERS: [&str; 3] = [
-    "cbb-event-count",
-    "cbb-covered-count",
-    "cbb-incomplete-count",
-];
+const COUNT_HEADERS: [&str; 3] = ["cbb-event-count", "cbb-covered-count", "cbb-incomplete-count"];
 
 /// The size of a result, which the response to a query or an export has in its headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,35 +43,20 @@ impl ResultCounts {
     /// Reads the headers of `response`.
     pub fn from_response(response: &Response) -> Result<Self, ApiError> {
         let [event_count, covered_count, incomplete_count] = COUNT_HEADERS.map(|name| {
-            let text = response
-                .headers()
-                .get(name)
-                .and_then(|value| value.to_str().ok());
-            text.and_then(|text| text.parse().ok())
-                .ok_or_else(|| ApiError::InvalidResponse {
-                    endpoint: response.endpoint().into(),
-                    cause: format!("header {name} is missing or is not a number"),
-                })
+            let text = response.headers().get(name).and_then(|value| value.to_str().ok());
+            text.and_then(|text| text.parse().ok()).ok_or_else(|| ApiError::InvalidResponse {
+                endpoint: response.endpoint().into(),
+                cause: format!("header {name} is missing or is not a number"),
+            })
         });
-        Ok(Self {
-            event_count: event_count?,
-            covered_count: covered_count?,
-            incomplete_count: incomplete_count?,
-        })
+        Ok(Self { event_count: event_count?, covered_count: covered_count?, incomplete_count: incomplete_count? })
     }
 }
 
 impl std::fmt::Display for ResultCounts {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let Self {
-            event_count,
-            covered_count,
-            incomplete_count,
-        } = self;
-        write!(
-            formatter,
-            "{event_count} events, {covered_count} robots covered, {incomplete_count} incomplete"
-        )
+        let Self { event_count, covered_count, incomplete_count } = self;
+        write!(formatter, "{event_count} events, {covered_count} robots covered, {incomplete_count} incomplete")
     }
 }
 
@@ -127,12 +108,7 @@ pub struct SelectionRequest {
 impl SelectionRequest {
     /// Selects all of `site` between two times in nanoseconds since the Unix epoch.
     pub fn new(site: impl Into<String>, from_ns: i64, to_ns: i64) -> Self {
-        Self {
-            site: site.into(),
-            from: format_time(from_ns),
-            to: format_time(to_ns),
-            ..Self::default()
-        }
+        Self { site: site.into(), from: format_time(from_ns), to: format_time(to_ns), ..Self::default() }
     }
 
     /// Returns the window in nanoseconds, reading local times in `time_zone`.
@@ -180,11 +156,7 @@ pub struct ExportRequest {
 impl ExportRequest {
     /// Exports `selection` with every payload.
     pub fn new(selection: SelectionRequest) -> Self {
-        Self {
-            selection,
-            redacted_types: Vec::new(),
-            redacted_robots: Vec::new(),
-        }
+        Self { selection, redacted_types: Vec::new(), redacted_robots: Vec::new() }
     }
 }
 

@@ -38,10 +38,7 @@ impl Response {
                 format!("no answer to a health check within {UNRESPONSIVE_TIMEOUT:?}")
             }
         };
-        Err(ApiError::Interrupted {
-            endpoint: self.endpoint().to_owned(),
-            cause,
-        })
+        Err(ApiError::Interrupted { endpoint: self.endpoint().to_owned(), cause })
     }
 
     /// Reads the remaining body into memory.

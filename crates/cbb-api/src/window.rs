@@ -13,44 +13,25 @@ pub enum WindowError {
         "{parameter} {text:?} is not a time: expected RFC 3339 (2027-01-08T14:02:10Z), \
          or a time in the site's time zone (14:02:10 with a date, or 2027-01-08T14:02:10)"
     )]
-    Unparsable {
-        parameter: &'static str,
-        text: String,
-    },
+    Unparsable { parameter: &'static str, text: String },
     /// `date` is not a calendar date.
     #[error("date {text:?} is not a valid date of the form YYYY-MM-DD")]
     InvalidDate { text: String },
     /// A time of day came without `date`.
     #[error("{parameter} {text:?} has no date: add --date YYYY-MM-DD, or use RFC 3339")]
-    MissingDate {
-        parameter: &'static str,
-        text: String,
-    },
+    MissingDate { parameter: &'static str, text: String },
     /// The local time occurs twice because daylight saving time ends.
     #[error(
         "{parameter} {local} is ambiguous in time zone {time_zone}: it is either {first} or \
          {second}; pass one of them"
     )]
-    Ambiguous {
-        parameter: &'static str,
-        local: DateTime,
-        time_zone: String,
-        first: String,
-        second: String,
-    },
+    Ambiguous { parameter: &'static str, local: DateTime, time_zone: String, first: String, second: String },
     /// The local time is skipped because daylight saving time starts.
     #[error("{parameter} {local} does not exist in time zone {time_zone}: the clocks skip it")]
-    Nonexistent {
-        parameter: &'static str,
-        local: DateTime,
-        time_zone: String,
-    },
+    Nonexistent { parameter: &'static str, local: DateTime, time_zone: String },
     /// The time does not fit 64-bit nanoseconds with a safety margin.
     #[error("{parameter} {text:?} is outside the supported years {MIN_YEAR} to {MAX_YEAR}")]
-    OutOfRange {
-        parameter: &'static str,
-        text: String,
-    },
+    OutOfRange { parameter: &'static str, text: String },
     /// `from` is later than `to`.
     #[error("the window is reversed: from {from} is later than to {to}")]
     Reversed { from: String, to: String },
@@ -65,24 +46,15 @@ const MAX_YEAR: i16 = 2200;
 /// Returns the window `from` to `to` in nanoseconds since the Unix epoch.
 ///
 /// A time without an offset is read in `time_zone`; a time of day also needs `date`.
-pub fn parse_window(
-    from: &str,
-    to: &str,
-    date: Option<&str>,
-    time_zone: &str,
-) -> Result<(i64, i64), WindowError> {
+pub fn parse_window(from: &str, to: &str, date: Option<&str>, time_zone: &str) -> Result<(i64, i64), WindowError> {
     let parse_date = |text: &str| {
-        Date::strptime("%Y-%m-%d", text.trim())
-            .map_err(|_| WindowError::InvalidDate { text: text.into() })
+        Date::strptime("%Y-%m-%d", text.trim()).map_err(|_| WindowError::InvalidDate { text: text.into() })
     };
     let date = date.map(parse_date).transpose()?;
     let from_ns = parse_time("from", from.trim(), date, time_zone)?;
     let to_ns = parse_time("to", to.trim(), date, time_zone)?;
     if from_ns > to_ns {
-        return Err(WindowError::Reversed {
-            from: format_time(from_ns),
-            to: format_time(to_ns),
-        });
+        return Err(WindowError::Reversed { from: format_time(from_ns), to: format_time(to_ns) });
     }
     Ok((from_ns, to_ns))
 }
@@ -90,18 +62,10 @@ pub fn parse_window(
 /// Formats nanoseconds since the Unix epoch as RFC 3339 with nine fractional digits.
 pub fn format_time(time_ns: i64) -> String {
     let timestamp = Timestamp::from_nanosecond(time_ns.into());
-    format!(
-        "{:.9}",
-        timestamp.expect("jiff covers every i64 of nanoseconds")
-    )
+    format!("{:.9}", timestamp.expect("jiff covers every i64 of nanoseconds"))
 }
 
-fn parse_time(
-    parameter: &'static str,
-    text: &str,
-    date: Option<Date>,
-    time_zone: &str,
-) -> Result<i64, WindowError> {
+fn parse_time(parameter: &'static str, text: &str, date: Option<Date>, time_zone: &str) -> Result<i64, WindowError> {
     let timestamp = match text.parse::<Timestamp>() {
         Ok(timestamp) => timestamp,
         Err(_) => {
@@ -113,27 +77,14 @@ fn parse_time(
     i64::try_from(timestamp.as_nanosecond())
         .ok()
         .filter(|_| (MIN_YEAR..=MAX_YEAR).contains(&year))
-        .ok_or_else(|| WindowError::OutOfRange {
-            parameter,
-            text: text.into(),
-        })
+        .ok_or_else(|| WindowError::OutOfRange { parameter, text: text.into() })
 }
 
-fn parse_local_time(
-    parameter: &'static str,
-    text: &str,
-    date: Option<Date>,
-) -> Result<DateTime, WindowError> {
-    let unparsable = || WindowError::Unparsable {
-        parameter,
-        text: text.into(),
-    };
+fn parse_local_time(parameter: &'static str, text: &str, date: Option<Date>) -> Result<DateTime, WindowError> {
+    let unparsable = || WindowError::Unparsable { parameter, text: text.into() };
     // jiff's civil types accept an offset and ignore it, and read `1402` as 14:02.
-    let time_text = text
-        .split_once(['T', 't', ' '])
-        .map_or(text, |(_, time)| time);
-    let is_time_character =
-        |character: char| character.is_ascii_digit() || ":.".contains(character);
+    let time_text = text.split_once(['T', 't', ' ']).map_or(text, |(_, time)| time);
+    let is_time_character = |character: char| character.is_ascii_digit() || ":.".contains(character);
     if !time_text.contains(':') || !time_text.chars().all(is_time_character) {
         return Err(unparsable());
     }
@@ -141,24 +92,13 @@ fn parse_local_time(
         return text.parse().map_err(|_| unparsable());
     }
     let padding = if text.find(':') == Some(1) { "0" } else { "" };
-    let time: Time = format!("{padding}{text}")
-        .parse()
-        .map_err(|_| unparsable())?;
-    let date = date.ok_or_else(|| WindowError::MissingDate {
-        parameter,
-        text: text.into(),
-    })?;
+    let time: Time = format!("{padding}{text}").parse().map_err(|_| unparsable())?;
+    let date = date.ok_or_else(|| WindowError::MissingDate { parameter, text: text.into() })?;
     Ok(date.to_datetime(time))
 }
 
-fn resolve_local_time(
-    parameter: &'static str,
-    local: DateTime,
-    time_zone: &str,
-) -> Result<Timestamp, WindowError> {
-    let zone = TimeZone::get(time_zone).map_err(|_| WindowError::UnknownTimeZone {
-        name: time_zone.into(),
-    })?;
+fn resolve_local_time(parameter: &'static str, local: DateTime, time_zone: &str) -> Result<Timestamp, WindowError> {
+    let zone = TimeZone::get(time_zone).map_err(|_| WindowError::UnknownTimeZone { name: time_zone.into() })?;
     let time_zone = time_zone.to_owned();
     let format_reading = |offset| match jiff::tz::Offset::to_timestamp(offset, local) {
         Ok(timestamp) => timestamp.display_with_offset(offset).to_string(),
@@ -166,12 +106,7 @@ fn resolve_local_time(
     };
     match zone.to_ambiguous_timestamp(local).offset() {
         AmbiguousOffset::Unambiguous { offset } => {
-            offset
-                .to_timestamp(local)
-                .map_err(|_| WindowError::OutOfRange {
-                    parameter,
-                    text: local.to_string(),
-                })
+            offset.to_timestamp(local).map_err(|_| WindowError::OutOfRange { parameter, text: local.to_string() })
         }
         AmbiguousOffset::Fold { before, after } => Err(WindowError::Ambiguous {
             parameter,
@@ -180,11 +115,7 @@ fn resolve_local_time(
             first: format_reading(before),
             second: format_reading(after),
         }),
-        AmbiguousOffset::Gap { .. } => Err(WindowError::Nonexistent {
-            parameter,
-            local,
-            time_zone,
-        }),
+        AmbiguousOffset::Gap { .. } => Err(WindowError::Nonexistent { parameter, local, time_zone }),
     }
 }
 
@@ -200,10 +131,7 @@ mod tests {
     fn reads_offsets_and_local_times() {
         for (text, expected) in [
             ("2027-01-08T14:02:10.5Z", "2027-01-08T14:02:10.500000000Z"),
-            (
-                "2027-01-08T14:02:10-05:00",
-                "2027-01-08T19:02:10.000000000Z",
-            ),
+            ("2027-01-08T14:02:10-05:00", "2027-01-08T19:02:10.000000000Z"),
             ("2027-07-08 14:02:10", "2027-07-08T12:02:10.000000000Z"),
             ("14:02:10", "2027-01-08T13:02:10.000000000Z"),
             (" 9:05 ", "2027-01-08T08:05:00.000000000Z"),
@@ -214,9 +142,7 @@ mod tests {
 
     #[test]
     fn names_both_readings_of_ambiguous_time() {
-        let message = parse_instant("02:30:00", Some("2026-10-25"))
-            .unwrap_err()
-            .to_string();
+        let message = parse_instant("02:30:00", Some("2026-10-25")).unwrap_err().to_string();
         assert!(message.contains("2026-10-25T02:30:00+02:00"), "{message}");
         assert!(message.contains("2026-10-25T02:30:00+01:00"), "{message}");
     }

@@ -141,10 +141,7 @@ impl Context {
         let _pass_lock = self.pass_lock.lock().await;
         self.store.flush().await?;
         self.import_entries(&[]).await?;
-        let (shards, total) = (
-            self.list_written_shards(),
-            Mutex::new(PassReport::default()),
-        );
+        let (shards, total) = (self.list_written_shards(), Mutex::new(PassReport::default()));
         let add_progress = |report: PassReport| {
             if !pass.is_dry_run {
                 self.stats.lock().totals += report;
@@ -153,22 +150,13 @@ impl Context {
             *total += report;
             report_progress(&total);
         };
-        let writes: Vec<_> = shards
-            .iter()
-            .map(|shard| self.write_shard(shard, &pass, &add_progress))
-            .collect();
-        let results: Vec<_> = stream::iter(writes)
-            .buffer_unordered(MAX_CONCURRENT_SHARDS)
-            .collect()
-            .await;
+        let writes: Vec<_> = shards.iter().map(|shard| self.write_shard(shard, &pass, &add_progress)).collect();
+        let results: Vec<_> = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_SHARDS).collect().await;
         self.import_entries(&[]).await?;
         results.into_iter().collect::<Result<(), _>>()?;
         if pass.retention.is_some() && !pass.is_dry_run {
             let deleted_objects = self.collect_garbage(&shards).await?;
-            add_progress(PassReport {
-                deleted_objects,
-                ..PassReport::default()
-            });
+            add_progress(PassReport { deleted_objects, ..PassReport::default() });
         }
         Ok(*total.lock())
     }
@@ -178,11 +166,7 @@ impl Context {
             return self.collect_private_garbage().await;
         }
         let mut deleted_count = 0;
-        for relatives in shards
-            .iter()
-            .map(|shard| &shard.relatives)
-            .collect::<BTreeSet<_>>()
-        {
+        for relatives in shards.iter().map(|shard| &shard.relatives).collect::<BTreeSet<_>>() {
             deleted_count += self.collect_shared_garbage(relatives).await?;
         }
         Ok(deleted_count)
@@ -209,11 +193,7 @@ impl Context {
         if let Some(hot_period) = self.options.hot_period.filter(|_| now >= *archiving) {
             let hot_period = Timestamp::try_from(hot_period.as_nanos()).unwrap_or(Timestamp::MAX);
             let pass = Pass {
-                received_before: self
-                    .platform
-                    .clock
-                    .get_wall_time()
-                    .saturating_sub(hot_period),
+                received_before: self.platform.clock.get_wall_time().saturating_sub(hot_period),
                 retention: None,
                 is_dry_run: false,
                 defers_remainder: true,
@@ -224,12 +204,7 @@ impl Context {
             self.import_entries(&[]).await?;
         }
         if now >= *retention {
-            if let Some(plan) = self
-                .cluster
-                .plan_retention()
-                .await
-                .map_err(ArchiveError::Retention)?
-            {
+            if let Some(plan) = self.cluster.plan_retention().await.map_err(ArchiveError::Retention)? {
                 self.apply_retention(plan, false, |_| ()).await?;
             }
             // A hand-off or a damaged extent leaves private objects without a reference.
@@ -281,24 +256,18 @@ impl Archive {
             cluster,
             is_shared: backend.is_shared(),
             objects: Objects(backend),
-            codec: BlockCodec {
-                level: options.compression_level,
-                ..BlockCodec::new(digest_secret)
-            },
+            codec: BlockCodec { level: options.compression_level, ..BlockCodec::new(digest_secret) },
             options,
             import_lock: Default::default(),
             pass_lock: Default::default(),
             stats: Mutex::default(),
         });
-        if let Some(was_shared) = context
-            .get_position()
-            .is_shared
-            .filter(|it| *it != context.is_shared)
-        {
+        if let Some(was_shared) = context.get_position().is_shared.filter(|it| *it != context.is_shared) {
             return Err(ArchiveError::Config(match was_shared {
                 true => "this node's history is in an archive, and none is configured".into(),
                 false => "this node has compacted its history on its own disk; to use an archive, empty the \
-                          data directory of one node at a time and let its peers refill it".into(),
+                          data directory of one node at a time and let its peers refill it"
+                    .into(),
             }));
         }
         let tier: Weak<Context> = Arc::downgrade(&context);
@@ -324,12 +293,7 @@ impl Archive {
         received_before: Timestamp,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        let pass = Pass {
-            received_before,
-            retention: None,
-            is_dry_run: false,
-            defers_remainder: false,
-        };
+        let pass = Pass { received_before, retention: None, is_dry_run: false, defers_remainder: false };
         self.context.run_pass(pass, report_progress).await
     }
 
@@ -340,9 +304,7 @@ impl Archive {
         is_dry_run: bool,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        self.context
-            .apply_retention(plan, is_dry_run, report_progress)
-            .await
+        self.context.apply_retention(plan, is_dry_run, report_progress).await
     }
 
     /// Imports what other nodes have committed, and frees the local copies at once.
@@ -358,9 +320,7 @@ impl Archive {
     ) -> Result<ScrubProgress, ArchiveError> {
         let mut progress = self.context.store.scrub(&mut report_progress).await?;
         let _pass_lock = self.context.pass_lock.lock().await;
-        self.context
-            .scrub_extents(&mut progress, report_progress)
-            .await?;
+        self.context.scrub_extents(&mut progress, report_progress).await?;
         Ok(progress)
     }
 

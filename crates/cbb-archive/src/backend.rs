@@ -51,9 +51,7 @@ enum Location {
 }
 
 fn open_directory(directory: &Path) -> object_store::Result<Arc<dyn ObjectStore>> {
-    Ok(Arc::new(
-        LocalFileSystem::new_with_prefix(directory)?.with_fsync(true),
-    ))
+    Ok(Arc::new(LocalFileSystem::new_with_prefix(directory)?.with_fsync(true)))
 }
 
 fn describe_error(error: impl ToString) -> ArchiveError {
@@ -73,19 +71,13 @@ impl Backend {
 
     /// Uses `directory`, which all nodes mount. It must exist, so that a missing mount is noticed.
     pub fn new_directory(directory: &Path, prefix: &str) -> Result<Self, ArchiveError> {
-        Ok(Self::new_shared(
-            open_directory(directory).map_err(describe_error)?,
-            prefix,
-        ))
+        Ok(Self::new_shared(open_directory(directory).map_err(describe_error)?, prefix))
     }
 
     /// Uses a bucket. No request is sent yet.
     pub fn new_s3(options: &S3Options, prefix: &str) -> Result<Self, ArchiveError> {
-        let is_plain_http =
-            (options.endpoint.as_ref()).is_some_and(|url| url.starts_with("http://"));
-        let client = ClientOptions::new()
-            .with_timeout(REQUEST_TIMEOUT)
-            .with_allow_http(is_plain_http);
+        let is_plain_http = (options.endpoint.as_ref()).is_some_and(|url| url.starts_with("http://"));
+        let client = ClientOptions::new().with_timeout(REQUEST_TIMEOUT).with_allow_http(is_plain_http);
         let mut builder = AmazonS3Builder::new()
             .with_client_options(client)
             .with_region(&options.region)
@@ -106,18 +98,13 @@ impl Backend {
         }
         builder = match &options.encryption {
             Some(ServerSideEncryption::Aes256) => {
-                let key: AmazonS3ConfigKey = "aws_server_side_encryption"
-                    .parse()
-                    .map_err(describe_error)?;
+                let key: AmazonS3ConfigKey = "aws_server_side_encryption".parse().map_err(describe_error)?;
                 builder.with_config(key, "AES256")
             }
             Some(ServerSideEncryption::Kms(key_id)) => builder.with_sse_kms_encryption(key_id),
             None => builder,
         };
-        Ok(Self::new_shared(
-            Arc::new(builder.build().map_err(describe_error)?),
-            prefix,
-        ))
+        Ok(Self::new_shared(Arc::new(builder.build().map_err(describe_error)?), prefix))
     }
 
     pub(crate) fn is_shared(&self) -> bool {
@@ -134,10 +121,7 @@ impl Backend {
         }
         SystemFileSystem
             .create_directories(directory)
-            .map_err(|error| object_store::Error::Generic {
-                store: "private directory",
-                source: error.into(),
-            })?;
+            .map_err(|error| object_store::Error::Generic { store: "private directory", source: error.into() })?;
         let opened = open_directory(directory)?;
         Ok(store.get_or_init(|| opened))
     }

@@ -27,10 +27,7 @@ const MAX_EXTENTS_PER_IMPORT: usize = 50_000;
 pub(crate) type ExtentId = (u64, u64);
 
 pub(crate) fn get_extent_id(extent: &Extent) -> ExtentId {
-    (
-        parse_object_id(&extent.object.path).unwrap_or_default(),
-        extent.get_offset(),
-    )
+    (parse_object_id(&extent.object.path).unwrap_or_default(), extent.get_offset())
 }
 
 /// One commit. It is stored as a CRC-32C, the format version and its postcard encoding.
@@ -45,18 +42,15 @@ impl CatalogEntry {
     pub fn encode(&self) -> Bytes {
         let mut bytes = vec![0; 4];
         bytes.put_u32_le(FORMAT_VERSION);
-        let mut bytes =
-            postcard::to_extend(self, bytes).expect("serialization to a Vec cannot fail");
+        let mut bytes = postcard::to_extend(self, bytes).expect("serialization to a Vec cannot fail");
         let checksum = compute_checksum(&bytes[4..]);
         bytes[..4].copy_from_slice(&checksum.to_le_bytes());
         bytes.into()
     }
 
     fn decode(path: &str, mut bytes: &[u8]) -> Result<Self, ArchiveError> {
-        let describe = |reason: &dyn ToString| ArchiveError::Damaged {
-            path: path.to_owned(),
-            reason: reason.to_string(),
-        };
+        let describe =
+            |reason: &dyn ToString| ArchiveError::Damaged { path: path.to_owned(), reason: reason.to_string() };
         let checksum = bytes.try_get_u32_le().map_err(|error| describe(&error))?;
         verify_checksum("catalogue entry", bytes, checksum).map_err(|error| describe(&error))?;
         match bytes.try_get_u32_le().map_err(|error| describe(&error))? {
@@ -79,10 +73,7 @@ impl EntryName {
 
     fn parse(path: &str) -> Option<Self> {
         let (number, suffix) = path.rsplit_once('/')?.1.split_once('-')?;
-        Some(Self(
-            number.parse().ok()?,
-            u64::from_str_radix(suffix, 16).ok()?,
-        ))
+        Some(Self(number.parse().ok()?, u64::from_str_radix(suffix, 16).ok()?))
     }
 }
 
@@ -92,9 +83,7 @@ struct Cursor(BTreeSet<EntryName>);
 
 impl Cursor {
     fn get_listing_start(&self) -> u64 {
-        self.0
-            .last()
-            .map_or(0, |name| name.0.saturating_sub(LISTING_OVERLAP))
+        self.0.last().map_or(0, |name| name.0.saturating_sub(LISTING_OVERLAP))
     }
 
     fn advance(&mut self, name: EntryName) {
@@ -114,34 +103,20 @@ pub(crate) struct Position {
 
 impl Position {
     fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self)
-            .expect("serialization to a Vec cannot fail")
-            .into()
+        postcard::to_stdvec(self).expect("serialization to a Vec cannot fail").into()
     }
 }
 
 impl Context {
     pub fn get_position(&self) -> Position {
         let bytes = self.store.get_import_position();
-        bytes
-            .and_then(|bytes| postcard::from_bytes(&bytes).ok())
-            .unwrap_or_default()
+        bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default()
     }
 
     /// Returns the entries of `shard` from `first_number` on, in order.
-    pub async fn list_entries(
-        &self,
-        shard: ShardId,
-        first_number: u64,
-    ) -> Result<Vec<EntryName>, ArchiveError> {
-        let paths = self
-            .objects
-            .list(&format!("catalog/{shard}"), &format!("{first_number:012}"))
-            .await?;
-        Ok(paths
-            .iter()
-            .filter_map(|path| EntryName::parse(path))
-            .collect())
+    pub async fn list_entries(&self, shard: ShardId, first_number: u64) -> Result<Vec<EntryName>, ArchiveError> {
+        let paths = self.objects.list(&format!("catalog/{shard}"), &format!("{first_number:012}")).await?;
+        Ok(paths.iter().filter_map(|path| EntryName::parse(path)).collect())
     }
 
     pub fn read_entries(
@@ -152,41 +127,23 @@ impl Context {
         let read = move |name: EntryName| async move {
             let path = name.to_path(shard);
             let bytes = self.objects.read(&path).await;
-            (
-                name,
-                bytes.and_then(|bytes| CatalogEntry::decode(&path, &bytes)),
-            )
+            (name, bytes.and_then(|bytes| CatalogEntry::decode(&path, &bytes)))
         };
-        stream::iter(names)
-            .map(read)
-            .buffered(MAX_CONCURRENT_READS)
-            .boxed()
+        stream::iter(names).map(read).buffered(MAX_CONCURRENT_READS).boxed()
     }
 
     /// Reports a damaged entry and returns an empty one. Peers and `cbb scrub` restore its extents.
-    pub fn skip_damage(
-        &self,
-        entry: Result<CatalogEntry, ArchiveError>,
-    ) -> Result<CatalogEntry, ArchiveError> {
+    pub fn skip_damage(&self, entry: Result<CatalogEntry, ArchiveError>) -> Result<CatalogEntry, ArchiveError> {
         let Err(ArchiveError::Damaged { path, reason }) = entry else {
             return entry;
         };
-        self.cluster.report_damage(DamageReport {
-            kind: DamageKind::Archive,
-            path,
-            reason,
-            ranges: Vec::new(),
-        });
+        self.cluster.report_damage(DamageReport { kind: DamageKind::Archive, path, reason, ranges: Vec::new() });
         Ok(CatalogEntry::default())
     }
 
     /// Adds an encoded entry to the catalogue of `shard`.
     pub async fn commit_entry(&self, shard: ShardId, bytes: Bytes) -> Result<(), ArchiveError> {
-        let cursor = self
-            .get_position()
-            .cursors
-            .remove(&(shard, shard))
-            .unwrap_or_default();
+        let cursor = self.get_position().cursors.remove(&(shard, shard)).unwrap_or_default();
         let mut names = self.list_entries(shard, cursor.get_listing_start()).await?;
         names.extend(cursor.0);
         let number = names.iter().map(|name| name.0 + 1).max().unwrap_or(0);
@@ -195,11 +152,7 @@ impl Context {
     }
 
     /// Returns the extents of `entry` that `shard` needs.
-    async fn select_extents(
-        &self,
-        shard: &ShardView,
-        entry: CatalogEntry,
-    ) -> Result<Vec<Extent>, ArchiveError> {
+    async fn select_extents(&self, shard: &ShardView, entry: CatalogEntry) -> Result<Vec<Extent>, ArchiveError> {
         let (mut extents, mut existence) = (Vec::new(), BTreeMap::new());
         for extent in entry.extents {
             // A private object is deleted as soon as this node's index no longer refers to it.
@@ -208,10 +161,7 @@ impl Context {
                 existence.insert(extent.object.clone(), exists);
             }
             if existence.get(&extent.object) != Some(&false)
-                && shard
-                    .robots
-                    .binary_search(&extent.summary.stream.robot)
-                    .is_ok()
+                && shard.robots.binary_search(&extent.summary.stream.robot).is_ok()
             {
                 extents.push(extent);
             }
@@ -224,54 +174,34 @@ impl Context {
         let _import_lock = self.import_lock.lock().await;
         let (shards, mut position) = (self.cluster.list_shards(), self.get_position());
         position.cursors.retain(|(id, _), _| {
-            let is_restarted = |shard: &ShardView| {
-                restarted_robots
-                    .iter()
-                    .any(|robot| shard.robots.binary_search(robot).is_ok())
-            };
-            shards
-                .iter()
-                .any(|shard| shard.id == *id && !is_restarted(shard))
+            let is_restarted =
+                |shard: &ShardView| restarted_robots.iter().any(|robot| shard.robots.binary_search(robot).is_ok());
+            shards.iter().any(|shard| shard.id == *id && !is_restarted(shard))
         });
         let mut listings = Vec::new();
         for shard in &shards {
             for &source in shard.ancestors.iter().chain([&shard.id]) {
-                let cursor = position
-                    .cursors
-                    .get(&(shard.id, source))
-                    .cloned()
-                    .unwrap_or_default();
+                let cursor = position.cursors.get(&(shard.id, source)).cloned().unwrap_or_default();
                 listings.push(async move {
-                    let mut names = self
-                        .list_entries(source, cursor.get_listing_start())
-                        .await?;
+                    let mut names = self.list_entries(source, cursor.get_listing_start()).await?;
                     names.retain(|name| !cursor.0.contains(name));
                     Ok::<_, ArchiveError>((shard, source, names))
                 });
             }
         }
-        let listings: Vec<_> = stream::iter(listings)
-            .buffered(MAX_CONCURRENT_READS)
-            .collect()
-            .await;
+        let listings: Vec<_> = stream::iter(listings).buffered(MAX_CONCURRENT_READS).collect().await;
         let mut extents = Vec::new();
         for listing in listings {
             let (shard, source, names) = listing?;
             let mut entries = self.read_entries(source, names);
             while let Some((name, entry)) = entries.next().await {
                 extents.extend(self.select_extents(shard, self.skip_damage(entry)?).await?);
-                position
-                    .cursors
-                    .entry((shard.id, source))
-                    .or_default()
-                    .advance(name);
+                position.cursors.entry((shard.id, source)).or_default().advance(name);
                 position.is_shared = Some(self.is_shared);
                 if extents.len() >= MAX_EXTENTS_PER_IMPORT {
                     // A store without a position has not caught up, so the first is stored only at the end.
                     let bytes = self.store.get_import_position().map(|_| position.encode());
-                    self.store
-                        .import_extents(std::mem::take(&mut extents), bytes)
-                        .await?;
+                    self.store.import_extents(std::mem::take(&mut extents), bytes).await?;
                 }
             }
         }

@@ -8,11 +8,7 @@ pub enum ArchiveError {
     #[error("invalid archive configuration: {0}")]
     Config(String),
     #[error("cannot {operation} {path} in the archive: {reason}")]
-    Request {
-        operation: &'static str,
-        path: String,
-        reason: String,
-    },
+    Request { operation: &'static str, path: String, reason: String },
     #[error("{path} in the archive is damaged: {reason}")]
     Damaged { path: String, reason: String },
     /// The holds or the rules could not be confirmed, or changed during the pass.
@@ -26,9 +22,7 @@ impl From<ArchiveError> for StoreError {
     fn from(error: ArchiveError) -> Self {
         match error {
             ArchiveError::Store(error) => error,
-            other => Self::Archive {
-                reason: other.to_string(),
-            },
+            other => Self::Archive { reason: other.to_string() },
         }
     }
 }

@@ -12,11 +12,7 @@ use crate::objects::{OBJECTS_PREFIX, get_shard_prefix, parse_object_id};
 
 impl Context {
     /// Deletes the objects below `prefix` whose ids satisfy `is_garbage`, and returns their number.
-    async fn delete_objects(
-        &self,
-        prefix: &str,
-        is_garbage: impl Fn(u64) -> bool,
-    ) -> Result<u64, ArchiveError> {
+    async fn delete_objects(&self, prefix: &str, is_garbage: impl Fn(u64) -> bool) -> Result<u64, ArchiveError> {
         let mut paths = self.objects.list(prefix, "").await?;
         paths.retain(|path| parse_object_id(path).is_some_and(&is_garbage));
         for path in &paths {
@@ -43,9 +39,7 @@ impl Context {
         let mut deleted_count = 0;
         for &shard in relatives {
             let is_garbage = |id| named.contains(&id) && !needed.contains(&id);
-            deleted_count += self
-                .delete_objects(&get_shard_prefix(shard), is_garbage)
-                .await?;
+            deleted_count += self.delete_objects(&get_shard_prefix(shard), is_garbage).await?;
         }
         Ok(deleted_count)
     }
@@ -57,7 +51,6 @@ impl Context {
             let extents = self.store.list_extents(&status.key).await?;
             needed.extend(extents.iter().map(|(_, extent)| get_extent_id(extent).0));
         }
-        self.delete_objects(OBJECTS_PREFIX, |id| !needed.contains(&id))
-            .await
+        self.delete_objects(OBJECTS_PREFIX, |id| !needed.contains(&id)).await
     }
 }

@@ -32,11 +32,7 @@ pub(crate) fn parse_object_id(path: &str) -> Option<u64> {
 }
 
 fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -> ArchiveError {
-    ArchiveError::Request {
-        operation,
-        path: path.to_owned(),
-        reason: error.to_string(),
-    }
+    ArchiveError::Request { operation, path: path.to_owned(), reason: error.to_string() }
 }
 
 /// The object store. Every path is written once and never changed.
@@ -46,20 +42,9 @@ impl Objects {
     async fn get(&self, object: &ObjectName, options: GetOptions) -> Result<(u64, Bytes), Error> {
         let (is_head, version) = (options.head, object.version.clone());
         let path = Path::from(object.path.as_str());
-        let result = self
-            .0
-            .get_store()?
-            .get_opts(&path, GetOptions { version, ..options })
-            .await?;
+        let result = self.0.get_store()?.get_opts(&path, GetOptions { version, ..options }).await?;
         let length = result.meta.size;
-        Ok((
-            length,
-            if is_head {
-                Bytes::new()
-            } else {
-                result.bytes().await?
-            },
-        ))
+        Ok((length, if is_head { Bytes::new() } else { result.bytes().await? }))
     }
 
     async fn get_range(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, Error> {
@@ -78,59 +63,29 @@ impl Objects {
 
     /// Uploads `bytes` in one request, which either creates the whole object or nothing, and
     /// returns only after it has read back the same bytes.
-    pub async fn write_verified(
-        &self,
-        path: String,
-        bytes: Bytes,
-    ) -> Result<ObjectName, ArchiveError> {
-        let result = (async {
-            self.0
-                .get_store()?
-                .put(&Path::from(path.as_str()), bytes.clone().into())
-                .await
-        }
-        .await)
+    pub async fn write_verified(&self, path: String, bytes: Bytes) -> Result<ObjectName, ArchiveError> {
+        let result = (async { self.0.get_store()?.put(&Path::from(path.as_str()), bytes.clone().into()).await }.await)
             .map_err(|error| describe_failure("upload", &path, error))?;
-        let object = ObjectName {
-            path,
-            version: result.version,
-        };
+        let object = ObjectName { path, version: result.version };
         let compare = |start: usize| {
-            let (object, expected) = (
-                &object,
-                bytes.slice(start..bytes.len().min(start + READ_BACK_BYTES)),
-            );
+            let (object, expected) = (&object, bytes.slice(start..bytes.len().min(start + READ_BACK_BYTES)));
             async move {
-                match self
-                    .get_range(object, start as u64..(start + expected.len()) as u64)
-                    .await
-                {
+                match self.get_range(object, start as u64..(start + expected.len()) as u64).await {
                     Ok(actual) if actual == expected => Ok(()),
-                    Ok(_) => Err(format!(
-                        "the bytes from offset={start} differ from the upload"
-                    )),
+                    Ok(_) => Err(format!("the bytes from offset={start} differ from the upload")),
                     Err(error) => Err(error.to_string()),
                 }
             }
         };
         let starts = stream::iter((0..bytes.len()).step_by(READ_BACK_BYTES));
-        match starts
-            .map(compare)
-            .buffered(MAX_CONCURRENT_READ_BACKS)
-            .try_collect()
-            .await
-        {
+        match starts.map(compare).buffered(MAX_CONCURRENT_READ_BACKS).try_collect().await {
             Ok(()) => Ok(object),
             Err(reason) => Err(describe_failure("read back", &object.path, reason)),
         }
     }
 
     /// Reads exactly `range`, for a caller that waits.
-    pub async fn read_range(
-        &self,
-        object: &ObjectName,
-        range: Range<u64>,
-    ) -> Result<Bytes, ColdError> {
+    pub async fn read_range(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError> {
         let describe = |reason: String| describe_failure("read", &object.path, reason).to_string();
         let read_twice = async {
             let hedge = async {
@@ -156,19 +111,13 @@ impl Objects {
                 _ => ColdError::Unavailable(describe(reason)),
             })
         };
-        (tokio::time::timeout(READ_TIMEOUT, read_twice).await).unwrap_or_else(|_| {
-            Err(ColdError::Unavailable(describe(format!(
-                "no reply in {READ_TIMEOUT:?}"
-            ))))
-        })
+        (tokio::time::timeout(READ_TIMEOUT, read_twice).await)
+            .unwrap_or_else(|_| Err(ColdError::Unavailable(describe(format!("no reply in {READ_TIMEOUT:?}")))))
     }
 
     /// Reads the current version of a whole object.
     pub async fn read(&self, path: &str) -> Result<Bytes, ArchiveError> {
-        let object = ObjectName {
-            path: path.to_owned(),
-            version: None,
-        };
+        let object = ObjectName { path: path.to_owned(), version: None };
         match self.get(&object, GetOptions::new()).await {
             Ok((_, bytes)) => Ok(bytes),
             Err(error) => Err(describe_failure("read", path, error)),
@@ -178,15 +127,9 @@ impl Objects {
     /// Returns the paths below `prefix` that sort after `prefix/start`, from all pages, in order.
     pub async fn list(&self, prefix: &str, start: &str) -> Result<Vec<String>, ArchiveError> {
         let (prefix_path, offset) = (Path::from(prefix), Path::from(format!("{prefix}/{start}")));
-        let store = self
-            .0
-            .get_store()
-            .map_err(|error| describe_failure("list", prefix, error))?;
+        let store = self.0.get_store().map_err(|error| describe_failure("list", prefix, error))?;
         let listing = store.list_with_offset(Some(&prefix_path), &offset);
-        let mut paths: Vec<String> = (listing
-            .map_ok(|object| object.location.into())
-            .try_collect()
-            .await)
+        let mut paths: Vec<String> = (listing.map_ok(|object| object.location.into()).try_collect().await)
             .map_err(|error| describe_failure("list", prefix, error))?;
         paths.sort_unstable();
         Ok(paths)

@@ -8,8 +8,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use cbb_format::codec::compute_checksum;
 use cbb_format::system::is_system_type;
 use cbb_format::{
-    ChainId, Compression, DecodedSegment, FormatError, NameHash, Payload, RobotId, Segment,
-    SegmentBuilder, SequenceSet, StoredRecord, Summary, SummaryFlags, TimeInterval, Timestamp,
+    ChainId, Compression, DecodedSegment, FormatError, NameHash, Payload, RobotId, Segment, SegmentBuilder,
+    SequenceSet, StoredRecord, Summary, SummaryFlags, TimeInterval, Timestamp,
 };
 use serde::{Deserialize, Serialize};
 
@@ -68,40 +68,24 @@ pub(crate) struct StreamPlan {
 impl RetentionPlan {
     /// Returns the time before which some rule applies.
     pub(crate) fn get_latest_cutoff(&self) -> Timestamp {
-        (self
-            .type_cutoffs
-            .values()
-            .copied()
-            .chain(self.default_cutoff)
-            .max())
-        .unwrap_or(Timestamp::MIN)
+        (self.type_cutoffs.values().copied().chain(self.default_cutoff).max()).unwrap_or(Timestamp::MIN)
     }
 
     fn is_expired(&self, event_type: &str, received_at: Timestamp) -> bool {
-        let cutoff = self
-            .type_cutoffs
-            .get(event_type)
-            .copied()
-            .or(self.default_cutoff);
+        let cutoff = self.type_cutoffs.get(event_type).copied().or(self.default_cutoff);
         !is_system_type(event_type) && cutoff.is_some_and(|cutoff| received_at < cutoff)
     }
 
     fn is_everything_expired(&self, received_at: Timestamp) -> bool {
-        self.default_cutoff
-            .is_some_and(|cutoff| received_at < cutoff)
-            && self
-                .type_cutoffs
-                .values()
-                .all(|cutoff| received_at < *cutoff)
+        self.default_cutoff.is_some_and(|cutoff| received_at < cutoff)
+            && self.type_cutoffs.values().all(|cutoff| received_at < *cutoff)
     }
 
     /// Whether the range of `summary` may have an expired event, if it was received at `received_at`.
     fn may_have_expired(&self, summary: &Summary, received_at: Timestamp) -> bool {
-        self.default_cutoff
-            .is_some_and(|cutoff| received_at < cutoff)
-            || (self.type_cutoffs.iter()).any(|(name, cutoff)| {
-                received_at < *cutoff && summary.types.contains(&NameHash::new(name))
-            })
+        self.default_cutoff.is_some_and(|cutoff| received_at < cutoff)
+            || (self.type_cutoffs.iter())
+                .any(|(name, cutoff)| received_at < *cutoff && summary.types.contains(&NameHash::new(name)))
     }
 }
 
@@ -111,11 +95,7 @@ pub(crate) fn create_tombstone(mut summary: Summary) -> StoredRecord {
         summary.anchors.drain(1..summary.anchors.len() - 1);
     }
     summary.subjects.clear();
-    (
-        summary.citation_count,
-        summary.max_unmerged_hlc,
-        summary.payload_bytes,
-    ) = (0, 0, 0);
+    (summary.citation_count, summary.max_unmerged_hlc, summary.payload_bytes) = (0, 0, 0);
     summary.bounds = None;
     StoredRecord::new_tombstone(summary)
 }
@@ -132,31 +112,19 @@ impl StreamPlan {
             return 0;
         }
         let is_due = |cutoff: &Timestamp| summary.received_at < *cutoff;
-        let types: Vec<_> = self
-            .plan
-            .type_cutoffs
-            .iter()
-            .map(|(name, cutoff)| (name, is_due(cutoff)))
-            .collect();
-        let policy = (
-            types,
-            self.plan.default_cutoff.as_ref().map(is_due),
-            self.intersect_held(summary),
-        );
+        let types: Vec<_> = self.plan.type_cutoffs.iter().map(|(name, cutoff)| (name, is_due(cutoff))).collect();
+        let policy = (types, self.plan.default_cutoff.as_ref().map(is_due), self.intersect_held(summary));
         let bytes = postcard::to_stdvec(&policy).expect("serialization to a Vec cannot fail");
         1 << 32 | u64::from(compute_checksum(&bytes))
     }
 
     /// Whether an extent with `summary` and `policy_tag` must be rewritten.
     pub fn is_due(&self, summary: &Summary, policy_tag: u64) -> bool {
-        let is_deleted =
-            summary.flags.intersects(SummaryFlags::EXPIRED) && summary.payload_bytes == 0;
+        let is_deleted = summary.flags.intersects(SummaryFlags::EXPIRED) && summary.payload_bytes == 0;
         !is_deleted
             && match summary.received_at {
                 // One unconfirmed receipt hides the others, so the records decide for themselves.
-                Timestamp::MAX => self
-                    .plan
-                    .may_have_expired(summary, summary.last.hlc as Timestamp),
+                Timestamp::MAX => self.plan.may_have_expired(summary, summary.last.hlc as Timestamp),
                 _ => ![0, policy_tag].contains(&self.compute_tag(summary)),
             }
     }
@@ -170,16 +138,9 @@ impl StreamPlan {
     }
 
     /// Applies the plan to `records`, which are of one branch and in ascending order. It blocks.
-    pub fn expire_records(
-        &self,
-        records: Vec<StoredRecord>,
-        digest_secret: u64,
-    ) -> (Vec<StoredRecord>, ExpiryCounts) {
+    pub fn expire_records(&self, records: Vec<StoredRecord>, digest_secret: u64) -> (Vec<StoredRecord>, ExpiryCounts) {
         // A later receipt bounds a record whose own is unconfirmed.
-        let mut receipts: Vec<Timestamp> = records
-            .iter()
-            .map(|record| record.get_summary().received_at)
-            .collect();
+        let mut receipts: Vec<Timestamp> = records.iter().map(|record| record.get_summary().received_at).collect();
         for index in (1..receipts.len()).rev() {
             if receipts[index - 1] == Timestamp::MAX {
                 receipts[index - 1] = receipts[index];
@@ -190,8 +151,7 @@ impl StreamPlan {
         for (record, received_at) in records.into_iter().zip(receipts) {
             let summary = record.get_summary();
             let can_delete = self.can_delete(summary, received_at);
-            let is_finished =
-                |run: &mut Summary| !(can_delete && run.range.is_continued_by(&summary.range));
+            let is_finished = |run: &mut Summary| !(can_delete && run.range.is_continued_by(&summary.range));
             output.extend(deleted.take_if(is_finished).map(create_tombstone));
             if can_delete {
                 counts.deleted_entries += summary.range.sequences.get_count();
@@ -227,16 +187,9 @@ impl StreamPlan {
         digest_secret: u64,
         counts: &mut ExpiryCounts,
     ) -> Result<Option<StoredRecord>, FormatError> {
-        let (segment, mut decoded) = (
-            Segment::parse(record.segment.clone())?,
-            DecodedSegment::default(),
-        );
+        let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
         decoded.decode_unverified(&segment)?;
-        let mut builder = SegmentBuilder::new(
-            segment.chain,
-            segment.sequences.first,
-            segment.previous_hash,
-        );
+        let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
         let mut removed = ExpiryCounts::default();
         for mut entry in decoded.iter_entries() {
             if let Some(bytes) = entry.payload.get_bytes()
@@ -253,23 +206,14 @@ impl StreamPlan {
         if !removed.has_deletion() {
             return Ok(None);
         }
-        segment
-            .seals
-            .iter()
-            .for_each(|seal| builder.push_seal(seal));
+        segment.seals.iter().for_each(|seal| builder.push_seal(seal));
         let segment = Segment::parse(builder.finish(Compression::None))?;
         decoded.decode(&segment)?;
         let mut summary = record.get_summary().clone();
         summary.payload_bytes -= removed.payload_bytes;
         summary.flags.insert_if(true, SummaryFlags::REDACTED);
         *counts += removed;
-        let digest_secret =
-            (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
-        Ok(Some(StoredRecord::new(
-            summary,
-            &segment,
-            &decoded,
-            digest_secret,
-        )))
+        let digest_secret = (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
+        Ok(Some(StoredRecord::new(summary, &segment, &decoded, digest_secret)))
     }
 }

@@ -42,16 +42,10 @@ impl Context {
         let report = DamageReport {
             kind: DamageKind::Index,
             path: format!("catalog/{}", shard.id),
-            reason: format!(
-                "no intact entry named {} extents; they are listed again",
-                extents.len()
-            ),
+            reason: format!("no intact entry named {} extents; they are listed again", extents.len()),
             ranges: Vec::new(),
         };
-        let entry = CatalogEntry {
-            extents,
-            replaced: Vec::new(),
-        };
+        let entry = CatalogEntry { extents, replaced: Vec::new() };
         self.commit_entry(shard.id, entry.encode()).await?;
         Ok(Some(report))
     }
@@ -70,16 +64,12 @@ impl Context {
         for shard in &shards {
             let extents = self.list_shard_extents(shard).await?;
             for extent in &extents {
-                progress
-                    .damage
-                    .extend(self.store.scrub_extent(extent).await?);
+                progress.damage.extend(self.store.scrub_extent(extent).await?);
                 progress.checked_bytes += extent.byte_count;
                 report_progress(progress);
             }
             if !extents.is_empty() {
-                progress
-                    .damage
-                    .extend(self.repair_catalog(shard, extents).await?);
+                progress.damage.extend(self.repair_catalog(shard, extents).await?);
             }
         }
         Ok(())

@@ -59,51 +59,24 @@ impl Context {
         plan: &Arc<RetentionPlan>,
         stream: StreamKey,
     ) -> Result<Arc<StreamPlan>, ArchiveError> {
-        let mut held: SequenceSet = plan
-            .held_sequences
-            .get(&stream.chain)
-            .cloned()
-            .unwrap_or_default();
+        let mut held: SequenceSet = plan.held_sequences.get(&stream.chain).cloned().unwrap_or_default();
         for window in plan.held_windows.get(&stream.robot).into_iter().flatten() {
-            let blocks = self
-                .store
-                .locate(vec![stream], window.earliest, window.latest)
-                .await?;
-            blocks
-                .iter()
-                .flatten()
-                .for_each(|block| held.insert(block.range.sequences));
+            let blocks = self.store.locate(vec![stream], window.earliest, window.latest).await?;
+            blocks.iter().flatten().for_each(|block| held.insert(block.range.sequences));
         }
-        Ok(Arc::new(StreamPlan {
-            plan: plan.clone(),
-            held,
-        }))
+        Ok(Arc::new(StreamPlan { plan: plan.clone(), held }))
     }
 
     /// Returns a unit for each group of overlapping extents of which one is due.
-    async fn list_due_extents(
-        &self,
-        stream: StreamKey,
-        plan: &Arc<StreamPlan>,
-    ) -> Result<Vec<Unit>, ArchiveError> {
+    async fn list_due_extents(&self, stream: StreamKey, plan: &Arc<StreamPlan>) -> Result<Vec<Unit>, ArchiveError> {
         let mut extents = self.store.list_extents(&stream).await?;
         extents.sort_by_key(|(branch, extent)| (*branch, extent.summary.range.sequences));
         let mut units: Vec<(Unit, bool)> = Vec::new();
         for (branch, extent) in extents {
-            let (
-                id,
-                Extent {
-                    summary,
-                    generation,
-                    policy_tag,
-                    ..
-                },
-            ) = (get_extent_id(&extent), extent);
+            let (id, Extent { summary, generation, policy_tag, .. }) = (get_extent_id(&extent), extent);
             let (sequences, is_due) = (summary.range.sequences, plan.is_due(&summary, policy_tag));
             match units.last_mut() {
-                Some((unit, is_any_due))
-                    if unit.branch == branch && sequences.first <= unit.sequences.last =>
-                {
+                Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
                     unit.sequences.last = unit.sequences.last.max(sequences.last);
                     unit.generation = unit.generation.max(generation + 1);
                     unit.replaced.push(id);
@@ -118,106 +91,52 @@ impl Context {
                         generation: generation + 1,
                         replaced: vec![id],
                         plan: Some(plan.clone()),
-                        deleted: plan
-                            .can_delete(&summary, summary.received_at)
-                            .then_some(summary),
+                        deleted: plan.can_delete(&summary, summary.received_at).then_some(summary),
                     };
                     units.push((unit, is_due));
                 }
             }
         }
-        Ok(units
-            .into_iter()
-            .filter_map(|(unit, is_due)| is_due.then_some(unit))
-            .collect())
+        Ok(units.into_iter().filter_map(|(unit, is_due)| is_due.then_some(unit)).collect())
     }
 
     async fn list_units(&self, stream: StreamKey, pass: &Pass) -> Result<Vec<Unit>, ArchiveError> {
-        let retention =
-            (pass.retention.as_ref()).filter(|plan| !plan.exempt_robots.contains(&stream.robot));
+        let retention = (pass.retention.as_ref()).filter(|plan| !plan.exempt_robots.contains(&stream.robot));
         let (mut units, mut plan) = (Vec::new(), None);
         if let Some(retention) = retention {
-            units = self
-                .list_due_extents(
-                    stream,
-                    plan.insert(self.create_stream_plan(retention, stream).await?),
-                )
-                .await?;
+            units =
+                self.list_due_extents(stream, plan.insert(self.create_stream_plan(retention, stream).await?)).await?;
         }
-        for (branch, sequences) in self
-            .store
-            .list_hot_ranges(&stream, pass.received_before)
-            .await?
-        {
+        for (branch, sequences) in self.store.list_hot_ranges(&stream, pass.received_before).await? {
             let (plan, replaced) = (plan.clone(), Vec::new());
-            units.push(Unit {
-                stream,
-                branch,
-                sequences,
-                generation: 1,
-                replaced,
-                plan,
-                deleted: None,
-            });
+            units.push(Unit { stream, branch, sequences, generation: 1, replaced, plan, deleted: None });
         }
         Ok(units)
     }
 
     /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.
-    async fn delete_extent(
-        &self,
-        unit: Arc<Unit>,
-        mut summary: Summary,
-    ) -> Result<Page, ArchiveError> {
-        let first = self
-            .store
-            .find_first_anchor_block(&unit.stream, unit.sequences, Timestamp::MIN)
-            .await?;
-        let last = self
-            .store
-            .find_last_anchor_block(&unit.stream, unit.sequences)
-            .await?;
-        summary.anchors = first
-            .into_iter()
-            .chain(last)
-            .flat_map(|block| block.anchors)
-            .collect();
+    async fn delete_extent(&self, unit: Arc<Unit>, mut summary: Summary) -> Result<Page, ArchiveError> {
+        let first = self.store.find_first_anchor_block(&unit.stream, unit.sequences, Timestamp::MIN).await?;
+        let last = self.store.find_last_anchor_block(&unit.stream, unit.sequences).await?;
+        summary.anchors = first.into_iter().chain(last).flat_map(|block| block.anchors).collect();
         summary.anchors.sort_by_key(|anchor| anchor.sequence);
-        summary
-            .anchors
-            .retain(|anchor| unit.sequences.contains(anchor.sequence));
+        summary.anchors.retain(|anchor| unit.sequences.contains(anchor.sequence));
         summary.anchors.dedup();
         let counts = ExpiryCounts {
             deleted_entries: unit.sequences.get_count(),
             payload_bytes: summary.payload_bytes,
             ..ExpiryCounts::default()
         };
-        Ok(Page {
-            unit,
-            records: vec![create_tombstone(summary)],
-            counts,
-            is_last: true,
-        })
+        Ok(Page { unit, records: vec![create_tombstone(summary)], counts, is_last: true })
     }
 
     /// Reads the page of `unit` from `first` on, and returns where the next one starts.
-    async fn read_page(
-        &self,
-        unit: Arc<Unit>,
-        first: u64,
-    ) -> Result<(Page, Option<u64>), ArchiveError> {
+    async fn read_page(&self, unit: Arc<Unit>, first: u64) -> Result<(Page, Option<u64>), ArchiveError> {
         if let Some(summary) = unit.deleted.clone() {
             return Ok((self.delete_extent(unit, summary).await?, None));
         }
-        let sequences = SequenceRange {
-            first,
-            ..unit.sequences
-        };
-        let mut records = (self
-            .store
-            .read_branch(&unit.stream, unit.branch, sequences, PAGE_BYTES)
-            .await?)
-            .records;
+        let sequences = SequenceRange { first, ..unit.sequences };
+        let mut records = (self.store.read_branch(&unit.stream, unit.branch, sequences, PAGE_BYTES).await?).records;
         let mut next = first;
         records.retain(|record| {
             let range = record.get_summary().range.sequences;
@@ -226,22 +145,11 @@ impl Context {
             is_needed
         });
         if records.is_empty() {
-            let reason = format!(
-                "sequence={first} of {:?} was lost during the pass",
-                unit.stream
-            );
+            let reason = format!("sequence={first} of {:?} was lost during the pass", unit.stream);
             return Err(cbb_storage::StoreError::Corrupt { reason }.into());
         }
         let next = (next <= sequences.last).then_some(next);
-        Ok((
-            Page {
-                unit,
-                records,
-                counts: ExpiryCounts::default(),
-                is_last: next.is_none(),
-            },
-            next,
-        ))
+        Ok((Page { unit, records, counts: ExpiryCounts::default(), is_last: next.is_none() }, next))
     }
 
     fn read_pages<'a>(
@@ -249,12 +157,8 @@ impl Context {
         shard: &'a ShardView,
         pass: &'a Pass,
     ) -> impl Stream<Item = Result<Page, ArchiveError>> + Send + 'a {
-        let streams: Vec<StreamKey> = shard
-            .robots
-            .iter()
-            .flat_map(|robot| self.store.list_streams(*robot))
-            .map(|status| status.key)
-            .collect();
+        let streams: Vec<StreamKey> =
+            shard.robots.iter().flat_map(|robot| self.store.list_streams(*robot)).map(|status| status.key).collect();
         let read_unit = move |unit: Unit| {
             let unit = Arc::new(unit);
             stream::try_unfold(Some(unit.sequences.first), move |first| {
@@ -283,28 +187,13 @@ impl Context {
         let (codec, is_dry_run) = (self.codec, pass.is_dry_run);
         let encode = move |mut page: Page| {
             let mut records = std::mem::take(&mut page.records);
-            if let Some(plan) = page
-                .unit
-                .plan
-                .as_ref()
-                .filter(|_| page.unit.deleted.is_none())
-            {
+            if let Some(plan) = page.unit.plan.as_ref().filter(|_| page.unit.deleted.is_none()) {
                 (records, page.counts) = plan.expire_records(records, codec.digest_secret);
             }
-            Ok((
-                page,
-                if is_dry_run {
-                    Vec::new()
-                } else {
-                    codec.encode_records(records)
-                },
-            ))
+            Ok((page, if is_dry_run { Vec::new() } else { codec.encode_records(records) }))
         };
         let mut pages = (self.read_pages(shard, pass))
-            .map_ok(|page| {
-                self.platform
-                    .run_blocking(WorkClass::Background, move || encode(page))
-            })
+            .map_ok(|page| self.platform.run_blocking(WorkClass::Background, move || encode(page)))
             .try_buffered(MAX_CONCURRENT_JOBS.min(self.platform.executor.get_parallelism()))
             .boxed();
         let mut writer = ShardWriter {
@@ -360,11 +249,7 @@ impl ShardWriter<'_> {
         }
         let is_full = self.object.get_length() >= self.context.options.object_bytes;
         if page.is_last || is_full {
-            let compute_tag = |summary: &Summary| {
-                unit.plan
-                    .as_ref()
-                    .map_or(0, |plan| plan.compute_tag(summary))
-            };
+            let compute_tag = |summary: &Summary| unit.plan.as_ref().map_or(0, |plan| plan.compute_tag(summary));
             self.object.finish_extent(unit.generation, compute_tag);
         }
         if page.is_last {
@@ -383,11 +268,7 @@ impl ShardWriter<'_> {
     async fn upload_object(&mut self) -> Result<(), ArchiveError> {
         let next_object = ObjectBuilder::new(self.context.platform.generate_random());
         let object = std::mem::replace(&mut self.object, next_object);
-        let path = format!(
-            "{}/{:016x}",
-            get_shard_prefix(self.shard.id),
-            object.get_id()
-        );
+        let path = format!("{}/{:016x}", get_shard_prefix(self.shard.id), object.get_id());
         let (bytes, extents) = object.finish();
         self.report.written_objects += 1;
         self.report.written_bytes += bytes.len() as u64;
@@ -401,40 +282,24 @@ impl ShardWriter<'_> {
     }
 
     async fn commit(&mut self) -> Result<(), ArchiveError> {
-        let (entry, report) = (
-            std::mem::take(&mut self.entry),
-            std::mem::take(&mut self.report),
-        );
+        let (entry, report) = (std::mem::take(&mut self.entry), std::mem::take(&mut self.report));
         if !entry.extents.is_empty() {
             let bytes = entry.encode();
-            if let Some(plan) = self
-                .pass
-                .retention
-                .as_ref()
-                .filter(|_| report.expiry.has_deletion())
-            {
+            if let Some(plan) = self.pass.retention.as_ref().filter(|_| report.expiry.has_deletion()) {
                 let batch = ExpiryBatch {
                     shard: self.shard.id,
                     policy_version: plan.policy_version,
                     counts: report.expiry,
                     catalog_digest: sha256(&[&bytes]),
                 };
-                self.context
-                    .cluster
-                    .record_expiry(batch)
-                    .await
-                    .map_err(ArchiveError::Retention)?;
+                self.context.cluster.record_expiry(batch).await.map_err(ArchiveError::Retention)?;
             }
             // Even a request that fails may have created the entry.
             self.uploaded_paths.clear();
             self.context.commit_entry(self.shard.id, bytes).await?;
         }
         // Without a shared archive every replica deletes the same events, and one counts them.
-        let expiry = if self.shard.is_steward {
-            report.expiry
-        } else {
-            ExpiryCounts::default()
-        };
+        let expiry = if self.shard.is_steward { report.expiry } else { ExpiryCounts::default() };
         (self.add_progress)(PassReport { expiry, ..report });
         Ok(())
     }
@@ -443,9 +308,7 @@ impl ShardWriter<'_> {
         let is_small = self.object.get_length() < self.context.options.object_bytes * 2 / 3;
         if self.pass.defers_remainder && self.has_full_object && is_small {
             let (_, extents) = std::mem::replace(&mut self.object, ObjectBuilder::new(0)).finish();
-            let counts = extents
-                .iter()
-                .map(|extent| extent.summary.range.sequences.get_count());
+            let counts = extents.iter().map(|extent| extent.summary.range.sequences.get_count());
             self.report.written_entries = self.report.written_entries.saturating_sub(counts.sum());
         } else if self.object.get_length() > 0 {
             self.upload_object().await?;

@@ -26,11 +26,7 @@ impl ClockPolicy {
 
     /// Creates a policy with the default drift bound for a robot enrolled at `enrolled_at`.
     pub fn new(wall_error_ns: i64, enrolled_at: i64) -> Self {
-        Self {
-            drift_ppm: Self::DEFAULT_DRIFT_PPM,
-            wall_error_ns,
-            earliest_plausible_time: enrolled_at,
-        }
+        Self { drift_ppm: Self::DEFAULT_DRIFT_PPM, wall_error_ns, earliest_plausible_time: enrolled_at }
     }
 
     /// Returns the bound on the error of a monotonic clock that advanced by `elapsed_ns`.
@@ -49,16 +45,10 @@ impl ClockPolicy {
         let drift = self.get_drift_bound(elapsed);
         let mut carried = interval;
         if interval.earliest != i64::MIN {
-            carried.earliest = interval
-                .earliest
-                .saturating_add(elapsed)
-                .saturating_sub(drift);
+            carried.earliest = interval.earliest.saturating_add(elapsed).saturating_sub(drift);
         }
         if interval.latest != i64::MAX {
-            carried.latest = interval
-                .latest
-                .saturating_add(elapsed)
-                .saturating_add(drift);
+            carried.latest = interval.latest.saturating_add(elapsed).saturating_add(drift);
         }
         carried
     }
@@ -80,55 +70,27 @@ pub struct Anchor {
 impl Anchor {
     /// The entry at `index` holds a beacon that did not exist before `earliest`.
     pub fn from_beacon(index: usize, monotonic_time: i64, earliest: i64) -> Self {
-        Self {
-            index,
-            monotonic_time,
-            interval: Interval::new(earliest, i64::MAX),
-            is_proven: true,
-        }
+        Self { index, monotonic_time, interval: Interval::new(earliest, i64::MAX), is_proven: true }
     }
 
     /// The recorder received the entry at `index` no later than `latest`.
     pub fn from_receipt(index: usize, monotonic_time: i64, latest: i64) -> Self {
-        Self {
-            index,
-            monotonic_time,
-            interval: Interval::new(i64::MIN, latest),
-            is_proven: true,
-        }
+        Self { index, monotonic_time, interval: Interval::new(i64::MIN, latest), is_proven: true }
     }
 
     /// Returns the bounds that a `cbb.anchor` entry gives: its beacon, and the two ends of its round trip.
-    pub fn from_anchor_entry(
-        index: usize,
-        monotonic_time: i64,
-        anchor: &AnchorSummary,
-    ) -> [Self; 3] {
-        let [request, reply] =
-            [anchor.request_monotonic_time, anchor.reply_monotonic_time].map(to_signed_time);
+    pub fn from_anchor_entry(index: usize, monotonic_time: i64, anchor: &AnchorSummary) -> [Self; 3] {
+        let [request, reply] = [anchor.request_monotonic_time, anchor.reply_monotonic_time].map(to_signed_time);
         [
             Self::from_beacon(index, monotonic_time, anchor.proven_earliest),
-            Self::from_measurement(
-                index,
-                reply,
-                Interval::new(anchor.node_time.earliest, i64::MAX),
-            ),
-            Self::from_measurement(
-                index,
-                request,
-                Interval::new(i64::MIN, anchor.node_time.latest),
-            ),
+            Self::from_measurement(index, reply, Interval::new(anchor.node_time.earliest, i64::MAX)),
+            Self::from_measurement(index, request, Interval::new(i64::MIN, anchor.node_time.latest)),
         ]
     }
 
     /// The robot measured `interval` at `monotonic_time`, in the boot of the entry at `index`.
     pub fn from_measurement(index: usize, monotonic_time: i64, interval: Interval) -> Self {
-        Self {
-            index,
-            monotonic_time,
-            interval,
-            is_proven: false,
-        }
+        Self { index, monotonic_time, interval, is_proven: false }
     }
 }
 
@@ -148,15 +110,11 @@ impl AnomalyCause {
     /// Returns the text of a finding.
     pub fn describe(self) -> &'static str {
         match self {
-            Self::MonotonicClock => {
-                "the monotonic clock contradicts the time anchors; intervals are the proven bounds"
-            }
+            Self::MonotonicClock => "the monotonic clock contradicts the time anchors; intervals are the proven bounds",
             Self::WallClock => {
                 "the boot has no time anchor and its wall clock is wrong; intervals are the proven bounds"
             }
-            Self::RecorderClock => {
-                "a time beacon is later than the receipt of an entry that follows it"
-            }
+            Self::RecorderClock => "a time beacon is later than the receipt of an entry that follows it",
         }
     }
 }
@@ -182,27 +140,15 @@ pub struct Timeline {
 /// Returns the bounds on the true time of each of `entries`.
 ///
 /// `anchors` must be sorted by `index`, and each `index` must be within `entries`.
-pub fn estimate_times(
-    entries: &[ChainEntry],
-    anchors: &[Anchor],
-    policy: &ClockPolicy,
-) -> Timeline {
-    let mut timeline = Timeline {
-        times: get_proven_times(entries.len(), anchors),
-        anomalies: Vec::new(),
-    };
+pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &ClockPolicy) -> Timeline {
+    let mut timeline = Timeline { times: get_proven_times(entries.len(), anchors), anomalies: Vec::new() };
     let mut boots = Vec::new();
     let mut start = 0;
     for boot_entries in entries.chunk_by(|left, right| left.boot == right.boot) {
         let indexes = start..start + boot_entries.len();
         let first_anchor = anchors.partition_point(|anchor| anchor.index < indexes.start);
         let anchor_end = anchors.partition_point(|anchor| anchor.index < indexes.end);
-        let boot = Boot {
-            start,
-            entries: boot_entries,
-            anchors: &anchors[first_anchor..anchor_end],
-            policy,
-        };
+        let boot = Boot { start, entries: boot_entries, anchors: &anchors[first_anchor..anchor_end], policy };
         if let Err(cause) = boot.estimate(&mut timeline.times[indexes.clone()]) {
             timeline.widen(indexes.clone(), cause);
         }
@@ -213,19 +159,13 @@ pub fn estimate_times(
     timeline.widen_conflicting_boots(&boots, TimeBasis::WallClock, AnomalyCause::WallClock);
     timeline.widen_conflicting_boots(&boots, TimeBasis::Estimated, AnomalyCause::MonotonicClock);
     timeline.tighten_along_chain();
-    timeline
-        .anomalies
-        .sort_by_key(|anomaly| anomaly.indexes.start);
+    timeline.anomalies.sort_by_key(|anomaly| anomaly.indexes.start);
     timeline
 }
 
 /// Propagates beacons forwards and receipts backwards. The intervals may be empty.
 fn get_proven_times(entry_count: usize, anchors: &[Anchor]) -> Vec<EntryTime> {
-    let unbounded = EntryTime {
-        interval: Interval::UNBOUNDED,
-        proven: Interval::UNBOUNDED,
-        basis: TimeBasis::Proven,
-    };
+    let unbounded = EntryTime { interval: Interval::UNBOUNDED, proven: Interval::UNBOUNDED, basis: TimeBasis::Proven };
     let mut times = vec![unbounded; entry_count];
     for anchor in anchors.iter().filter(|anchor| anchor.is_proven) {
         let proven = &mut times[anchor.index].proven;
@@ -267,15 +207,8 @@ impl Boot<'_> {
         if times.iter().any(|time| time.interval.is_empty()) {
             return Err(AnomalyCause::MonotonicClock);
         }
-        let has_lower_anchor = self
-            .anchors
-            .iter()
-            .any(|anchor| anchor.interval.earliest != i64::MIN);
-        if has_lower_anchor {
-            Ok(())
-        } else {
-            self.apply_wall_clock(times)
-        }
+        let has_lower_anchor = self.anchors.iter().any(|anchor| anchor.interval.earliest != i64::MIN);
+        if has_lower_anchor { Ok(()) } else { self.apply_wall_clock(times) }
     }
 
     /// Carries the tightest lower and upper anchor seen so far in the direction of `indexes`.
@@ -290,10 +223,7 @@ impl Boot<'_> {
         let mut upper: Option<&Anchor> = None;
         for index in indexes {
             let monotonic_time = self.entries[index].monotonic_time;
-            let carry = |anchor: &Anchor| {
-                self.policy
-                    .carry(anchor.interval, anchor.monotonic_time, monotonic_time)
-            };
+            let carry = |anchor: &Anchor| self.policy.carry(anchor.interval, anchor.monotonic_time, monotonic_time);
             let mut bounds = Interval::new(
                 lower.map_or(i64::MIN, |anchor| carry(anchor).earliest),
                 upper.map_or(i64::MAX, |anchor| carry(anchor).latest),
@@ -325,31 +255,21 @@ impl Boot<'_> {
             minimum_offset = minimum_offset.min(offset);
             maximum_offset = maximum_offset.max(offset);
             // A genesis entry precedes the enrolment that registers it.
-            let is_implausible =
-                entry.wall_time.saturating_add(error) < self.policy.earliest_plausible_time;
+            let is_implausible = entry.wall_time.saturating_add(error) < self.policy.earliest_plausible_time;
             if is_implausible && entry.kind != EntryKind::Genesis {
                 return Err(AnomalyCause::WallClock);
             }
         }
-        let duration = self.entries[self.entries.len() - 1]
-            .monotonic_time
-            .saturating_sub(self.entries[0].monotonic_time);
-        let allowed_spread = error
-            .saturating_mul(2)
-            .saturating_add(self.policy.get_drift_bound(duration));
+        let duration =
+            self.entries[self.entries.len() - 1].monotonic_time.saturating_sub(self.entries[0].monotonic_time);
+        let allowed_spread = error.saturating_mul(2).saturating_add(self.policy.get_drift_bound(duration));
         if maximum_offset.saturating_sub(minimum_offset) > allowed_spread {
             return Err(AnomalyCause::WallClock);
         }
         for (entry, time) in self.entries.iter().zip(times) {
             let bounds = Interval::new(
-                entry
-                    .monotonic_time
-                    .saturating_add(minimum_offset)
-                    .saturating_sub(error),
-                entry
-                    .monotonic_time
-                    .saturating_add(maximum_offset)
-                    .saturating_add(error),
+                entry.monotonic_time.saturating_add(minimum_offset).saturating_sub(error),
+                entry.monotonic_time.saturating_add(maximum_offset).saturating_add(error),
             );
             time.interval = time.interval.intersect(bounds);
             time.basis = TimeBasis::WallClock;
@@ -375,19 +295,11 @@ impl Timeline {
     }
 
     /// Widens each boot with the given `basis` that is out of order with another boot.
-    fn widen_conflicting_boots(
-        &mut self,
-        boots: &[Range<usize>],
-        basis: TimeBasis,
-        cause: AnomalyCause,
-    ) {
+    fn widen_conflicting_boots(&mut self, boots: &[Range<usize>], basis: TimeBasis, cause: AnomalyCause) {
         let ends: Vec<Interval> = boots
             .iter()
             .map(|boot| {
-                Interval::new(
-                    self.times[boot.end - 1].interval.earliest,
-                    self.times[boot.start].interval.latest,
-                )
+                Interval::new(self.times[boot.end - 1].interval.earliest, self.times[boot.start].interval.latest)
             })
             .collect();
         let mut is_conflicting = vec![false; boots.len()];

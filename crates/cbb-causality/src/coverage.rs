@@ -106,27 +106,15 @@ pub fn find_missing_spans(
 ) -> Vec<MissingSpan> {
     let mut spans = Vec::new();
     let mut add_span = |reason, previous_index: Option<usize>, latest| {
-        let default_start = if entries.is_empty() {
-            status.started_at
-        } else {
-            i64::MIN
-        };
+        let default_start = if entries.is_empty() { status.started_at } else { i64::MIN };
         let earliest = previous_index.map_or(default_start, |index| times[index].interval.earliest);
         let interval = Interval::new(earliest, latest);
         if !interval.is_empty() && interval.overlaps(window) {
-            let span = Window {
-                from: earliest.max(window.from),
-                to: latest.min(window.to),
-            };
-            spans.push(MissingSpan {
-                reason,
-                span,
-                previous_index,
-            });
+            let span = Window { from: earliest.max(window.from), to: latest.min(window.to) };
+            spans.push(MissingSpan { reason, span, previous_index });
         }
     };
-    let get_next_sequence =
-        |index: Option<usize>| index.map_or(0, |index| entries[index].sequence.saturating_add(1));
+    let get_next_sequence = |index: Option<usize>| index.map_or(0, |index| entries[index].sequence.saturating_add(1));
 
     for (index, entry) in entries.iter().enumerate() {
         let previous_index = index.checked_sub(1);
@@ -144,11 +132,7 @@ pub fn find_missing_spans(
     }
 
     // Entries whose payloads have expired are still there, so they leave no hole.
-    for defect in status
-        .defects
-        .iter()
-        .filter(|defect| defect.reason == Reason::Expired)
-    {
+    for defect in status.defects.iter().filter(|defect| defect.reason == Reason::Expired) {
         let start = entries.partition_point(|entry| entry.sequence < *defect.sequences.start());
         let end = entries.partition_point(|entry| entry.sequence <= *defect.sequences.end());
         if start < end {
@@ -159,29 +143,18 @@ pub fn find_missing_spans(
     let last_index = entries.len().checked_sub(1);
     // A chain that continued after its replacement has a second writer, so its end stays open.
     let last_earliest = last_index.map_or(i64::MIN, |index| times[index].interval.earliest);
-    let end = status
-        .superseded_at
-        .filter(|&time| time >= last_earliest)
-        .unwrap_or(i64::MAX);
-    let tail_reason =
-        status.explain_absence(get_next_sequence(last_index)..=u64::MAX, Reason::NotSealed);
+    let end = status.superseded_at.filter(|&time| time >= last_earliest).unwrap_or(i64::MAX);
+    let tail_reason = status.explain_absence(get_next_sequence(last_index)..=u64::MAX, Reason::NotSealed);
     add_span(tail_reason, last_index, end);
 
-    let forks = status
-        .defects
-        .iter()
-        .filter(|defect| defect.reason == Reason::Fork);
+    let forks = status.defects.iter().filter(|defect| defect.reason == Reason::Fork);
     if let Some(fork_sequence) = forks.map(|defect| *defect.sequences.start()).min() {
         let common_count = entries.partition_point(|entry| entry.sequence < fork_sequence);
         add_span(Reason::Fork, common_count.checked_sub(1), end);
     }
 
     // The open end of a forked chain is a consequence of the fork, not a second cause.
-    if let Some(fork) = spans
-        .iter()
-        .copied()
-        .find(|span| span.reason == Reason::Fork)
-    {
+    if let Some(fork) = spans.iter().copied().find(|span| span.reason == Reason::Fork) {
         spans.retain(|span| span.reason != Reason::NotSealed || span.span.from < fork.span.from);
     }
     spans.sort_by_key(|span| (span.span.from, span.reason));

@@ -48,11 +48,7 @@ impl ChainEntry {
             monotonic_time: to_signed_time(clocks.monotonic_time),
             wall_time: clocks.wall_time,
             hlc: clocks.hlc,
-            kind: if sequence == 0 {
-                EntryKind::Genesis
-            } else {
-                EntryKind::Ordinary
-            },
+            kind: if sequence == 0 { EntryKind::Genesis } else { EntryKind::Ordinary },
             is_linked,
         }
     }

@@ -24,10 +24,7 @@ impl Interval {
     /// Returns the times that are in both intervals. The result may be empty.
     #[must_use]
     pub fn intersect(self, other: Self) -> Self {
-        Self::new(
-            self.earliest.max(other.earliest),
-            self.latest.min(other.latest),
-        )
+        Self::new(self.earliest.max(other.earliest), self.latest.min(other.latest))
     }
 
     /// Returns whether the bounds contradict each other.

@@ -8,9 +8,7 @@ use std::ops::{Range, RangeInclusive};
 use cbb_format::{NameHash, Summary, SummaryFlags};
 use serde::{Deserialize, Serialize};
 
-use crate::{
-    Anchor, Area, ChainEntry, ClockPolicy, Interval, Window, estimate_times, to_signed_time,
-};
+use crate::{Anchor, Area, ChainEntry, ClockPolicy, Interval, Window, estimate_times, to_signed_time};
 
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
 const MAX_SEAL_CANDIDATES: usize = 8;
@@ -41,22 +39,13 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
             .map(|summary| summary.range.sequences.last)
             .fold(last_summary.range.sequences.last, u64::max);
         let sequences = vec![summaries[0].range.sequences.first..=last];
-        return Narrowed {
-            sequences,
-            overlapping: all.clone(),
-            bracketed: all,
-            is_regular: false,
-        };
+        return Narrowed { sequences, overlapping: all.clone(), bracketed: all, is_regular: false };
     }
     let bounds = estimate_summary_times(summaries.iter(), policy);
     let overlapping_start = bounds.partition_point(|[_, last]| last.is_before(window));
-    let overlapping = overlapping_start
-        ..bounds
-            .partition_point(|[first, _]| !first.is_after(window))
-            .max(overlapping_start);
-    let first_bracket = bounds
-        .iter()
-        .rposition(|[first, _]| first.is_before(window));
+    let overlapping =
+        overlapping_start..bounds.partition_point(|[first, _]| !first.is_after(window)).max(overlapping_start);
+    let first_bracket = bounds.iter().rposition(|[first, _]| first.is_before(window));
     let last_bracket = bounds.iter().position(|[_, last]| last.is_after(window));
     let mut bracketed = first_bracket.unwrap_or(0)..last_bracket.map_or(all.end, |index| index + 1);
 
@@ -66,12 +55,8 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
         let has_anchor = |index: &usize| !summaries[*index].anchors.is_empty();
         let anchor_before = (0..bracketed.start).rfind(has_anchor);
         let anchor_after = (bracketed.end..all.end).find(has_anchor);
-        let mut indexes: Vec<usize> = anchor_before
-            .into_iter()
-            .chain(bracketed.clone())
-            .chain(anchor_after)
-            .chain(receipt)
-            .collect();
+        let mut indexes: Vec<usize> =
+            anchor_before.into_iter().chain(bracketed.clone()).chain(anchor_after).chain(receipt).collect();
         indexes.sort_unstable();
         indexes.dedup();
         let bounds = estimate_summary_times(indexes.iter().map(|&index| &summaries[index]), policy);
@@ -82,14 +67,11 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
             continue;
         }
         let must_extend_start = bracketed.start > 0 && is_start_weaker;
-        let must_extend_end =
-            bracketed.end < all.end && !bounds[bounds.len() - 1][1].is_after(window);
+        let must_extend_end = bracketed.end < all.end && !bounds[bounds.len() - 1][1].is_after(window);
         if !must_extend_start && !must_extend_end {
             break indexes;
         }
-        bracketed.start = bracketed
-            .start
-            .saturating_sub(step * usize::from(must_extend_start));
+        bracketed.start = bracketed.start.saturating_sub(step * usize::from(must_extend_start));
         bracketed.end = (bracketed.end + step * usize::from(must_extend_end)).min(all.end);
         step *= 2;
     };
@@ -98,28 +80,17 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
     for index in indexes {
         let range = summaries[index].range.sequences;
         match sequences.last_mut() {
-            Some(previous) if *previous.end() + 1 >= range.first => {
-                *previous = *previous.start()..=range.last
-            }
+            Some(previous) if *previous.end() + 1 >= range.first => *previous = *previous.start()..=range.last,
             _ => sequences.push(range.first..=range.last),
         }
     }
     let run = &summaries[bracketed.clone()];
     let is_regular = (first_bracket.is_some() || run[0].range.sequences.first == 0)
         && last_bracket.is_some()
-        && run
-            .windows(2)
-            .all(|pair| pair[0].range.is_continued_by(&pair[1].range))
+        && run.windows(2).all(|pair| pair[0].range.is_continued_by(&pair[1].range))
         && run[0].first.boot == run[run.len() - 1].last.boot
-        && !run
-            .iter()
-            .any(|summary| summary.flags.intersects(SummaryFlags::OVERFLOW));
-    Narrowed {
-        sequences,
-        overlapping,
-        bracketed,
-        is_regular,
-    }
+        && !run.iter().any(|summary| summary.flags.intersects(SummaryFlags::OVERFLOW));
+    Narrowed { sequences, overlapping, bracketed, is_regular }
 }
 
 /// The seals that can replace a robot's entries in the evidence.
@@ -148,23 +119,14 @@ pub fn plan_presence(
     // Returns the time of the final seal of a summary, and the reference seal that it depends on.
     let date_seal = |index: usize| {
         let last = summaries[index].last;
-        let mut same_boot = summaries[index..]
-            .iter()
-            .take_while(|summary| summary.last.boot == last.boot);
-        let (source, estimate) =
-            same_boot.find_map(|summary| Some((summary, summary.time_estimate?)))?;
+        let mut same_boot = summaries[index..].iter().take_while(|summary| summary.last.boot == last.boot);
+        let (source, estimate) = same_boot.find_map(|summary| Some((summary, summary.time_estimate?)))?;
         let time = policy.carry(
             estimate.into(),
             to_signed_time(source.last.monotonic_time),
             to_signed_time(last.monotonic_time),
         );
-        Some((
-            time,
-            summaries[index]
-                .time_estimate
-                .is_none()
-                .then_some(source.range.sequences.last),
-        ))
+        Some((time, summaries[index].time_estimate.is_none().then_some(source.range.sequences.last)))
     };
     let get_sequence = |index: usize| summaries[index].range.sequences.last;
 
@@ -172,28 +134,15 @@ pub fn plan_presence(
         let candidates = (narrowed.bracketed.end - 1..summaries.len()).take(MAX_SEAL_CANDIDATES);
         let mut dated = candidates.filter_map(|index| Some((index, date_seal(index)?)));
         let (index, (_, reference)) = dated.find(|(_, (time, _))| time.is_after(window))?;
-        return Some(PresencePlan {
-            sequences: vec![get_sequence(index)],
-            reference,
-            is_continuous: true,
-        });
+        return Some(PresencePlan { sequences: vec![get_sequence(index)], reference, is_continuous: true });
     }
     if summaries.is_empty() || !narrowed.overlapping.is_empty() {
         return None;
     }
-    let mut plan = PresencePlan {
-        sequences: Vec::new(),
-        reference: None,
-        is_continuous: false,
-    };
+    let mut plan = PresencePlan { sequences: Vec::new(), reference: None, is_continuous: false };
     let after_index = narrowed.overlapping.start;
-    let next_sequence = after_index
-        .checked_sub(1)
-        .map_or(0, |index| get_sequence(index) + 1);
-    if summaries
-        .get(after_index)
-        .is_some_and(|after| after.range.sequences.first == next_sequence)
-    {
+    let next_sequence = after_index.checked_sub(1).map_or(0, |index| get_sequence(index) + 1);
+    if summaries.get(after_index).is_some_and(|after| after.range.sequences.first == next_sequence) {
         return None;
     }
     for index in after_index.saturating_sub(1)..summaries.len().min(after_index + 1) {
@@ -216,26 +165,21 @@ fn is_absent(summaries: &[Summary], narrowed: &Narrowed, area: &Area<'_>) -> boo
             .iter()
             .map(|zone| NameHash::new(zone))
             .all(|hash| run.iter().all(|summary| !summary.zones.contains(&hash)));
-    let is_outside_circle = area.circle.is_some_and(|circle| {
-        !run.iter()
-            .filter_map(|summary| summary.bounds)
-            .any(|bounds| circle.intersects(bounds))
-    });
-    let is_needed = run.iter().any(|summary| {
-        !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED)
-    });
+    let is_outside_circle = area
+        .circle
+        .is_some_and(|circle| !run.iter().filter_map(|summary| summary.bounds).any(|bounds| circle.intersects(bounds)));
+    let is_needed =
+        run.iter().any(|summary| !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED));
     narrowed.is_regular && !is_needed && (is_outside_zones || is_outside_circle)
 }
 
 /// Returns the summary whose receipt, carried back along the monotonic clock, best bounds the first
 /// entry of the summary at `start`. That decides the upper bounds of a boot without an anchor.
 fn find_tightest_receipt(summaries: &[Summary], start: usize) -> usize {
-    let same_boot = (start..summaries.len())
-        .take_while(|&index| summaries[index].last.boot == summaries[start].first.boot);
+    let same_boot =
+        (start..summaries.len()).take_while(|&index| summaries[index].last.boot == summaries[start].first.boot);
     let get_boot_time_bound = |&index: &usize| {
-        summaries[index]
-            .received_at
-            .saturating_sub(to_signed_time(summaries[index].last.monotonic_time))
+        summaries[index].received_at.saturating_sub(to_signed_time(summaries[index].last.monotonic_time))
     };
     same_boot.min_by_key(get_boot_time_bound).unwrap_or(start)
 }
@@ -255,9 +199,7 @@ pub fn estimate_summary_times<'a>(
 ) -> Vec<[Interval; 2]> {
     let (entries, anchors, ends) = list_clock_readings(summaries);
     let times = estimate_times(&entries, &anchors, policy).times;
-    ends.into_iter()
-        .map(|indexes| indexes.map(|index| times[index].interval))
-        .collect()
+    ends.into_iter().map(|indexes| indexes.map(|index| times[index].interval)).collect()
 }
 
 /// Returns each boot whose clock readings in the ascending `summaries` contradict each other.
@@ -266,12 +208,8 @@ pub fn find_clock_anomalies<'a>(
     policy: &ClockPolicy,
 ) -> Vec<(u32, crate::AnomalyCause)> {
     let (entries, anchors, _) = list_clock_readings(summaries);
-    let anomalies = estimate_times(&entries, &anchors, policy)
-        .anomalies
-        .into_iter();
-    anomalies
-        .map(|anomaly| (entries[anomaly.indexes.start].boot, anomaly.cause))
-        .collect()
+    let anomalies = estimate_times(&entries, &anchors, policy).anomalies.into_iter();
+    anomalies.map(|anomaly| (entries[anomaly.indexes.start].boot, anomaly.cause)).collect()
 }
 
 /// Returns the entries and anchors that `summaries` show, and the indexes of each summary's ends.
@@ -290,24 +228,11 @@ fn list_clock_readings<'a>(
             if anchor.boot == previous.boot {
                 monotonic_time = monotonic_time.max(previous.monotonic_time);
             }
-            anchors.extend(Anchor::from_anchor_entry(
-                entries.len(),
-                monotonic_time,
-                anchor,
-            ));
-            entries.push(ChainEntry {
-                sequence: anchor.sequence,
-                boot: anchor.boot,
-                monotonic_time,
-                ..previous
-            });
+            anchors.extend(Anchor::from_anchor_entry(entries.len(), monotonic_time, anchor));
+            entries.push(ChainEntry { sequence: anchor.sequence, boot: anchor.boot, monotonic_time, ..previous });
         }
         let last = ChainEntry::new(sequences.last, summary.last, false);
-        anchors.push(Anchor::from_receipt(
-            entries.len(),
-            last.monotonic_time,
-            summary.received_at,
-        ));
+        anchors.push(Anchor::from_receipt(entries.len(), last.monotonic_time, summary.received_at));
         ends.push([first_index, entries.len()]);
         entries.push(last);
     }

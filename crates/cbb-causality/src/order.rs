@@ -23,10 +23,7 @@ pub fn sort_causally(lanes: &[Lane<'_>]) -> CausalOrder {
     let mut sorter = Sorter {
         lanes,
         cursors: lanes.iter().map(|_| Cursor::default()).collect(),
-        head_hlcs: lanes
-            .iter()
-            .map(|lane| lane.entries.first().map_or(u64::MAX, |entry| entry.hlc))
-            .collect(),
+        head_hlcs: lanes.iter().map(|lane| lane.entries.first().map_or(u64::MAX, |entry| entry.hlc)).collect(),
         ready: BinaryHeap::with_capacity(lanes.len()),
         unscheduled: (0..lanes.len()).rev().collect(),
         order: CausalOrder {
@@ -76,10 +73,7 @@ struct Sorter<'a> {
 
 impl Sorter<'_> {
     fn get_head(&self, lane: usize) -> NodeId {
-        NodeId {
-            lane: lane as u32,
-            index: self.cursors[lane].head as u32,
-        }
+        NodeId { lane: lane as u32, index: self.cursors[lane].head as u32 }
     }
 
     fn emit(&mut self, lane: usize) {
@@ -111,9 +105,7 @@ impl Sorter<'_> {
             None => self.ready.push(Reverse((time.interval, lane))),
             Some(blocker) => {
                 self.cursors[lane].blocker = Some(blocker);
-                self.cursors[blocker.lane as usize]
-                    .waiters
-                    .push(Reverse((blocker.index, lane)));
+                self.cursors[blocker.lane as usize].waiters.push(Reverse((blocker.index, lane)));
                 self.break_cycle(lane);
             }
         }
@@ -130,10 +122,9 @@ impl Sorter<'_> {
                 DependencySource::Citation(node) | DependencySource::Predecessor(node) => {
                     (self.cursors[node.lane as usize].head <= node.index as usize).then_some(node)
                 }
-                DependencySource::Omitted {
-                    hlc,
-                    trusts_wall_clock,
-                } => self.find_possible_ancestor(lane, time, hlc, trusts_wall_clock),
+                DependencySource::Omitted { hlc, trusts_wall_clock } => {
+                    self.find_possible_ancestor(lane, time, hlc, trusts_wall_clock)
+                }
             };
             if blocker.is_some() {
                 return blocker;
@@ -154,11 +145,7 @@ impl Sorter<'_> {
         trusts_wall_clock: bool,
     ) -> Option<NodeId> {
         let get_bounds = |time: &EntryTime| {
-            if trusts_wall_clock {
-                time.interval
-            } else {
-                time.without_wall_clock()
-            }
+            if trusts_wall_clock { time.interval } else { time.without_wall_clock() }
         };
         let latest = get_bounds(time).latest;
         let other = (self.cursors[lane].scanned_lane..self.lanes.len()).find(|&other| {
@@ -178,11 +165,7 @@ impl Sorter<'_> {
     /// Hash edges cannot form a cycle, so a cycle has an `Omitted` dependency on an entry that is
     /// not a true ancestor. The earliest head is released.
     fn break_cycle(&mut self, start: usize) {
-        let get_next = |lane: usize| {
-            self.cursors[lane]
-                .blocker
-                .map(|blocker| blocker.lane as usize)
-        };
+        let get_next = |lane: usize| self.cursors[lane].blocker.map(|blocker| blocker.lane as usize);
         let mut lane = start;
         let mut released = (true, Interval::new(i64::MAX, i64::MAX), usize::MAX);
         loop {
@@ -190,11 +173,7 @@ impl Sorter<'_> {
             let cursor = &self.cursors[lane];
             let source = self.lanes[lane].dependencies[cursor.dependency].source;
             let is_hash_edge = !matches!(source, DependencySource::Omitted { .. });
-            released = released.min((
-                is_hash_edge,
-                self.lanes[lane].times[cursor.head].interval,
-                lane,
-            ));
+            released = released.min((is_hash_edge, self.lanes[lane].times[cursor.head].interval, lane));
             lane = next;
             if lane == start {
                 break;

@@ -23,8 +23,7 @@ impl Circle {
     /// Returns whether any point of `bounds` is inside the disc. A pose converts into `bounds`.
     pub fn intersects(&self, bounds: BoundingBox) -> bool {
         let get_distance = |centre: f64, minimum_mm: i32, maximum_mm: i32| {
-            let [minimum, maximum] =
-                [minimum_mm, maximum_mm].map(|value| f64::from(value) / 1000.0);
+            let [minimum, maximum] = [minimum_mm, maximum_mm].map(|value| f64::from(value) / 1000.0);
             centre.max(minimum).min(maximum) - centre
         };
         let dx = get_distance(self.x, bounds.min_x_mm, bounds.max_x_mm);
@@ -81,33 +80,17 @@ impl SealClock<'_> {
     }
 
     fn get_time_at(&self, seal: &SealBody, monotonic_time: u64) -> Interval {
-        let reference = self
-            .reference
-            .filter(|reference| (reference.chain, reference.boot) == (seal.chain, seal.boot));
-        let source = if seal.time_estimate.is_some() {
-            seal
-        } else {
-            reference.unwrap_or(seal)
-        };
-        let estimate = source
-            .time_estimate
-            .map_or(Interval::UNBOUNDED, Interval::from);
-        self.policy.carry(
-            estimate,
-            to_signed_time(source.monotonic_time),
-            to_signed_time(monotonic_time),
-        )
+        let reference = self.reference.filter(|reference| (reference.chain, reference.boot) == (seal.chain, seal.boot));
+        let source = if seal.time_estimate.is_some() { seal } else { reference.unwrap_or(seal) };
+        let estimate = source.time_estimate.map_or(Interval::UNBOUNDED, Interval::from);
+        self.policy.carry(estimate, to_signed_time(source.monotonic_time), to_signed_time(monotonic_time))
     }
 
     /// Returns the sequence of the last entry of the preceding stay, if a proof of absence that has
     /// `seal` also needs that entry's seal, because the stay of `seal` can have begun in `window`.
     pub fn get_previous_stay_end(&self, seal: &SealBody, window: Window) -> Option<u64> {
-        let has_begun_before = self
-            .get_time_at(seal, seal.zone_since_monotonic_time)
-            .is_before(window);
-        seal.zone_since_sequence
-            .checked_sub(1)
-            .filter(|_| !has_begun_before)
+        let has_begun_before = self.get_time_at(seal, seal.zone_since_monotonic_time).is_before(window);
+        seal.zone_since_sequence.checked_sub(1).filter(|_| !has_begun_before)
     }
 
     /// Returns whether `seals`, in ascending order, state contiguous stays of one boot that span
@@ -121,36 +104,20 @@ impl SealClock<'_> {
             (previous.chain, previous.boot) == (next.chain, next.boot)
                 && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
         });
-        let spans_window = self.get_previous_stay_end(&first.body, window).is_none()
-            && self.get_time(&last.body).is_after(window);
-        let is_outside_zones =
-            !area.zones.is_empty() && !seals.iter().any(|seal| area.lists_zone(&seal.body.zone));
+        let spans_window =
+            self.get_previous_stay_end(&first.body, window).is_none() && self.get_time(&last.body).is_after(window);
+        let is_outside_zones = !area.zones.is_empty() && !seals.iter().any(|seal| area.lists_zone(&seal.body.zone));
         let is_outside_circle = area.circle.is_some_and(|circle| {
-            !seals
-                .iter()
-                .filter_map(|seal| seal.body.bounds)
-                .any(|bounds| circle.intersects(bounds))
+            !seals.iter().filter_map(|seal| seal.body.bounds).any(|bounds| circle.intersects(bounds))
         });
         is_contiguous && spans_window && (is_outside_zones || is_outside_circle)
     }
 
     /// Returns the seals before and after `window`, if `seals` are just those, or one of the two.
-    pub fn split_silence<'s>(
-        &self,
-        seals: &'s [Seal],
-        window: Window,
-    ) -> Option<[Option<&'s SealBody>; 2]> {
-        let before = seals
-            .first()
-            .map(|seal| &seal.body)
-            .filter(|seal| self.get_time(seal).is_before(window));
-        let after = seals
-            .last()
-            .map(|seal| &seal.body)
-            .filter(|seal| self.get_time(seal).is_after(window));
-        let is_ascending = before
-            .zip(after)
-            .is_none_or(|(before, after)| before.sequence < after.sequence);
+    pub fn split_silence<'s>(&self, seals: &'s [Seal], window: Window) -> Option<[Option<&'s SealBody>; 2]> {
+        let before = seals.first().map(|seal| &seal.body).filter(|seal| self.get_time(seal).is_before(window));
+        let after = seals.last().map(|seal| &seal.body).filter(|seal| self.get_time(seal).is_after(window));
+        let is_ascending = before.zip(after).is_none_or(|(before, after)| before.sequence < after.sequence);
         (is_ascending && !seals.is_empty() && before.iter().chain(&after).count() == seals.len())
             .then_some([before, after])
     }

@@ -59,50 +59,23 @@ pub struct Relation {
 /// Returns the relation of `first` to `second`. An entry's relation to itself is `Unknown`.
 pub fn relate(lanes: &[Lane<'_>], first: NodeId, second: NodeId) -> Relation {
     let directions = [
-        (
-            first,
-            second,
-            RelationKind::HappenedBefore,
-            RelationKind::EarlierByTime,
-        ),
-        (
-            second,
-            first,
-            RelationKind::HappenedAfter,
-            RelationKind::LaterByTime,
-        ),
+        (first, second, RelationKind::HappenedBefore, RelationKind::EarlierByTime),
+        (second, first, RelationKind::HappenedAfter, RelationKind::LaterByTime),
     ];
     for (earlier, later, kind, _) in directions {
         if let Some(path) = find_path(lanes, earlier, later) {
-            return Relation {
-                kind,
-                path,
-                time_basis: None,
-            };
+            return Relation { kind, path, time_basis: None };
         }
     }
     for (earlier, later, _, kind) in directions {
-        let [earlier, later] =
-            [earlier, later].map(|node| lanes[node.lane as usize].times[node.index as usize]);
+        let [earlier, later] = [earlier, later].map(|node| lanes[node.lane as usize].times[node.index as usize]);
         if earlier.interval.latest < later.interval.earliest {
             let is_proven = earlier.proven.latest < later.proven.earliest;
-            let basis = if is_proven {
-                TimeBasis::Proven
-            } else {
-                earlier.basis.max(later.basis)
-            };
-            return Relation {
-                kind,
-                path: Vec::new(),
-                time_basis: Some(basis),
-            };
+            let basis = if is_proven { TimeBasis::Proven } else { earlier.basis.max(later.basis) };
+            return Relation { kind, path: Vec::new(), time_basis: Some(basis) };
         }
     }
-    Relation {
-        kind: RelationKind::Unknown,
-        path: Vec::new(),
-        time_basis: None,
-    }
+    Relation { kind: RelationKind::Unknown, path: Vec::new(), time_basis: None }
 }
 
 /// Returns up to `limit` ancestors of `node` for which `is_listed` is true, the latest first.
@@ -112,12 +85,7 @@ pub fn list_ancestors(
     limit: usize,
     is_listed: impl Fn(NodeId) -> bool,
 ) -> Vec<NodeId> {
-    let get_key = |node: NodeId| {
-        (
-            lanes[node.lane as usize].times[node.index as usize].interval,
-            node,
-        )
-    };
+    let get_key = |node: NodeId| (lanes[node.lane as usize].times[node.index as usize].interval, node);
     let mut visited = std::collections::BTreeSet::from([node]);
     let mut frontier = BinaryHeap::from([get_key(node)]);
     let mut ancestors = Vec::new();
@@ -128,16 +96,10 @@ pub fn list_ancestors(
         if current != node && is_listed(current) {
             ancestors.push(current);
         }
-        let predecessor = current
-            .index
-            .checked_sub(1)
-            .map(|index| NodeId { index, ..current });
-        let dependencies =
-            get_dependencies(&lanes[current.lane as usize], current.index, current.index);
-        for parent in dependencies
-            .iter()
-            .filter_map(|dependency| get_edge(dependency).map(|edge| edge.0))
-            .chain(predecessor)
+        let predecessor = current.index.checked_sub(1).map(|index| NodeId { index, ..current });
+        let dependencies = get_dependencies(&lanes[current.lane as usize], current.index, current.index);
+        for parent in
+            dependencies.iter().filter_map(|dependency| get_edge(dependency).map(|edge| edge.0)).chain(predecessor)
         {
             if visited.insert(parent) {
                 frontier.push(get_key(parent));
@@ -160,10 +122,7 @@ fn find_path(lanes: &[Lane<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<P
         return None;
     }
     let mut searched_counts = vec![0; lanes.len()];
-    let mut visits = vec![Visit {
-        node: later,
-        successor: None,
-    }];
+    let mut visits = vec![Visit { node: later, successor: None }];
     let mut queue = VecDeque::from([0]);
     while let Some(visit_index) = queue.pop_front() {
         let node = visits[visit_index].node;
@@ -174,18 +133,11 @@ fn find_path(lanes: &[Lane<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<P
         if node.index < *searched_count {
             continue;
         }
-        for dependency in get_dependencies(&lanes[node.lane as usize], *searched_count, node.index)
-        {
+        for dependency in get_dependencies(&lanes[node.lane as usize], *searched_count, node.index) {
             if let Some((source, edge)) = get_edge(dependency) {
-                let dependent = NodeId {
-                    index: dependency.index,
-                    ..node
-                };
+                let dependent = NodeId { index: dependency.index, ..node };
                 queue.push_back(visits.len());
-                visits.push(Visit {
-                    node: source,
-                    successor: Some((edge, dependent, visit_index)),
-                });
+                visits.push(Visit { node: source, successor: Some((edge, dependent, visit_index)) });
             }
         }
         *searched_count = node.index + 1;
@@ -193,57 +145,33 @@ fn find_path(lanes: &[Lane<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<P
     None
 }
 
-fn build_path(
-    lanes: &[Lane<'_>],
-    visits: &[Visit],
-    mut visit_index: usize,
-    earlier: NodeId,
-) -> Vec<PathStep> {
-    let mut path = vec![PathStep {
-        node: earlier,
-        edge: EdgeKind::Start,
-    }];
+fn build_path(lanes: &[Lane<'_>], visits: &[Visit], mut visit_index: usize, earlier: NodeId) -> Vec<PathStep> {
+    let mut path = vec![PathStep { node: earlier, edge: EdgeKind::Start }];
     let mut current = earlier;
     loop {
         let visit = &visits[visit_index];
         if visit.node != current {
-            let entries = &lanes[current.lane as usize].entries
-                [current.index as usize + 1..=visit.node.index as usize];
+            let entries = &lanes[current.lane as usize].entries[current.index as usize + 1..=visit.node.index as usize];
             let is_linked = entries.iter().all(|entry| entry.is_linked);
             path.push(PathStep {
                 node: visit.node,
-                edge: if is_linked {
-                    EdgeKind::Chain
-                } else {
-                    EdgeKind::ChainWithOmissions
-                },
+                edge: if is_linked { EdgeKind::Chain } else { EdgeKind::ChainWithOmissions },
             });
         }
         let Some((edge, dependent, next_index)) = visit.successor else {
             return path;
         };
         let is_linked = lanes[dependent.lane as usize].entries[dependent.index as usize].is_linked;
-        let edge = if edge == EdgeKind::Chain && !is_linked {
-            EdgeKind::ChainWithOmissions
-        } else {
-            edge
-        };
-        path.push(PathStep {
-            node: dependent,
-            edge,
-        });
+        let edge = if edge == EdgeKind::Chain && !is_linked { EdgeKind::ChainWithOmissions } else { edge };
+        path.push(PathStep { node: dependent, edge });
         (current, visit_index) = (dependent, next_index);
     }
 }
 
 /// Returns the dependencies of the entries from `first_index` to `last_index`, inclusive.
 fn get_dependencies<'a>(lane: &Lane<'a>, first_index: u32, last_index: u32) -> &'a [Dependency] {
-    let start = lane
-        .dependencies
-        .partition_point(|dependency| dependency.index < first_index);
-    let end = lane
-        .dependencies
-        .partition_point(|dependency| dependency.index <= last_index);
+    let start = lane.dependencies.partition_point(|dependency| dependency.index < first_index);
+    let end = lane.dependencies.partition_point(|dependency| dependency.index <= last_index);
     &lane.dependencies[start..end]
 }
 

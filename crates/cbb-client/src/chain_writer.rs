@@ -6,8 +6,8 @@ use bytes::Bytes;
 use cbb_format::limits::MAX_SEGMENT_SEALS;
 use cbb_format::system::{Anchor, Genesis, SystemEvent};
 use cbb_format::{
-    BoundingBox, ChainId, ChainRange, Compression, Entry, Hash, Header, SALT_RUN_LENGTH, SaltSeed,
-    SealBody, SegmentBuilder, SequenceRange, SigningKey, Token,
+    BoundingBox, ChainId, ChainRange, Compression, Entry, Hash, Header, SALT_RUN_LENGTH, SaltSeed, SealBody,
+    SegmentBuilder, SequenceRange, SigningKey, Token,
 };
 use cbb_platform::{Clock, Platform};
 
@@ -38,13 +38,7 @@ impl ClosedSegment {
             self.builder.push_seal(&seal.sign(&self.key));
         }
         let bytes = self.builder.finish(Compression::default());
-        (
-            EncodedSegment {
-                descriptor: self.descriptor,
-                bytes,
-            },
-            self.builder,
-        )
+        (EncodedSegment { descriptor: self.descriptor, bytes }, self.builder)
     }
 }
 
@@ -118,12 +112,7 @@ impl ChainWriter {
     }
 
     /// Starts a chain with `genesis`, whose public key is that of `key`.
-    pub fn start_chain(
-        platform: &Platform,
-        key: SigningKey,
-        genesis: Genesis,
-        spool_limit_bytes: u64,
-    ) -> Self {
+    pub fn start_chain(platform: &Platform, key: SigningKey, genesis: Genesis, spool_limit_bytes: u64) -> Self {
         let head = SealBody {
             chain: ChainId::ZERO,
             sequence: 0,
@@ -142,18 +131,11 @@ impl ChainWriter {
     }
 
     /// Continues the chain of `state` in a new boot, after sealing its unsealed tail.
-    pub fn start_boot(
-        platform: &Platform,
-        key: SigningKey,
-        state: &ChainState,
-        spool_limit_bytes: u64,
-    ) -> Self {
+    pub fn start_boot(platform: &Platform, key: SigningKey, state: &ChainState, spool_limit_bytes: u64) -> Self {
         let last_sealed_sequence = state.last_seal.sequence;
         let mut writer = Self::new(platform, key, state.last_seal.clone(), spool_limit_bytes);
-        (writer.next_sequence, writer.durable_count) =
-            (last_sealed_sequence + 1, last_sealed_sequence + 1);
-        (writer.head_hlc, writer.head_wall_time) =
-            (state.last_header.hlc, state.last_header.wall_time);
+        (writer.next_sequence, writer.durable_count) = (last_sealed_sequence + 1, last_sealed_sequence + 1);
+        (writer.head_hlc, writer.head_wall_time) = (state.last_header.hlc, state.last_header.wall_time);
         if let Some(tail) = &state.tail {
             for (entry, hash) in tail.iter_entries().zip(tail.get_hashes()) {
                 writer.push_entry(&entry, *hash);
@@ -163,21 +145,13 @@ impl ChainWriter {
         writer.time_bounds = TimeBounds::new(writer.head_hlc, platform.clock.get_monotonic_time());
         writer.boot = writer.head.boot + 1;
         writer.boot_sequence = writer.next_sequence;
-        writer.append_system_event(&SystemEvent::Boot {
-            last_sealed_sequence,
-        });
+        writer.append_system_event(&SystemEvent::Boot { last_sealed_sequence });
         writer
     }
 
     /// Records a validated `event`. The spool's files take `spool_bytes`.
-    pub fn record_event(
-        &mut self,
-        event: &Event<'_>,
-        spool_bytes: u64,
-    ) -> Result<Receipt, RecordError> {
-        if let Err(error) =
-            self.check_space(event.estimate_stored_bytes(), event.urgent, spool_bytes)
-        {
+    pub fn record_event(&mut self, event: &Event<'_>, spool_bytes: u64) -> Result<Receipt, RecordError> {
+        if let Err(error) = self.check_space(event.estimate_stored_bytes(), event.urgent, spool_bytes) {
             self.count_refusals(1, 0);
             return Err(error);
         }
@@ -186,18 +160,11 @@ impl ChainWriter {
         if event.urgent {
             self.seal_head();
         }
-        Ok(Receipt {
-            sequence: token.sequence,
-            token,
-        })
+        Ok(Receipt { sequence: token.sequence, token })
     }
 
     /// Records a heartbeat, anchor or key entry. A full spool refuses these without counting them.
-    pub fn record_system_event(
-        &mut self,
-        event: &SystemEvent,
-        spool_bytes: u64,
-    ) -> Result<(), RecordError> {
+    pub fn record_system_event(&mut self, event: &SystemEvent, spool_bytes: u64) -> Result<(), RecordError> {
         self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes)?;
         self.append_overflow();
         self.append_system_event(event);
@@ -212,12 +179,7 @@ impl ChainWriter {
 
     /// Announces `key` under a seal of the current key, and signs with it from then on.
     pub fn rotate_key(&mut self, key: SigningKey, spool_bytes: u64) -> Result<(), RecordError> {
-        self.record_system_event(
-            &SystemEvent::Key {
-                public_key: key.get_public_key(),
-            },
-            spool_bytes,
-        )?;
+        self.record_system_event(&SystemEvent::Key { public_key: key.get_public_key() }, spool_bytes)?;
         self.close_segment();
         self.key = key;
         Ok(())
@@ -243,23 +205,17 @@ impl ChainWriter {
             return;
         }
         let now = self.clock.get_monotonic_time();
-        let refusals = self.refusals.get_or_insert(Refusals {
-            count: 0,
-            first_monotonic_time: now,
-            last_monotonic_time: now,
-        });
+        let refusals =
+            self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time: now, last_monotonic_time: now });
         refusals.count = refusals.count.saturating_add(count);
-        refusals.first_monotonic_time = refusals
-            .first_monotonic_time
-            .min(now.saturating_sub(age_ns));
+        refusals.first_monotonic_time = refusals.first_monotonic_time.min(now.saturating_sub(age_ns));
         refusals.last_monotonic_time = now;
         self.refused_event_count = self.refused_event_count.saturating_add(count);
     }
 
     /// Returns the bytes that the spool can still take from events that are not urgent.
     pub fn get_free_bytes(&self, spool_bytes: u64) -> u64 {
-        (self.spool_limit_bytes - self.get_reserve_bytes())
-            .saturating_sub(spool_bytes + self.get_unwritten_bytes())
+        (self.spool_limit_bytes - self.get_reserve_bytes()).saturating_sub(spool_bytes + self.get_unwritten_bytes())
     }
 
     /// Half of the reserve is for urgent events. The rest is for boot, overflow and shutdown
@@ -268,12 +224,7 @@ impl ChainWriter {
         (self.spool_limit_bytes / 8).min(MAX_SPOOL_RESERVE_BYTES)
     }
 
-    fn check_space(
-        &self,
-        byte_count: u64,
-        is_urgent: bool,
-        spool_bytes: u64,
-    ) -> Result<(), RecordError> {
+    fn check_space(&self, byte_count: u64, is_urgent: bool, spool_bytes: u64) -> Result<(), RecordError> {
         if self.is_shut_down {
             return Err(RecordError::Closed);
         }
@@ -284,10 +235,7 @@ impl ChainWriter {
         };
         let used_bytes = spool_bytes + unwritten_bytes;
         if used_bytes + byte_count + spool_reserve > self.spool_limit_bytes {
-            return Err(RecordError::SpoolFull {
-                used_bytes,
-                limit_bytes: self.spool_limit_bytes,
-            });
+            return Err(RecordError::SpoolFull { used_bytes, limit_bytes: self.spool_limit_bytes });
         }
         // No token may leave the robot before its boot number is durable.
         let is_boot_durable = self.durable_count > self.boot_sequence;
@@ -298,12 +246,7 @@ impl ChainWriter {
     }
 
     fn append_overflow(&mut self) {
-        if let Some(Refusals {
-            count,
-            first_monotonic_time,
-            last_monotonic_time,
-        }) = self.refusals.take()
-        {
+        if let Some(Refusals { count, first_monotonic_time, last_monotonic_time }) = self.refusals.take() {
             self.append_system_event(&SystemEvent::Overflow {
                 refused_count: count,
                 first_monotonic_time,
@@ -313,11 +256,7 @@ impl ChainWriter {
     }
 
     fn append_system_event(&mut self, event: &SystemEvent) {
-        self.append_event(&Event {
-            event_type: event.get_type(),
-            payload: &event.encode(),
-            ..Event::default()
-        });
+        self.append_event(&Event { event_type: event.get_type(), payload: &event.encode(), ..Event::default() });
     }
 
     fn append_event(&mut self, event: &Event<'_>) -> Token {
@@ -331,17 +270,12 @@ impl ChainWriter {
             boot: self.boot,
             monotonic_time,
             wall_time: self.clock.get_wall_time(),
-            hlc: self
-                .time_bounds
-                .compute_hlc(self.head_hlc, monotonic_time, event.citations),
+            hlc: self.time_bounds.compute_hlc(self.head_hlc, monotonic_time, event.citations),
             durable_count: self.durable_count,
             ..Header::default()
         };
         if self.salt_seed.0 != sequence / SALT_RUN_LENGTH {
-            self.salt_seed = (
-                sequence / SALT_RUN_LENGTH,
-                SaltSeed::derive(&self.boot_secret, sequence),
-            );
+            self.salt_seed = (sequence / SALT_RUN_LENGTH, SaltSeed::derive(&self.boot_secret, sequence));
         }
         let current_zone = self.head.zone.clone();
         let entry = event.to_entry(header, &current_zone, self.salt_seed.1);
@@ -365,14 +299,11 @@ impl ChainWriter {
             self.head.bounds = None;
         }
         if self.builder.get_entry_count() == 0 {
-            self.builder
-                .reset(self.head.chain, header.sequence, self.head.hash);
-            (self.open_previous_hash, self.open_first_monotonic_time) =
-                (self.head.hash, header.monotonic_time);
+            self.builder.reset(self.head.chain, header.sequence, self.head.hash);
+            (self.open_previous_hash, self.open_first_monotonic_time) = (self.head.hash, header.monotonic_time);
         }
         self.builder.push_entry(entry);
-        (self.head.sequence, self.head.hash, self.head.monotonic_time) =
-            (header.sequence, hash, header.monotonic_time);
+        (self.head.sequence, self.head.hash, self.head.monotonic_time) = (header.sequence, hash, header.monotonic_time);
         self.head.bounds = BoundingBox::union(self.head.bounds, header.pose.map(BoundingBox::from));
         (self.head_hlc, self.head_wall_time) = (header.hlc, header.wall_time);
         self.next_sequence = header.sequence + 1;
@@ -385,16 +316,10 @@ impl ChainWriter {
     }
 
     fn seal_head(&mut self) {
-        let is_sealed = self
-            .open_seals
-            .last()
-            .is_some_and(|seal| seal.sequence == self.head.sequence);
+        let is_sealed = self.open_seals.last().is_some_and(|seal| seal.sequence == self.head.sequence);
         if self.builder.get_entry_count() > 0 && !is_sealed {
             let time_estimate = self.time_bounds.estimate_time(self.head.monotonic_time);
-            self.open_seals.push(SealBody {
-                time_estimate,
-                ..self.head.clone()
-            });
+            self.open_seals.push(SealBody { time_estimate, ..self.head.clone() });
         }
     }
 
@@ -406,10 +331,7 @@ impl ChainWriter {
         self.seal_head();
         self.closed_bytes += u64::from(descriptor.uncompressed_bytes);
         self.closed_segments.push(ClosedSegment {
-            builder: std::mem::replace(
-                &mut self.builder,
-                self.spare_builder.take().unwrap_or_default(),
-            ),
+            builder: std::mem::replace(&mut self.builder, self.spare_builder.take().unwrap_or_default()),
             seals: std::mem::take(&mut self.open_seals),
             key: self.key.clone(),
             descriptor,
@@ -436,9 +358,7 @@ impl ChainWriter {
     /// Returns the best guess of true time minus monotonic time. It only orders uploads.
     pub fn get_clock_offset(&self) -> i64 {
         let estimate = self.time_bounds.estimate_time(self.head.monotonic_time);
-        let time = estimate.map_or(self.head_wall_time, |time| {
-            time.earliest.midpoint(time.latest)
-        });
+        let time = estimate.map_or(self.head_wall_time, |time| time.earliest.midpoint(time.latest));
         time.wrapping_sub_unsigned(self.head.monotonic_time)
     }
 
@@ -462,9 +382,7 @@ impl ChainWriter {
     /// Keeps the buffers of `builder`, so that recording seldom allocates.
     pub fn reuse_builder(&mut self, mut builder: SegmentBuilder) {
         let length = builder.get_uncompressed_length();
-        if length <= 2 * SEGMENT_TARGET_BYTES
-            && builder.get_capacity() <= 3 * length + MAX_UNUSED_BUILDER_BYTES
-        {
+        if length <= 2 * SEGMENT_TARGET_BYTES && builder.get_capacity() <= 3 * length + MAX_UNUSED_BUILDER_BYTES {
             builder.reset(ChainId::ZERO, 0, Hash::ZERO);
             self.spare_builder = Some(builder);
         }

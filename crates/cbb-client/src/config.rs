@@ -65,37 +65,15 @@ impl RobotOptions {
     /// Returns a message that names the first setting outside its range.
     pub fn validate(&self) -> Result<(), String> {
         [
-            (
-                "spool_limit_bytes",
-                self.spool_limit_bytes,
-                MIN_SPOOL_LIMIT_BYTES..=1 << 50,
-            ),
-            (
-                "seal_interval_ms",
-                self.seal_interval_ms,
-                1..=MAX_INTERVAL_MS,
-            ),
-            (
-                "heartbeat_interval_ms",
-                self.heartbeat_interval_ms,
-                1..=MAX_INTERVAL_MS,
-            ),
-            (
-                "tail_interval_ms",
-                self.tail_interval_ms,
-                0..=MAX_INTERVAL_MS,
-            ),
-            (
-                "max_reconnect_delay_ms",
-                self.max_reconnect_delay_ms,
-                1..=MAX_INTERVAL_MS,
-            ),
+            ("spool_limit_bytes", self.spool_limit_bytes, MIN_SPOOL_LIMIT_BYTES..=1 << 50),
+            ("seal_interval_ms", self.seal_interval_ms, 1..=MAX_INTERVAL_MS),
+            ("heartbeat_interval_ms", self.heartbeat_interval_ms, 1..=MAX_INTERVAL_MS),
+            ("tail_interval_ms", self.tail_interval_ms, 0..=MAX_INTERVAL_MS),
+            ("max_reconnect_delay_ms", self.max_reconnect_delay_ms, 1..=MAX_INTERVAL_MS),
         ]
         .into_iter()
         .find(|(_, value, range)| !range.contains(value))
-        .map_or(Ok(()), |(name, value, range)| {
-            Err(format!("{name}={value} is outside {range:?}"))
-        })
+        .map_or(Ok(()), |(name, value, range)| Err(format!("{name}={value} is outside {range:?}")))
     }
 
     pub(crate) fn get_tail_interval(&self) -> Option<Duration> {

@@ -37,48 +37,32 @@ fn get_signing_key_file_name(key_id: KeyId) -> String {
 impl RobotDirectory {
     /// Refers to the directory at `path`, which need not exist.
     pub fn new(platform: &Platform, path: &Path) -> Self {
-        Self {
-            file_system: platform.file_system.clone(),
-            path: path.into(),
-        }
+        Self { file_system: platform.file_system.clone(), path: path.into() }
     }
 
     /// Reads `robot.toml`.
     pub fn read_config(&self) -> Result<RobotConfig, ClientError> {
         let config: Option<RobotConfig> = self.read_toml(CONFIG_FILE_NAME)?;
         let config = config.ok_or_else(|| ClientError::NotEnrolled(self.path.clone()))?;
-        config
-            .options
-            .validate()
-            .map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
+        config.options.validate().map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
         Ok(config)
     }
 
     /// Durably replaces `robot.toml`.
     pub fn write_config(&self, config: &RobotConfig) -> Result<(), ClientError> {
-        config
-            .options
-            .validate()
-            .map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
+        config.options.validate().map_err(|reason| self.create_invalid_file_error(CONFIG_FILE_NAME, reason))?;
         self.write_toml(CONFIG_FILE_NAME, config)
     }
 
     /// Reads the key that authenticates the robot's connections and starts its chains.
     pub fn read_identity_key(&self) -> Result<SigningKey, ClientError> {
         let key = self.read_key(IDENTITY_FILE_NAME)?;
-        key.ok_or_else(|| {
-            self.create_invalid_file_error(IDENTITY_FILE_NAME, "the robot's private key is missing")
-        })
+        key.ok_or_else(|| self.create_invalid_file_error(IDENTITY_FILE_NAME, "the robot's private key is missing"))
     }
 
     /// Creates the directory and the identity key, unless they exist.
-    pub(crate) fn create_identity_key(
-        &self,
-        platform: &Platform,
-    ) -> Result<SigningKey, ClientError> {
-        self.file_system
-            .create_directories(&self.path)
-            .map_err(ClientError::from_io(&self.path))?;
+    pub(crate) fn create_identity_key(&self, platform: &Platform) -> Result<SigningKey, ClientError> {
+        self.file_system.create_directories(&self.path).map_err(ClientError::from_io(&self.path))?;
         if let Some(key) = self.read_key(IDENTITY_FILE_NAME)? {
             return Ok(key);
         }
@@ -87,10 +71,7 @@ impl RobotDirectory {
         Ok(key)
     }
 
-    pub(crate) fn read_signing_key(
-        &self,
-        key_id: KeyId,
-    ) -> Result<Option<SigningKey>, ClientError> {
+    pub(crate) fn read_signing_key(&self, key_id: KeyId) -> Result<Option<SigningKey>, ClientError> {
         let key = self.read_key(&get_signing_key_file_name(key_id))?;
         Ok(key.filter(|key| key.get_key_id() == key_id))
     }
@@ -103,17 +84,14 @@ impl RobotDirectory {
     pub(crate) fn remove_signing_key(&self, key_id: KeyId) -> Result<(), ClientError> {
         let path = self.path.join(get_signing_key_file_name(key_id));
         match self.file_system.remove_file(&path) {
-            Err(error) if error.kind() != io::ErrorKind::NotFound => {
-                Err(ClientError::from_io(&path)(error))
-            }
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(ClientError::from_io(&path)(error)),
             _ => Ok(()),
         }
     }
 
     /// Returns the replicas that a node last named. A damaged file is a cache miss.
     pub(crate) fn read_replicas(&self) -> Vec<NodeContact> {
-        let placement: Option<PlacementFile> =
-            self.read_toml(PLACEMENT_FILE_NAME).unwrap_or_default();
+        let placement: Option<PlacementFile> = self.read_toml(PLACEMENT_FILE_NAME).unwrap_or_default();
         placement.map_or_else(Vec::new, |placement| placement.replicas)
     }
 
@@ -124,25 +102,14 @@ impl RobotDirectory {
     /// Locks the directory, because two writers would fork the chain, and returns its spool.
     pub(crate) fn lock_spool(&self) -> Result<Arc<SpoolDirectory>, ClientError> {
         let path = self.path.join(LOCK_FILE_NAME);
-        let lock = self
-            .file_system
-            .open(&path, OpenMode::Write)
-            .map_err(ClientError::from_io(&path))?;
+        let lock = self.file_system.open(&path, OpenMode::Write).map_err(ClientError::from_io(&path))?;
         if !lock.try_lock().map_err(ClientError::from_io(&path))? {
             return Err(ClientError::Locked(self.path.clone()));
         }
-        Ok(Arc::new(SpoolDirectory::new(
-            self.file_system.clone(),
-            &self.path,
-            Some(lock),
-        )))
+        Ok(Arc::new(SpoolDirectory::new(self.file_system.clone(), &self.path, Some(lock))))
     }
 
-    pub(crate) fn create_invalid_file_error(
-        &self,
-        name: &str,
-        reason: impl ToString,
-    ) -> ClientError {
+    pub(crate) fn create_invalid_file_error(&self, name: &str, reason: impl ToString) -> ClientError {
         ClientError::from_invalid_file(&self.path.join(name), reason)
     }
 
@@ -156,21 +123,17 @@ impl RobotDirectory {
 
     pub(crate) fn write_file(&self, name: &str, contents: &[u8]) -> Result<(), ClientError> {
         let path = self.path.join(name);
-        self.file_system
-            .replace_file(&path, contents)
-            .map_err(ClientError::from_io(&path))
+        self.file_system.replace_file(&path, contents).map_err(ClientError::from_io(&path))
     }
 
     fn read_toml<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, ClientError> {
-        let parse = |bytes: Vec<u8>| {
-            toml::from_slice(&bytes).map_err(|error| self.create_invalid_file_error(name, error))
-        };
+        let parse =
+            |bytes: Vec<u8>| toml::from_slice(&bytes).map_err(|error| self.create_invalid_file_error(name, error));
         self.read_file(name)?.map(parse).transpose()
     }
 
     fn write_toml(&self, name: &str, value: &impl Serialize) -> Result<(), ClientError> {
-        let text =
-            toml::to_string(value).map_err(|error| self.create_invalid_file_error(name, error))?;
+        let text = toml::to_string(value).map_err(|error| self.create_invalid_file_error(name, error))?;
         self.write_file(name, text.as_bytes())
     }
 
@@ -185,9 +148,6 @@ impl RobotDirectory {
     }
 
     fn write_key(&self, name: &str, key: &SigningKey) -> Result<(), ClientError> {
-        self.write_file(
-            name,
-            format!("{}\n", hex::encode(key.get_seed())).as_bytes(),
-        )
+        self.write_file(name, format!("{}\n", hex::encode(key.get_seed())).as_bytes())
     }
 }

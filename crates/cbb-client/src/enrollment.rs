@@ -29,22 +29,12 @@ pub struct Enrollment {
 
 impl Enrollment {
     /// Creates the key and the genesis entry in `path`. Run again, it returns the same ones.
-    pub fn prepare(
-        platform: &Platform,
-        path: &Path,
-        fleet: FleetId,
-        name: &str,
-    ) -> Result<Self, ClientError> {
+    pub fn prepare(platform: &Platform, path: &Path, fleet: FleetId, name: &str) -> Result<Self, ClientError> {
         FormatError::check_limit("robot name length in bytes", name.len(), MAX_NAME_BYTES)
             .map_err(RecordError::from)?;
         let directory = RobotDirectory::new(platform, path);
         let key = directory.create_identity_key(platform)?;
-        let genesis = Genesis {
-            fleet,
-            robot: name.into(),
-            public_key: key.get_public_key(),
-            predecessor: None,
-        };
+        let genesis = Genesis { fleet, robot: name.into(), public_key: key.get_public_key(), predecessor: None };
         let stored_segment = directory.read_file(GENESIS_FILE_NAME)?;
         if let Some(bytes) = stored_segment {
             let (stored_genesis, segment) = decode_genesis(bytes.into())
@@ -82,42 +72,23 @@ impl Enrollment {
 
     /// Creates the spool and `robot.toml`, after the cluster has registered the robot. In a
     /// directory that is already enrolled, it only replaces `nodes`.
-    pub fn complete(
-        &self,
-        nodes: Vec<NodeContact>,
-        options: RobotOptions,
-    ) -> Result<(), ClientError> {
+    pub fn complete(&self, nodes: Vec<NodeContact>, options: RobotOptions) -> Result<(), ClientError> {
         match self.directory.read_config() {
             Err(ClientError::NotEnrolled(_)) => {}
             config => {
-                return self
-                    .directory
-                    .write_config(&RobotConfig { nodes, ..config? });
+                return self.directory.write_config(&RobotConfig { nodes, ..config? });
             }
         }
         let spool = self.directory.lock_spool()?;
         let mut contents = SpoolContents::read(&spool)?;
         contents.repair(&spool)?;
-        if contents
-            .head
-            .is_none_or(|(_, head)| head.chain != self.chain)
-        {
-            let segment = EncodedSegment {
-                descriptor: self.descriptor,
-                bytes: self.genesis_segment.clone(),
-            };
+        if contents.head.is_none_or(|(_, head)| head.chain != self.chain) {
+            let segment = EncodedSegment { descriptor: self.descriptor, bytes: self.genesis_segment.clone() };
             SpoolWriter::new(spool, contents.next_file_number, options.spool_limit_bytes)
                 .append_segments(&[segment], None)?;
         }
-        let Genesis {
-            fleet, robot: name, ..
-        } = self.genesis.clone();
-        self.directory.write_config(&RobotConfig {
-            fleet,
-            name,
-            options,
-            nodes,
-        })
+        let Genesis { fleet, robot: name, .. } = self.genesis.clone();
+        self.directory.write_config(&RobotConfig { fleet, name, options, nodes })
     }
 }
 
@@ -126,10 +97,7 @@ fn decode_genesis(bytes: Bytes) -> Result<(Genesis, EncodedSegment), FormatError
     let mut decoded = DecodedSegment::default();
     decoded.decode(&segment)?;
     let Some((0, SystemEvent::Genesis(genesis))) = decoded.get_system_events().first() else {
-        return Err(FormatError::malformed(
-            "genesis segment",
-            "it has no genesis entry",
-        ));
+        return Err(FormatError::malformed("genesis segment", "it has no genesis entry"));
     };
     let header = decoded.get_header(0);
     let descriptor = SegmentDescriptor {
@@ -137,12 +105,8 @@ fn decode_genesis(bytes: Bytes) -> Result<(Genesis, EncodedSegment), FormatError
         range: decoded.get_range(),
         boot: header.boot,
         first_monotonic_time: header.monotonic_time,
-        last_monotonic_time: decoded
-            .get_header(decoded.get_entry_count() - 1)
-            .monotonic_time,
-        clock_offset: header
-            .wall_time
-            .wrapping_sub_unsigned(header.monotonic_time),
+        last_monotonic_time: decoded.get_header(decoded.get_entry_count() - 1).monotonic_time,
+        clock_offset: header.wall_time.wrapping_sub_unsigned(header.monotonic_time),
         uncompressed_bytes: segment.get_uncompressed_length() as u32,
     };
     Ok((genesis.clone(), EncodedSegment { descriptor, bytes }))

@@ -8,9 +8,7 @@ use cbb_format::FormatError;
 /// A failure to use a robot directory.
 #[derive(Debug, thiserror::Error)]
 pub enum ClientError {
-    #[error(
-        "{0:?} is not an enrolled robot directory: robot.toml is missing; run `cbb robot enroll`"
-    )]
+    #[error("{0:?} is not an enrolled robot directory: robot.toml is missing; run `cbb robot enroll`")]
     NotEnrolled(PathBuf),
     #[error("{path:?} is invalid: {reason}")]
     InvalidFile { path: PathBuf, reason: String },
@@ -26,17 +24,11 @@ pub enum ClientError {
 
 impl ClientError {
     pub(crate) fn from_io(path: &Path) -> impl FnOnce(io::Error) -> Self {
-        move |cause| Self::Io {
-            path: path.into(),
-            cause,
-        }
+        move |cause| Self::Io { path: path.into(), cause }
     }
 
     pub(crate) fn from_invalid_file(path: &Path, reason: impl ToString) -> Self {
-        Self::InvalidFile {
-            path: path.into(),
-            reason: reason.to_string(),
-        }
+        Self::InvalidFile { path: path.into(), reason: reason.to_string() }
     }
 
     pub(crate) fn has_io_kind(&self, kind: io::ErrorKind) -> bool {

@@ -1,9 +1,6 @@
 //! The input and output of a record call.
 
-use cbb_format::{
-    ChannelSchema, Citation, Entry, EntryFlags, Header, Name, Payload, Pose, SaltSeed, Token,
-    system,
-};
+use cbb_format::{ChannelSchema, Citation, Entry, EntryFlags, Header, Name, Payload, Pose, SaltSeed, Token, system};
 
 use crate::RecordError;
 
@@ -41,13 +38,9 @@ impl<'a> Event<'a> {
     pub fn validate(&self) -> Result<(), RecordError> {
         let is_schema = || self.retained && self.event_type.starts_with(ChannelSchema::TYPE_PREFIX);
         if system::is_system_type(self.event_type) && !is_schema() {
-            return Err(RecordError::ReservedType(
-                self.event_type.chars().take(64).collect(),
-            ));
+            return Err(RecordError::ReservedType(self.event_type.chars().take(64).collect()));
         }
-        Ok(self
-            .to_entry(Header::default(), "", SaltSeed([0; 16]))
-            .validate()?)
+        Ok(self.to_entry(Header::default(), "", SaltSeed([0; 16])).validate()?)
     }
 
     /// Returns an upper estimate of the bytes that the event adds to the spool.
@@ -57,32 +50,16 @@ impl<'a> Event<'a> {
     }
 
     /// Completes `header` with the event's flags and pose.
-    pub(crate) fn to_entry(
-        self,
-        header: Header,
-        current_zone: &'a str,
-        seed: SaltSeed,
-    ) -> Entry<'a> {
-        let flags = EntryFlags {
-            urgent: self.urgent,
-            retained: self.retained,
-            observed: self.observed,
-        };
+    pub(crate) fn to_entry(self, header: Header, current_zone: &'a str, seed: SaltSeed) -> Entry<'a> {
+        let flags = EntryFlags { urgent: self.urgent, retained: self.retained, observed: self.observed };
         Entry {
-            header: Header {
-                flags,
-                pose: self.pose,
-                ..header
-            },
+            header: Header { flags, pose: self.pose, ..header },
             event_type: self.event_type,
             zone: self.zone.unwrap_or(current_zone),
             source: self.source.unwrap_or_default(),
             subjects: self.subjects,
             citations: self.citations,
-            payload: Payload::Seeded {
-                seed,
-                bytes: self.payload,
-            },
+            payload: Payload::Seeded { seed, bytes: self.payload },
         }
     }
 }

@@ -10,9 +10,7 @@ use cbb_platform::Platform;
 
 use crate::chain_writer::ChainWriter;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
-use crate::{
-    ClientError, Event, Observer, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions,
-};
+use crate::{ClientError, Event, Observer, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions};
 
 /// An open robot directory without tasks, timers or sockets.
 ///
@@ -47,10 +45,7 @@ impl OfflineRobot {
         let directory = RobotDirectory::new(&platform, path);
         let mut config = directory.read_config()?;
         override_options(&mut config.options);
-        config
-            .options
-            .validate()
-            .map_err(|reason| ClientError::from_invalid_file(path, reason))?;
+        config.options.validate().map_err(|reason| ClientError::from_invalid_file(path, reason))?;
         let identity_key = directory.read_identity_key()?;
         let spool = directory.lock_spool()?;
         let mut contents = SpoolContents::read(&spool)?;
@@ -104,17 +99,14 @@ impl OfflineRobot {
     /// Records `event`, and writes a segment if that fills one.
     pub fn record(&mut self, event: &Event<'_>) -> Result<Receipt, ClientError> {
         event.validate()?;
-        let receipt = self
-            .chain
-            .record_event(event, self.index.get_file_bytes())?;
+        let receipt = self.chain.record_event(event, self.index.get_file_bytes())?;
         self.write_closed_segments()?;
         Ok(receipt)
     }
 
     /// Records the heartbeat that a started robot records when it is idle.
     pub fn record_heartbeat(&mut self) -> Result<(), ClientError> {
-        self.chain
-            .record_system_event(&SystemEvent::Heartbeat, self.index.get_file_bytes())?;
+        self.chain.record_system_event(&SystemEvent::Heartbeat, self.index.get_file_bytes())?;
         self.write_closed_segments()
     }
 
@@ -135,14 +127,8 @@ impl OfflineRobot {
             return Ok(());
         }
         let closed_segments = self.chain.take_closed_segments();
-        self.unwritten_segments.extend(
-            closed_segments
-                .into_iter()
-                .map(|segment| segment.encode().0),
-        );
-        let (file, length, frames) = self
-            .spool_writer
-            .append_segments(&self.unwritten_segments, None)?;
+        self.unwritten_segments.extend(closed_segments.into_iter().map(|segment| segment.encode().0));
+        let (file, length, frames) = self.spool_writer.append_segments(&self.unwritten_segments, None)?;
         self.index.add_frames(file, length, &frames);
         for segment in self.unwritten_segments.drain(..) {
             self.chain.mark_durable(&segment.descriptor);
@@ -167,10 +153,7 @@ impl OfflineRobot {
 
     /// Makes the started robot record without connecting, until it is resumed.
     pub fn with_upload_paused(self, is_upload_paused: bool) -> Self {
-        Self {
-            is_upload_paused,
-            ..self
-        }
+        Self { is_upload_paused, ..self }
     }
 
     /// Continues this boot with background tasks on the current tokio runtime. `Arc::new(())`

@@ -68,10 +68,7 @@ impl Robot {
                 hedge_count: 0,
                 upload_error: None,
             }),
-            pacer: Arc::new(Mutex::new(Pacer::new(
-                robot.config.options.upload_limit_bytes_per_second,
-                Instant::now(),
-            ))),
+            pacer: Arc::new(Mutex::new(Pacer::new(robot.config.options.upload_limit_bytes_per_second, Instant::now()))),
             sent_bytes: 0.into(),
             wake_writer: Notify::new(),
             wake_live_lane: Notify::new(),
@@ -83,27 +80,12 @@ impl Robot {
             observer,
         });
         let (running, ended) = tokio::sync::mpsc::channel(1);
-        let tasks = Tasks {
-            writer: TaskGroup::default(),
-            lanes: TaskGroup::default(),
-            ended: ended.into(),
-        };
-        let writer = run_writer(
-            shared.clone(),
-            robot.spool.clone(),
-            robot.spool_writer,
-            robot.unwritten_segments,
-        );
+        let tasks = Tasks { writer: TaskGroup::default(), lanes: TaskGroup::default(), ended: ended.into() };
+        let writer = run_writer(shared.clone(), robot.spool.clone(), robot.spool_writer, robot.unwritten_segments);
         tasks.writer.spawn(hold_until_end(running.clone(), writer));
         tasks.lanes.spawn(run_live_lane(shared.clone()));
-        tasks.lanes.spawn(hold_until_end(
-            running,
-            run_backlog_lane(shared.clone(), robot.spool),
-        ));
-        Self {
-            shared,
-            tasks: Arc::new(tasks),
-        }
+        tasks.lanes.spawn(hold_until_end(running, run_backlog_lane(shared.clone(), robot.spool)));
+        Self { shared, tasks: Arc::new(tasks) }
     }
 
     /// Records `event` in memory, and returns its token. It never waits for disk or network.
@@ -114,8 +96,7 @@ impl Robot {
         let mut recording = self.shared.recording.lock();
         let spool_bytes = recording.spool_bytes;
         let receipt = recording.chain.record_event(event, spool_bytes)?;
-        let should_wake_writer =
-            std::mem::take(&mut recording.is_writer_idle) || recording.chain.is_seal_due();
+        let should_wake_writer = std::mem::take(&mut recording.is_writer_idle) || recording.chain.is_seal_due();
         drop(recording);
         if should_wake_writer {
             self.shared.wake_writer.notify_one();
@@ -127,11 +108,7 @@ impl Robot {
     /// the robot library. That span is then incomplete.
     pub fn report_dropped_events(&self, event_count: u64, age: Duration) {
         let age_ns = age.as_nanos().try_into().unwrap_or(u64::MAX);
-        self.shared
-            .recording
-            .lock()
-            .chain
-            .count_refusals(event_count, age_ns);
+        self.shared.recording.lock().chain.count_refusals(event_count, age_ns);
     }
 
     /// Returns `token` with the robot's signature, which proves a fork if the entry is later changed.
@@ -148,26 +125,16 @@ impl Robot {
     /// Waits until the cluster has acknowledged every entry recorded so far.
     pub async fn wait_until_saved(&self) {
         self.shared.request_seal();
-        self.shared
-            .wait_until(|| (self.count_unsaved_entries() == 0).then_some(()))
-            .await;
+        self.shared.wait_until(|| (self.count_unsaved_entries() == 0).then_some(())).await;
     }
 
     /// Replaces the chain's signing key. The identity key, which authenticates connections, stays.
     pub async fn rotate_key(&self) -> Result<(), ClientError> {
-        let Shared {
-            platform,
-            directory,
-            ..
-        } = &*self.shared;
+        let Shared { platform, directory, .. } = &*self.shared;
         let key = SigningKey::from_seed(platform.generate_random());
         // The key must be durable before the entry that announces it.
         let (job_directory, job_key) = (directory.clone(), key.clone());
-        platform
-            .run_blocking(WorkClass::Disk, move || {
-                job_directory.write_signing_key(&job_key)
-            })
-            .await?;
+        platform.run_blocking(WorkClass::Disk, move || job_directory.write_signing_key(&job_key)).await?;
         let old_key_id = {
             let recording = &mut *self.shared.recording.lock();
             let old_key_id = recording.chain.get_key().get_key_id();
@@ -176,11 +143,7 @@ impl Robot {
         };
         self.flush().await?;
         let directory = directory.clone();
-        platform
-            .run_blocking(WorkClass::Disk, move || {
-                directory.remove_signing_key(old_key_id)
-            })
-            .await
+        platform.run_blocking(WorkClass::Disk, move || directory.remove_signing_key(old_key_id)).await
     }
 
     /// Closes the connections and opens none until resumed, or resumes at once.
@@ -198,10 +161,7 @@ impl Robot {
 
     /// Caps the upload rate of both lanes together. The live lane has precedence.
     pub fn set_upload_limit(&self, bytes_per_second: Option<NonZeroU64>) {
-        self.shared
-            .pacer
-            .lock()
-            .set_limit(bytes_per_second, Instant::now());
+        self.shared.pacer.lock().set_limit(bytes_per_second, Instant::now());
         self.shared.wake_live_lane.notify_one();
     }
 
@@ -216,8 +176,7 @@ impl Robot {
     /// Whether events arrive faster than they are written.
     pub fn is_write_buffer_congested(&self) -> bool {
         let recording = self.shared.recording.lock();
-        let threshold_bytes =
-            CONGESTED_WRITE_BUFFER_BYTES.min(recording.chain.get_free_bytes(recording.spool_bytes));
+        let threshold_bytes = CONGESTED_WRITE_BUFFER_BYTES.min(recording.chain.get_free_bytes(recording.spool_bytes));
         recording.chain.get_unwritten_bytes() > threshold_bytes
     }
 
@@ -235,8 +194,7 @@ impl Robot {
     /// The writer indexes a segment before it counts as durable, so reading in this order misses none.
     fn count_unsaved_entries(&self) -> u64 {
         let recording = self.shared.recording.lock();
-        let unwritten_count =
-            recording.chain.get_head().sequence + 1 - recording.chain.get_durable_count();
+        let unwritten_count = recording.chain.get_head().sequence + 1 - recording.chain.get_durable_count();
         drop(recording);
         unwritten_count + self.shared.uplink.lock().index.get_unsaved_entry_count()
     }
@@ -247,10 +205,7 @@ impl Robot {
         let unsaved_entry_count = self.count_unsaved_entries();
         let upload_limit_bytes_per_second = shared.pacer.lock().get_limit().map(NonZeroU64::get);
         let recording = shared.recording.lock();
-        let (head, spool_error) = (
-            recording.chain.get_head().clone(),
-            recording.spool_error.clone(),
-        );
+        let (head, spool_error) = (recording.chain.get_head().clone(), recording.spool_error.clone());
         let refused_event_count = recording.chain.get_refused_event_count();
         drop(recording);
         let uplink = shared.uplink.lock();
@@ -284,12 +239,7 @@ impl Robot {
     pub async fn shutdown(&self, drain_timeout: Duration) -> Result<bool, ClientError> {
         let shared = &self.shared;
         let is_paused = shared.uplink.lock().is_paused;
-        let deadline = Instant::now()
-            + if is_paused {
-                Duration::ZERO
-            } else {
-                drain_timeout.min(MAX_DRAIN_TIMEOUT)
-            };
+        let deadline = Instant::now() + if is_paused { Duration::ZERO } else { drain_timeout.min(MAX_DRAIN_TIMEOUT) };
         if !is_paused {
             let _ = timeout_at(deadline, self.wait_for_anchor()).await;
         }
@@ -304,9 +254,9 @@ impl Robot {
         let recording = shared.recording.lock();
         if recording.chain.get_unwritten_bytes() > 0 {
             let cause = recording.spool_error.clone();
-            return Err(ClientError::SpoolWrite(cause.unwrap_or_else(|| {
-                format!("no write completed within timeout={SHUTDOWN_WRITE_TIMEOUT:?}")
-            })));
+            return Err(ClientError::SpoolWrite(
+                cause.unwrap_or_else(|| format!("no write completed within timeout={SHUTDOWN_WRITE_TIMEOUT:?}")),
+            ));
         }
         drop(recording);
         Ok(self.count_unsaved_entries() == 0)

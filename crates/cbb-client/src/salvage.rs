@@ -30,21 +30,13 @@ impl SalvagedSpool {
         let directory = SpoolDirectory::new(platform.file_system.clone(), path, None);
         let contents = SpoolContents::read(&directory)?;
         if contents.head.is_none() {
-            return Err(ClientError::from_invalid_file(
-                path,
-                "it has no spool with a readable segment",
-            ));
+            return Err(ClientError::from_invalid_file(path, "it has no spool with a readable segment"));
         }
-        Ok(Self {
-            directory,
-            contents,
-        })
+        Ok(Self { directory, contents })
     }
 
     /// Reads the sealed segments in the order of recording, also those that were acknowledged.
-    pub fn iter_sealed_segments(
-        &self,
-    ) -> impl Iterator<Item = Result<SalvagedSegment, ClientError>> {
+    pub fn iter_sealed_segments(&self) -> impl Iterator<Item = Result<SalvagedSegment, ClientError>> {
         self.contents.files.iter().flat_map(move |(name, file)| {
             file.frames.iter().map(move |frame| {
                 let bytes = self.directory.read_segment(*name, frame)?;

@@ -26,10 +26,7 @@ fn advance_lower_bound(bound: u64, since: u64, monotonic_time: u64) -> u64 {
 impl TimeBounds {
     /// Starts a boot at `monotonic_time`, after an entry with `previous_hlc`.
     pub fn new(previous_hlc: u64, monotonic_time: u64) -> Self {
-        Self {
-            inherited: (previous_hlc, monotonic_time),
-            anchor: None,
-        }
+        Self { inherited: (previous_hlc, monotonic_time), anchor: None }
     }
 
     pub fn set_anchor(&mut self, anchor: Anchor) {
@@ -39,19 +36,13 @@ impl TimeBounds {
     /// Returns the true time at `monotonic_time`, which is not before the latest anchor's reply.
     pub fn estimate_time(&self, monotonic_time: u64) -> Option<TimeInterval> {
         let anchor = self.anchor.as_ref()?;
-        let earliest = advance_lower_bound(
-            anchor.node_time.earliest.max(0) as u64,
-            anchor.reply_monotonic_time,
-            monotonic_time,
-        );
+        let earliest =
+            advance_lower_bound(anchor.node_time.earliest.max(0) as u64, anchor.reply_monotonic_time, monotonic_time);
         let longest_elapsed = monotonic_time.saturating_sub(anchor.request_monotonic_time);
         let latest = (anchor.node_time.latest)
             .saturating_add_unsigned(longest_elapsed)
             .saturating_add_unsigned(longest_elapsed.div_ceil(DRIFT_DIVISOR - 1));
-        Some(TimeInterval {
-            earliest: 0i64.saturating_add_unsigned(earliest),
-            latest,
-        })
+        Some(TimeInterval { earliest: 0i64.saturating_add_unsigned(earliest), latest })
     }
 
     /// Returns the `hlc` of an entry at `monotonic_time` that has `citations`.
@@ -60,20 +51,12 @@ impl TimeBounds {
     /// Without an anchor there is no upper bound, and only a token below [`CERTAIN_PAST_NS`] is
     /// merged. Every input is at most `i64::MAX`, which leaves more increments than a chain has
     /// sequence numbers.
-    pub fn compute_hlc(
-        &self,
-        previous_hlc: u64,
-        monotonic_time: u64,
-        citations: &[Citation],
-    ) -> u64 {
+    pub fn compute_hlc(&self, previous_hlc: u64, monotonic_time: u64, citations: &[Citation]) -> u64 {
         let (lower_bound, merge_limit) = match self.estimate_time(monotonic_time) {
             Some(estimate) => (estimate.earliest as u64, estimate.latest.max(0) as u64),
             None => {
                 let (bound, since) = self.inherited;
-                (
-                    advance_lower_bound(bound, since, monotonic_time).min(i64::MAX as u64),
-                    CERTAIN_PAST_NS,
-                )
+                (advance_lower_bound(bound, since, monotonic_time).min(i64::MAX as u64), CERTAIN_PAST_NS)
             }
         };
         (citations.iter().map(|citation| citation.token.hlc))

@@ -52,12 +52,9 @@ impl Schedule {
             self.seal_at = now + heartbeat_interval;
         } else if is_period_over && !chain.has_unsealed_entry() {
             (self.is_idle, recording.is_writer_idle) = (true, true);
-            (self.seal_at, self.tail_at) =
-                (now + heartbeat_interval.saturating_sub(seal_interval), None);
+            (self.seal_at, self.tail_at) = (now + heartbeat_interval.saturating_sub(seal_interval), None);
         } else if is_period_over {
-            self.seal_at = Some(self.seal_at + seal_interval)
-                .filter(|&at| at > now)
-                .unwrap_or(now + seal_interval);
+            self.seal_at = Some(self.seal_at + seal_interval).filter(|&at| at > now).unwrap_or(now + seal_interval);
             self.tail_at = options.get_tail_interval().map(|interval| now + interval);
         }
         if is_period_over || chain.is_seal_due() || recording.should_stop_writer {
@@ -75,8 +72,7 @@ impl Schedule {
     }
 
     fn get_deadline(&self) -> Instant {
-        self.tail_at
-            .map_or(self.seal_at, |tail_at| tail_at.min(self.seal_at))
+        self.tail_at.map_or(self.seal_at, |tail_at| tail_at.min(self.seal_at))
     }
 }
 
@@ -95,25 +91,13 @@ pub(crate) async fn run_writer(
     writer: SpoolWriter,
     unwritten: Vec<EncodedSegment>,
 ) {
-    let mut disk = Box::new(DiskState {
-        spool,
-        writer,
-        unwritten,
-        is_fork_marked: false,
-    });
-    let mut schedule = Schedule {
-        is_idle: false,
-        seal_at: Instant::now(),
-        tail_at: None,
-        tail_sequence: 0,
-    };
+    let mut disk = Box::new(DiskState { spool, writer, unwritten, is_fork_marked: false });
+    let mut schedule = Schedule { is_idle: false, seal_at: Instant::now(), tail_at: None, tail_sequence: 0 };
     let mut timer = std::pin::pin!(sleep_until(schedule.seal_at));
     loop {
         let should_stop = shared.recording.lock().should_stop_writer;
         let work = match schedule.take_work(&shared, Instant::now()) {
-            Work::Tail(_) | Work::None if !disk.unwritten.is_empty() => {
-                Work::Segments(Vec::new(), false)
-            }
+            Work::Tail(_) | Work::None if !disk.unwritten.is_empty() => Work::Segments(Vec::new(), false),
             work => work,
         };
         let job_shared = shared.clone();
@@ -121,14 +105,7 @@ pub(crate) async fn run_writer(
             Work::Segments(segments, is_expedited) => {
                 let now = Instant::now();
                 let job = move || {
-                    write_segments(
-                        &job_shared,
-                        &mut disk,
-                        segments,
-                        is_expedited,
-                        should_stop,
-                        now,
-                    );
+                    write_segments(&job_shared, &mut disk, segments, is_expedited, should_stop, now);
                     disk
                 };
                 disk = shared.platform.run_blocking(WorkClass::Disk, job).await;
@@ -136,9 +113,7 @@ pub(crate) async fn run_writer(
             Work::Tail(tail) => {
                 let job = move || {
                     // The next seal writes the same entries, and reports a failing disk.
-                    let _ = disk
-                        .writer
-                        .write_tail(&tail, job_shared.config.options.sync_tail);
+                    let _ = disk.writer.write_tail(&tail, job_shared.config.options.sync_tail);
                     disk
                 };
                 disk = shared.platform.run_blocking(WorkClass::Disk, job).await;
@@ -176,9 +151,7 @@ fn write_segments(
         disk.unwritten.push(encoded);
         spare_builder = Some(builder);
     }
-    if !disk.unwritten.is_empty()
-        && std::mem::take(&mut shared.recording.lock().should_close_journal)
-    {
+    if !disk.unwritten.is_empty() && std::mem::take(&mut shared.recording.lock().should_close_journal) {
         disk.writer.close_journal();
     }
     let uplink = shared.uplink.lock();
@@ -186,55 +159,37 @@ fn write_segments(
     let removable_files = uplink.index.list_removable_files();
     // Acknowledgements are made durable before their files go, so that the next boot can tell a
     // saved range from a lost one.
-    let saved_ranges = (is_last_write || !removable_files.is_empty())
-        .then(|| uplink.index.get_saved_ranges().clone());
+    let saved_ranges = (is_last_write || !removable_files.is_empty()).then(|| uplink.index.get_saved_ranges().clone());
     drop(uplink);
     if is_forked && !disk.is_fork_marked {
         disk.is_fork_marked = disk.spool.mark_forked(shared.chain).is_ok();
     }
     let has_frames = !disk.unwritten.is_empty() || saved_ranges.is_some();
-    let result = has_frames
-        .then(|| {
-            disk.writer
-                .append_segments(&disk.unwritten, saved_ranges.as_ref())
-        })
-        .transpose();
+    let result = has_frames.then(|| disk.writer.append_segments(&disk.unwritten, saved_ranges.as_ref())).transpose();
 
     let mut uplink = shared.uplink.lock();
     if let Ok(Some((file, length, frames))) = &result {
         uplink.index.add_frames(*file, *length, frames);
         for (frame, segment) in frames.iter().zip(&disk.unwritten) {
-            uplink
-                .index
-                .queue_live(*file, frame, segment.bytes.clone(), is_expedited, now);
+            uplink.index.queue_live(*file, frame, segment.bytes.clone(), is_expedited, now);
         }
     }
     uplink.index.expire_live_segments(now);
     // The files go even after a failed write, because on a full disk nothing else makes space.
-    removable_files
-        .iter()
-        .for_each(|file| uplink.index.remove_file(*file));
-    let (spool_bytes, has_backlog) = (
-        uplink.index.get_file_bytes(),
-        uplink.index.get_backlog_bytes() > 0,
-    );
+    removable_files.iter().for_each(|file| uplink.index.remove_file(*file));
+    let (spool_bytes, has_backlog) = (uplink.index.get_file_bytes(), uplink.index.get_backlog_bytes() > 0);
     let is_connected = uplink.live_node.is_some();
     drop(uplink);
 
     let mut recording = shared.recording.lock();
     recording.spool_bytes = spool_bytes;
     if result.is_ok() {
-        disk.unwritten
-            .iter()
-            .for_each(|segment| recording.chain.mark_durable(&segment.descriptor));
+        disk.unwritten.iter().for_each(|segment| recording.chain.mark_durable(&segment.descriptor));
     }
     if let Some(builder) = spare_builder {
         recording.chain.reuse_builder(builder);
     }
-    let previous_error = std::mem::replace(
-        &mut recording.spool_error,
-        result.as_ref().err().map(ToString::to_string),
-    );
+    let previous_error = std::mem::replace(&mut recording.spool_error, result.as_ref().err().map(ToString::to_string));
     drop(recording);
     match result {
         Ok(_) => disk.unwritten.clear(),

@@ -14,9 +14,7 @@ use tokio::time::{Instant, sleep};
 use crate::error::{ClusterError, attach_path};
 use crate::process::{NodeProcess, POLL_INTERVAL};
 use crate::setup;
-use crate::status::{
-    LocalClusterStatus, LocalNodeStatus, count_missing_segments, fetch_node_status,
-};
+use crate::status::{LocalClusterStatus, LocalNodeStatus, count_missing_segments, fetch_node_status};
 
 const MINIMUM_NODE_COUNT: usize = 3;
 const MAXIMUM_NODE_COUNT: usize = 256;
@@ -73,33 +71,19 @@ impl LocalCluster {
     /// Creates the cluster if its directory has none, starts the nodes that are
     /// not running, adds nodes up to `node_count`, and waits until all are ready.
     pub async fn start(mut options: ClusterOptions) -> Result<Self, ClusterError> {
-        let check_count =
-            |requested, minimum| match (minimum..=MAXIMUM_NODE_COUNT).contains(&requested) {
-                true => Ok(requested),
-                false => Err(ClusterError::NodeCount {
-                    requested,
-                    minimum,
-                    maximum: MAXIMUM_NODE_COUNT,
-                }),
-            };
-        let initial_count = check_count(
-            options.node_count.unwrap_or(MINIMUM_NODE_COUNT),
-            MINIMUM_NODE_COUNT,
-        )?;
+        let check_count = |requested, minimum| match (minimum..=MAXIMUM_NODE_COUNT).contains(&requested) {
+            true => Ok(requested),
+            false => Err(ClusterError::NodeCount { requested, minimum, maximum: MAXIMUM_NODE_COUNT }),
+        };
+        let initial_count = check_count(options.node_count.unwrap_or(MINIMUM_NODE_COUNT), MINIMUM_NODE_COUNT)?;
         std::fs::create_dir_all(&options.directory).map_err(attach_path(&options.directory))?;
-        options.directory = options
-            .directory
-            .canonicalize()
-            .map_err(attach_path(&options.directory))?;
+        options.directory = options.directory.canonicalize().map_err(attach_path(&options.directory))?;
         if !options.directory.join(CLIENT_CONFIG_FILE_NAME).exists() {
             setup::create_cluster(&options, initial_count).await?;
         }
         let mut cluster = Self::open(options)?;
         let existing_count = cluster.nodes.len();
-        let node_count = check_count(
-            cluster.options.node_count.unwrap_or(existing_count),
-            existing_count,
-        )?;
+        let node_count = check_count(cluster.options.node_count.unwrap_or(existing_count), existing_count)?;
         try_join_all((0..existing_count).map(|index| cluster.start_node(index))).await?;
         cluster.wait_until_ready().await?;
         while cluster.nodes.len() < node_count {
@@ -115,26 +99,17 @@ impl LocalCluster {
         if !config_path.exists() {
             return Err(ClusterError::NotFound(options.directory));
         }
-        options.directory = options
-            .directory
-            .canonicalize()
-            .map_err(attach_path(&options.directory))?;
+        options.directory = options.directory.canonicalize().map_err(attach_path(&options.directory))?;
         let client = Client::new(&ClientConfig::load(&config_path)?)?;
-        let nodes =
-            (0..client.endpoint_count()).map(|index| NodeProcess::open(&options.directory, index));
-        Ok(Self {
-            nodes: nodes.collect::<Result<_, _>>()?,
-            options,
-            client,
-        })
+        let nodes = (0..client.endpoint_count()).map(|index| NodeProcess::open(&options.directory, index));
+        Ok(Self { nodes: nodes.collect::<Result<_, _>>()?, options, client })
     }
 
     /// Joins a new node and starts its process. Returns its index, without waiting until it is ready.
     pub async fn add_node(&mut self) -> Result<usize, ClusterError> {
         let index = self.nodes.len();
         setup::add_node(&self.options, index).await?;
-        self.nodes
-            .push(NodeProcess::open(&self.options.directory, index)?);
+        self.nodes.push(NodeProcess::open(&self.options.directory, index)?);
         self.client = Client::new(&ClientConfig::load(&self.get_client_config_path())?)?;
         self.start_node(index).await?;
         Ok(index)
@@ -192,16 +167,12 @@ impl LocalCluster {
 
     /// Returns a node's process id, if it runs.
     pub fn get_pid(&self, index: usize) -> Result<Option<u32>, ClusterError> {
-        Ok(self.nodes[index]
-            .find_pid()?
-            .map(|pid| pid.as_raw_nonzero().get().unsigned_abs()))
+        Ok(self.nodes[index].find_pid()?.map(|pid| pid.as_raw_nonzero().get().unsigned_abs()))
     }
 
     /// Starts a node's process unless it runs, without waiting until it is ready.
     pub async fn start_node(&self, index: usize) -> Result<(), ClusterError> {
-        self.nodes[index]
-            .start(&self.options.executable, self.options.lifetime)
-            .await
+        self.nodes[index].start(&self.options.executable, self.options.lifetime).await
     }
 
     /// Sends `SIGKILL` and waits until the process is gone.
@@ -230,9 +201,7 @@ impl LocalCluster {
     fn signal_running_node(&self, index: usize, signal: Signal) -> Result<(), ClusterError> {
         let node = &self.nodes[index];
         let was_running = node.send_signal(signal)?;
-        was_running
-            .then_some(())
-            .ok_or_else(|| ClusterError::NotRunning(node.name.clone()))
+        was_running.then_some(()).ok_or_else(|| ClusterError::NotRunning(node.name.clone()))
     }
 
     /// Stops every node gracefully.
@@ -252,9 +221,7 @@ impl LocalCluster {
         let deadline = Instant::now() + READY_TIMEOUT;
         loop {
             let status = self.get_node_status(index).await?;
-            let is_time_confirmed = status
-                .details
-                .is_some_and(|details| details.is_time_confirmed);
+            let is_time_confirmed = status.details.is_some_and(|details| details.is_time_confirmed);
             match (status.state, status.pid) {
                 (NodeState::Up, _) if is_time_confirmed => return Ok(()),
                 (_, None) => return Err(self.nodes[index].build_exit_error()),
@@ -273,15 +240,10 @@ impl LocalCluster {
 
     /// Returns the state of every node.
     pub async fn get_status(&self) -> Result<LocalClusterStatus, ClusterError> {
-        let nodes =
-            try_join_all((0..self.nodes.len()).map(|index| self.get_node_status(index))).await?;
+        let nodes = try_join_all((0..self.nodes.len()).map(|index| self.get_node_status(index))).await?;
         let answering_indexes = (0..nodes.len()).filter(|&index| nodes[index].details.is_some());
-        let counts = answering_indexes
-            .map(|index| count_missing_segments(self.client.with_single_endpoint(index)));
-        Ok(LocalClusterStatus {
-            under_replicated_segments: try_join_all(counts).await?.iter().sum(),
-            nodes,
-        })
+        let counts = answering_indexes.map(|index| count_missing_segments(self.client.with_single_endpoint(index)));
+        Ok(LocalClusterStatus { under_replicated_segments: try_join_all(counts).await?.iter().sum(), nodes })
     }
 }
 

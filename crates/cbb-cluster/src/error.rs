@@ -73,8 +73,5 @@ pub enum ClusterError {
 
 /// Returns a function that attaches `path` to an I/O error.
 pub(crate) fn attach_path<E: Into<std::io::Error>>(path: &Path) -> impl Fn(E) -> ClusterError {
-    move |cause| ClusterError::Io {
-        path: path.to_owned(),
-        cause: cause.into(),
-    }
+    move |cause| ClusterError::Io { path: path.to_owned(), cause: cause.into() }
 }

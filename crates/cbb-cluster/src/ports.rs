@@ -20,8 +20,7 @@ pub fn reserve_addresses(node_directory: &Path) -> Result<[SocketAddr; 3], Clust
     let user_id = rustix::process::getuid().as_raw();
     let reservations = std::env::temp_dir().join(format!("cbb-ports-{user_id}"));
     let mut builder = std::fs::DirBuilder::new();
-    (builder.recursive(true).mode(0o700).create(&reservations))
-        .map_err(attach_path(&reservations))?;
+    (builder.recursive(true).mode(0o700).create(&reservations)).map_err(attach_path(&reservations))?;
     for _ in 0..MAX_ATTEMPTS {
         let first_port = rand::random_range(PORT_RANGE) / BLOCK_SIZE * BLOCK_SIZE;
         let addresses = [0, 1, 2].map(|offset| (Ipv4Addr::LOCALHOST, first_port + offset).into());
@@ -31,11 +30,7 @@ pub fn reserve_addresses(node_directory: &Path) -> Result<[SocketAddr; 3], Clust
             let _ = std::fs::remove_file(&link);
         }
         match symlink(node_directory, &link) {
-            Ok(())
-                if addresses
-                    .iter()
-                    .all(|address| TcpListener::bind(address).is_ok()) =>
-            {
+            Ok(()) if addresses.iter().all(|address| TcpListener::bind(address).is_ok()) => {
                 return Ok(addresses);
             }
             Ok(()) => {}
@@ -55,9 +50,7 @@ mod tests {
     #[test]
     fn never_reserves_a_port_twice() {
         let directory = tempfile::tempdir().unwrap();
-        let addresses: BTreeSet<_> = (0..300)
-            .flat_map(|_| reserve_addresses(directory.path()).unwrap())
-            .collect();
+        let addresses: BTreeSet<_> = (0..300).flat_map(|_| reserve_addresses(directory.path()).unwrap()).collect();
         assert_eq!(addresses.len(), 900);
     }
 }

@@ -65,17 +65,11 @@ impl NodeProcess {
     /// Reaps this handle's process if it has exited, and returns whether it still runs.
     fn poll_child(&self) -> bool {
         let mut child = self.child.lock().unwrap_or_else(PoisonError::into_inner);
-        child
-            .as_mut()
-            .is_some_and(|child| matches!(child.try_wait(), Ok(None)))
+        child.as_mut().is_some_and(|child| matches!(child.try_wait(), Ok(None)))
     }
 
     /// Starts the process unless it runs, and returns once it holds its lock.
-    pub(crate) async fn start(
-        &self,
-        executable: &Path,
-        lifetime: Lifetime,
-    ) -> Result<(), ClusterError> {
+    pub(crate) async fn start(&self, executable: &Path, lifetime: Lifetime) -> Result<(), ClusterError> {
         if self.find_pid()?.is_some() {
             return Ok(());
         }
@@ -112,26 +106,16 @@ impl NodeProcess {
     }
 
     pub(crate) async fn wait_until_stopped(&self) -> Result<(), ClusterError> {
-        self.wait_until("stopped", || {
-            Ok(!self.poll_child() && self.find_pid()?.is_none())
-        })
-        .await
+        self.wait_until("stopped", || Ok(!self.poll_child() && self.find_pid()?.is_none())).await
     }
 
     /// Kills the process and blocks until it is gone, so that its directory can be deleted.
     pub(crate) fn kill_blocking(&self) {
         let deadline = std::time::Instant::now() + TRANSITION_TIMEOUT;
-        while matches!(self.send_signal(Signal::KILL), Ok(true))
-            && std::time::Instant::now() < deadline
-        {
+        while matches!(self.send_signal(Signal::KILL), Ok(true)) && std::time::Instant::now() < deadline {
             std::thread::sleep(POLL_INTERVAL);
         }
-        if let Some(mut child) = self
-            .child
-            .lock()
-            .unwrap_or_else(PoisonError::into_inner)
-            .take()
-        {
+        if let Some(mut child) = self.child.lock().unwrap_or_else(PoisonError::into_inner).take() {
             let _ = child.kill().and_then(|()| child.wait());
         }
     }
@@ -151,34 +135,21 @@ impl NodeProcess {
         Ok(())
     }
 
-    pub(crate) fn build_timeout_error(
-        &self,
-        expected_state: &'static str,
-        timeout: Duration,
-    ) -> ClusterError {
-        ClusterError::Timeout {
-            name: self.name.clone(),
-            expected_state,
-            timeout,
-            log_path: self.get_log_path(),
-        }
+    pub(crate) fn build_timeout_error(&self, expected_state: &'static str, timeout: Duration) -> ClusterError {
+        ClusterError::Timeout { name: self.name.clone(), expected_state, timeout, log_path: self.get_log_path() }
     }
 
     pub(crate) fn build_exit_error(&self) -> ClusterError {
         ClusterError::Exited {
             name: self.name.clone(),
             log_path: self.get_log_path(),
-            log_tail: self
-                .read_log_tail()
-                .unwrap_or_else(|error| error.to_string()),
+            log_tail: self.read_log_tail().unwrap_or_else(|error| error.to_string()),
         }
     }
 
     pub(crate) fn read_log_tail(&self) -> std::io::Result<String> {
         let mut log = File::open(self.get_log_path())?;
-        log.seek(SeekFrom::Start(
-            log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES),
-        ))?;
+        log.seek(SeekFrom::Start(log.metadata()?.len().saturating_sub(LOG_TAIL_BYTES)))?;
         let mut tail = Vec::new();
         log.read_to_end(&mut tail)?;
         Ok(String::from_utf8_lossy(&tail).into_owned())

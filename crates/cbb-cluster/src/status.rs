@@ -49,19 +49,11 @@ pub struct LocalNodeStatus {
 }
 
 /// Asks `node` for its status through `client`, a client of that node alone.
-pub(crate) async fn fetch_node_status(
-    node: &NodeProcess,
-    client: &Client,
-) -> Result<LocalNodeStatus, ClusterError> {
+pub(crate) async fn fetch_node_status(node: &NodeProcess, client: &Client) -> Result<LocalNodeStatus, ClusterError> {
     let pid = node.find_pid()?;
     let (state, details) = match pid {
         None => (NodeState::Down, None),
-        Some(_) => match tokio::time::timeout(
-            STATUS_TIMEOUT,
-            client.get_json::<NodeStatus>(NODE_STATUS_PATH),
-        )
-        .await
-        {
+        Some(_) => match tokio::time::timeout(STATUS_TIMEOUT, client.get_json::<NodeStatus>(NODE_STATUS_PATH)).await {
             Ok(Ok(details)) => (details.state, Some(details)),
             Ok(Err(error)) => match error.get_code() {
                 Some(ErrorCode::Unavailable) => (NodeState::Recovering, None),

@@ -35,29 +35,19 @@ fn measure<T>(label: &str, operation: impl FnOnce() -> T) -> T {
 
 fn read_resident_megabytes() -> u64 {
     let status = std::fs::read_to_string("/proc/self/status").unwrap();
-    let line = status
-        .lines()
-        .find_map(|line| line.strip_prefix("VmRSS:"))
-        .unwrap();
+    let line = status.lines().find_map(|line| line.strip_prefix("VmRSS:")).unwrap();
     line.trim_end_matches("kB").trim().parse::<u64>().unwrap() / 1000
 }
 
 fn create_site(state: &mut ControlState) -> SiteId {
     let command = Command::CreateSite(NewSite::new(format!("site-{}", state.sites.iter().len())));
-    let Ok(Outcome::Site(site)) = state.apply(command) else {
-        panic!("cannot create a site")
-    };
+    let Ok(Outcome::Site(site)) = state.apply(command) else { panic!("cannot create a site") };
     site
 }
 
 fn build_robot(site: SiteId, index: u64) -> Enrollment {
-    let Command::EnrollRobot(enrollment) = build_enrollment(site, index) else {
-        unreachable!()
-    };
-    Enrollment {
-        chain: Some(ChainId(enrollment.public_key.0)),
-        ..enrollment
-    }
+    let Command::EnrollRobot(enrollment) = build_enrollment(site, index) else { unreachable!() };
+    Enrollment { chain: Some(ChainId(enrollment.public_key.0)), ..enrollment }
 }
 
 fn build_full_registry() -> ControlState {
@@ -69,32 +59,19 @@ fn build_full_registry() -> ControlState {
             break;
         }
         let site = create_site(&mut state);
-        enrollments
-            .extend((first..ROBOT_COUNT.min(first + size)).map(|index| build_robot(site, index)));
+        enrollments.extend((first..ROBOT_COUNT.min(first + size)).map(|index| build_robot(site, index)));
     }
     let resident_before = read_resident_megabytes();
     measure("apply all enrolments", || {
         for enrollment in &enrollments {
-            state
-                .apply(Command::EnrollRobot(enrollment.clone()))
-                .unwrap();
+            state.apply(Command::EnrollRobot(enrollment.clone())).unwrap();
         }
     });
-    println!(
-        "sites: {}, shards: {}",
-        state.sites.iter().len(),
-        state.shards.iter().len()
-    );
-    println!(
-        "memory of the state: {} MB",
-        read_resident_megabytes() - resident_before
-    );
+    println!("sites: {}, shards: {}", state.sites.iter().len(), state.shards.iter().len());
+    println!("memory of the state: {} MB", read_resident_megabytes() - resident_before);
     measure("look up every robot and its shard by key", || {
         for enrollment in &enrollments {
-            let robot = state
-                .robots
-                .get_by_public_key(&enrollment.public_key)
-                .unwrap();
+            let robot = state.robots.get_by_public_key(&enrollment.public_key).unwrap();
             assert!(state.shards.get(robot.shard).is_some());
         }
     });
@@ -103,48 +80,26 @@ fn build_full_registry() -> ControlState {
 
 /// Reports every running copy as complete, and returns their number.
 fn complete_copies(state: &mut ControlState) -> usize {
-    let shards: Vec<_> = state
-        .shards
-        .iter()
-        .filter(|shard| !shard.is_fully_copied())
-        .cloned()
-        .collect();
+    let shards: Vec<_> = state.shards.iter().filter(|shard| !shard.is_fully_copied()).cloned().collect();
     for shard in &shards {
         for node in shard.replicas {
-            state
-                .apply(Command::ShardCopied {
-                    shard: shard.id,
-                    epoch: shard.epoch,
-                    node,
-                })
-                .unwrap();
+            state.apply(Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node }).unwrap();
         }
     }
     shards.len()
 }
 
 fn measure_placement(state: &mut ControlState) {
-    let loads: Vec<u64> = state
-        .nodes
-        .iter()
-        .map(|node| state.shards.get_node_load(node.id).replica_load)
-        .collect();
+    let loads: Vec<u64> = state.nodes.iter().map(|node| state.shards.get_node_load(node.id).replica_load).collect();
     let mean = loads.iter().sum::<u64>() as f64 / loads.len() as f64;
-    println!(
-        "highest node load after enrolment: {:.2} x mean",
-        *loads.iter().max().unwrap() as f64 / mean
-    );
-    let mut health = ClusterHealth {
-        live: state.nodes.iter().map(|node| node.id).collect(),
-        ..Default::default()
-    };
+    println!("highest node load after enrolment: {:.2} x mean", *loads.iter().max().unwrap() as f64 / mean);
+    let mut health = ClusterHealth { live: state.nodes.iter().map(|node| node.id).collect(), ..Default::default() };
     let (mut move_count, mut command_count) = (0, 0);
     while let plan = plan_changes(state, &health)
         && !plan.is_empty()
     {
         command_count += plan.len();
-        plan.into_iter()
-            .for_each(|command| _ = state.apply(command).unwrap());
+        plan.into_iter().for_each(|command| _ = state.apply(command).unwrap());
         move_count += complete_copies(state);
     }
     println!("commands until placement is idle: {command_count}, of which {move_count} move data");
@@ -158,20 +113,14 @@ async fn measure_voters(state: &ControlState) {
     let snapshot = measure("encode a snapshot", || postcard::to_stdvec(state).unwrap());
     println!("snapshot size: {} MB", snapshot.len() / 1_000_000);
     let mut cluster = Cluster::start_from_state(state, 5, 1).await;
-    for (label, disk) in [
-        ("its disk", cluster.copy_disk(2)),
-        ("an empty disk", MemoryFileSystem::default()),
-    ] {
+    for (label, disk) in [("its disk", cluster.copy_disk(2)), ("an empty disk", MemoryFileSystem::default())] {
         cluster.crash_node(2);
         sleep_seconds(1).await;
         cluster.disks.insert(2, disk);
         let start = Instant::now();
         cluster.start_node(2);
         wait_until("the node has a state", || cluster.find_control(2).is_some()).await;
-        println!(
-            "start of a node with {label}: {:.3?} of processing",
-            start.elapsed()
-        );
+        println!("start of a node with {label}: {:.3?} of processing", start.elapsed());
         cluster.wait_until_healthy().await;
     }
 }
@@ -179,38 +128,22 @@ async fn measure_voters(state: &ControlState) {
 /// Returns a state with the sites and shard loads of `full`, and one robot per shard.
 fn build_shard_map(full: &ControlState) -> ControlState {
     let mut state = create_state(NODE_COUNT);
-    let settings = PlacementSettings {
-        replacement_grace_seconds: 10,
-        ..full.settings
-    };
+    let settings = PlacementSettings { replacement_grace_seconds: 10, ..full.settings };
     // The smallest limit gives each robot its own shard.
     state
-        .apply(Command::SetPlacementSettings(PlacementSettings {
-            min_shard_load: 1,
-            max_shard_load: 1,
-            ..settings
-        }))
+        .apply(Command::SetPlacementSettings(PlacementSettings { min_shard_load: 1, max_shard_load: 1, ..settings }))
         .unwrap();
     full.sites.iter().for_each(|_| _ = create_site(&mut state));
     for shard in full.shards.iter() {
-        let enrollment = Enrollment {
-            load: shard.load as u32,
-            ..build_robot(shard.site, shard.id.0.into())
-        };
+        let enrollment = Enrollment { load: shard.load as u32, ..build_robot(shard.site, shard.id.0.into()) };
         state.apply(Command::EnrollRobot(enrollment)).unwrap();
         let copy = state.shards.get(shard.id).unwrap().clone();
         state
-            .apply(Command::SetShardReplicas {
-                shard: copy.id,
-                expected_epoch: copy.epoch,
-                replicas: shard.replicas,
-            })
+            .apply(Command::SetShardReplicas { shard: copy.id, expected_epoch: copy.epoch, replicas: shard.replicas })
             .unwrap();
     }
     complete_copies(&mut state);
-    state
-        .apply(Command::SetPlacementSettings(settings))
-        .unwrap();
+    state.apply(Command::SetPlacementSettings(settings)).unwrap();
     state
 }
 
@@ -222,15 +155,11 @@ fn print_traffic(cluster: &Cluster, seconds: f64) {
     }
     let mut totals: Vec<_> = totals.into_values().collect();
     totals.sort_unstable();
-    for (label, [messages, bytes, peers]) in [
-        ("median", totals[totals.len() / 2]),
-        ("busiest", totals[totals.len() - 1]),
-    ] {
+    for (label, [messages, bytes, peers]) in
+        [("median", totals[totals.len() / 2]), ("busiest", totals[totals.len() - 1])]
+    {
         let rates = [messages, bytes].map(|count| count as f64 / seconds);
-        println!(
-            "{label} node sends {:.0} messages/s and {:.0} B/s to {peers} peers",
-            rates[0], rates[1]
-        );
+        println!("{label} node sends {:.0} messages/s and {:.0} B/s to {peers} peers", rates[0], rates[1]);
     }
 }
 
@@ -241,10 +170,7 @@ async fn measure_all_nodes(state: &ControlState) {
     let mut max_delay = Default::default();
     for second in 0..STEADY_SECONDS {
         let proposed_at = tokio::time::Instant::now();
-        cluster
-            .create_site(NODE_COUNT, &format!("new-{second}"))
-            .await
-            .unwrap();
+        cluster.create_site(NODE_COUNT, &format!("new-{second}")).await.unwrap();
         let version = cluster.get_control(NODE_COUNT).get_state().version;
         for control in cluster.iter_controls() {
             control.wait_for_version(version).await;
@@ -254,43 +180,20 @@ async fn measure_all_nodes(state: &ControlState) {
     }
     let seconds = simulated_start.elapsed().as_secs_f64();
     println!("longest time from a proposal to all {NODE_COUNT} nodes: {max_delay:?} simulated");
-    println!(
-        "processing per node and second: {:.3?}",
-        start.elapsed().div_f64(seconds) / NODE_COUNT
-    );
+    println!("processing per node and second: {:.3?}", start.elapsed().div_f64(seconds) / NODE_COUNT);
     print_traffic(&cluster, seconds);
 
     let leader = cluster.get_leader();
-    let shard_count = cluster
-        .get_control(leader)
-        .get_state()
-        .shards
-        .iter_node(NodeId(leader))
-        .count();
+    let shard_count = cluster.get_control(leader).get_state().shards.iter_node(NodeId(leader)).count();
     cluster.crash_node(leader);
     let crashed_at = tokio::time::Instant::now();
-    cluster
-        .create_site(NODE_COUNT, "after the crash")
-        .await
-        .unwrap();
-    println!(
-        "first commit after the leader's crash: {:?} simulated",
-        crashed_at.elapsed()
-    );
+    cluster.create_site(NODE_COUNT, "after the crash").await.unwrap();
+    println!("first commit after the leader's crash: {:?} simulated", crashed_at.elapsed());
     wait_until("the node is replaced", || {
-        cluster
-            .get_control(NODE_COUNT)
-            .get_state()
-            .shards
-            .iter_node(NodeId(leader))
-            .next()
-            .is_none()
+        cluster.get_control(NODE_COUNT).get_state().shards.iter_node(NodeId(leader)).next().is_none()
     })
     .await;
-    println!(
-        "its {shard_count} shards reassigned, with a grace period of 10 s: {:?} simulated",
-        crashed_at.elapsed()
-    );
+    println!("its {shard_count} shards reassigned, with a grace period of 10 s: {:?} simulated", crashed_at.elapsed());
     cluster.assert_convergence().await;
 }
 
@@ -299,13 +202,8 @@ fn main() {
     if !std::env::args().any(|argument| argument == "--bench") {
         return;
     }
-    let create_runtime = || {
-        tokio::runtime::Builder::new_current_thread()
-            .enable_time()
-            .start_paused(true)
-            .build()
-            .unwrap()
-    };
+    let create_runtime =
+        || tokio::runtime::Builder::new_current_thread().enable_time().start_paused(true).build().unwrap();
     let mut full = build_full_registry();
     measure_placement(&mut full);
     create_runtime().block_on(measure_voters(&full));

@@ -55,39 +55,23 @@ async fn write_first_snapshot(
     term: u64,
 ) -> Result<(), ControlError> {
     let snapshot_path = directory.join(SNAPSHOT_FILE_NAME);
-    if read_optional_file(platform, &snapshot_path)
-        .await?
-        .is_some()
-    {
+    if read_optional_file(platform, &snapshot_path).await?.is_some() {
         return Err(ControlError::AlreadyInitialized(directory.to_owned()));
     }
-    let health = ClusterHealth {
-        live: state.nodes.iter().map(|node| node.id).collect(),
-        dead: BTreeSet::new(),
-    };
+    let health = ClusterHealth { live: state.nodes.iter().map(|node| node.id).collect(), dead: BTreeSet::new() };
     let voters = choose_voters(&state, &health, &BTreeSet::new());
     if voters.is_empty() {
         return Err(CommandError::invalid("initial state", "it has no active node").into());
     }
     let vote = Vote::new_committed(term, BOOTSTRAP_LEADER);
     let log_id = LogId::new(vote.leader_id, state.version);
-    let membership = StoredMembership::new(
-        Some(log_id),
-        Membership::new_with_defaults(vec![voters], []),
-    );
+    let membership = StoredMembership::new(Some(log_id), Membership::new_with_defaults(vec![voters], []));
     let mut log = Vec::new();
     append_frame(&mut log, &LogRecord::Vote(vote));
-    let snapshot = AppliedState::new(Some(log_id), membership, state)
-        .encode_snapshot()
-        .snapshot;
+    let snapshot = AppliedState::new(Some(log_id), membership, state).encode_snapshot().snapshot;
     // The snapshot marks the directory as initialized, so it goes last.
-    for (path, contents) in [
-        (directory.join(LOG_FILE_NAME), log.into()),
-        (snapshot_path, snapshot),
-    ] {
-        replace_file(platform, &path, contents)
-            .await
-            .map_err(|error| ControlError::storage(path, error))?;
+    for (path, contents) in [(directory.join(LOG_FILE_NAME), log.into()), (snapshot_path, snapshot)] {
+        replace_file(platform, &path, contents).await.map_err(|error| ControlError::storage(path, error))?;
     }
     Ok(())
 }

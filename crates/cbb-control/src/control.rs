@@ -40,11 +40,7 @@ pub struct ControlOptions {
 impl ControlOptions {
     /// Collects the settings.
     pub fn new(node_id: NodeId, directory: impl Into<PathBuf>, seeds: Vec<NodeId>) -> Self {
-        Self {
-            node_id,
-            directory: directory.into(),
-            seeds,
-        }
+        Self { node_id, directory: directory.into(), seeds }
     }
 }
 
@@ -124,10 +120,7 @@ impl Control {
         let raft = Raft::new(
             options.node_id,
             Arc::new(build_config()),
-            Network {
-                transport: transport.clone(),
-                gate: gate.clone(),
-            },
+            Network { transport: transport.clone(), gate: gate.clone() },
             LogStore(log.clone()),
             StateMachine(store.clone()),
         );
@@ -150,10 +143,7 @@ impl Control {
         let control = Self { member, tasks };
         control.start_tasks();
         control.wait_for_version(1).await;
-        control
-            .member
-            .transport
-            .set_nodes(&control.get_state().nodes);
+        control.member.transport.set_nodes(&control.get_state().nodes);
         control.report_damage();
         Ok(control)
     }
@@ -161,17 +151,15 @@ impl Control {
     fn start_tasks(&self) {
         let member = &self.member;
         let weak_member = Arc::downgrade(member);
-        member
-            .transport
-            .set_handler(Arc::new(move |sender, request| {
-                let member = weak_member.upgrade();
-                Box::pin(async move {
-                    match member {
-                        Some(member) => member.handle_encoded_request(sender, request).await,
-                        None => bytes::Bytes::new(),
-                    }
-                })
-            }));
+        member.transport.set_handler(Arc::new(move |sender, request| {
+            let member = weak_member.upgrade();
+            Box::pin(async move {
+                match member {
+                    Some(member) => member.handle_encoded_request(sender, request).await,
+                    None => bytes::Bytes::new(),
+                }
+            })
+        }));
         self.spawn(member.clone().watch_state());
         self.spawn(member.clone().recover());
         self.spawn(member.clone().follow_deltas());
@@ -194,10 +182,7 @@ impl Control {
             ("findings outbox", member.outbox.was_damaged),
         ];
         for (file, _) in files.into_iter().filter(|(_, was_damaged)| *was_damaged) {
-            let detail = format!(
-                "node {} found its control plane's {file} damaged at its start",
-                member.id
-            );
+            let detail = format!("node {} found its control plane's {file} damaged at its start", member.id);
             let time = member.platform.clock.get_wall_time();
             let discriminator = member.platform.generate_random();
             member.queue_finding(Finding {
@@ -241,10 +226,7 @@ impl Control {
 
     /// Commits `commands` in order. Each succeeds or fails by itself.
     pub async fn propose_all(&self, commands: Vec<Command>) -> Vec<Result<Outcome, ControlError>> {
-        let results: Vec<_> = commands
-            .iter()
-            .map(|command| self.member.proposals.submit(command))
-            .collect();
+        let results: Vec<_> = commands.iter().map(|command| self.member.proposals.submit(command)).collect();
         join_all(results).await
     }
 
@@ -290,11 +272,7 @@ impl Control {
 
     /// Declares in the name of `actor` that the data of the stopped `node` is gone. Needs no
     /// majority, and returns the nodes that have stored the declaration.
-    pub async fn declare_lost(
-        &self,
-        node: NodeId,
-        actor: String,
-    ) -> Result<Vec<NodeId>, ControlError> {
+    pub async fn declare_lost(&self, node: NodeId, actor: String) -> Result<Vec<NodeId>, ControlError> {
         self.member.declare_lost(node, actor).await
     }
 
@@ -316,8 +294,7 @@ impl Control {
             member.outbox.sync().await;
             let _ = member.raft.shutdown().await;
         };
-        let _ =
-            tokio::time::timeout(SHUTDOWN_TIMEOUT, seed_random(&member.platform, shutdown)).await;
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, seed_random(&member.platform, shutdown)).await;
         self.tasks.stop();
         member.proposals.clear();
     }

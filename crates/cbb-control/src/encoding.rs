@@ -19,19 +19,13 @@ const HEADER_BYTES: usize = 20;
 
 /// Encodes `value` with postcard.
 pub(crate) fn encode(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value)
-        .expect("serialization to a Vec cannot fail")
-        .into()
+    postcard::to_stdvec(value).expect("serialization to a Vec cannot fail").into()
 }
 
 /// Decodes the result of [`encode`].
 pub(crate) fn decode<T: DeserializeOwned>(bytes: &[u8]) -> io::Result<T> {
     postcard::from_bytes(bytes).map_err(|error| {
-        let message = format!(
-            "cannot decode {} bytes as {}: {error}",
-            bytes.len(),
-            std::any::type_name::<T>()
-        );
+        let message = format!("cannot decode {} bytes as {}: {error}", bytes.len(), std::any::type_name::<T>());
         io::Error::new(io::ErrorKind::InvalidData, message)
     })
 }
@@ -46,11 +40,7 @@ pub(crate) fn append_frame(output: &mut Vec<u8>, value: &impl Serialize) {
     let start = output.len();
     output.extend(MARKER);
     output.extend(FORMAT_VERSION.to_le_bytes());
-    output.extend(
-        u32::try_from(payload.len())
-            .expect("a frame is smaller than 4 GiB")
-            .to_le_bytes(),
-    );
+    output.extend(u32::try_from(payload.len()).expect("a frame is smaller than 4 GiB").to_le_bytes());
     output.extend(compute_checksum(&output[start..]).to_le_bytes());
     output.extend(compute_checksum(&payload).to_le_bytes());
     output.extend_from_slice(&payload);
@@ -72,10 +62,7 @@ impl<'a> Frame<'a> {
             return None;
         }
         let payload = rest.get(..read_field(2) as usize)?;
-        (read_field(4) == compute_checksum(payload)).then_some(Self {
-            version: read_field(1),
-            payload,
-        })
+        (read_field(4) == compute_checksum(payload)).then_some(Self { version: read_field(1), payload })
     }
 
     /// Returns the size of the frame with its header.
@@ -97,15 +84,9 @@ impl<'a> Frame<'a> {
 }
 
 /// Returns the contents of the file at `path`, or `None` if it does not exist.
-pub(crate) async fn read_optional_file(
-    platform: &Platform,
-    path: &Path,
-) -> Result<Option<Vec<u8>>, ControlError> {
+pub(crate) async fn read_optional_file(platform: &Platform, path: &Path) -> Result<Option<Vec<u8>>, ControlError> {
     let (file_system, owned_path) = (platform.file_system.clone(), path.to_owned());
-    match platform
-        .run_blocking(WorkClass::Disk, move || file_system.read_file(&owned_path))
-        .await
-    {
+    match platform.run_blocking(WorkClass::Disk, move || file_system.read_file(&owned_path)).await {
         Ok(contents) => Ok(Some(contents)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(ControlError::storage(path, error)),
@@ -113,11 +94,7 @@ pub(crate) async fn read_optional_file(
 }
 
 /// Durably replaces the file at `path`, creating its directory if needed.
-pub(crate) async fn replace_file(
-    platform: &Platform,
-    path: &Path,
-    contents: Bytes,
-) -> io::Result<()> {
+pub(crate) async fn replace_file(platform: &Platform, path: &Path, contents: Bytes) -> io::Result<()> {
     let (file_system, path) = (platform.file_system.clone(), path.to_owned());
     let job = move || {
         file_system.create_directories(path.parent().unwrap_or(&path))?;

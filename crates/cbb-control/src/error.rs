@@ -21,11 +21,7 @@ pub enum ControlError {
     Storage { path: PathBuf, reason: String },
     /// A file was written by a release with another format.
     #[error("{path} has format version {actual}, but this release reads version {expected}")]
-    UnsupportedVersion {
-        path: PathBuf,
-        actual: u32,
-        expected: u32,
-    },
+    UnsupportedVersion { path: PathBuf, actual: u32, expected: u32 },
     /// The directory to initialize is in use.
     #[error("{0} already holds control state")]
     AlreadyInitialized(PathBuf),
@@ -36,9 +32,6 @@ pub enum ControlError {
 
 impl ControlError {
     pub(crate) fn storage(path: impl Into<PathBuf>, reason: impl ToString) -> Self {
-        Self::Storage {
-            path: path.into(),
-            reason: reason.to_string(),
-        }
+        Self::Storage { path: path.into(), reason: reason.to_string() }
     }
 }

@@ -38,13 +38,7 @@ impl Member {
             if failure_count >= sources.len() {
                 // All voters that this node knows may have left the cluster.
                 sources.extend(self.seeds.iter().filter(|seed| **seed != self.id));
-                sources.extend(
-                    self.get_state()
-                        .nodes
-                        .iter_members()
-                        .map(|node| node.id)
-                        .filter(|id| *id != self.id),
-                );
+                sources.extend(self.get_state().nodes.iter_members().map(|node| node.id).filter(|id| *id != self.id));
             }
             if sources.is_empty() || self.is_leader() || self.liveness.has_recent_append() {
                 tokio::time::sleep(2 * RETRY_INTERVAL).await;
@@ -65,42 +59,23 @@ impl Member {
     async fn fetch_delta(&self, source: NodeId) -> Result<(), RpcError> {
         let check_vote = |vote: &Vote| match vote.leader_id.node_id == self.id {
             // Raft would take this as having won that election, whatever the disk has lost since.
-            true => Err(RpcError::new(
-                "the source still follows this node's former leadership",
-            )),
+            true => Err(RpcError::new("the source still follows this node's former leadership")),
             false => Ok(()),
         };
-        match self
-            .call(
-                source,
-                FetchDelta {
-                    applied: self.store.get_log_id(),
-                },
-                FETCH_TIMEOUT,
-            )
-            .await?
-        {
-            Delta::Unchanged {
-                is_source_current: true,
-            } => Ok(()),
-            Delta::Unchanged {
-                is_source_current: false,
-            } => Err(RpcError::new("the leader does not replicate to the source")),
+        match self.call(source, FetchDelta { applied: self.store.get_log_id() }, FETCH_TIMEOUT).await? {
+            Delta::Unchanged { is_source_current: true } => Ok(()),
+            Delta::Unchanged { is_source_current: false } => {
+                Err(RpcError::new("the leader does not replicate to the source"))
+            }
             Delta::Entries(request) => {
                 check_vote(&request.vote)?;
                 let version = request.leader_commit.index().unwrap_or(0);
                 let append = async {
-                    self.raft
-                        .append_entries(request)
-                        .await
-                        .map_err(RpcError::new)?
-                        .map_err(RpcError::new)?;
+                    self.raft.append_entries(request).await.map_err(RpcError::new)?.map_err(RpcError::new)?;
                     self.store.wait_for_version(version).await;
                     Ok(())
                 };
-                tokio::time::timeout(SNAPSHOT_CHUNK_TIMEOUT, append)
-                    .await
-                    .map_err(RpcError::new)?
+                tokio::time::timeout(SNAPSHOT_CHUNK_TIMEOUT, append).await.map_err(RpcError::new)?
             }
             Delta::Snapshot(offer) => {
                 check_vote(&offer.vote)?;
@@ -116,14 +91,8 @@ impl Member {
     /// Returns what a node that has applied the log up to `applied` lacks.
     pub async fn wait_for_delta(&self, applied: Option<LogId>) -> Delta {
         let next_index = applied.next_index();
-        let _ = tokio::time::timeout(
-            LONG_POLL_DURATION,
-            self.store.wait_for_version(next_index.max(1)),
-        )
-        .await;
-        let unchanged = Delta::Unchanged {
-            is_source_current: self.is_leader() || self.liveness.has_recent_append(),
-        };
+        let _ = tokio::time::timeout(LONG_POLL_DURATION, self.store.wait_for_version(next_index.max(1))).await;
+        let unchanged = Delta::Unchanged { is_source_current: self.is_leader() || self.liveness.has_recent_append() };
         let end_index = self.store.get_log_id().next_index();
         let snapshot = self.store.get_snapshot();
         let log = self.log.lock();
@@ -131,52 +100,31 @@ impl Member {
             return unchanged;
         };
         // A log that was lost and a snapshot that was not leave a vote that is too old for the data.
-        let is_covered =
-            |log_id: Option<LogId>| log_id.is_some_and(|log_id| log_id.leader_id <= vote.leader_id);
+        let is_covered = |log_id: Option<LogId>| log_id.is_some_and(|log_id| log_id.leader_id <= vote.leader_id);
         if log.continues_from(applied) {
             let entries = log.read_message(next_index, end_index);
             let leader_commit = entries.last().map(|entry| entry.log_id);
             if is_covered(leader_commit) {
-                return Delta::Entries(AppendEntriesRequest {
-                    vote,
-                    prev_log_id: applied,
-                    entries,
-                    leader_commit,
-                });
+                return Delta::Entries(AppendEntriesRequest { vote, prev_log_id: applied, entries, leader_commit });
             }
         }
         match snapshot {
-            Some(Snapshot { meta, snapshot })
-                if meta.last_log_id > applied && is_covered(meta.last_log_id) =>
-            {
-                Delta::Snapshot(SnapshotOffer {
-                    vote,
-                    meta,
-                    size: snapshot.len() as u64,
-                })
+            Some(Snapshot { meta, snapshot }) if meta.last_log_id > applied && is_covered(meta.last_log_id) => {
+                Delta::Snapshot(SnapshotOffer { vote, meta, size: snapshot.len() as u64 })
             }
             _ => unchanged,
         }
     }
 
     pub fn read_snapshot_chunk(&self, request: ReadSnapshot) -> Result<Bytes, RpcError> {
-        let snapshot = self
-            .store
-            .get_snapshot()
-            .filter(|snapshot| snapshot.meta.last_log_id == request.log_id);
-        let bytes = snapshot
-            .ok_or_else(|| RpcError::new("the snapshot has been replaced"))?
-            .snapshot;
+        let snapshot = self.store.get_snapshot().filter(|snapshot| snapshot.meta.last_log_id == request.log_id);
+        let bytes = snapshot.ok_or_else(|| RpcError::new("the snapshot has been replaced"))?.snapshot;
         let start = bytes.len().min(request.offset as usize);
         Ok(bytes.slice(start..bytes.len().min(start + SNAPSHOT_CHUNK_BYTES)))
     }
 
     /// Downloads the snapshot that `source` offers and installs it. Returns this node's vote.
-    pub async fn install_snapshot(
-        &self,
-        source: NodeId,
-        offer: SnapshotOffer,
-    ) -> Result<Vote, RpcError> {
+    pub async fn install_snapshot(&self, source: NodeId, offer: SnapshotOffer) -> Result<Vote, RpcError> {
         let Ok(_download) = self.snapshot_download.try_lock() else {
             return Err(RpcError::new("a snapshot is being installed"));
         };
@@ -185,25 +133,15 @@ impl Member {
             true => self.download_snapshot(source, &offer).await?,
             false => Bytes::new(),
         };
-        let snapshot = Snapshot {
-            meta: offer.meta,
-            snapshot: bytes,
-        };
+        let snapshot = Snapshot { meta: offer.meta, snapshot: bytes };
         let response = self.raft.install_full_snapshot(offer.vote, snapshot).await;
         Ok(response.map_err(RpcError::new)?.vote)
     }
 
-    async fn download_snapshot(
-        &self,
-        source: NodeId,
-        offer: &SnapshotOffer,
-    ) -> Result<Bytes, RpcError> {
+    async fn download_snapshot(&self, source: NodeId, offer: &SnapshotOffer) -> Result<Bytes, RpcError> {
         let mut bytes = Vec::new();
         while (bytes.len() as u64) < offer.size {
-            let request = ReadSnapshot {
-                log_id: offer.meta.last_log_id,
-                offset: bytes.len() as u64,
-            };
+            let request = ReadSnapshot { log_id: offer.meta.last_log_id, offset: bytes.len() as u64 };
             let chunk = self.call(source, request, SNAPSHOT_CHUNK_TIMEOUT).await?;
             if chunk.is_empty() {
                 break;
@@ -211,13 +149,9 @@ impl Member {
             bytes.extend_from_slice(&chunk);
         }
         if Frame::parse(&bytes).is_none() {
-            return Err(RpcError(format!(
-                "checksum mismatch in the snapshot from node {source}"
-            )));
+            return Err(RpcError(format!("checksum mismatch in the snapshot from node {source}")));
         }
-        self.stats
-            .snapshots_received
-            .fetch_add(1, Ordering::Relaxed);
+        self.stats.snapshots_received.fetch_add(1, Ordering::Relaxed);
         Ok(bytes.into())
     }
 

@@ -55,9 +55,7 @@ pub(crate) struct Journal<S> {
 impl<S: JournalState> Journal<S> {
     /// Reads the file at `path`. Nothing is written until [`Journal::run_writer`] runs.
     pub async fn open(platform: &Platform, path: PathBuf) -> Result<Arc<Self>, ControlError> {
-        let contents = read_optional_file(platform, &path)
-            .await?
-            .unwrap_or_default();
+        let contents = read_optional_file(platform, &path).await?.unwrap_or_default();
         if !contents.is_empty() {
             // A killed predecessor may have left records in the page cache only, and the caller is
             // about to act on them.
@@ -66,10 +64,7 @@ impl<S: JournalState> Journal<S> {
                 file_system.open(&owned_path, OpenMode::Write)?.sync()?;
                 file_system.sync_directory(owned_path.parent().unwrap_or(&owned_path))
             };
-            platform
-                .run_blocking(WorkClass::Disk, job)
-                .await
-                .map_err(|error| ControlError::storage(&path, error))?;
+            platform.run_blocking(WorkClass::Disk, job).await.map_err(|error| ControlError::storage(&path, error))?;
         }
         let mut state = S::default();
         let (mut offset, mut first_bad_offset, mut was_damaged) = (0, None, false);
@@ -91,10 +86,7 @@ impl<S: JournalState> Journal<S> {
         Ok(Arc::new(Self {
             platform: platform.clone(),
             path,
-            buffer: Mutex::new(Buffer {
-                state,
-                ..Default::default()
-            }),
+            buffer: Mutex::new(Buffer { state, ..Default::default() }),
             has_work: Notify::new(),
             is_failing: AtomicBool::new(false),
             was_damaged,
@@ -158,10 +150,7 @@ impl<S: JournalState> Journal<S> {
                 self.has_work.notified().await;
                 let (bytes, callback_count) = {
                     let mut buffer = self.buffer.lock();
-                    (
-                        std::mem::take(&mut buffer.unwritten),
-                        buffer.callbacks.len(),
-                    )
+                    (std::mem::take(&mut buffer.unwritten), buffer.callbacks.len())
                 };
                 if !bytes.is_empty() {
                     let (file, offset) = (file.clone(), length);
@@ -181,18 +170,12 @@ impl<S: JournalState> Journal<S> {
             (buffer.state.list_records(), buffer.callbacks.len())
         };
         let mut contents = Vec::new();
-        records
-            .into_iter()
-            .for_each(|record| append_frame(&mut contents, &record));
+        records.into_iter().for_each(|record| append_frame(&mut contents, &record));
         let length = contents.len() as u64;
         replace_file(&self.platform, &self.path, contents.into()).await?;
         let (file_system, path) = (self.platform.file_system.clone(), self.path.clone());
-        let file = self
-            .platform
-            .run_blocking(WorkClass::Disk, move || {
-                file_system.open(&path, OpenMode::Write)
-            })
-            .await?;
+        let file =
+            self.platform.run_blocking(WorkClass::Disk, move || file_system.open(&path, OpenMode::Write)).await?;
         self.run_callbacks(callback_count);
         Ok((file, length))
     }

@@ -45,11 +45,7 @@ impl Tenure {
     fn get_silence(&self, member: &Member, node: NodeId) -> Duration {
         match node == member.id {
             true => Duration::ZERO,
-            false => member
-                .liveness
-                .get_last_contact(node)
-                .map_or(self.since, |time| time.max(self.since))
-                .elapsed(),
+            false => member.liveness.get_last_contact(node).map_or(self.since, |time| time.max(self.since)).elapsed(),
         }
     }
 
@@ -57,12 +53,8 @@ impl Tenure {
         let grace = Duration::from_secs(state.settings.replacement_grace_seconds).max(DOWN_TIMEOUT);
         let nodes = || state.nodes.iter_members().map(|node| node.id);
         ClusterHealth {
-            live: nodes()
-                .filter(|node| *node == member.id || member.liveness.has_heard_recently(*node))
-                .collect(),
-            dead: nodes()
-                .filter(|node| self.get_silence(member, *node) > grace)
-                .collect(),
+            live: nodes().filter(|node| *node == member.id || member.liveness.has_heard_recently(*node)).collect(),
+            dead: nodes().filter(|node| self.get_silence(member, *node) > grace).collect(),
         }
     }
 }
@@ -70,9 +62,7 @@ impl Tenure {
 impl Member {
     /// Proposes node state and placement changes while this node is the leader.
     pub async fn manage_placement(self: Arc<Self>) {
-        let mut tenure = Tenure {
-            since: Instant::now(),
-        };
+        let mut tenure = Tenure { since: Instant::now() };
         // The inputs for which the planner last found nothing to do.
         let mut settled: Option<(Arc<ControlState>, ClusterHealth)> = None;
         loop {
@@ -88,18 +78,10 @@ impl Member {
             });
             if commands.is_empty() && !is_settled {
                 let inputs = (state.clone(), health.clone());
-                commands = self
-                    .platform
-                    .run_blocking(WorkClass::Repair, move || plan_changes(&state, &health))
-                    .await;
+                commands = self.platform.run_blocking(WorkClass::Repair, move || plan_changes(&state, &health)).await;
                 settled = commands.is_empty().then_some(inputs);
             }
-            let results = join_all(
-                commands
-                    .iter()
-                    .map(|command| self.proposals.submit(command)),
-            )
-            .await;
+            let results = join_all(commands.iter().map(|command| self.proposals.submit(command))).await;
             for (command, result) in commands.iter().zip(results) {
                 match result {
                     Ok(_) => tracing::info!(?command, "changed the cluster layout"),
@@ -111,37 +93,20 @@ impl Member {
         }
     }
 
-    fn list_node_changes(
-        &self,
-        tenure: &Tenure,
-        state: &ControlState,
-        health: &ClusterHealth,
-    ) -> Vec<Command> {
+    fn list_node_changes(&self, tenure: &Tenure, state: &ControlState, health: &ClusterHealth) -> Vec<Command> {
         let time = self.platform.clock.get_wall_time();
         let mut commands = Vec::new();
         for node in state.nodes.iter_members() {
             let is_live = health.live.contains(&node.id);
             if is_live && node.down_since.is_some() {
-                commands.push(Command::SetNodeDown {
-                    node: node.id,
-                    down_since: None,
-                });
-            } else if node.down_since.is_none() && tenure.get_silence(self, node.id) > DOWN_TIMEOUT
-            {
+                commands.push(Command::SetNodeDown { node: node.id, down_since: None });
+            } else if node.down_since.is_none() && tenure.get_silence(self, node.id) > DOWN_TIMEOUT {
                 let down_since = Some(time.saturating_sub(DOWN_TIMEOUT.as_nanos() as i64));
-                commands.push(Command::SetNodeDown {
-                    node: node.id,
-                    down_since,
-                });
+                commands.push(Command::SetNodeDown { node: node.id, down_since });
             }
             if is_live && node.status == NodeStatus::Lost {
                 let actor = LEADER_ACTOR.to_owned();
-                commands.push(Command::SetNodeStatus {
-                    node: node.id,
-                    status: NodeStatus::Active,
-                    time,
-                    actor,
-                });
+                commands.push(Command::SetNodeStatus { node: node.id, status: NodeStatus::Active, time, actor });
             }
         }
         commands
@@ -149,9 +114,7 @@ impl Member {
 
     /// Moves the votes to healthy nodes while this node is the leader.
     pub async fn manage_voters(self: Arc<Self>) {
-        let mut tenure = Tenure {
-            since: Instant::now(),
-        };
+        let mut tenure = Tenure { since: Instant::now() };
         loop {
             tenure.wait_for_round(&self).await;
             let state = self.get_state();
@@ -167,23 +130,15 @@ impl Member {
                 continue;
             }
             let mut health = tenure.assess_health(&self, &state);
-            health
-                .live
-                .retain(|node| *node == self.id || self.liveness.can_vote(*node));
+            health.live.retain(|node| *node == self.id || self.liveness.can_vote(*node));
             let membership = self.get_membership();
             let configs = membership.get_joint_config();
-            let voters = choose_voters(
-                &state,
-                &health,
-                &configs.last().cloned().unwrap_or_default(),
-            );
-            let is_unchanged =
-                configs[..] == [voters.clone()] && membership.nodes().count() == voters.len();
+            let voters = choose_voters(&state, &health, &configs.last().cloned().unwrap_or_default());
+            let is_unchanged = configs[..] == [voters.clone()] && membership.nodes().count() == voters.len();
             if is_unchanged || voters.intersection(&health.live).count() <= voters.len() / 2 {
                 continue;
             }
-            let result =
-                tokio::time::timeout(MEMBERSHIP_TIMEOUT, self.change_voters(&voters)).await;
+            let result = tokio::time::timeout(MEMBERSHIP_TIMEOUT, self.change_voters(&voters)).await;
             match result.unwrap_or_else(|error| Err(RpcError::new(error))) {
                 Ok(()) => tracing::info!(?voters, "changed the voters"),
                 Err(error) => tracing::warn!(?voters, %error, "cannot change the voters"),
@@ -192,38 +147,18 @@ impl Member {
     }
 
     async fn change_voters(&self, voters: &BTreeSet<NodeId>) -> Result<(), RpcError> {
-        if !voters.contains(&self.id)
-            && self
-                .transfer_leadership(|node| voters.contains(&node))
-                .await
-        {
+        if !voters.contains(&self.id) && self.transfer_leadership(|node| voters.contains(&node)).await {
             return Ok(());
         }
         let membership = self.get_membership();
-        for node in voters
-            .iter()
-            .filter(|node| membership.get_node(node).is_none())
-        {
+        for node in voters.iter().filter(|node| membership.get_node(node).is_none()) {
             // The node follows by deltas already, so it need not catch up first.
-            self.raft
-                .add_learner(*node, EmptyNode {}, false)
-                .await
-                .map_err(RpcError::new)?;
+            self.raft.add_learner(*node, EmptyNode {}, false).await.map_err(RpcError::new)?;
         }
-        self.raft
-            .change_membership(voters.clone(), false)
-            .await
-            .map_err(RpcError::new)?;
-        let learners: BTreeSet<NodeId> = self
-            .get_membership()
-            .membership()
-            .non_write_voter_ids()
-            .collect();
+        self.raft.change_membership(voters.clone(), false).await.map_err(RpcError::new)?;
+        let learners: BTreeSet<NodeId> = self.get_membership().membership().non_write_voter_ids().collect();
         if !learners.is_empty() {
-            self.raft
-                .change_membership(ChangeMembers::RemoveNodes(learners), false)
-                .await
-                .map_err(RpcError::new)?;
+            self.raft.change_membership(ChangeMembers::RemoveNodes(learners), false).await.map_err(RpcError::new)?;
         }
         Ok(())
     }
@@ -231,18 +166,13 @@ impl Member {
     /// Asks a live voter that `is_eligible` accepts to take over, and returns whether one did.
     pub async fn transfer_leadership(&self, is_eligible: impl Fn(NodeId) -> bool) -> bool {
         let successor = self.list_other_voters().into_iter().find(|node| {
-            is_eligible(*node)
-                && self.liveness.has_heard_recently(*node)
-                && self.liveness.can_vote(*node)
+            is_eligible(*node) && self.liveness.has_heard_recently(*node) && self.liveness.can_vote(*node)
         });
         let Some(successor) = successor.filter(|_| self.is_leader()) else {
             return false;
         };
         let wait = self.raft.wait(Some(Duration::from_secs(1)));
         self.raft.trigger().transfer_leader(successor).await.is_ok()
-            && wait
-                .current_leader(successor, "leadership transfer")
-                .await
-                .is_ok()
+            && wait.current_leader(successor, "leadership transfer").await.is_ok()
     }
 }

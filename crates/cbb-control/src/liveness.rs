@@ -44,16 +44,8 @@ impl Liveness {
     }
 
     pub fn record_ping(&self, node: NodeId, ping: Ping) {
-        let Contacts {
-            recovered,
-            highest_vote,
-            ..
-        } = &mut *self.0.lock();
-        *highest_vote = highest_vote
-            .iter()
-            .copied()
-            .chain(ping.vote)
-            .max_by_key(|vote| vote.leader_id);
+        let Contacts { recovered, highest_vote, .. } = &mut *self.0.lock();
+        *highest_vote = highest_vote.iter().copied().chain(ping.vote).max_by_key(|vote| vote.leader_id);
         match ping.can_vote {
             true => recovered.insert(node),
             false => recovered.remove(&node),
@@ -69,15 +61,11 @@ impl Liveness {
     }
 
     pub fn has_heard_recently(&self, node: NodeId) -> bool {
-        self.get_last_contact(node)
-            .is_some_and(|time| time.elapsed() < LIVENESS_TIMEOUT)
+        self.get_last_contact(node).is_some_and(|time| time.elapsed() < LIVENESS_TIMEOUT)
     }
 
     pub fn has_recent_append(&self) -> bool {
-        self.0
-            .lock()
-            .last_append
-            .is_some_and(|time| time.elapsed() < APPEND_TIMEOUT)
+        self.0.lock().last_append.is_some_and(|time| time.elapsed() < APPEND_TIMEOUT)
     }
 
     pub fn get_highest_vote(&self) -> Option<Vote> {
@@ -105,11 +93,7 @@ impl Member {
         }
         let watched_since = self.liveness.0.lock().watched.get(&node).copied();
         watched_since.is_none_or(|since| since.elapsed() < LIVENESS_TIMEOUT)
-            && self
-                .get_state()
-                .nodes
-                .get(node)
-                .is_some_and(|node| node.down_since.is_none() && !node.status.is_gone())
+            && self.get_state().nodes.get(node).is_some_and(|node| node.down_since.is_none() && !node.status.is_gone())
     }
 
     /// Pings the leader and the shard peers, with at most one ping in flight to each.
@@ -134,10 +118,7 @@ impl Member {
             let state = self.get_state();
             if !state.shards.ptr_eq(&shards) {
                 shards = state.shards.clone();
-                shard_peers = shards
-                    .iter_node(self.id)
-                    .flat_map(|shard| shard.list_nodes())
-                    .collect();
+                shard_peers = shards.iter_node(self.id).flat_map(|shard| shard.list_nodes()).collect();
             }
             let mut peers = shard_peers.clone();
             peers.extend(self.get_leader());
@@ -148,10 +129,7 @@ impl Member {
             peers.remove(&self.id);
             self.liveness.watch_nodes(&peers);
             for node in peers.into_iter().filter(|node| awaited.insert(*node)) {
-                let ping = Ping {
-                    can_vote: self.gate.check_open().is_ok(),
-                    vote: self.log.lock().vote,
-                };
+                let ping = Ping { can_vote: self.gate.check_open().is_ok(), vote: self.log.lock().vote };
                 let ping = self.call(node, ping, LIVENESS_TIMEOUT);
                 pings.push(async move {
                     // `call` records the contact if the ping succeeds.

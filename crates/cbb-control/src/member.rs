@@ -58,9 +58,7 @@ impl Member {
         let metrics = self.raft.metrics();
         let metrics = metrics.borrow_watched();
         let is_sole_voter = metrics.membership_config.voter_ids().eq([self.id]);
-        let is_acknowledged = metrics
-            .last_quorum_acked
-            .is_some_and(|time| time.elapsed() < LIVENESS_TIMEOUT);
+        let is_acknowledged = metrics.last_quorum_acked.is_some_and(|time| time.elapsed() < LIVENESS_TIMEOUT);
         metrics.state == ServerState::Leader && (is_sole_voter || is_acknowledged)
     }
 
@@ -75,11 +73,7 @@ impl Member {
 
     /// Returns the latest membership in the log, committed or not.
     pub fn get_membership(&self) -> Arc<StoredMembership> {
-        self.raft
-            .metrics()
-            .borrow_watched()
-            .membership_config
-            .clone()
+        self.raft.metrics().borrow_watched().membership_config.clone()
     }
 
     /// Returns the other voters, or the seeds while the disk is empty.
@@ -96,14 +90,7 @@ impl Member {
         let (term, stop_reason) = {
             let metrics = self.raft.metrics();
             let metrics = metrics.borrow_watched();
-            (
-                metrics.current_term,
-                metrics
-                    .running_state
-                    .as_ref()
-                    .err()
-                    .map(ToString::to_string),
-            )
+            (metrics.current_term, metrics.running_state.as_ref().err().map(ToString::to_string))
         };
         ControlStatus {
             version: self.get_state().version,
@@ -119,16 +106,10 @@ impl Member {
     }
 
     /// Sends `message` to `node`, which may be this node.
-    pub async fn call<M: Message>(
-        &self,
-        node: NodeId,
-        message: M,
-        timeout: Duration,
-    ) -> Result<M::Response, RpcError> {
+    pub async fn call<M: Message>(&self, node: NodeId, message: M, timeout: Duration) -> Result<M::Response, RpcError> {
         if node == self.id {
             let response = Box::pin(self.handle_request(node, message.into()));
-            let response =
-                tokio::time::timeout(timeout, seed_random(&self.platform, response)).await;
+            let response = tokio::time::timeout(timeout, seed_random(&self.platform, response)).await;
             return decode_response::<M>(&response.map_err(RpcError::new)?);
         }
         let response = messages::call(&*self.transport, node, message, timeout).await?;
@@ -137,14 +118,8 @@ impl Member {
     }
 
     /// Sends `message` to the last known leader.
-    pub async fn call_leader<M: Message>(
-        &self,
-        message: M,
-        timeout: Duration,
-    ) -> Result<M::Response, RpcError> {
-        let leader = self
-            .get_leader()
-            .ok_or_else(|| RpcError::new("no leader is elected"))?;
+    pub async fn call_leader<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Response, RpcError> {
+        let leader = self.get_leader().ok_or_else(|| RpcError::new("no leader is elected"))?;
         let leader_changed = async {
             let mut metrics = self.raft.server_metrics();
             while self.get_leader() == Some(leader) && metrics.changed().await.is_ok() {}
@@ -167,52 +142,29 @@ impl Member {
         }
     }
 
-    fn handle_request(
-        &self,
-        sender: NodeId,
-        request: Request,
-    ) -> futures::future::BoxFuture<'_, Bytes> {
+    fn handle_request(&self, sender: NodeId, request: Request) -> futures::future::BoxFuture<'_, Bytes> {
         fn respond<M: Message>(response: Result<M::Response, RpcError>) -> Bytes {
             encode(&response)
         }
         Box::pin(async move {
             match request {
                 Request::Append(message) => respond::<Append>(self.handle_append(message).await),
-                Request::RequestVote(message) => {
-                    respond::<RequestVote>(self.handle_vote(message).await)
+                Request::RequestVote(message) => respond::<RequestVote>(self.handle_vote(message).await),
+                Request::TransferLeader(TransferLeader(request)) => {
+                    respond::<TransferLeader>(self.raft.handle_transfer_leader(request).await.map_err(RpcError::new))
                 }
-                Request::TransferLeader(TransferLeader(request)) => respond::<TransferLeader>(
-                    self.raft
-                        .handle_transfer_leader(request)
-                        .await
-                        .map_err(RpcError::new),
-                ),
                 Request::SnapshotOffer(offer) => {
                     respond::<SnapshotOffer>(self.handle_snapshot_offer(sender, offer).await)
                 }
-                Request::ReadSnapshot(message) => {
-                    respond::<ReadSnapshot>(self.read_snapshot_chunk(message))
-                }
-                Request::FetchDelta(message) => {
-                    respond::<FetchDelta>(Ok(self.wait_for_delta(message.applied).await))
-                }
+                Request::ReadSnapshot(message) => respond::<ReadSnapshot>(self.read_snapshot_chunk(message)),
+                Request::FetchDelta(message) => respond::<FetchDelta>(Ok(self.wait_for_delta(message.applied).await)),
                 Request::Probe(Probe) => respond::<Probe>(Ok(self.get_position())),
                 Request::Propose(Propose(proposal)) => {
-                    let response = self
-                        .raft
-                        .client_write(proposal)
-                        .await
-                        .map_err(RpcError::new);
-                    respond::<Propose>(
-                        response.map(|response| (response.log_id.index, response.data)),
-                    )
+                    let response = self.raft.client_write(proposal).await.map_err(RpcError::new);
+                    respond::<Propose>(response.map(|response| (response.log_id.index, response.data)))
                 }
                 Request::ConfirmVersion(ConfirmVersion) => {
-                    let read_id = self
-                        .raft
-                        .ensure_linearizable(ReadPolicy::ReadIndex)
-                        .await
-                        .map_err(RpcError::new);
+                    let read_id = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(RpcError::new);
                     respond::<ConfirmVersion>(read_id.map(|read_id| read_id.index()))
                 }
                 Request::Ping(ping) => {

@@ -6,8 +6,7 @@ use bytes::Bytes;
 use cbb_format::{Finding, NodeId, RobotId};
 use openraft::alias::SnapshotMetaOf;
 use openraft::raft::{
-    AppendEntriesRequest, StreamAppendError, TransferLeaderRequest, TransferLeaderResponse,
-    VoteRequest, VoteResponse,
+    AppendEntriesRequest, StreamAppendError, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
 };
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -41,10 +40,7 @@ pub(crate) async fn call<M: Message>(
     message: M,
     timeout: Duration,
 ) -> Result<M::Response, RpcError> {
-    let response = transport
-        .call(node, encode(&message.into()), timeout)
-        .await
-        .map_err(RpcError)?;
+    let response = transport.call(node, encode(&message.into()), timeout).await.map_err(RpcError)?;
     decode_response::<M>(&response)
 }
 

@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use cbb_format::{Finding, FindingId, FindingKind, NodeId, RobotId};
 use cbb_registry::{
-    Command, CommandError, ControlState, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES,
-    NodeStatus, validate_name,
+    Command, CommandError, ControlState, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES, NodeStatus, validate_name,
 };
 use futures::future::join_all;
 use futures::{StreamExt, stream};
@@ -76,15 +75,9 @@ impl Outbox {
 
     /// Returns the first findings, or the first ones that concern `robot`.
     pub fn list_findings(&self, robot: Option<RobotId>) -> Vec<Finding> {
-        let concerns_robot = |finding: &&Finding| {
-            robot.is_none() || [finding.robot, finding.other_robot].contains(&robot)
-        };
-        self.findings
-            .values()
-            .filter(concerns_robot)
-            .take(MAX_FINDINGS_PER_MESSAGE)
-            .cloned()
-            .collect()
+        let concerns_robot =
+            |finding: &&Finding| robot.is_none() || [finding.robot, finding.other_robot].contains(&robot);
+        self.findings.values().filter(concerns_robot).take(MAX_FINDINGS_PER_MESSAGE).cloned().collect()
     }
 
     pub fn list_declarations(&self) -> Vec<LossDeclaration> {
@@ -92,14 +85,8 @@ impl Outbox {
     }
 
     fn has_room_for(&self, finding: &Finding) -> bool {
-        let quota = if self.findings.len() < PENDING_FINDING_SOFT_LIMIT {
-            MAX_FINDINGS_PER_ROBOT_AND_KIND
-        } else {
-            1
-        };
-        self.finding_counts
-            .get(&(finding.robot, finding.kind))
-            .is_none_or(|count| *count < quota)
+        let quota = if self.findings.len() < PENDING_FINDING_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 };
+        self.finding_counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < quota)
     }
 }
 
@@ -118,32 +105,17 @@ impl JournalState for Outbox {
             }
             OutboxRecord::RemoveFinding(id) => {
                 if let Some(finding) = self.findings.remove(&id) {
-                    *self
-                        .finding_counts
-                        .entry((finding.robot, finding.kind))
-                        .or_default() -= 1;
+                    *self.finding_counts.entry((finding.robot, finding.kind)).or_default() -= 1;
                 }
             }
-            OutboxRecord::AddDeclaration(declaration) => {
-                drop(self.declarations.insert(declaration.node, declaration))
-            }
+            OutboxRecord::AddDeclaration(declaration) => drop(self.declarations.insert(declaration.node, declaration)),
             OutboxRecord::RemoveDeclaration(node) => drop(self.declarations.remove(&node)),
         }
     }
 
     fn list_records(&self) -> Vec<OutboxRecord> {
-        let findings = self
-            .findings
-            .values()
-            .cloned()
-            .map(OutboxRecord::AddFinding);
-        findings
-            .chain(
-                self.list_declarations()
-                    .into_iter()
-                    .map(OutboxRecord::AddDeclaration),
-            )
-            .collect()
+        let findings = self.findings.values().cloned().map(OutboxRecord::AddFinding);
+        findings.chain(self.list_declarations().into_iter().map(OutboxRecord::AddDeclaration)).collect()
     }
 }
 
@@ -156,17 +128,11 @@ impl Member {
         finding.evidence.truncate(Finding::MAX_EVIDENCE_BYTES);
         let id = finding.get_id();
         // A finding enters the state before it leaves the outbox, so read in this order.
-        if self.outbox.lock().findings.contains_key(&id)
-            || self.get_state().findings.get(&id).is_some()
-        {
+        if self.outbox.lock().findings.contains_key(&id) || self.get_state().findings.get(&id).is_some() {
             return;
         }
-        if !self.outbox.lock().has_room_for(&finding)
-            || !self.get_state().findings.has_room_for(&finding)
-        {
-            self.stats
-                .findings_suppressed
-                .fetch_add(1, Ordering::Relaxed);
+        if !self.outbox.lock().has_room_for(&finding) || !self.get_state().findings.has_room_for(&finding) {
+            self.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
             return;
         }
         tracing::warn!(%id, kind = ?finding.kind, robot = ?finding.robot, detail = ?finding.detail, "new finding");
@@ -176,9 +142,7 @@ impl Member {
 
     pub async fn sync_outbox(&self) -> Result<(), ControlError> {
         let result = tokio::time::timeout(SYNC_TIMEOUT, self.outbox.sync()).await;
-        result.map_err(|_| {
-            ControlError::storage(OUTBOX_FILE_NAME, format!("no sync within {SYNC_TIMEOUT:?}"))
-        })
+        result.map_err(|_| ControlError::storage(OUTBOX_FILE_NAME, format!("no sync within {SYNC_TIMEOUT:?}")))
     }
 
     /// Proposes the contents of the outbox, and removes what the state has.
@@ -197,15 +161,7 @@ impl Member {
                     self.outbox.append(removal);
                 } else {
                     let LossDeclaration { node, time, actor } = declaration;
-                    pending.push((
-                        Command::SetNodeStatus {
-                            node,
-                            status: NodeStatus::Lost,
-                            time,
-                            actor,
-                        },
-                        removal,
-                    ));
+                    pending.push((Command::SetNodeStatus { node, status: NodeStatus::Lost, time, actor }, removal));
                 }
             }
             pending.extend(findings.into_iter().map(|finding| {
@@ -215,12 +171,7 @@ impl Member {
             if !self.has_leader() {
                 continue;
             }
-            let results = join_all(
-                pending
-                    .iter()
-                    .map(|(command, _)| self.proposals.submit(command)),
-            )
-            .await;
+            let results = join_all(pending.iter().map(|(command, _)| self.proposals.submit(command))).await;
             for ((_, removal), result) in pending.into_iter().zip(results) {
                 if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
                     self.outbox.append(removal);
@@ -243,27 +194,18 @@ impl Member {
                 async move { (node, call.await.ok()) }
             })
             .collect();
-        stream::iter(calls)
-            .buffered(MAX_CONCURRENT_PEERS)
-            .collect()
-            .await
+        stream::iter(calls).buffered(MAX_CONCURRENT_PEERS).collect().await
     }
 
     pub async fn list_findings(&self, robot: Option<RobotId>) -> FindingList {
-        let responses = self
-            .call_members(|| ReadOutbox { robot }, |node| self.is_node_live(node))
-            .await;
+        let responses = self.call_members(|| ReadOutbox { robot }, |node| self.is_node_live(node)).await;
         let (mut version, mut pending, mut answered) = (0, BTreeMap::new(), BTreeSet::new());
         for (node, response) in responses {
             let Some((node_version, findings)) = response else {
                 continue;
             };
             version = version.max(node_version);
-            pending.extend(
-                findings
-                    .into_iter()
-                    .map(|finding| (finding.get_id(), finding)),
-            );
+            pending.extend(findings.into_iter().map(|finding| (finding.get_id(), finding)));
             answered.insert(node);
         }
         // A finding that has just left a peer's outbox is in that peer's version of the state.
@@ -288,23 +230,14 @@ impl Member {
     /// Whether the control state or a pending declaration says that the data of `node` is gone.
     pub fn is_declared_lost(&self, node: NodeId) -> bool {
         self.outbox.lock().declarations.contains_key(&node)
-            || self
-                .get_state()
-                .nodes
-                .get(node)
-                .is_some_and(|node| node.status.is_gone())
+            || self.get_state().nodes.get(node).is_some_and(|node| node.status.is_gone())
     }
 
     pub async fn save_loss_declaration(&self, declaration: LossDeclaration) {
-        let is_known = self
-            .outbox
-            .lock()
-            .declarations
-            .contains_key(&declaration.node);
+        let is_known = self.outbox.lock().declarations.contains_key(&declaration.node);
         if !is_known && !declaration.is_recorded(&self.get_state()) {
             tracing::warn!(node = %declaration.node, actor = ?declaration.actor, "an operator declared a node lost");
-            self.outbox
-                .append(OutboxRecord::AddDeclaration(declaration));
+            self.outbox.append(OutboxRecord::AddDeclaration(declaration));
         }
         // A node whose disk fails does not vote, so it cannot act on an unsynced declaration.
         let _ = self.sync_outbox().await;
@@ -313,40 +246,22 @@ impl Member {
     /// Fails if `node` is unknown or answers.
     pub async fn check_stopped(&self, node: NodeId) -> Result<(), ControlError> {
         let state = self.get_state();
-        let name = &state
-            .nodes
-            .get(node)
-            .ok_or_else(|| CommandError::not_found("node", node))?
-            .name;
+        let name = &state.nodes.get(node).ok_or_else(|| CommandError::not_found("node", node))?.name;
         if self.call(node, Probe, PEER_TIMEOUT).await.is_ok() {
-            let message =
-                format!("node {name} is running; drain it, or stop it before declaring it lost");
+            let message = format!("node {name} is running; drain it, or stop it before declaring it lost");
             return Err(CommandError::Conflict(message).into());
         }
         Ok(())
     }
 
     /// Delivers a declaration to all reachable members, and returns those that stored it.
-    pub async fn declare_lost(
-        &self,
-        node: NodeId,
-        actor: String,
-    ) -> Result<Vec<NodeId>, ControlError> {
+    pub async fn declare_lost(&self, node: NodeId, actor: String) -> Result<Vec<NodeId>, ControlError> {
         validate_name("actor", &actor)?;
         self.check_stopped(node).await?;
-        let declaration = LossDeclaration {
-            node,
-            time: self.platform.clock.get_wall_time(),
-            actor,
-        };
+        let declaration = LossDeclaration { node, time: self.platform.clock.get_wall_time(), actor };
         self.save_loss_declaration(declaration.clone()).await;
         self.sync_outbox().await?;
-        let responses = self
-            .call_members(|| declaration.clone(), |member| member != node)
-            .await;
-        Ok(responses
-            .into_iter()
-            .filter_map(|(member, response)| response.map(|()| member))
-            .collect())
+        let responses = self.call_members(|| declaration.clone(), |member| member != node).await;
+        Ok(responses.into_iter().filter_map(|(member, response)| response.map(|()| member)).collect())
     }
 }

@@ -44,23 +44,12 @@ pub(crate) struct ProposalQueue {
 
 impl ProposalQueue {
     /// Queues `command` at once, and returns a future of its result.
-    pub fn submit(
-        &self,
-        command: &Command,
-    ) -> impl Future<Output = Result<Outcome, ControlError>> + use<> {
+    pub fn submit(&self, command: &Command) -> impl Future<Output = Result<Outcome, ControlError>> + use<> {
         let (reply, receiver) = oneshot::channel();
-        let queued = self.push(QueuedCommand {
-            bytes: encode(command),
-            queued_at: Instant::now(),
-            reply,
-        });
+        let queued = self.push(QueuedCommand { bytes: encode(command), queued_at: Instant::now(), reply });
         async move {
             queued?;
-            receiver.await.unwrap_or_else(|_| {
-                Err(ControlError::Stopped(
-                    "the node is shutting down".to_owned(),
-                ))
-            })
+            receiver.await.unwrap_or_else(|_| Err(ControlError::Stopped("the node is shutting down".to_owned())))
         }
     }
 
@@ -71,17 +60,12 @@ impl ProposalQueue {
 
     fn push(&self, command: QueuedCommand) -> Result<(), ControlError> {
         if command.bytes.len() > MAX_COMMAND_BYTES {
-            let reason = format!(
-                "{} bytes exceed the limit of {MAX_COMMAND_BYTES}",
-                command.bytes.len()
-            );
+            let reason = format!("{} bytes exceed the limit of {MAX_COMMAND_BYTES}", command.bytes.len());
             return Err(CommandError::invalid("command size", reason).into());
         }
         let mut commands = self.commands.lock();
         if commands.len() >= MAX_QUEUED_COMMANDS {
-            return Err(ControlError::Overloaded {
-                limit: MAX_QUEUED_COMMANDS,
-            });
+            return Err(ControlError::Overloaded { limit: MAX_QUEUED_COMMANDS });
         }
         commands.push_back(command);
         self.has_commands.notify_one();
@@ -115,29 +99,16 @@ impl Member {
             };
             let deadline = newest.queued_at.max(last_commit) + PROPOSAL_TIMEOUT;
             let commands = batch.iter().map(|command| command.bytes.clone()).collect();
-            match self
-                .commit_proposal(
-                    Proposal {
-                        id: self.platform.generate_random(),
-                        commands,
-                    },
-                    deadline,
-                )
-                .await
-            {
+            match self.commit_proposal(Proposal { id: self.platform.generate_random(), commands }, deadline).await {
                 Ok(results) => {
                     last_commit = Instant::now();
-                    self.stats
-                        .commands_committed
-                        .fetch_add(batch.len() as u64, Ordering::Relaxed);
+                    self.stats.commands_committed.fetch_add(batch.len() as u64, Ordering::Relaxed);
                     for (command, result) in batch.into_iter().zip(results.iter()) {
                         let _ = command.reply.send(result.clone().map_err(Into::into));
                     }
                 }
                 Err(error) => {
-                    self.stats
-                        .commands_timed_out
-                        .fetch_add(batch.len() as u64, Ordering::Relaxed);
+                    self.stats.commands_timed_out.fetch_add(batch.len() as u64, Ordering::Relaxed);
                     for command in batch {
                         let _ = command.reply.send(Err(error.clone()));
                     }
@@ -147,22 +118,13 @@ impl Member {
     }
 
     /// Retries `proposal` until this node's state shows it, or until `deadline`.
-    async fn commit_proposal(
-        &self,
-        proposal: Proposal,
-        deadline: Instant,
-    ) -> Result<CommandResults, ControlError> {
+    async fn commit_proposal(&self, proposal: Proposal, deadline: Instant) -> Result<CommandResults, ControlError> {
         let mut last_error = RpcError::new("the leader did not commit the command in time");
         let attempts = async {
             loop {
-                match self
-                    .call_leader(Propose(proposal.clone()), ATTEMPT_TIMEOUT)
-                    .await
-                {
+                match self.call_leader(Propose(proposal.clone()), ATTEMPT_TIMEOUT).await {
                     Ok((version, results)) => {
-                        last_error = RpcError(format!(
-                            "version {version} is committed but has not reached this node"
-                        ));
+                        last_error = RpcError(format!("version {version} is committed but has not reached this node"));
                         self.store.wait_for_version(version).await;
                         return results;
                     }
@@ -179,22 +141,15 @@ impl Member {
     pub async fn confirm_version(&self) -> Result<u64, ControlError> {
         let confirmation = async {
             // Fail at once during an outage, so that queries do not wait.
-            if self
-                .get_leader()
-                .is_some_and(|leader| !self.is_node_live(leader))
-            {
+            if self.get_leader().is_some_and(|leader| !self.is_node_live(leader)) {
                 return Err(RpcError::new("the leader does not answer"));
             }
-            let version = self
-                .call_leader(ConfirmVersion, CONFIRMATION_TIMEOUT)
-                .await?;
+            let version = self.call_leader(ConfirmVersion, CONFIRMATION_TIMEOUT).await?;
             self.store.wait_for_version(version).await;
             Ok(version)
         };
         let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await;
-        result
-            .unwrap_or_else(|error| Err(RpcError::new(error)))
-            .map_err(|error| self.describe_outage(error))
+        result.unwrap_or_else(|error| Err(RpcError::new(error))).map_err(|error| self.describe_outage(error))
     }
 
     fn describe_outage(&self, error: RpcError) -> ControlError {

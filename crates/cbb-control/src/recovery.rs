@@ -38,11 +38,7 @@ pub(crate) struct Floor {
 impl Floor {
     fn merge(self, other: Self) -> Self {
         Self {
-            vote: self
-                .vote
-                .into_iter()
-                .chain(other.vote)
-                .max_by_key(|vote| vote.leader_id),
+            vote: self.vote.into_iter().chain(other.vote).max_by_key(|vote| vote.leader_id),
             last_log_id: self.last_log_id.max(other.last_log_id),
         }
     }
@@ -57,11 +53,7 @@ pub(crate) struct VotingGate {
 
 impl VotingGate {
     pub fn new(log: Arc<Journal<Log>>) -> Self {
-        Self {
-            log,
-            floor: Mutex::default(),
-            awaited_peers: Mutex::default(),
-        }
+        Self { log, floor: Mutex::default(), awaited_peers: Mutex::default() }
     }
 
     /// Returns the voters that have not answered while recovery is waiting.
@@ -80,9 +72,7 @@ impl VotingGate {
         if self.log.is_failing() {
             return Err(RpcError::new("the node cannot write its Raft log"));
         }
-        self.floor
-            .lock()
-            .ok_or_else(|| RpcError::new("the node is recovering after its start"))
+        self.floor.lock().ok_or_else(|| RpcError::new("the node is recovering after its start"))
     }
 
     /// Returns the refusal of `request`, or `None` if Raft may decide it.
@@ -93,50 +83,24 @@ impl VotingGate {
     ) -> Result<Option<VoteResponse<Types>>, RpcError> {
         let floor = self.get_floor()?;
         if request.last_log_id < floor.last_log_id {
-            return Err(RpcError::new(
-                "the candidate's log is behind the log that the node may have lost",
-            ));
+            return Err(RpcError::new("the candidate's log is behind the log that the node may have lost"));
         }
         // A pre-vote promises nothing, and must pass so that its sender raises its term.
-        let higher_vote = floor
-            .vote
-            .filter(|vote| !is_pre_vote && vote.leader_id >= request.vote.leader_id);
-        Ok(higher_vote.map(|vote| {
-            VoteResponse::new(
-                Vote {
-                    committed: false,
-                    ..vote
-                },
-                None,
-                false,
-            )
-        }))
+        let higher_vote = floor.vote.filter(|vote| !is_pre_vote && vote.leader_id >= request.vote.leader_id);
+        Ok(higher_vote.map(|vote| VoteResponse::new(Vote { committed: false, ..vote }, None, false)))
     }
 
     /// Returns the vote that supersedes the leader's `vote`, or `None` if Raft may decide.
     fn check_leader(&self, vote: &Vote) -> Result<Option<Vote>, RpcError> {
-        let higher_vote = self
-            .get_floor()?
-            .vote
-            .filter(|floor| floor.leader_id > vote.leader_id);
-        Ok(higher_vote.map(|vote| Vote {
-            committed: false,
-            ..vote
-        }))
+        let higher_vote = self.get_floor()?.vote.filter(|floor| floor.leader_id > vote.leader_id);
+        Ok(higher_vote.map(|vote| Vote { committed: false, ..vote }))
     }
 }
 
 /// Whether every quorum of `membership` has a voter that is neither `own_id` nor in `silent_peers`.
-fn covers_every_quorum(
-    membership: &StoredMembership,
-    own_id: NodeId,
-    silent_peers: &[NodeId],
-) -> bool {
+fn covers_every_quorum(membership: &StoredMembership, own_id: NodeId, silent_peers: &[NodeId]) -> bool {
     let covers = |voters: &BTreeSet<NodeId>| {
-        let unknown_count = voters
-            .iter()
-            .filter(|id| **id == own_id || silent_peers.contains(id))
-            .count();
+        let unknown_count = voters.iter().filter(|id| **id == own_id || silent_peers.contains(id)).count();
         let is_sole_voter = voters.len() == 1 && voters.contains(&own_id);
         is_sole_voter || unknown_count <= voters.len() / 2
     };
@@ -162,12 +126,7 @@ impl Member {
     pub async fn recover(self: Arc<Self>) {
         let mut interval = MIN_PROBE_INTERVAL;
         // The seeds know the present voters if all the voters on this node's disk have left.
-        let mut peers: BTreeSet<NodeId> = self
-            .seeds
-            .iter()
-            .copied()
-            .chain(self.list_other_voters())
-            .collect();
+        let mut peers: BTreeSet<NodeId> = self.seeds.iter().copied().chain(self.list_other_voters()).collect();
         let mut floor = loop {
             if let Some(floor) = self.probe_voters(&mut peers).await {
                 break floor;
@@ -176,16 +135,10 @@ impl Member {
             interval = (interval * 2).min(MAX_PROBE_INTERVAL);
         };
         *self.gate.floor.lock() = Some(floor);
-        tracing::info!(
-            version = self.get_state().version,
-            "the control plane has recovered"
-        );
+        tracing::info!(version = self.get_state().version, "the control plane has recovered");
 
         // Spare a cluster that has just started the election timeout. A pre-vote disturbs no leader.
-        let rank = self
-            .get_membership()
-            .voter_ids()
-            .position(|id| id == self.id);
+        let rank = self.get_membership().voter_ids().position(|id| id == self.id);
         if let Some(rank) = rank {
             tokio::time::sleep(ELECTION_STAGGER * (rank as u32 + 1)).await;
             if self.get_leader().is_none() {
@@ -202,44 +155,26 @@ impl Member {
                 *self.gate.floor.lock() = Some(floor);
             }
         }
-        *self.gate.floor.lock() = Some(Floor {
-            last_log_id: None,
-            ..floor
-        });
+        *self.gate.floor.lock() = Some(Floor { last_log_id: None, ..floor });
     }
 
     /// Probes `peers`, adds the voters that they name, and returns the floor if the answers suffice.
     async fn probe_voters(&self, peers: &mut BTreeSet<NodeId>) -> Option<Floor> {
         peers.remove(&self.id);
-        let answers = join_all(
-            peers
-                .iter()
-                .map(|peer| self.call(*peer, Probe, PROBE_TIMEOUT)),
-        )
-        .await;
-        let answers = peers
-            .iter()
-            .zip(answers)
-            .filter_map(|(peer, answer)| Some((*peer, answer.ok()?)));
-        let positions: BTreeMap<NodeId, RaftPosition> =
-            answers.chain([(self.id, self.get_position())]).collect();
-        for declaration in positions
-            .values()
-            .flat_map(|position| &position.loss_declarations)
-        {
+        let answers = join_all(peers.iter().map(|peer| self.call(*peer, Probe, PROBE_TIMEOUT))).await;
+        let answers = peers.iter().zip(answers).filter_map(|(peer, answer)| Some((*peer, answer.ok()?)));
+        let positions: BTreeMap<NodeId, RaftPosition> = answers.chain([(self.id, self.get_position())]).collect();
+        for declaration in positions.values().flat_map(|position| &position.loss_declarations) {
             self.save_loss_declaration(declaration.clone()).await;
         }
         // A later log overrides the uncommitted membership entries of an earlier one.
-        let newest = positions
-            .values()
-            .max_by_key(|position| (position.stored.last_log_id, *position.membership.log_id()))?;
+        let newest =
+            positions.values().max_by_key(|position| (position.stored.last_log_id, *position.membership.log_id()))?;
         peers.extend(newest.membership.voter_ids());
 
         // An old state may still list a node as lost that has since returned.
         let version = self.get_state().version;
-        let is_state_current = positions
-            .values()
-            .all(|position| position.version <= version);
+        let is_state_current = positions.values().all(|position| position.version <= version);
         let awaited_peers: Vec<NodeId> = (newest.membership.voter_ids())
             .filter(|node| {
                 let is_lost = is_state_current && self.is_declared_lost(*node);
@@ -251,10 +186,7 @@ impl Member {
             return None;
         }
         // Only voters count: a learner's log may end with an entry that no candidate has.
-        let voter_positions = newest
-            .membership
-            .voter_ids()
-            .filter_map(|node| Some((node, positions.get(&node)?)));
+        let voter_positions = newest.membership.voter_ids().filter_map(|node| Some((node, positions.get(&node)?)));
         let floors = voter_positions.map(|(node, position)| {
             // A peer's floor stands for entries that it may have lost and a silent voter may hold.
             match node == self.id || awaited_peers.is_empty() {
@@ -265,42 +197,24 @@ impl Member {
         Some(floors.fold(Floor::default(), Floor::merge))
     }
 
-    pub async fn handle_append(
-        &self,
-        Append(request): Append,
-    ) -> Result<<Append as Message>::Response, RpcError> {
+    pub async fn handle_append(&self, Append(request): Append) -> Result<<Append as Message>::Response, RpcError> {
         if let Some(vote) = self.gate.check_leader(&request.vote)? {
             return Ok(Err(StreamAppendError::HigherVote(vote)));
         }
         self.liveness.record_append();
-        let result = self
-            .raft
-            .append_entries(request)
-            .await
-            .map_err(RpcError::new)?;
+        let result = self.raft.append_entries(request).await.map_err(RpcError::new)?;
         Ok(result.map_err(Into::into))
     }
 
     pub async fn handle_vote(&self, message: RequestVote) -> Result<VoteResponse<Types>, RpcError> {
-        match self
-            .gate
-            .check_vote(&message.request, message.is_pre_vote)?
-        {
+        match self.gate.check_vote(&message.request, message.is_pre_vote)? {
             Some(refusal) => Ok(refusal),
-            None if message.is_pre_vote => self
-                .raft
-                .pre_vote(message.request)
-                .await
-                .map_err(RpcError::new),
+            None if message.is_pre_vote => self.raft.pre_vote(message.request).await.map_err(RpcError::new),
             None => self.raft.vote(message.request).await.map_err(RpcError::new),
         }
     }
 
-    pub async fn handle_snapshot_offer(
-        &self,
-        sender: NodeId,
-        offer: SnapshotOffer,
-    ) -> Result<Vote, RpcError> {
+    pub async fn handle_snapshot_offer(&self, sender: NodeId, offer: SnapshotOffer) -> Result<Vote, RpcError> {
         match self.gate.check_leader(&offer.vote)? {
             Some(vote) => Ok(vote),
             None => self.install_snapshot(sender, offer).await,

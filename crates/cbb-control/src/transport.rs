@@ -17,12 +17,7 @@ pub type RequestHandler = Arc<dyn Fn(NodeId, Bytes) -> BoxFuture<'static, Bytes>
 /// many nodes pass messages in memory.
 pub trait Transport: Send + Sync + 'static {
     /// Sends `request` to `node` and returns its response, or the reason for the failure.
-    fn call(
-        &self,
-        node: NodeId,
-        request: Bytes,
-        timeout: Duration,
-    ) -> BoxFuture<'_, Result<Bytes, String>>;
+    fn call(&self, node: NodeId, request: Bytes, timeout: Duration) -> BoxFuture<'_, Result<Bytes, String>>;
 
     /// Sets the function that answers the requests of other nodes.
     fn set_handler(&self, handler: RequestHandler);
@@ -46,20 +41,12 @@ pub fn get_contact(node: &Node) -> Peer {
     Peer {
         id: node.id,
         address: node.address.clone(),
-        public_keys: std::iter::once(&node.key)
-            .chain(&node.next_key)
-            .map(|key| key.public_key)
-            .collect(),
+        public_keys: std::iter::once(&node.key).chain(&node.next_key).map(|key| key.public_key).collect(),
     }
 }
 
 impl Transport for Mesh {
-    fn call(
-        &self,
-        node: NodeId,
-        request: Bytes,
-        timeout: Duration,
-    ) -> BoxFuture<'_, Result<Bytes, String>> {
+    fn call(&self, node: NodeId, request: Bytes, timeout: Duration) -> BoxFuture<'_, Result<Bytes, String>> {
         let response = Mesh::call(self, node, &ControlRpc(request), timeout);
         Box::pin(async move { response.await.map_err(|error| error.to_string()) })
     }

@@ -17,10 +17,8 @@ pub mod support {
 
     pub fn parse<const N: usize>(text: &str) -> Result<[u8; N], super::ParseHexError> {
         let mut bytes = [0; N];
-        hex::decode_to_slice(text, &mut bytes).map_err(|_| super::ParseHexError {
-            digit_count: 2 * N,
-            text: text.chars().take(2 * N + 8).collect(),
-        })?;
+        hex::decode_to_slice(text, &mut bytes)
+            .map_err(|_| super::ParseHexError { digit_count: 2 * N, text: text.chars().take(2 * N + 8).collect() })?;
         Ok(bytes)
     }
 
@@ -32,9 +30,7 @@ pub mod support {
         }
     }
 
-    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(
-        deserializer: D,
-    ) -> Result<[u8; N], D::Error> {
+    pub fn deserialize<'de, D: Deserializer<'de>, const N: usize>(deserializer: D) -> Result<[u8; N], D::Error> {
         if deserializer.is_human_readable() {
             parse(&String::deserialize(deserializer)?).map_err(D::Error::custom)
         } else {
@@ -52,9 +48,7 @@ pub mod support {
         }
 
         fn visit_bytes<E: Error>(self, bytes: &[u8]) -> Result<[u8; N], E> {
-            bytes
-                .try_into()
-                .map_err(|_| E::invalid_length(bytes.len(), &self))
+            bytes.try_into().map_err(|_| E::invalid_length(bytes.len(), &self))
         }
     }
 }

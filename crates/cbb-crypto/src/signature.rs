@@ -26,12 +26,7 @@ crate::define_byte_array!(
 impl PublicKey {
     /// Returns the id by which seals and beacons name this key.
     pub fn get_id(&self) -> KeyId {
-        KeyId(
-            *sha256(&[&self.0])
-                .0
-                .first_chunk()
-                .expect("a digest has 32 bytes"),
-        )
+        KeyId(*sha256(&[&self.0]).0.first_chunk().expect("a digest has 32 bytes"))
     }
 
     /// Whether `signature` is valid for `message` under ZIP-215.
@@ -45,9 +40,9 @@ impl PublicKey {
     /// ZIP-215 accepts forged signatures for such keys, so enrolment rejects them.
     pub fn is_weak(&self) -> bool {
         let encoding = CompressedEdwardsY(self.0);
-        encoding.decompress().is_none_or(|point| {
-            point.is_small_order() || !point.is_torsion_free() || point.compress() != encoding
-        })
+        encoding
+            .decompress()
+            .is_none_or(|point| point.is_small_order() || !point.is_torsion_free() || point.compress() != encoding)
     }
 }
 
@@ -63,21 +58,9 @@ pub struct SigningKey {
 impl SigningKey {
     /// Derives the key from 32 secret random bytes, as RFC 8032 specifies.
     pub fn from_seed(seed: [u8; 32]) -> Self {
-        let key_pair =
-            Ed25519KeyPair::from_seed_unchecked(&seed).expect("every 32-byte seed is valid");
-        let public_key = PublicKey(
-            key_pair
-                .public_key()
-                .as_ref()
-                .try_into()
-                .expect("a public key has 32 bytes"),
-        );
-        Self {
-            seed,
-            key_pair: Arc::new(key_pair),
-            public_key,
-            key_id: public_key.get_id(),
-        }
+        let key_pair = Ed25519KeyPair::from_seed_unchecked(&seed).expect("every 32-byte seed is valid");
+        let public_key = PublicKey(key_pair.public_key().as_ref().try_into().expect("a public key has 32 bytes"));
+        Self { seed, key_pair: Arc::new(key_pair), public_key, key_id: public_key.get_id() }
     }
 
     /// Returns the secret seed.
@@ -97,13 +80,7 @@ impl SigningKey {
 
     /// Signs `message`.
     pub fn sign(&self, message: &[u8]) -> Signature {
-        Signature(
-            self.key_pair
-                .sign(message)
-                .as_ref()
-                .try_into()
-                .expect("a signature has 64 bytes"),
-        )
+        Signature(self.key_pair.sign(message).as_ref().try_into().expect("a signature has 64 bytes"))
     }
 }
 

@@ -19,11 +19,7 @@ pub struct AnswerCheck<'a> {
 }
 
 fn describe_event(event: &TrueEvent) -> String {
-    format!(
-        "{}:{}",
-        format_robot_name(event.robot),
-        event.token.sequence
-    )
+    format!("{}:{}", format_robot_name(event.robot), event.token.sequence)
 }
 
 impl AnswerCheck<'_> {
@@ -44,13 +40,11 @@ impl AnswerCheck<'_> {
             .enumerate()
             .filter(|(_, event)| !cbb_format::system::is_system_type(event.event_type()))
         {
-            let index = *self.truth.indexes.get(&event.hash()).ok_or_else(|| {
-                format!(
-                    "contents: {}:{} was never recorded",
-                    event.robot(),
-                    event.sequence()
-                )
-            })?;
+            let index = *self
+                .truth
+                .indexes
+                .get(&event.hash())
+                .ok_or_else(|| format!("contents: {}:{} was never recorded", event.robot(), event.sequence()))?;
             let expected = &self.truth.events[index];
             let (name, interval) = (describe_event(expected), event.interval());
             if positions.insert(index, position).is_some() {
@@ -76,14 +70,10 @@ impl AnswerCheck<'_> {
 
     /// P3: no event precedes an ancestor, also through saved events that the answer omits.
     fn check_order(&self, positions: &BTreeMap<usize, usize>) -> Result<(), String> {
-        let mut last_ancestor_positions: Vec<Option<usize>> =
-            Vec::with_capacity(self.truth.events.len());
+        let mut last_ancestor_positions: Vec<Option<usize>> = Vec::with_capacity(self.truth.events.len());
         for (index, event) in self.truth.events.iter().enumerate() {
-            let ancestor_position = event
-                .predecessors
-                .iter()
-                .filter_map(|predecessor| last_ancestor_positions[*predecessor])
-                .max();
+            let ancestor_position =
+                event.predecessors.iter().filter_map(|predecessor| last_ancestor_positions[*predecessor]).max();
             let position = positions.get(&index).copied();
             if position.is_some() && position < ancestor_position {
                 let ancestor = self.answer.get_event(ancestor_position.unwrap_or_default());
@@ -94,8 +84,7 @@ impl AnswerCheck<'_> {
                     ancestor.sequence()
                 ));
             }
-            last_ancestor_positions
-                .push(position.or(ancestor_position.filter(|_| self.was_saved(event))));
+            last_ancestor_positions.push(position.or(ancestor_position.filter(|_| self.was_saved(event))));
         }
         Ok(())
     }
@@ -109,24 +98,16 @@ impl AnswerCheck<'_> {
             if !selection.accepts_robot(&name) {
                 continue;
             }
-            let reasons: BTreeSet<_> = summary
-                .incomplete
-                .iter()
-                .filter(|span| span.robot == name)
-                .map(|span| span.reason)
-                .collect();
+            let reasons: BTreeSet<_> =
+                summary.incomplete.iter().filter(|span| span.robot == name).map(|span| span.reason).collect();
             let is_covered = summary.covered.contains(&name);
             if is_covered != reasons.is_empty() {
-                return Err(format!(
-                    "P4: {name} has covered={is_covered} and reasons={reasons:?}"
-                ));
+                return Err(format!("P4: {name} has covered={is_covered} and reasons={reasons:?}"));
             }
-            if let Some(reason) = reasons.iter().find(|reason| {
-                matches!(
-                    reason,
-                    Reason::Gap | Reason::Fork | Reason::RecorderLoss | Reason::Expired
-                )
-            }) {
+            if let Some(reason) = reasons
+                .iter()
+                .find(|reason| matches!(reason, Reason::Gap | Reason::Fork | Reason::RecorderLoss | Reason::Expired))
+            {
                 return Err(format!("P2: honest {name} is incomplete for {reason:?}"));
             }
             let is_readable = !reasons.contains(&Reason::ReplicasUnavailable);
@@ -135,20 +116,11 @@ impl AnswerCheck<'_> {
                     && (selection.from..=selection.to).contains(&event.time)
                     && (is_covered || (is_readable && self.was_saved(event)))
             };
-            let owed_events = || {
-                self.truth
-                    .events
-                    .iter()
-                    .enumerate()
-                    .filter(|(_, event)| is_owed(event))
-            };
+            let owed_events = || self.truth.events.iter().enumerate().filter(|(_, event)| is_owed(event));
             let is_selected = selection.zones.is_empty()
-                || owed_events()
-                    .any(|(_, event)| selection.zones.iter().any(|zone| zone == event.zone));
+                || owed_events().any(|(_, event)| selection.zones.iter().any(|zone| zone == event.zone));
             if let Some((_, event)) = owed_events().find(|(index, event)| {
-                is_selected
-                    && selection.accepts_type(event.event_type)
-                    && !positions.contains_key(index)
+                is_selected && selection.accepts_type(event.event_type) && !positions.contains_key(index)
             }) {
                 let promise = if self.was_saved(event) { "P1" } else { "P4" };
                 return Err(format!(

@@ -41,11 +41,8 @@ impl Server {
         }
         // If a fault fails this, it also fails the start of the node.
         let _ = self.machine.disk.create_directories(Path::new("/node"));
-        let (platform, identity, node) = (
-            self.machine.start_process(),
-            self.identity.clone(),
-            Arc::new(OnceLock::new()),
-        );
+        let (platform, identity, node) =
+            (self.machine.start_process(), self.identity.clone(), Arc::new(OnceLock::new()));
         let (started_node, host) = (node.clone(), self.machine.host);
         let starting = tokio::spawn(async move {
             match Node::start(platform, parse_node_config(), identity).await {
@@ -53,10 +50,7 @@ impl Server {
                 Err(error) => tracing::warn!(%error, host, "the node did not start"),
             }
         });
-        self.process = Some(Process {
-            node,
-            starting: starting.abort_handle(),
-        });
+        self.process = Some(Process { node, starting: starting.abort_handle() });
     }
 
     /// Ends the process with a power cut. Its shutdown can reach neither disk nor network.
@@ -73,11 +67,7 @@ impl Server {
 
     /// Restarts the node if it refused to start, as a service manager does.
     pub fn restart_if_failed(&mut self) {
-        if self
-            .process
-            .as_ref()
-            .is_some_and(|process| process.starting.is_finished() && process.node.get().is_none())
-        {
+        if self.process.as_ref().is_some_and(|process| process.starting.is_finished() && process.node.get().is_none()) {
             self.crash();
         }
         self.start();
@@ -92,19 +82,13 @@ impl Server {
         self.get_node().is_some_and(|node| {
             let state = node.control.get_state();
             node.control.get_status().can_vote
-                && state
-                    .shards
-                    .iter_node(node.id)
-                    .all(|shard| node.replica.is_up_to_date(shard.id))
+                && state.shards.iter_node(node.id).all(|shard| node.replica.is_up_to_date(shard.id))
         })
     }
 }
 
 /// Returns the first state of a cluster on `machines`, and the identity of each node.
-pub fn generate_cluster(
-    platform: &Platform,
-    machines: &[Machine],
-) -> (ControlState, Vec<NodeIdentity>) {
+pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> (ControlState, Vec<NodeIdentity>) {
     let describe_node = |machine: &Machine| NodeDescription {
         name: format!("node-{}", machine.host),
         address: format_address(machine.host),
@@ -113,38 +97,27 @@ pub fn generate_cluster(
         labels: Default::default(),
     };
     let descriptions: Vec<_> = machines.iter().map(describe_node).collect();
-    let mut cluster = bootstrap::generate_cluster(platform, "simulation", &descriptions)
-        .expect("the descriptions are valid");
+    let mut cluster =
+        bootstrap::generate_cluster(platform, "simulation", &descriptions).expect("the descriptions are valid");
     let settings = PlacementSettings {
         min_shard_load: 450,
         max_shard_load: 450,
         replacement_grace_seconds: 6,
         ..PlacementSettings::default()
     };
-    cluster
-        .state
-        .apply(Command::SetPlacementSettings(settings))
-        .expect("the settings are valid");
+    cluster.state.apply(Command::SetPlacementSettings(settings)).expect("the settings are valid");
     (cluster.state, cluster.identities)
 }
 
 /// Writes `state` to each machine's disk and starts its node.
-pub async fn start_servers(
-    machines: Vec<Machine>,
-    identities: Vec<NodeIdentity>,
-    state: &ControlState,
-) -> Vec<Server> {
+pub async fn start_servers(machines: Vec<Machine>, identities: Vec<NodeIdentity>, state: &ControlState) -> Vec<Server> {
     let mut servers = Vec::new();
     for (mut machine, identity) in machines.into_iter().zip(identities) {
         let directory = parse_node_config().get_control_directory();
         cbb_control::initialize_directory(&machine.start_process(), &directory, state)
             .await
             .expect("the disk is empty");
-        servers.push(Server {
-            machine,
-            identity,
-            process: None,
-        });
+        servers.push(Server { machine, identity, process: None });
     }
     servers.iter_mut().for_each(Server::start);
     servers

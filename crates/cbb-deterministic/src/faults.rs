@@ -103,20 +103,11 @@ pub struct FaultInjector {
 
 impl FaultInjector {
     pub fn new(world: &World, mut random: StdRng) -> Self {
-        let share = *[0.2, 0.4, 0.9]
-            .choose(&mut random)
-            .expect("the list is not empty");
+        let share = *[0.2, 0.4, 0.9].choose(&mut random).expect("the list is not empty");
         Self {
-            enabled: FAULTS
-                .into_iter()
-                .filter(|_| random.random_bool(share))
-                .collect(),
+            enabled: FAULTS.into_iter().filter(|_| random.random_bool(share)).collect(),
             active: Vec::new(),
-            old_disks: world
-                .servers
-                .iter()
-                .map(|server| server.machine.disk.copy_after_power_loss(0))
-                .collect(),
+            old_disks: world.servers.iter().map(|server| server.machine.disk.copy_after_power_loss(0)).collect(),
             damaged_server: None,
             has_latent_damage: false,
             wrong_clock_server: random.random_range(0..world.servers.len()),
@@ -131,20 +122,11 @@ impl FaultInjector {
         let server_count = world.servers.len();
         let server = random.random_range(0..server_count);
         let other_server = (server + random.random_range(1..server_count)) % server_count;
-        self.old_disks[other_server] = world.servers[other_server]
-            .machine
-            .disk
-            .copy_after_power_loss(random.random());
+        self.old_disks[other_server] = world.servers[other_server].machine.disk.copy_after_power_loss(random.random());
         let max_duration_ms = *[300, 3000, 12_000].choose(random)?;
-        let ends_at =
-            Instant::now() + Duration::from_millis(random.random_range(10..max_duration_ms));
-        let active = ActiveFault {
-            fault,
-            server,
-            other_server,
-            robot: random.random_range(0..world.robots.len()),
-            ends_at,
-        };
+        let ends_at = Instant::now() + Duration::from_millis(random.random_range(10..max_duration_ms));
+        let active =
+            ActiveFault { fault, server, other_server, robot: random.random_range(0..world.robots.len()), ends_at };
         self.start_fault(world, &active)?;
         tracing::info!(?fault, node = server + 1, other_node = other_server + 1, robot = active.robot, duration = ?(ends_at - Instant::now()), "fault starts");
         self.active.push(active);
@@ -153,12 +135,8 @@ impl FaultInjector {
 
     /// Ends the faults that are due, or all of them.
     pub fn end_faults(&mut self, world: &mut World, should_end_all: bool) {
-        let due: Vec<_> = self
-            .active
-            .extract_if(.., |active| {
-                should_end_all || active.ends_at <= Instant::now()
-            })
-            .collect();
+        let due: Vec<_> =
+            self.active.extract_if(.., |active| should_end_all || active.ends_at <= Instant::now()).collect();
         for active in due {
             tracing::info!(fault = ?active.fault, node = active.server + 1, "fault ends");
             Self::set_conditions(world, &active, false);
@@ -178,26 +156,14 @@ impl FaultInjector {
 
     /// Applies or lifts the faults that last only while they are in force.
     fn set_conditions(world: &mut World, active: &ActiveFault, is_active: bool) {
-        let (machine, robot_machine) = (
-            &world.servers[active.server].machine,
-            &world.robots[active.robot].machine,
-        );
-        let (fabric, disk_delay_ms) = (
-            &machine.fabric,
-            if is_active {
-                1500
-            } else {
-                NORMAL_DISK_DELAY_MS
-            },
-        );
+        let (machine, robot_machine) = (&world.servers[active.server].machine, &world.robots[active.robot].machine);
+        let (fabric, disk_delay_ms) = (&machine.fabric, if is_active { 1500 } else { NORMAL_DISK_DELAY_MS });
         match active.fault {
             Pause => {
                 fabric.set_silent(machine.host, is_active);
                 machine.executor.is_paused.send_replace(is_active);
             }
-            PowerLoss => {
-                fabric.set_silent(machine.host, is_active && active.robot.is_multiple_of(2))
-            }
+            PowerLoss => fabric.set_silent(machine.host, is_active && active.robot.is_multiple_of(2)),
             Isolation => (0..world.servers.len()).for_each(|peer| {
                 fabric.set_blocked(machine.host, peer, is_active);
                 fabric.set_blocked(peer, machine.host, is_active);
@@ -207,33 +173,22 @@ impl FaultInjector {
                 fabric.set_blocked(active.server, active.other_server, is_active);
                 fabric.set_blocked(active.other_server, active.server, is_active);
             }
-            SlowDisk => machine
-                .executor
-                .max_disk_delay_ms
-                .store(disk_delay_ms, Ordering::Relaxed),
+            SlowDisk => machine.executor.max_disk_delay_ms.store(disk_delay_ms, Ordering::Relaxed),
             FullDisk => machine.disk.lock_faults().capacity_bytes = is_active.then_some(0),
             RobotOffline => fabric.set_silent(robot_machine.host, is_active),
-            RobotLosesAcknowledgements => {
-                fabric.set_blocked(active.server, robot_machine.host, is_active)
-            }
-            RobotStalledFlash => robot_machine
-                .executor
-                .max_disk_delay_ms
-                .store(disk_delay_ms, Ordering::Relaxed),
+            RobotLosesAcknowledgements => fabric.set_blocked(active.server, robot_machine.host, is_active),
+            RobotStalledFlash => robot_machine.executor.max_disk_delay_ms.store(disk_delay_ms, Ordering::Relaxed),
             _ => {}
         }
     }
 
     /// Returns `None` if another disk's loss may not have been repaired yet.
     fn claim_damage(&mut self, world: &World, server: usize, is_latent: bool) -> Option<()> {
-        let is_repaired =
-            |damaged: usize| !self.has_latent_damage && world.servers[damaged].is_recovered();
-        self.damaged_server
-            .is_none_or(|damaged| damaged == server || is_repaired(damaged))
-            .then(|| {
-                self.damaged_server = Some(server);
-                self.has_latent_damage |= is_latent;
-            })
+        let is_repaired = |damaged: usize| !self.has_latent_damage && world.servers[damaged].is_recovered();
+        self.damaged_server.is_none_or(|damaged| damaged == server || is_repaired(damaged)).then(|| {
+            self.damaged_server = Some(server);
+            self.has_latent_damage |= is_latent;
+        })
     }
 
     fn start_fault(&mut self, world: &mut World, active: &ActiveFault) -> Option<()> {
@@ -243,35 +198,21 @@ impl FaultInjector {
         Self::set_conditions(world, active, true);
         let (server, random) = (&mut world.servers[active.server], &mut self.random);
         let choose_file = |disk: &MemoryFileSystem, random: &mut StdRng| {
-            disk.list_files()
-                .into_iter()
-                .filter(|(_, length)| *length > 0)
-                .choose(random)
+            disk.list_files().into_iter().filter(|(_, length)| *length > 0).choose(random)
         };
         match active.fault {
             PowerLoss => server.crash(),
             PowerLossDuringWrite => {
-                server
-                    .machine
-                    .disk
-                    .lock_faults()
-                    .operations_until_power_loss
-                    .get_or_insert(random.random_range(0..40));
+                server.machine.disk.lock_faults().operations_until_power_loss.get_or_insert(random.random_range(0..40));
             }
             ClusterPowerLoss => world.servers.iter_mut().for_each(Server::crash),
             FailedSync => {
                 let mut faults = server.machine.disk.lock_faults();
-                *faults = DiskFaults {
-                    fail_sync: true,
-                    ..*faults
-                };
+                *faults = DiskFaults { fail_sync: true, ..*faults };
             }
             FlippedBit => {
                 let (path, length) = choose_file(&server.machine.disk, random)?;
-                server
-                    .machine
-                    .disk
-                    .flip_bit(&path, random.random_range(0..length));
+                server.machine.disk.flip_bit(&path, random.random_range(0..length));
             }
             MissingFile => {
                 server.crash();
@@ -285,20 +226,11 @@ impl FaultInjector {
             EmptyDisk | OldDisk => {
                 server.crash();
                 let old_disk = self.old_disks[active.server].copy_after_power_loss(0);
-                server.machine.disk = if active.fault == OldDisk {
-                    old_disk
-                } else {
-                    MemoryFileSystem::default()
-                };
+                server.machine.disk = if active.fault == OldDisk { old_disk } else { MemoryFileSystem::default() };
             }
             WrongClock => {
-                let offset_ns =
-                    *[0, 30_000_000, -2_000_000_000, 8 * 3_600_000_000_000].choose(random)?;
-                world.servers[self.wrong_clock_server]
-                    .machine
-                    .clock
-                    .wall_offset_ns
-                    .store(offset_ns, Ordering::Relaxed);
+                let offset_ns = *[0, 30_000_000, -2_000_000_000, 8 * 3_600_000_000_000].choose(random)?;
+                world.servers[self.wrong_clock_server].machine.clock.wall_offset_ns.store(offset_ns, Ordering::Relaxed);
             }
             ReplicaChange | ShardSplit => {
                 let node = server.get_node()?;
@@ -307,36 +239,15 @@ impl FaultInjector {
                 let command = if active.fault == ShardSplit {
                     Command::SplitShard { shard: shard.id }
                 } else {
-                    let replicas = state
-                        .nodes
-                        .iter()
-                        .map(|node| node.id)
-                        .choose_multiple(random, 3)
-                        .try_into()
-                        .ok()?;
-                    Command::SetShardReplicas {
-                        shard: shard.id,
-                        expected_epoch: shard.epoch,
-                        replicas,
-                    }
+                    let replicas = state.nodes.iter().map(|node| node.id).choose_multiple(random, 3).try_into().ok()?;
+                    Command::SetShardReplicas { shard: shard.id, expected_epoch: shard.epoch, replicas }
                 };
                 tokio::spawn(async move { node.control.propose(command).await });
             }
             RobotPowerLoss => world.robots[active.robot].crash(),
             RobotClockJump => {
-                let offset_ns = *[
-                    0,
-                    2_000_000_000,
-                    -MONTH_NS,
-                    5 * MONTH_NS,
-                    -crate::run::START_TIME,
-                ]
-                .choose(random)?;
-                world.robots[active.robot]
-                    .machine
-                    .clock
-                    .wall_offset_ns
-                    .store(offset_ns, Ordering::Relaxed);
+                let offset_ns = *[0, 2_000_000_000, -MONTH_NS, 5 * MONTH_NS, -crate::run::START_TIME].choose(random)?;
+                world.robots[active.robot].machine.clock.wall_offset_ns.store(offset_ns, Ordering::Relaxed);
             }
             _ => {}
         }

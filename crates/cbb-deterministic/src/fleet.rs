@@ -29,9 +29,7 @@ struct AcknowledgementObserver {
 
 impl Observer for AcknowledgementObserver {
     fn on_saved(&self, chain: ChainId, range: &ChainRange, _lane: Lane) {
-        self.truth
-            .lock()
-            .acknowledge(chain, range, self.true_clock.get_wall_time());
+        self.truth.lock().acknowledge(chain, range, self.true_clock.get_wall_time());
     }
 }
 
@@ -55,18 +53,9 @@ impl SimulatedRobot {
         true_clock: TokioClock,
     ) -> Self {
         let name = format_robot_name(index);
-        let enrollment = Enrollment::prepare(
-            &machine.start_process(),
-            Path::new(DIRECTORY),
-            state.fleet.id,
-            &name,
-        )
-        .expect("the disk is empty");
-        let (public_key, chain, time) = (
-            enrollment.public_key,
-            Some(enrollment.chain),
-            true_clock.get_wall_time(),
-        );
+        let enrollment = Enrollment::prepare(&machine.start_process(), Path::new(DIRECTORY), state.fleet.id, &name)
+            .expect("the disk is empty");
+        let (public_key, chain, time) = (enrollment.public_key, Some(enrollment.chain), true_clock.get_wall_time());
         let command = Command::EnrollRobot(cbb_registry::Enrollment {
             name,
             site,
@@ -76,19 +65,10 @@ impl SimulatedRobot {
             load: DEFAULT_ROBOT_LOAD,
         });
         state.apply(command).expect("the robot is new");
-        let nodes = state
-            .nodes
-            .iter()
-            .map(|node| cbb_control::get_contact(node))
-            .collect();
-        let options = RobotOptions {
-            spool_limit_bytes: 16 << 20,
-            max_reconnect_delay_ms: 1000,
-            ..RobotOptions::default()
-        };
-        enrollment
-            .complete(nodes, options)
-            .expect("the disk has no fault");
+        let nodes = state.nodes.iter().map(|node| cbb_control::get_contact(node)).collect();
+        let options =
+            RobotOptions { spool_limit_bytes: 16 << 20, max_reconnect_delay_ms: 1000, ..RobotOptions::default() };
+        enrollment.complete(nodes, options).expect("the disk has no fault");
         Self {
             machine,
             running: None,
@@ -108,17 +88,10 @@ impl SimulatedRobot {
             Ok(offline) => {
                 let robot = self.running.insert(offline.start(self.observer.clone()));
                 // The last entry is the boot entry, which replaces the first one that was lost.
-                self.observer
-                    .truth
-                    .lock()
-                    .truncate_chain(robot.get_chain(), robot.get_status().last_sequence);
+                self.observer.truth.lock().truncate_chain(robot.get_chain(), robot.get_status().last_sequence);
             }
             Err(error) => drop(
-                self.observer
-                    .truth
-                    .lock()
-                    .violations
-                    .insert(format!("robot {} did not boot: {error}", self.index)),
+                self.observer.truth.lock().violations.insert(format!("robot {} did not boot: {error}", self.index)),
             ),
         }
     }
@@ -134,12 +107,8 @@ impl SimulatedRobot {
         if random.random_bool(0.01) {
             self.zone = ZONES.choose(random).expect("ZONES is not empty");
         }
-        let event_type = *EVENT_TYPES
-            .choose(random)
-            .expect("EVENT_TYPES is not empty");
-        let payload: Vec<u8> = (0..random.random_range(0..200))
-            .map(|_| random.random_range(b'a'..=b'h'))
-            .collect();
+        let event_type = *EVENT_TYPES.choose(random).expect("EVENT_TYPES is not empty");
+        let payload: Vec<u8> = (0..random.random_range(0..200)).map(|_| random.random_range(b'a'..=b'h')).collect();
         let cited = {
             let events = &self.observer.truth.lock().events;
             let index = events.len().checked_sub(random.random_range(1..20));
@@ -159,21 +128,15 @@ impl SimulatedRobot {
         let Ok(receipt) = robot.record(&event) else {
             return;
         };
-        self.last_event = Some(
-            self.observer.truth.lock().add_event(TrueEvent {
-                robot: self.index,
-                token: receipt.token,
-                time: self.observer.true_clock.get_wall_time(),
-                zone: self.zone,
-                event_type,
-                payload,
-                predecessors: self
-                    .last_event
-                    .into_iter()
-                    .chain(cited.map(|(index, _)| index))
-                    .collect(),
-                saved_at: None,
-            }),
-        );
+        self.last_event = Some(self.observer.truth.lock().add_event(TrueEvent {
+            robot: self.index,
+            token: receipt.token,
+            time: self.observer.true_clock.get_wall_time(),
+            zone: self.zone,
+            event_type,
+            payload,
+            predecessors: self.last_event.into_iter().chain(cited.map(|(index, _)| index)).collect(),
+            saved_at: None,
+        }));
     }
 }

@@ -42,11 +42,7 @@ pub const NORMAL_DISK_DELAY_MS: u64 = 4;
 
 impl Executor for MachineExecutor {
     fn submit(&self, class: WorkClass, job: Job) {
-        let maximum = if class == WorkClass::Disk {
-            self.max_disk_delay_ms.load(Ordering::Relaxed)
-        } else {
-            1
-        };
+        let maximum = if class == WorkClass::Disk { self.max_disk_delay_ms.load(Ordering::Relaxed) } else { 1 };
         let delay = Duration::from_millis(self.random.lock().random_range(0..=maximum));
         let mut is_paused = self.is_paused.subscribe();
         tokio::spawn(async move {
@@ -71,17 +67,8 @@ pub struct Machine {
 }
 
 impl Machine {
-    pub fn new(
-        host: HostId,
-        fabric: Arc<Fabric>,
-        true_clock: TokioClock,
-        random: &mut StdRng,
-    ) -> Self {
-        let clock = MachineClock {
-            true_clock,
-            drift_ppm: random.random_range(-150..=150),
-            wall_offset_ns: 0.into(),
-        };
+    pub fn new(host: HostId, fabric: Arc<Fabric>, true_clock: TokioClock, random: &mut StdRng) -> Self {
+        let clock = MachineClock { true_clock, drift_ppm: random.random_range(-150..=150), wall_offset_ns: 0.into() };
         let executor = MachineExecutor {
             random: Mutex::new(StdRng::from_rng(random)),
             max_disk_delay_ms: NORMAL_DISK_DELAY_MS.into(),

@@ -39,8 +39,8 @@ fn main() -> ExitCode {
     let totals = Mutex::new(BTreeMap::<&str, u64>::new());
     let run_seeds = || {
         while failure_count.load(Ordering::Relaxed) < arguments.max_failures
-            && let Some(index) = Some(started_count.fetch_add(1, Ordering::Relaxed))
-                .filter(|index| *index < arguments.count)
+            && let Some(index) =
+                Some(started_count.fetch_add(1, Ordering::Relaxed)).filter(|index| *index < arguments.count)
         {
             let outcome = cbb_deterministic::run_seed(arguments.seed + index);
             if let Some(description) = outcome.describe_failure() {
@@ -53,15 +53,9 @@ fn main() -> ExitCode {
             }
         }
     };
-    let thread_count = arguments
-        .threads
-        .unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
+    let thread_count = arguments.threads.unwrap_or_else(|| std::thread::available_parallelism().map_or(1, usize::from));
     std::thread::scope(|scope| (0..thread_count).for_each(|_| drop(scope.spawn(run_seeds))));
     let failure_count = failure_count.into_inner();
     println!("{:?}\nfailed seeds: {failure_count}", totals.into_inner());
-    if failure_count == 0 {
-        ExitCode::SUCCESS
-    } else {
-        ExitCode::FAILURE
-    }
+    if failure_count == 0 { ExitCode::SUCCESS } else { ExitCode::FAILURE }
 }

@@ -59,62 +59,42 @@ pub struct Fabric {
 
 impl Fabric {
     pub fn new(random: StdRng) -> Arc<Self> {
-        Arc::new(Self {
-            topology: watch::Sender::default(),
-            listeners: Mutex::default(),
-            random: Mutex::new(random),
-        })
+        Arc::new(Self { topology: watch::Sender::default(), listeners: Mutex::default(), random: Mutex::new(random) })
     }
 
     /// Ends the process on `host`. Its peers notice as soon as packets pass.
     pub fn end_process(&self, host: HostId) {
-        self.topology
-            .send_modify(|topology| *topology.incarnations.entry(host).or_default() += 1);
+        self.topology.send_modify(|topology| *topology.incarnations.entry(host).or_default() += 1);
     }
 
     /// Returns the sockets of a new process on `host`.
     pub fn start_process(self: &Arc<Self>, host: HostId) -> Arc<dyn Network> {
         self.end_process(host);
-        let process = Process {
-            host,
-            incarnation: self.topology.borrow().incarnations[&host],
-        };
-        Arc::new(Sockets {
-            fabric: self.clone(),
-            process,
-        })
+        let process = Process { host, incarnation: self.topology.borrow().incarnations[&host] };
+        Arc::new(Sockets { fabric: self.clone(), process })
     }
 
     pub fn set_blocked(&self, source: HostId, destination: HostId, is_blocked: bool) {
-        self.topology.send_modify(|topology| {
-            update_set(&mut topology.blocked, (source, destination), is_blocked)
-        });
+        self.topology.send_modify(|topology| update_set(&mut topology.blocked, (source, destination), is_blocked));
     }
 
     pub fn set_silent(&self, host: HostId, is_silent: bool) {
-        self.topology
-            .send_modify(|topology| update_set(&mut topology.silent, host, is_silent));
+        self.topology.send_modify(|topology| update_set(&mut topology.silent, host, is_silent));
     }
 
     pub fn heal(&self) {
-        self.topology
-            .send_modify(|topology| (topology.blocked, topology.silent) = Default::default());
+        self.topology.send_modify(|topology| (topology.blocked, topology.silent) = Default::default());
     }
 
     /// Waits as long as a packet from `source` takes to reach `destination`.
     async fn transmit(&self, source: HostId, destination: HostId) {
         let delay_ms = {
             let mut random = self.random.lock();
-            let maximum = if random.random_bool(RETRANSMISSION_PROBABILITY) {
-                250
-            } else {
-                3
-            };
+            let maximum = if random.random_bool(RETRANSMISSION_PROBABILITY) { 250 } else { 3 };
             random.random_range(0..maximum)
         };
         tokio::time::sleep(Duration::from_millis(delay_ms)).await;
-        self.wait_until(|topology| topology.is_open(source, destination))
-            .await;
+        self.wait_until(|topology| topology.is_open(source, destination)).await;
     }
 
     async fn wait_until(&self, condition: impl FnMut(&Topology) -> bool) {
@@ -169,13 +149,7 @@ struct Sockets {
 impl Network for Sockets {
     async fn connect(&self, address: &str) -> io::Result<BoxedStream> {
         let Self { fabric, process } = self;
-        let host = fabric
-            .topology
-            .borrow()
-            .incarnations
-            .keys()
-            .copied()
-            .find(|host| format_address(*host) == address);
+        let host = fabric.topology.borrow().incarnations.keys().copied().find(|host| format_address(*host) == address);
         let host = host.ok_or(io::ErrorKind::HostUnreachable)?;
         fabric.transmit(process.host, host).await;
         fabric.transmit(host, process.host).await;
@@ -192,33 +166,18 @@ impl Network for Sockets {
         backlog
             .send((Box::new(server_socket), format_address(process.host)))
             .map_err(|_| io::ErrorKind::ConnectionRefused)?;
-        let [(from_client, to_client), (from_server, to_server)] =
-            [client_wire, server_wire].map(tokio::io::split);
-        tokio::spawn(
-            fabric
-                .clone()
-                .forward(from_client, to_server, *process, server),
-        );
-        tokio::spawn(
-            fabric
-                .clone()
-                .forward(from_server, to_client, server, *process),
-        );
+        let [(from_client, to_client), (from_server, to_server)] = [client_wire, server_wire].map(tokio::io::split);
+        tokio::spawn(fabric.clone().forward(from_client, to_server, *process, server));
+        tokio::spawn(fabric.clone().forward(from_server, to_client, server, *process));
         Ok(Box::new(client_socket))
     }
 
     async fn listen(&self, _address: &str) -> io::Result<Box<dyn Listener>> {
         let (sender, connections) = mpsc::unbounded_channel();
         if self.fabric.topology.borrow().is_running(self.process) {
-            self.fabric
-                .listeners
-                .lock()
-                .insert(self.process.host, (self.process, sender));
+            self.fabric.listeners.lock().insert(self.process.host, (self.process, sender));
         }
-        Ok(Box::new(Acceptor {
-            host: self.process.host,
-            connections,
-        }))
+        Ok(Box::new(Acceptor { host: self.process.host, connections }))
     }
 }
 

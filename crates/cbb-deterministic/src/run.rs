@@ -45,18 +45,10 @@ pub struct Outcome {
 impl Outcome {
     /// Returns the violations and the command that replays them, if there are any.
     pub fn describe_failure(&self) -> Option<String> {
-        let (seed, violations) = (
-            self.seed,
-            &self.violations[..self.violations.len().min(MAX_REPORTED_VIOLATIONS)],
-        );
-        let command =
-            format!("RUST_LOG=info cargo run --profile fast -p cbb-deterministic -- --seed {seed}");
-        (!violations.is_empty()).then(|| {
-            format!(
-                "seed {seed} failed: {}\n  replay: {command}",
-                violations.join("\n  and: ")
-            )
-        })
+        let (seed, violations) = (self.seed, &self.violations[..self.violations.len().min(MAX_REPORTED_VIOLATIONS)]);
+        let command = format!("RUST_LOG=info cargo run --profile fast -p cbb-deterministic -- --seed {seed}");
+        (!violations.is_empty())
+            .then(|| format!("seed {seed} failed: {}\n  replay: {command}", violations.join("\n  and: ")))
     }
 }
 
@@ -72,9 +64,7 @@ pub fn run_seed(seed: u64) -> Outcome {
         builder
             .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
             .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
-        let runtime = builder
-            .build()
-            .expect("a runtime without I/O needs no resources");
+        let runtime = builder.build().expect("a runtime without I/O needs no resources");
         runtime.block_on(async { Simulation::start(seed, thread_truth).await.run().await });
     };
     let has_panicked = std::thread::Builder::new()
@@ -85,17 +75,8 @@ pub fn run_seed(seed: u64) -> Outcome {
         .join()
         .is_err();
     let truth = std::mem::take(&mut *truth.lock());
-    let violations = has_panicked
-        .then(|| "a task panicked".to_owned())
-        .into_iter()
-        .chain(truth.violations)
-        .collect();
-    Outcome {
-        seed,
-        violations,
-        counts: truth.counts,
-        trace_digest: truth.trace.finish(),
-    }
+    let violations = has_panicked.then(|| "a task panicked".to_owned()).into_iter().chain(truth.violations).collect();
+    Outcome { seed, violations, counts: truth.counts, trace_digest: truth.trace.finish() }
 }
 
 /// Asks queries and checks their answers.
@@ -112,37 +93,18 @@ impl Investigator {
         let asked_at = self.true_clock.get_wall_time();
         let result = node.queries.run_query(selection.clone()).await;
         let mut truth = self.truth.lock();
-        truth.count(
-            if result.is_ok() {
-                "answers"
-            } else {
-                "refused queries"
-            },
-            1,
-        );
+        truth.count(if result.is_ok() { "answers" } else { "refused queries" }, 1);
         let result = result.map_err(|error| error.to_string())?;
         let answer = result.get_answer();
         truth.count("events checked", answer.len());
-        let check = AnswerCheck {
-            truth: &truth,
-            selection: &selection,
-            answer,
-            asked_at,
-            robot_count: self.robot_count,
-        };
+        let check =
+            AnswerCheck { truth: &truth, selection: &selection, answer, asked_at, robot_count: self.robot_count };
         if let Err(violation) = check.find_violation() {
-            let violation = format!(
-                "{violation}; node {} was asked at {asked_at}: {selection:?}",
-                node.id
-            );
+            let violation = format!("{violation}; node {} was asked at {asked_at}: {selection:?}", node.id);
             tracing::error!(violation);
             truth.violations.insert(violation);
         }
-        Ok(answer
-            .get_summary()
-            .incomplete
-            .iter()
-            .all(|span| span.reason == cbb_causality::Reason::UncleanRestart))
+        Ok(answer.get_summary().incomplete.iter().all(|span| span.reason == cbb_causality::Reason::UncleanRestart))
     }
 }
 
@@ -155,49 +117,24 @@ struct Simulation {
 impl Simulation {
     async fn start(seed: u64, truth: SharedTruth) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
-        let (true_clock, fabric) = (
-            TokioClock::new(START_TIME),
-            Fabric::new(StdRng::from_rng(&mut random)),
-        );
+        let (true_clock, fabric) = (TokioClock::new(START_TIME), Fabric::new(StdRng::from_rng(&mut random)));
         let (node_count, robot_count) = (random.random_range(3..=6), random.random_range(3..=5));
         let mut machines: Vec<_> = (0..node_count + robot_count)
             .map(|host| Machine::new(host, fabric.clone(), true_clock, &mut random))
             .collect();
         let robot_machines = machines.split_off(node_count);
         let (mut state, identities) = generate_cluster(&machines[0].start_process(), &machines);
+        state.apply(Command::CreateSite(NewSite::new(SITE))).expect("the site is new");
+        let site = state.sites.get_by_name(SITE).expect("the site was created").id;
         state
-            .apply(Command::CreateSite(NewSite::new(SITE)))
-            .expect("the site is new");
-        let site = state
-            .sites
-            .get_by_name(SITE)
-            .expect("the site was created")
-            .id;
-        state
-            .apply(Command::ObserveZones {
-                site,
-                zones: ZONES.map(String::from).into(),
-            })
+            .apply(Command::ObserveZones { site, zones: ZONES.map(String::from).into() })
             .expect("the zones are valid");
-        let enroll_robot = |(index, machine)| {
-            SimulatedRobot::enroll(index, machine, &mut state, site, truth.clone(), true_clock)
-        };
-        let mut robots: Vec<_> = robot_machines
-            .into_iter()
-            .enumerate()
-            .map(enroll_robot)
-            .collect();
+        let enroll_robot =
+            |(index, machine)| SimulatedRobot::enroll(index, machine, &mut state, site, truth.clone(), true_clock);
+        let mut robots: Vec<_> = robot_machines.into_iter().enumerate().map(enroll_robot).collect();
         let servers = start_servers(machines, identities, &state).await;
         robots.iter_mut().for_each(SimulatedRobot::boot);
-        Self {
-            world: World { servers, robots },
-            investigator: Investigator {
-                truth,
-                true_clock,
-                robot_count,
-            },
-            random,
-        }
+        Self { world: World { servers, robots }, investigator: Investigator { truth, true_clock, robot_count }, random }
     }
 
     async fn run(mut self) {
@@ -206,28 +143,20 @@ impl Simulation {
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         while let Err(cause) = self.check_recovery(end_time).await {
             if Instant::now() > deadline {
-                self.investigator.truth.lock().violations.insert(format!(
-                    "liveness: {RECOVERY_TIMEOUT:?} after the last fault, {cause}"
-                ));
+                self.investigator
+                    .truth
+                    .lock()
+                    .violations
+                    .insert(format!("liveness: {RECOVERY_TIMEOUT:?} after the last fault, {cause}"));
                 break;
             }
             tokio::time::sleep(Duration::from_secs(1)).await;
-            self.world
-                .servers
-                .iter_mut()
-                .for_each(Server::restart_if_failed);
+            self.world.servers.iter_mut().for_each(Server::restart_if_failed);
         }
         for node in self.world.servers.iter().filter_map(Server::get_node) {
-            let recorded = node
-                .control
-                .get_state()
-                .findings
-                .iter()
-                .map(|record| record.finding.clone())
-                .collect::<Vec<_>>();
-            let findings = recorded
-                .into_iter()
-                .chain(node.control.list_pending_findings(None));
+            let recorded =
+                node.control.get_state().findings.iter().map(|record| record.finding.clone()).collect::<Vec<_>>();
+            let findings = recorded.into_iter().chain(node.control.list_pending_findings(None));
             self.investigator
                 .truth
                 .lock()
@@ -238,9 +167,7 @@ impl Simulation {
 
     async fn apply_load(&mut self) {
         let mut injector = FaultInjector::new(&self.world, StdRng::from_rng(&mut self.random));
-        let fault_probability = *[0.004, 0.01, 0.02]
-            .choose(&mut self.random)
-            .expect("the list is not empty");
+        let fault_probability = *[0.004, 0.01, 0.02].choose(&mut self.random).expect("the list is not empty");
         let end = Instant::now() + LOAD_DURATION;
         while Instant::now() < end {
             tokio::time::sleep(STEP).await;
@@ -257,17 +184,9 @@ impl Simulation {
                 }
             }
             if self.random.random_bool(0.03)
-                && let Some(node) = self
-                    .world
-                    .servers
-                    .choose(&mut self.random)
-                    .and_then(Server::get_node)
+                && let Some(node) = self.world.servers.choose(&mut self.random).and_then(Server::get_node)
             {
-                tokio::spawn(
-                    self.investigator
-                        .clone()
-                        .check_query(node, self.draw_selection()),
-                );
+                tokio::spawn(self.investigator.clone().check_query(node, self.draw_selection()));
             }
         }
         injector.end_faults(&mut self.world, true);
@@ -275,35 +194,12 @@ impl Simulation {
     }
 
     fn draw_selection(&mut self) -> Selection {
-        let (random, now) = (
-            &mut self.random,
-            self.investigator.true_clock.get_wall_time(),
-        );
-        let to = if random.random_bool(0.6) {
-            now
-        } else {
-            random.random_range(START_TIME..=now)
-        };
-        let mut selection = Selection::new(
-            SITE,
-            to - random.random_range(1..3 * NANOSECONDS_PER_SECOND),
-            to,
-        );
+        let (random, now) = (&mut self.random, self.investigator.true_clock.get_wall_time());
+        let to = if random.random_bool(0.6) { now } else { random.random_range(START_TIME..=now) };
+        let mut selection = Selection::new(SITE, to - random.random_range(1..3 * NANOSECONDS_PER_SECOND), to);
         match random.random_range(0..5) {
-            0 => {
-                selection.zones = ZONES
-                    .choose(random)
-                    .into_iter()
-                    .map(|zone| zone.to_string())
-                    .collect()
-            }
-            1 => {
-                selection.types = EVENT_TYPES
-                    .choose(random)
-                    .into_iter()
-                    .map(|name| name.to_string())
-                    .collect()
-            }
+            0 => selection.zones = ZONES.choose(random).into_iter().map(|zone| zone.to_string()).collect(),
+            1 => selection.types = EVENT_TYPES.choose(random).into_iter().map(|name| name.to_string()).collect(),
             2 => selection.robots = [0, 2].map(format_robot_name).into(),
             _ => {}
         }
@@ -314,24 +210,14 @@ impl Simulation {
     async fn check_recovery(&self, end_time: i64) -> Result<(), String> {
         for (index, robot) in self.world.robots.iter().enumerate() {
             let status = robot.running.as_ref().map(|robot| robot.get_status());
-            if status
-                .as_ref()
-                .is_none_or(|status| !status.is_connected || status.backlog_bytes > 0)
-            {
+            if status.as_ref().is_none_or(|status| !status.is_connected || status.backlog_bytes > 0) {
                 return Err(format!("robot {index} is not drained: {status:?}"));
             }
         }
         let mut nodes = Vec::new();
         for (index, server) in self.world.servers.iter().enumerate() {
-            let node = server
-                .get_node()
-                .ok_or_else(|| format!("node {} has not started", index + 1))?;
-            let is_moving = node
-                .control
-                .get_state()
-                .shards
-                .iter()
-                .any(|shard| !shard.is_fully_copied());
+            let node = server.get_node().ok_or_else(|| format!("node {} has not started", index + 1))?;
+            let is_moving = node.control.get_state().shards.iter().any(|shard| !shard.is_fully_copied());
             if !server.is_recovered() || is_moving {
                 return Err(format!(
                     "node {} has not recovered: is_moving={is_moving}, {:?}, {:?}",
@@ -344,49 +230,26 @@ impl Simulation {
         }
         self.check_third_copies(&nodes)?;
         let node = nodes[self.investigator.robot_count % nodes.len()].clone();
-        let is_complete = self
-            .investigator
-            .clone()
-            .check_query(node, Selection::new(SITE, START_TIME + 1, end_time))
-            .await?;
-        is_complete
-            .then_some(())
-            .ok_or_else(|| "a robot is still incomplete".to_owned())
+        let is_complete =
+            self.investigator.clone().check_query(node, Selection::new(SITE, START_TIME + 1, end_time)).await?;
+        is_complete.then_some(()).ok_or_else(|| "a robot is still incomplete".to_owned())
     }
 
     /// Every replica must hold every acknowledged event.
     fn check_third_copies(&self, nodes: &[Arc<Node>]) -> Result<(), String> {
         let state = nodes[0].control.get_state();
         let mut held = BTreeMap::new();
-        for event in self
-            .investigator
-            .truth
-            .lock()
-            .events
-            .iter()
-            .filter(|event| event.saved_at.is_some())
-        {
-            let robot = state
-                .robots
-                .get_by_chain(&event.token.chain)
-                .ok_or("a chain is not registered")?;
+        for event in self.investigator.truth.lock().events.iter().filter(|event| event.saved_at.is_some()) {
+            let robot = state.robots.get_by_chain(&event.token.chain).ok_or("a chain is not registered")?;
             let stream = cbb_format::StreamKey {
                 robot: robot.id,
                 chain: event.token.chain,
                 class: cbb_format::StreamClass::Sealed,
             };
-            let replicas = state
-                .get_robot_shard(robot.id)
-                .ok_or("a robot has no shard")?
-                .replicas;
+            let replicas = state.get_robot_shard(robot.id).ok_or("a robot has no shard")?.replicas;
             for node in nodes.iter().filter(|node| replicas.contains(&node.id)) {
-                let ranges = held
-                    .entry((node.id, stream))
-                    .or_insert_with(|| node.store.get_ranges(&stream));
-                if !ranges
-                    .iter()
-                    .any(|range| range.sequences.contains(event.token.sequence))
-                {
+                let ranges = held.entry((node.id, stream)).or_insert_with(|| node.store.get_ranges(&stream));
+                if !ranges.iter().any(|range| range.sequences.contains(event.token.sequence)) {
                     return Err(format!(
                         "P1: node {} lacks the acknowledged {}:{}",
                         node.id, robot.name, event.token.sequence

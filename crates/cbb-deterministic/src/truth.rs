@@ -42,14 +42,9 @@ impl Truth {
 
     pub fn add_event(&mut self, event: TrueEvent) -> usize {
         let index = self.events.len();
-        let overwritten = self
-            .positions
-            .insert((event.token.chain, event.token.sequence), index);
+        let overwritten = self.positions.insert((event.token.chain, event.token.sequence), index);
         if overwritten.is_some_and(|index| self.events[index].saved_at.is_some()) {
-            self.violations.insert(format!(
-                "robot {} reused an acknowledged sequence number",
-                event.robot
-            ));
+            self.violations.insert(format!("robot {} reused an acknowledged sequence number", event.robot));
         }
         self.trace.update(&event.token.hash.0);
         self.indexes.insert(event.token.hash, index);
@@ -60,26 +55,15 @@ impl Truth {
 
     /// Forgets the positions that a reboot has dropped, from `sequence` on.
     pub fn truncate_chain(&mut self, chain: ChainId, sequence: u64) {
-        let dropped: Vec<_> = self
-            .positions
-            .extract_if((chain, sequence)..=(chain, u64::MAX), |_, _| true)
-            .collect();
-        if dropped
-            .iter()
-            .any(|(_, index)| self.events[*index].saved_at.is_some())
-        {
-            self.violations.insert(format!(
-                "a reboot dropped acknowledged entries from sequence {sequence}"
-            ));
+        let dropped: Vec<_> = self.positions.extract_if((chain, sequence)..=(chain, u64::MAX), |_, _| true).collect();
+        if dropped.iter().any(|(_, index)| self.events[*index].saved_at.is_some()) {
+            self.violations.insert(format!("a reboot dropped acknowledged entries from sequence {sequence}"));
         }
     }
 
     pub fn acknowledge(&mut self, chain: ChainId, range: &ChainRange, time: i64) {
         self.trace.update(&time.to_le_bytes());
-        for (_, index) in self
-            .positions
-            .range((chain, range.sequences.first)..=(chain, range.sequences.last))
-        {
+        for (_, index) in self.positions.range((chain, range.sequences.first)..=(chain, range.sequences.last)) {
             self.events[*index].saved_at.get_or_insert(time);
         }
     }

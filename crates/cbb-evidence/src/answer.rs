@@ -7,8 +7,8 @@ use cbb_causality::{Dependency, DependencySource, Lane, sort_causally};
 use crate::citation::LaneTable;
 use crate::listing::{Listing, Listings};
 use crate::{
-    AnswerSummary, CitationStatus, DecodeOptions, DecodedRobot, Event, EventId, Evidence,
-    EvidenceError, EvidenceHeader, Executor, PayloadReader, Relation, Selection,
+    AnswerSummary, CitationStatus, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError,
+    EvidenceHeader, Executor, PayloadReader, Relation, Selection,
 };
 
 /// The causally ordered events of a selection, with everything that was loaded to order them.
@@ -31,56 +31,29 @@ pub struct Answer {
 }
 
 /// Authenticates `evidence` and answers its selection.
-pub fn evaluate(
-    evidence: Evidence,
-    options: DecodeOptions,
-    executor: &impl Executor,
-) -> Result<Answer, EvidenceError> {
+pub fn evaluate(evidence: Evidence, options: DecodeOptions, executor: &impl Executor) -> Result<Answer, EvidenceError> {
     let Evidence { header, robots } = evidence;
     header.selection.validate()?;
-    let robots = executor.try_map(robots, |robot| {
-        DecodedRobot::decode(&header, robot, options, executor)
-    })?;
+    let robots = executor.try_map(robots, |robot| DecodedRobot::decode(&header, robot, options, executor))?;
     assemble(header, robots)
 }
 
 /// Resolves citations across `robots`, which were decoded with `header`, and orders their entries.
-pub fn assemble(
-    header: EvidenceHeader,
-    mut robots: Vec<DecodedRobot>,
-) -> Result<Answer, EvidenceError> {
+pub fn assemble(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
     robots.sort_unstable_by(|left, right| left.record.name.cmp(&right.record.name));
-    if let Some(pair) = robots
-        .windows(2)
-        .find(|pair| pair[0].record.name == pair[1].record.name)
-    {
-        return Err(EvidenceError::Duplicate(format!(
-            "robot {:?}",
-            pair[0].record.name
-        )));
+    if let Some(pair) = robots.windows(2).find(|pair| pair[0].record.name == pair[1].record.name) {
+        return Err(EvidenceError::Duplicate(format!("robot {:?}", pair[0].record.name)));
     }
     let table = LaneTable::new(&robots)?;
     let listings = Listings::new(&header, &robots, &table);
-    let dependencies: Vec<_> = (0..table.get_lane_count())
-        .map(|lane| list_dependencies(&robots, &table, lane))
-        .collect();
+    let dependencies: Vec<_> =
+        (0..table.get_lane_count()).map(|lane| list_dependencies(&robots, &table, lane)).collect();
     let order = sort_causally(&list_lanes(&robots, &dependencies));
-    let summary = AnswerSummary {
-        is_order_confirmed: order.conflicts.is_empty(),
-        ..AnswerSummary::new(&header, &robots)
-    };
+    let summary =
+        AnswerSummary { is_order_confirmed: order.conflicts.is_empty(), ..AnswerSummary::new(&header, &robots) };
     let (loaded, listed, excerpted_robots) = (order.nodes, Vec::new(), OnceLock::new());
-    let mut answer = Answer {
-        header,
-        robots,
-        table,
-        listings,
-        dependencies,
-        loaded,
-        listed,
-        summary,
-        excerpted_robots,
-    };
+    let mut answer =
+        Answer { header, robots, table, listings, dependencies, loaded, listed, summary, excerpted_robots };
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
     }
@@ -95,20 +68,10 @@ pub fn assemble(
     Ok(answer)
 }
 
-fn list_lanes<'a>(
-    robots: &'a [DecodedRobot],
-    dependencies: &'a [Vec<Dependency>],
-) -> Vec<Lane<'a>> {
-    let branches = robots
-        .iter()
-        .flat_map(|robot| &robot.branches)
-        .zip(dependencies);
+fn list_lanes<'a>(robots: &'a [DecodedRobot], dependencies: &'a [Vec<Dependency>]) -> Vec<Lane<'a>> {
+    let branches = robots.iter().flat_map(|robot| &robot.branches).zip(dependencies);
     branches
-        .map(|(branch, dependencies)| Lane {
-            entries: &branch.entries,
-            times: &branch.timeline.times,
-            dependencies,
-        })
+        .map(|(branch, dependencies)| Lane { entries: &branch.entries, times: &branch.timeline.times, dependencies })
         .collect()
 }
 
@@ -118,28 +81,16 @@ fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> V
     let (robot, branch) = table.get_branch(robots, lane);
     let mut dependencies = Vec::new();
     if let Some(parent) = branch.parent {
-        let parent = EventId {
-            lane: table.get_lane(robot_index, parent.branch),
-            index: parent.index as u32,
-        };
-        dependencies.push(Dependency {
-            index: 0,
-            source: DependencySource::Predecessor(parent),
-        });
+        let parent = EventId { lane: table.get_lane(robot_index, parent.branch), index: parent.index as u32 };
+        dependencies.push(Dependency { index: 0, source: DependencySource::Predecessor(parent) });
     }
     // The entries that a selected robot omits are those outside the window. The same time bounds
     // that put them there also decide what can precede them.
     let trusts_wall_clock = robot.is_selected();
-    for (index, entry) in (0..)
-        .zip(&branch.entries)
-        .filter(|(_, entry)| !entry.is_linked && entry.sequence > 0)
-    {
+    for (index, entry) in (0..).zip(&branch.entries).filter(|(_, entry)| !entry.is_linked && entry.sequence > 0) {
         dependencies.push(Dependency {
             index,
-            source: DependencySource::Omitted {
-                hlc: entry.hlc.saturating_sub(1),
-                trusts_wall_clock,
-            },
+            source: DependencySource::Omitted { hlc: entry.hlc.saturating_sub(1), trusts_wall_clock },
         });
     }
     for &index in &robot.indexes[branch_index].citing {
@@ -147,10 +98,9 @@ fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> V
             let resolved = table.resolve(robots, &citation.token);
             let source = match (resolved.target, resolved.status) {
                 (Some(target), _) => DependencySource::Citation(target),
-                (None, CitationStatus::Pending) => DependencySource::Omitted {
-                    hlc: citation.token.hlc,
-                    trusts_wall_clock: false,
-                },
+                (None, CitationStatus::Pending) => {
+                    DependencySource::Omitted { hlc: citation.token.hlc, trusts_wall_clock: false }
+                }
                 (None, _) => continue,
             };
             dependencies.push(Dependency { index, source });
@@ -189,8 +139,7 @@ impl Answer {
     /// Returns the listed events chain by chain, which reads memory in order.
     pub(crate) fn iter_by_chain(&self) -> impl Iterator<Item = Event<'_>> {
         let ids = (0..self.robots.len()).flat_map(|robot_index| self.list_entry_ids(robot_index));
-        ids.filter(|&id| self.listings.get(id) != Listing::Omitted)
-            .map(|id| self.get_event_by_id(id))
+        ids.filter(|&id| self.listings.get(id) != Listing::Omitted).map(|id| self.get_event_by_id(id))
     }
 
     /// Returns a loaded entry. `id` must come from this answer.
@@ -201,10 +150,7 @@ impl Answer {
 
     /// Returns the loaded entries of `robot` at `sequence`: several after a fork or a chain restart.
     pub fn find_events(&self, robot: &str, sequence: u64) -> Vec<Event<'_>> {
-        let Ok(robot_index) = self
-            .robots
-            .binary_search_by(|decoded| decoded.record.name.as_str().cmp(robot))
-        else {
+        let Ok(robot_index) = self.robots.binary_search_by(|decoded| decoded.record.name.as_str().cmp(robot)) else {
             return Vec::new();
         };
         let branches = self.robots[robot_index].branches.iter().enumerate();
@@ -223,20 +169,10 @@ impl Answer {
     }
 
     /// Returns up to `limit` loaded ancestors of `id` that `is_included` accepts, the latest first.
-    pub fn list_ancestors(
-        &self,
-        id: EventId,
-        limit: usize,
-        is_included: impl Fn(Event<'_>) -> bool,
-    ) -> Vec<Event<'_>> {
+    pub fn list_ancestors(&self, id: EventId, limit: usize, is_included: impl Fn(Event<'_>) -> bool) -> Vec<Event<'_>> {
         let lanes = list_lanes(&self.robots, &self.dependencies);
-        let ancestors = cbb_causality::list_ancestors(&lanes, id, limit, |id| {
-            is_included(self.get_event_by_id(id))
-        });
-        ancestors
-            .into_iter()
-            .map(|id| self.get_event_by_id(id))
-            .collect()
+        let ancestors = cbb_causality::list_ancestors(&lanes, id, limit, |id| is_included(self.get_event_by_id(id)));
+        ancestors.into_iter().map(|id| self.get_event_by_id(id)).collect()
     }
 
     /// Returns a reader of payloads. Use one per thread.
@@ -263,16 +199,8 @@ impl Answer {
     pub fn reselect(self, selection: Selection) -> Result<Self, EvidenceError> {
         selection.validate()?;
         selection.check_inside(&self.header.selection)?;
-        let (header, mut robots) = (
-            EvidenceHeader {
-                selection,
-                ..self.header
-            },
-            self.robots,
-        );
-        robots
-            .iter_mut()
-            .try_for_each(|robot| robot.apply_selection(&header))?;
+        let (header, mut robots) = (EvidenceHeader { selection, ..self.header }, self.robots);
+        robots.iter_mut().try_for_each(|robot| robot.apply_selection(&header))?;
         assemble(header, robots)
     }
 }

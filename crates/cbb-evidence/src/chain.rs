@@ -44,14 +44,9 @@ impl Branch {
     /// Returns the index of the entry at `sequence`.
     #[inline]
     pub fn search(&self, sequence: u64) -> Option<usize> {
-        let next_run = self
-            .run_starts
-            .partition_point(|&(first, _)| first <= sequence);
+        let next_run = self.run_starts.partition_point(|&(first, _)| first <= sequence);
         let (first, start) = self.run_starts[next_run.checked_sub(1)?];
-        let end = self
-            .run_starts
-            .get(next_run)
-            .map_or(self.entries.len(), |&(_, start)| start);
+        let end = self.run_starts.get(next_run).map_or(self.entries.len(), |&(_, start)| start);
         (sequence - first < (end - start) as u64).then(|| start + (sequence - first) as usize)
     }
 
@@ -84,17 +79,10 @@ pub(crate) fn find_entry(
     sequence: u64,
     hash: Hash,
 ) -> Option<Position> {
-    branches
-        .iter()
-        .enumerate()
-        .filter(|(_, branch)| branch.chain == chain)
-        .find_map(|(branch_index, branch)| {
-            let index = branch.search(sequence)?;
-            (branch.get_hash(index, segments) == hash).then_some(Position {
-                branch: branch_index,
-                index,
-            })
-        })
+    branches.iter().enumerate().filter(|(_, branch)| branch.chain == chain).find_map(|(branch_index, branch)| {
+        let index = branch.search(sequence)?;
+        (branch.get_hash(index, segments) == hash).then_some(Position { branch: branch_index, index })
+    })
 }
 
 /// Returns the branches of `segments`, without timelines, or `None` if there are too many.
@@ -104,28 +92,14 @@ pub(crate) fn link_segments(segments: &[LoadedSegment]) -> Option<Vec<Branch>> {
     let mut parts = Vec::with_capacity(segments.len());
     for (index, loaded) in segments.iter().enumerate() {
         let sealed_count = loaded.get_sealed_count();
-        let classes = [
-            (loaded.class, 0..sealed_count),
-            (
-                StreamClass::Unsealed,
-                sealed_count..loaded.decoded.get_entry_count(),
-            ),
-        ];
-        parts.extend(
-            classes
-                .into_iter()
-                .filter(|(_, rows)| !rows.is_empty())
-                .map(|(class, rows)| (class, index, rows)),
-        );
+        let classes =
+            [(loaded.class, 0..sealed_count), (StreamClass::Unsealed, sealed_count..loaded.decoded.get_entry_count())];
+        parts
+            .extend(classes.into_iter().filter(|(_, rows)| !rows.is_empty()).map(|(class, rows)| (class, index, rows)));
     }
     // The best class comes first, so that an entry that is held twice gets that class.
     parts.sort_by_cached_key(|(class, index, rows)| {
-        let LoadedSegment {
-            segment,
-            decoded,
-            is_saved,
-            ..
-        } = &segments[*index];
+        let LoadedSegment { segment, decoded, is_saved, .. } = &segments[*index];
         (
             segment.chain,
             *class,
@@ -135,17 +109,11 @@ pub(crate) fn link_segments(segments: &[LoadedSegment]) -> Option<Vec<Branch>> {
         )
     });
 
-    let mut linker = Linker {
-        segments,
-        branches: Vec::new(),
-    };
+    let mut linker = Linker { segments, branches: Vec::new() };
     for (class, segment_index, rows) in parts {
         let mut current = None;
         for row in rows {
-            let location = Location {
-                segment: segment_index as u32,
-                row: row as u32,
-            };
+            let location = Location { segment: segment_index as u32, row: row as u32 };
             current = linker.insert(class, location, current);
         }
         if linker.branches.len() > MAX_BRANCHES {
@@ -165,20 +133,11 @@ impl Linker<'_> {
     /// Inserts one entry and returns its branch, or `None` if it is a duplicate. `current` is the
     /// result for the preceding row of the same segment.
     #[inline]
-    fn insert(
-        &mut self,
-        class: StreamClass,
-        location: Location,
-        current: Option<usize>,
-    ) -> Option<usize> {
-        let LoadedSegment {
-            segment, decoded, ..
-        } = &self.segments[location.segment as usize];
+    fn insert(&mut self, class: StreamClass, location: Location, current: Option<usize>) -> Option<usize> {
+        let LoadedSegment { segment, decoded, .. } = &self.segments[location.segment as usize];
         let row = location.row as usize;
         let header = decoded.get_header(row);
-        let find = |sequence, hash| {
-            find_entry(&self.branches, self.segments, segment.chain, sequence, hash)
-        };
+        let find = |sequence, hash| find_entry(&self.branches, self.segments, segment.chain, sequence, hash);
         // Sealed parts arrive in ascending order, so a new sealed entry has no known successor.
         let can_be_duplicate = current.is_none() || class != StreamClass::Sealed;
         if can_be_duplicate && find(header.sequence, decoded.get_hashes()[row]).is_some() {
@@ -188,20 +147,11 @@ impl Linker<'_> {
             Some(branch) => (branch, true),
             None => {
                 let previous_hash = self.segments[location.segment as usize].get_previous_hash(row);
-                let predecessor = header
-                    .sequence
-                    .checked_sub(1)
-                    .and_then(|sequence| find(sequence, previous_hash));
-                (
-                    self.choose_branch(segment.chain, class, header.sequence, predecessor),
-                    predecessor.is_some(),
-                )
+                let predecessor = header.sequence.checked_sub(1).and_then(|sequence| find(sequence, previous_hash));
+                (self.choose_branch(segment.chain, class, header.sequence, predecessor), predecessor.is_some())
             }
         };
-        self.branches[branch].push(
-            ChainEntry::new(header.sequence, header.into(), is_linked),
-            location,
-        );
+        self.branches[branch].push(ChainEntry::new(header.sequence, header.into(), is_linked), location);
         Some(branch)
     }
 
@@ -219,9 +169,7 @@ impl Linker<'_> {
         };
         let mut parent = predecessor;
         if let Some(Position { branch, index }) = predecessor {
-            if self.branches[branch].class == class
-                && index + 1 == self.branches[branch].entries.len()
-            {
+            if self.branches[branch].class == class && index + 1 == self.branches[branch].entries.len() {
                 return branch;
             }
         } else {
@@ -229,13 +177,8 @@ impl Linker<'_> {
             let mut sealed = list_branches(StreamClass::Sealed);
             if let (Some((trunk_index, trunk)), None) = (sealed.next(), sealed.next()) {
                 if class != StreamClass::Sealed {
-                    let earlier_count = trunk
-                        .entries
-                        .partition_point(|entry| entry.sequence + 1 < sequence);
-                    parent = earlier_count.checked_sub(1).map(|index| Position {
-                        branch: trunk_index,
-                        index,
-                    });
+                    let earlier_count = trunk.entries.partition_point(|entry| entry.sequence + 1 < sequence);
+                    parent = earlier_count.checked_sub(1).map(|index| Position { branch: trunk_index, index });
                 } else if trunk.get_last_sequence() + 1 < sequence {
                     return trunk_index;
                 }
@@ -243,9 +186,7 @@ impl Linker<'_> {
         }
         // The first branch usually gets every entry.
         let segments = self.segments.iter().filter(|_| self.branches.is_empty());
-        let capacity = segments
-            .map(|loaded| loaded.decoded.get_entry_count())
-            .sum();
+        let capacity = segments.map(|loaded| loaded.decoded.get_entry_count()).sum();
         self.branches.push(Branch {
             chain,
             class,
@@ -259,10 +200,7 @@ impl Linker<'_> {
     }
 
     fn mark_system_entries(&mut self) {
-        for LoadedSegment {
-            segment, decoded, ..
-        } in self.segments
-        {
+        for LoadedSegment { segment, decoded, .. } in self.segments {
             for (row, event) in decoded.get_system_events() {
                 let kind = match event {
                     SystemEvent::Shutdown => EntryKind::Shutdown,
@@ -270,13 +208,9 @@ impl Linker<'_> {
                     _ => continue,
                 };
                 let token = decoded.get_token(*row);
-                if let Some(position) = find_entry(
-                    &self.branches,
-                    self.segments,
-                    segment.chain,
-                    token.sequence,
-                    token.hash,
-                ) {
+                if let Some(position) =
+                    find_entry(&self.branches, self.segments, segment.chain, token.sequence, token.hash)
+                {
                     self.branches[position.branch].entries[position.index].kind = kind;
                 }
             }

@@ -65,15 +65,9 @@ impl LaneTable {
         let mut table = Self::default();
         for (robot_index, robot) in (0..).zip(robots) {
             table.first_lanes.push(table.lanes.len() as u32);
-            table.lanes.extend(
-                (0..robot.branches.len() as u32).map(|branch_index| (robot_index, branch_index)),
-            );
+            table.lanes.extend((0..robot.branches.len() as u32).map(|branch_index| (robot_index, branch_index)));
             for chain in &robot.record.chains {
-                if table
-                    .robots_by_chain
-                    .insert(chain.id, robot_index)
-                    .is_some()
-                {
+                if table.robots_by_chain.insert(chain.id, robot_index).is_some() {
                     return Err(EvidenceError::Duplicate(format!("chain {}", chain.id)));
                 }
             }
@@ -93,16 +87,9 @@ impl LaneTable {
     }
 
     #[inline]
-    pub fn get_branch<'a>(
-        &self,
-        robots: &'a [DecodedRobot],
-        lane: u32,
-    ) -> (&'a DecodedRobot, &'a Branch) {
+    pub fn get_branch<'a>(&self, robots: &'a [DecodedRobot], lane: u32) -> (&'a DecodedRobot, &'a Branch) {
         let (robot_index, branch_index) = self.get_indexes(lane);
-        (
-            &robots[robot_index],
-            &robots[robot_index].branches[branch_index],
-        )
+        (&robots[robot_index], &robots[robot_index].branches[branch_index])
     }
 
     pub fn get_lane(&self, robot_index: usize, branch_index: usize) -> u32 {
@@ -117,29 +104,15 @@ impl LaneTable {
     /// Looks up the target of `token`. A target that is not loaded is `Pending`.
     pub fn resolve<'a>(&self, robots: &'a [DecodedRobot], token: &'a Token) -> EventCitation<'a> {
         let Some(&robot_index) = self.robots_by_chain.get(&token.chain) else {
-            return EventCitation {
-                robot: None,
-                token,
-                status: CitationStatus::Pending,
-                target: None,
-            };
+            return EventCitation { robot: None, token, status: CitationStatus::Pending, target: None };
         };
         let robot = &robots[robot_index as usize];
         let target = robot.find_target(token).map(|position| EventId {
             lane: self.get_lane(robot_index as usize, position.branch),
             index: position.index as u32,
         });
-        let status = if target.is_some() {
-            CitationStatus::Resolved
-        } else {
-            classify_unresolved(robot, token)
-        };
-        EventCitation {
-            robot: Some(&robot.record.name),
-            token,
-            status,
-            target,
-        }
+        let status = if target.is_some() { CitationStatus::Resolved } else { classify_unresolved(robot, token) };
+        EventCitation { robot: Some(&robot.record.name), token, status, target }
     }
 }
 
@@ -147,11 +120,7 @@ impl LaneTable {
 fn classify_unresolved(robot: &DecodedRobot, token: &Token) -> CitationStatus {
     let mut status = CitationStatus::Pending;
     for branch in robot.list_sealed_branches(token.chain) {
-        let next_boot = branch.entries.get(
-            branch
-                .entries
-                .partition_point(|entry| entry.boot <= token.boot),
-        );
+        let next_boot = branch.entries.get(branch.entries.partition_point(|entry| entry.boot <= token.boot));
         match next_boot {
             // A later boot reused the sequence number. That is legitimate only for entries that
             // the token's own robot had not declared durable.

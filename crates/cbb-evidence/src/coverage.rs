@@ -1,8 +1,8 @@
 //! Decides whether one robot is selected, and which spans of it are missing.
 
 use cbb_causality::{
-    Area, ChainEntry, ChainStatus, Defect, EntryTime, MissingSpan, Reason, SealClock, TimeBasis,
-    Window, find_missing_spans, find_presence_range,
+    Area, ChainEntry, ChainStatus, Defect, EntryTime, MissingSpan, Reason, SealClock, TimeBasis, Window,
+    find_missing_spans, find_presence_range,
 };
 use cbb_format::{BoundingBox, Seal};
 
@@ -26,33 +26,19 @@ pub(crate) fn assess_coverage(
     header: &EvidenceHeader,
 ) -> Result<Option<Coverage>, EvidenceError> {
     let selection = &header.selection;
-    let site_windows = robot
-        .record
-        .list_site_windows(&selection.site, selection.window());
+    let site_windows = robot.record.list_site_windows(&selection.site, selection.window());
     if site_windows.is_empty() || !selection.accepts_robot(&robot.record.name) {
         return Ok(None);
     }
-    let coverage = Coverage {
-        is_selected: selection.area().is_unrestricted(),
-        missing: Vec::new(),
-        basis: TimeBasis::Proven,
-    };
-    let mut assessor = Assessor {
-        robot,
-        header,
-        window: selection.window(),
-        area: selection.area(),
-        site_windows,
-        coverage,
-    };
+    let coverage =
+        Coverage { is_selected: selection.area().is_unrestricted(), missing: Vec::new(), basis: TimeBasis::Proven };
+    let mut assessor =
+        Assessor { robot, header, window: selection.window(), area: selection.area(), site_windows, coverage };
     if robot.presence_seals.is_empty() {
         assessor.assess_segments();
     } else {
         let result = assessor.assess_seals(&robot.presence_seals);
-        result.map_err(|reason| EvidenceError::InvalidPresence {
-            robot: robot.record.name.clone(),
-            reason,
-        })?;
+        result.map_err(|reason| EvidenceError::InvalidPresence { robot: robot.record.name.clone(), reason })?;
     }
     Ok(Some(assessor.coverage))
 }
@@ -71,68 +57,33 @@ impl Assessor<'_> {
         let robot = self.robot;
         // A robot without a registered chain is missing like a chain without entries.
         for chain_index in 0..robot.record.chains.len().max(1) {
-            let trunk = robot
-                .record
-                .chains
-                .get(chain_index)
-                .and_then(|chain| robot.list_sealed_branches(chain.id).next());
-            let (entries, times) = trunk.map_or((&[][..], &[][..]), |trunk| {
-                (&trunk.entries, &trunk.timeline.times)
-            });
-            for span in find_missing_spans(
-                entries,
-                times,
-                &self.get_chain_status(chain_index),
-                self.window,
-            ) {
-                let location = trunk
-                    .zip(span.previous_index)
-                    .map(|(trunk, index)| trunk.locations[index]);
-                self.add_missing_span(
-                    span,
-                    location.map_or("", |location| robot.get_entry(location).zone),
-                );
+            let trunk =
+                robot.record.chains.get(chain_index).and_then(|chain| robot.list_sealed_branches(chain.id).next());
+            let (entries, times) = trunk.map_or((&[][..], &[][..]), |trunk| (&trunk.entries, &trunk.timeline.times));
+            for span in find_missing_spans(entries, times, &self.get_chain_status(chain_index), self.window) {
+                let location = trunk.zip(span.previous_index).map(|(trunk, index)| trunk.locations[index]);
+                self.add_missing_span(span, location.map_or("", |location| robot.get_entry(location).zone));
             }
-            self.coverage.basis =
-                self.coverage
-                    .basis
-                    .max(get_bracket_basis(entries, times, self.window));
+            self.coverage.basis = self.coverage.basis.max(get_bracket_basis(entries, times, self.window));
         }
         let is_any_branch = |is_present: &dyn Fn(&Branch) -> bool| {
-            robot
-                .branches
-                .iter()
-                .any(|branch| self.can_be_current(branch) && is_present(branch))
+            robot.branches.iter().any(|branch| self.can_be_current(branch) && is_present(branch))
         };
-        let is_in_zone =
-            self.area.zones.is_empty() || is_any_branch(&|branch| self.was_in_zone(branch));
-        let is_in_circle =
-            self.area.circle.is_none() || is_any_branch(&|branch| self.was_in_circle(branch));
+        let is_in_zone = self.area.zones.is_empty() || is_any_branch(&|branch| self.was_in_zone(branch));
+        let is_in_circle = self.area.circle.is_none() || is_any_branch(&|branch| self.was_in_circle(branch));
         self.coverage.is_selected = is_in_zone && is_in_circle;
     }
 
     /// Returns false for a branch that ended before the window and whose chain was replaced before it.
     fn can_be_current(&self, branch: &Branch) -> bool {
-        let mut later_chains = self
-            .robot
-            .record
-            .chains
-            .iter()
-            .skip_while(|chain| chain.id != branch.chain)
-            .skip(1);
-        let has_ended = branch
-            .timeline
-            .times
-            .last()
-            .is_some_and(|time| time.interval.is_before(self.window));
+        let mut later_chains = self.robot.record.chains.iter().skip_while(|chain| chain.id != branch.chain).skip(1);
+        let has_ended = branch.timeline.times.last().is_some_and(|time| time.interval.is_before(self.window));
         !(has_ended && later_chains.any(|chain| chain.registered_at < self.window.from))
     }
 
     fn was_in_zone(&self, branch: &Branch) -> bool {
         let locations = &branch.locations[find_presence_range(&branch.timeline.times, self.window)];
-        locations
-            .iter()
-            .any(|&location| self.area.lists_zone(self.robot.get_entry(location).zone))
+        locations.iter().any(|&location| self.area.lists_zone(self.robot.get_entry(location).zone))
     }
 
     /// A pose stays in force until the next pose or the end of its stay. If the pose that is in
@@ -140,16 +91,8 @@ impl Assessor<'_> {
     fn was_in_circle(&self, branch: &Branch) -> bool {
         let range = find_presence_range(&branch.timeline.times, self.window);
         let get_entry = |index: usize| self.robot.get_entry(branch.locations[index]);
-        let is_inside = |bounds: BoundingBox| {
-            self.area
-                .circle
-                .is_some_and(|circle| circle.intersects(bounds))
-        };
-        let list_poses = || {
-            range
-                .clone()
-                .filter_map(|index| get_entry(index).header.pose)
-        };
+        let is_inside = |bounds: BoundingBox| self.area.circle.is_some_and(|circle| circle.intersects(bounds));
+        let list_poses = || range.clone().filter_map(|index| get_entry(index).header.pose);
         if range.is_empty() || list_poses().any(|pose| is_inside(pose.into())) {
             return !range.is_empty();
         }
@@ -166,89 +109,49 @@ impl Assessor<'_> {
                 break;
             }
         }
-        let seals = self
-            .robot
-            .segments
-            .iter()
-            .flat_map(|loaded| &loaded.segment.seals)
-            .map(|seal| &seal.body);
+        let seals = self.robot.segments.iter().flat_map(|loaded| &loaded.segment.seals).map(|seal| &seal.body);
         let sequence = first.header.sequence;
         let stay_seals = seals.filter(|seal| {
-            seal.chain == branch.chain
-                && (seal.zone_since_sequence..=seal.sequence).contains(&sequence)
+            seal.chain == branch.chain && (seal.zone_since_sequence..=seal.sequence).contains(&sequence)
         });
         list_poses().next().is_none()
-            && stay_seals
-                .max_by_key(|seal| seal.sequence)
-                .and_then(|seal| seal.bounds)
-                .is_some_and(is_inside)
+            && stay_seals.max_by_key(|seal| seal.sequence).and_then(|seal| seal.bounds).is_some_and(is_inside)
     }
 
     fn assess_seals(&mut self, seals: &[Seal]) -> Result<(), &'static str> {
         let record = &self.robot.record;
-        if !matches!(record.chains[..], [chain] if seals.iter().all(|seal| seal.body.chain == chain.id))
-        {
+        if !matches!(record.chains[..], [chain] if seals.iter().all(|seal| seal.body.chain == chain.id)) {
             return Err("they are not of the robot's only chain");
         }
         let reference = self.robot.reference_seal.as_ref().map(|seal| &seal.body);
-        let clock = SealClock {
-            policy: record.get_clock_policy(&self.header.site),
-            reference,
-        };
+        let clock = SealClock { policy: record.get_clock_policy(&self.header.site), reference };
         let status = self.get_chain_status(0);
-        if status
-            .defects
-            .iter()
-            .any(|defect| defect.reason == Reason::Fork)
-        {
+        if status.defects.iter().any(|defect| defect.reason == Reason::Fork) {
             // The seals show nothing about the other branch.
-            self.add_missing_span(
-                MissingSpan {
-                    reason: Reason::Fork,
-                    span: self.window,
-                    previous_index: None,
-                },
-                "",
-            );
+            self.add_missing_span(MissingSpan { reason: Reason::Fork, span: self.window, previous_index: None }, "");
             return Ok(());
         }
         self.coverage.basis = TimeBasis::Estimated;
         if self.robot.is_continuous {
             let is_proven = clock.proves_absence(seals, self.window, &self.area);
-            return is_proven.then_some(()).ok_or(
-                "they do not place the robot outside the selected area for the whole window",
-            );
+            return is_proven
+                .then_some(())
+                .ok_or("they do not place the robot outside the selected area for the whole window");
         }
 
-        let [before, after] = clock
-            .split_silence(seals, self.window)
-            .ok_or("they are not on each side of the window")?;
+        let [before, after] =
+            clock.split_silence(seals, self.window).ok_or("they are not on each side of the window")?;
         let missing = before.map_or(0, |seal| seal.sequence.saturating_add(1))
             ..=after.map_or(u64::MAX, |seal| seal.sequence.saturating_sub(1));
-        let reason = status.explain_absence(
-            missing,
-            if after.is_some() {
-                Reason::BacklogPending
-            } else {
-                Reason::NotSealed
-            },
-        );
+        let reason =
+            status.explain_absence(missing, if after.is_some() { Reason::BacklogPending } else { Reason::NotSealed });
         let last_zone = before.map_or("", |seal| &seal.zone);
-        self.add_missing_span(
-            MissingSpan {
-                reason,
-                span: self.window,
-                previous_index: None,
-            },
-            last_zone,
-        );
-        let is_in_zone = self.area.zones.is_empty()
-            || before.is_some_and(|seal| self.area.lists_zone(&seal.zone));
-        let is_in_circle = self.area.circle.is_none_or(|circle| {
-            before
-                .and_then(|seal| seal.bounds)
-                .is_some_and(|bounds| circle.intersects(bounds))
-        });
+        self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, last_zone);
+        let is_in_zone = self.area.zones.is_empty() || before.is_some_and(|seal| self.area.lists_zone(&seal.zone));
+        let is_in_circle = self
+            .area
+            .circle
+            .is_none_or(|circle| before.and_then(|seal| seal.bounds).is_some_and(|bounds| circle.intersects(bounds)));
         self.coverage.is_selected = is_in_zone && is_in_circle;
         Ok(())
     }
@@ -256,29 +159,15 @@ impl Assessor<'_> {
     fn get_chain_status(&self, chain_index: usize) -> ChainStatus {
         let record = &self.robot.record;
         let chain = record.chains.get(chain_index);
-        let defects = record
-            .defects
-            .iter()
-            .filter(|defect| chain.is_some_and(|chain| chain.id == defect.chain));
+        let defects = record.defects.iter().filter(|defect| chain.is_some_and(|chain| chain.id == defect.chain));
         let mut defects: Vec<Defect> = defects
-            .map(|defect| Defect {
-                reason: defect.reason,
-                sequences: defect.first_sequence..=defect.last_sequence,
-            })
+            .map(|defect| Defect { reason: defect.reason, sequences: defect.first_sequence..=defect.last_sequence })
             .collect();
         let loaded_fork = chain.and_then(|chain| self.robot.find_fork(chain.id));
-        defects.extend(loaded_fork.map(|sequence| Defect {
-            reason: Reason::Fork,
-            sequences: sequence..=sequence,
-        }));
+        defects.extend(loaded_fork.map(|sequence| Defect { reason: Reason::Fork, sequences: sequence..=sequence }));
         ChainStatus {
-            started_at: chain
-                .filter(|_| chain_index > 0)
-                .map_or(i64::MIN, |chain| chain.registered_at),
-            superseded_at: record
-                .chains
-                .get(chain_index + 1)
-                .map(|next| next.registered_at),
+            started_at: chain.filter(|_| chain_index > 0).map_or(i64::MIN, |chain| chain.registered_at),
+            superseded_at: record.chains.get(chain_index + 1).map(|next| next.registered_at),
             is_available: self.robot.is_available,
             defects,
         }
@@ -287,10 +176,7 @@ impl Assessor<'_> {
     /// Adds the parts of `missing` in which the robot belonged to the site.
     fn add_missing_span(&mut self, missing: MissingSpan, last_zone: &str) {
         for site_window in &self.site_windows {
-            let (from, to) = (
-                missing.span.from.max(site_window.from),
-                missing.span.to.min(site_window.to),
-            );
+            let (from, to) = (missing.span.from.max(site_window.from), missing.span.to.min(site_window.to));
             if from <= to {
                 let last_zone = (!last_zone.is_empty()).then(|| last_zone.to_owned());
                 self.coverage.missing.push(Incomplete {
@@ -311,26 +197,10 @@ fn get_bracket_basis(entries: &[ChainEntry], times: &[EntryTime], window: Window
     if range.end >= entries.len() {
         return TimeBasis::Proven;
     }
-    let run_start = entries[..=range.start]
-        .iter()
-        .rposition(|entry| !entry.is_linked)
-        .unwrap_or(0);
-    let run_end = range.end
-        + entries[range.end + 1..]
-            .iter()
-            .take_while(|entry| entry.is_linked)
-            .count();
-    let is_start_proven =
-        entries[run_start].sequence == 0 || times[run_start].proven.is_before(window);
-    let start_basis = if is_start_proven {
-        TimeBasis::Proven
-    } else {
-        times[range.start].basis
-    };
-    let end_basis = if times[run_end].proven.is_after(window) {
-        TimeBasis::Proven
-    } else {
-        times[range.end].basis
-    };
+    let run_start = entries[..=range.start].iter().rposition(|entry| !entry.is_linked).unwrap_or(0);
+    let run_end = range.end + entries[range.end + 1..].iter().take_while(|entry| entry.is_linked).count();
+    let is_start_proven = entries[run_start].sequence == 0 || times[run_start].proven.is_before(window);
+    let start_basis = if is_start_proven { TimeBasis::Proven } else { times[range.start].basis };
+    let end_basis = if times[run_end].proven.is_after(window) { TimeBasis::Proven } else { times[range.end].basis };
     start_basis.max(end_basis)
 }

@@ -17,21 +17,13 @@ pub enum EvidenceError {
     #[error("chain {chain} is not registered for robot {robot:?}")]
     UnregisteredChain { robot: String, chain: ChainId },
     /// A seal names a key that is not the robot's.
-    #[error(
-        "seal of robot {robot:?} at sequence={sequence} names key_id={key_id}, which is not registered for it"
-    )]
-    UnregisteredKey {
-        robot: String,
-        sequence: u64,
-        key_id: KeyId,
-    },
+    #[error("seal of robot {robot:?} at sequence={sequence} names key_id={key_id}, which is not registered for it")]
+    UnregisteredKey { robot: String, sequence: u64, key_id: KeyId },
     /// A seal's signature is wrong.
     #[error("seal of robot {robot:?} at sequence={sequence} has an invalid signature")]
     InvalidSignature { robot: String, sequence: u64 },
     /// A genesis entry names another robot, fleet or key.
-    #[error(
-        "genesis entry of chain {chain} does not name robot {robot:?}, its fleet and one of its keys"
-    )]
+    #[error("genesis entry of chain {chain} does not name robot {robot:?}, its fleet and one of its keys")]
     WrongGenesis { robot: String, chain: ChainId },
     /// A receipt is for an entry outside its segment.
     #[error("receipt of robot {robot:?} for sequence={sequence} is outside its segment")]
@@ -50,11 +42,7 @@ pub enum EvidenceError {
     Duplicate(String),
     /// The evidence has more entries or branches than can be evaluated.
     #[error("robot {robot:?} has more than {limit} {field}")]
-    LimitExceeded {
-        robot: String,
-        field: &'static str,
-        limit: usize,
-    },
+    LimitExceeded { robot: String, field: &'static str, limit: usize },
 }
 
 /// Why a bundle is not authentic.
@@ -76,9 +64,7 @@ pub enum VerifyError {
     #[error("the manifest's signature is invalid: the bundle was altered or damaged")]
     InvalidSignature,
     /// A section was changed, added or removed after the manifest was signed.
-    #[error(
-        "section {index} does not match the signed manifest: the bundle was altered or damaged"
-    )]
+    #[error("section {index} does not match the signed manifest: the bundle was altered or damaged")]
     SectionMismatch { index: usize },
     /// The bundle is from another fleet.
     #[error("the bundle is from fleet {actual}, but the trust root is for fleet {expected}")]
@@ -88,14 +74,9 @@ pub enum VerifyError {
     Evidence(#[from] EvidenceError),
     /// The manifest claims something that the evidence does not give.
     #[error("the manifest's {field} contradicts the evidence: {difference}")]
-    FalseClaim {
-        field: &'static str,
-        difference: String,
-    },
+    FalseClaim { field: &'static str, difference: String },
     /// A listed event has no payload, and the manifest declares no redaction for it.
-    #[error(
-        "payload of {robot}:{sequence} is missing, and the manifest does not declare its redaction"
-    )]
+    #[error("payload of {robot}:{sequence} is missing, and the manifest does not declare its redaction")]
     UndeclaredRedaction { robot: String, sequence: u64 },
     /// A checkpoint or an inclusion proof is invalid.
     #[error(transparent)]

@@ -20,13 +20,7 @@ pub struct Event<'a> {
 
 impl std::fmt::Debug for Event<'_> {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        write!(
-            formatter,
-            "{}:{}@{}",
-            self.robot(),
-            self.sequence(),
-            self.hash()
-        )
+        write!(formatter, "{}:{}@{}", self.robot(), self.sequence(), self.hash())
     }
 }
 
@@ -179,8 +173,7 @@ impl<'a> Event<'a> {
 
     /// Whether the evidence has only the payload's digest.
     pub fn is_redacted(&self) -> bool {
-        self.segment.decoded.has_redaction()
-            && matches!(self.get_entry().payload, Payload::Redacted { .. })
+        self.segment.decoded.has_redaction() && matches!(self.get_entry().payload, Payload::Redacted { .. })
     }
 
     /// Whether the entry is flagged as urgent.
@@ -201,14 +194,8 @@ impl<'a> Event<'a> {
         let id = match self.id.index.checked_sub(1) {
             Some(index) => EventId { index, ..self.id },
             None => {
-                let (parent, (robot_index, _)) = (
-                    self.branch.parent?,
-                    self.answer.table.get_indexes(self.id.lane),
-                );
-                EventId {
-                    lane: self.answer.table.get_lane(robot_index, parent.branch),
-                    index: parent.index as u32,
-                }
+                let (parent, (robot_index, _)) = (self.branch.parent?, self.answer.table.get_indexes(self.id.lane));
+                EventId { lane: self.answer.table.get_lane(robot_index, parent.branch), index: parent.index as u32 }
             }
         };
         Some(Self::new(self.answer, id))

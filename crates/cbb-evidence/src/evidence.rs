@@ -117,14 +117,7 @@ impl EvidenceSegment {
 
     pub(crate) fn new_excerpt(bytes: Bytes, time: Interval, is_saved: bool) -> Self {
         let class = StreamClass::Sealed;
-        Self {
-            bytes,
-            received_at: i64::MAX,
-            earlier_receipts: Vec::new(),
-            class,
-            is_saved,
-            attested_time: Some(time),
-        }
+        Self { bytes, received_at: i64::MAX, earlier_receipts: Vec::new(), class, is_saved, attested_time: Some(time) }
     }
 }
 
@@ -140,9 +133,6 @@ pub struct DecodeOptions {
 
 impl Default for DecodeOptions {
     fn default() -> Self {
-        Self {
-            keep_payloads: false,
-            verify_seals: true,
-        }
+        Self { keep_payloads: false, verify_seals: true }
     }
 }

@@ -7,10 +7,7 @@ use cbb_causality::{EntryTime, TimeBasis, Timeline};
 use cbb_format::{Compression, DecodedSegment, FormatError, Payload, SegmentBuilder, StreamClass};
 
 use crate::listing::Listing;
-use crate::{
-    Answer, CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceSegment, Interval,
-    Redaction,
-};
+use crate::{Answer, CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceSegment, Interval, Redaction};
 
 /// Whole segments are kept while excerpts would remove fewer entries than this from a bundle.
 const MIN_REMOVED_ENTRIES: usize = 1024;
@@ -18,66 +15,45 @@ const MIN_REMOVED_ENTRIES: usize = 1024;
 impl DecodedRobot {
     /// Returns whether the robot's entries are excerpts.
     pub(crate) fn has_excerpts(&self) -> bool {
-        self.segments
-            .iter()
-            .any(|loaded| loaded.attested_time.is_some())
+        self.segments.iter().any(|loaded| loaded.attested_time.is_some())
     }
 
     /// Sets the timelines of a robot that has only excerpts.
     pub(crate) fn apply_attested_times(&mut self) -> Result<(), EvidenceError> {
         let is_excerpt = |loaded: &crate::segment::LoadedSegment| {
-            loaded.attested_time.is_some_and(|time| !time.is_empty())
-                && loaded.decoded.get_entry_count() == 1
+            loaded.attested_time.is_some_and(|time| !time.is_empty()) && loaded.decoded.get_entry_count() == 1
         };
         if !self.segments.iter().all(is_excerpt) {
-            return Err(self.reject_excerpt(
-                "each needs one entry and a time interval, and no segment may accompany them",
-            ));
+            return Err(
+                self.reject_excerpt("each needs one entry and a time interval, and no segment may accompany them")
+            );
         }
         for branch in &mut self.branches {
-            let intervals = branch
-                .locations
-                .iter()
-                .filter_map(|location| self.segments[location.segment as usize].attested_time);
+            let intervals =
+                branch.locations.iter().filter_map(|location| self.segments[location.segment as usize].attested_time);
             let times = intervals.map(|interval| EntryTime {
                 interval,
                 proven: Interval::UNBOUNDED,
                 basis: TimeBasis::Attested,
             });
-            branch.timeline = Timeline {
-                times: times.collect(),
-                anomalies: Vec::new(),
-            };
+            branch.timeline = Timeline { times: times.collect(), anomalies: Vec::new() };
         }
         Ok(())
     }
 
     fn reject_excerpt(&self, reason: &'static str) -> EvidenceError {
-        EvidenceError::InvalidExcerpt {
-            robot: self.record.name.clone(),
-            reason,
-        }
+        EvidenceError::InvalidExcerpt { robot: self.record.name.clone(), reason }
     }
 }
 
 impl Answer {
     /// Checks that a listed entry cites each excerpt, and that nothing else depends on one.
     pub(crate) fn check_excerpts(&self) -> Result<(), EvidenceError> {
-        for (robot_index, robot) in self
-            .robots
-            .iter()
-            .enumerate()
-            .filter(|(_, robot)| robot.has_excerpts())
-        {
+        for (robot_index, robot) in self.robots.iter().enumerate().filter(|(_, robot)| robot.has_excerpts()) {
             if robot.is_accountable(&self.header) {
-                return Err(
-                    robot.reject_excerpt("the robot's coverage or results need sealed segments")
-                );
+                return Err(robot.reject_excerpt("the robot's coverage or results need sealed segments"));
             }
-            if self
-                .list_entry_ids(robot_index)
-                .any(|id| self.listings.get(id) == Listing::Omitted)
-            {
+            if self.list_entry_ids(robot_index).any(|id| self.listings.get(id) == Listing::Omitted) {
                 return Err(robot.reject_excerpt("no listed entry cites one of them"));
             }
         }
@@ -100,11 +76,7 @@ impl Answer {
                     // citation's status needs the entry that contradicts it.
                     let is_unmerged = citation.token.hlc >= event.hlc();
                     is_excerpted[robot_index] &= !is_unmerged;
-                    if (is_unmerged
-                        || matches!(
-                            citation.status,
-                            CitationStatus::LostTail | CitationStatus::Mismatch
-                        ))
+                    if (is_unmerged || matches!(citation.status, CitationStatus::LostTail | CitationStatus::Mismatch))
                         && let Some(cited_index) = self.table.find_robot(&citation.token.chain)
                     {
                         is_excerpted[cited_index] = false;
@@ -122,11 +94,7 @@ impl Answer {
         if entry_count < self.get_summary().context_count + MIN_REMOVED_ENTRIES {
             is_excerpted.fill(false);
         }
-        is_excerpted
-            .iter()
-            .zip(&self.robots)
-            .map(|(&is_set, robot)| is_set || robot.has_excerpts())
-            .collect()
+        is_excerpted.iter().zip(&self.robots).map(|(&is_set, robot)| is_set || robot.has_excerpts()).collect()
     }
 
     /// Returns the listed entries of the robot at `robot_index` as excerpts.
@@ -138,35 +106,20 @@ impl Answer {
         let (mut builder, mut scratch, mut scratch_source) =
             (SegmentBuilder::default(), DecodedSegment::default(), None);
         let mut excerpts = Vec::new();
-        for event in self
-            .list_entry_ids(robot_index)
-            .map(|id| self.get_event_by_id(id))
-            .filter(|event| event.is_listed())
+        for event in
+            self.list_entry_ids(robot_index).map(|id| self.get_event_by_id(id)).filter(|event| event.is_listed())
         {
             let loaded = event.segment;
-            if !loaded.has_payloads
-                && scratch_source.replace(std::ptr::from_ref(loaded)) != Some(loaded)
-            {
+            if !loaded.has_payloads && scratch_source.replace(std::ptr::from_ref(loaded)) != Some(loaded) {
                 scratch.decode_unverified(&loaded.segment)?;
             }
-            let mut entry = if loaded.has_payloads {
-                &loaded.decoded
-            } else {
-                &scratch
-            }
-            .get_entry(event.row);
+            let mut entry = if loaded.has_payloads { &loaded.decoded } else { &scratch }.get_entry(event.row);
             entry.payload = if redaction.applies_to(event.robot(), entry.event_type) {
-                Payload::Redacted {
-                    digest: entry.payload.compute_digest(event.sequence()),
-                }
+                Payload::Redacted { digest: entry.payload.compute_digest(event.sequence()) }
             } else {
                 entry.payload.conceal_seed(event.sequence())
             };
-            builder.reset(
-                event.chain(),
-                event.sequence(),
-                loaded.get_previous_hash(event.row),
-            );
+            builder.reset(event.chain(), event.sequence(), loaded.get_previous_hash(event.row));
             builder.push_entry(&entry);
             excerpts.push(EvidenceSegment::new_excerpt(
                 builder.finish(Compression::None),
@@ -178,13 +131,9 @@ impl Answer {
     }
 
     pub(crate) fn list_entry_ids(&self, robot_index: usize) -> impl Iterator<Item = EventId> {
-        self.robots[robot_index]
-            .branches
-            .iter()
-            .enumerate()
-            .flat_map(move |(branch_index, branch)| {
-                let lane = self.table.get_lane(robot_index, branch_index);
-                (0..branch.entries.len() as u32).map(move |index| EventId { lane, index })
-            })
+        self.robots[robot_index].branches.iter().enumerate().flat_map(move |(branch_index, branch)| {
+            let lane = self.table.get_lane(robot_index, branch_index);
+            (0..branch.entries.len() as u32).map(move |index| EventId { lane, index })
+        })
     }
 }

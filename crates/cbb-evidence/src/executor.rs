@@ -5,11 +5,7 @@ use rayon::prelude::*;
 /// Applies a function to many items. Calls may be nested.
 pub trait Executor: Sync {
     /// Returns the result of `function` for each of `items`, in the same order.
-    fn map<T: Send, R: Send>(
-        &self,
-        items: Vec<T>,
-        function: impl Fn(T) -> R + Sync + Send,
-    ) -> Vec<R>;
+    fn map<T: Send, R: Send>(&self, items: Vec<T>, function: impl Fn(T) -> R + Sync + Send) -> Vec<R>;
 
     /// Like [`Executor::map`], but returns the error of the first item that fails.
     fn try_map<T: Send, R: Send, E: Send>(
@@ -26,11 +22,7 @@ pub trait Executor: Sync {
 pub struct Serial;
 
 impl Executor for Serial {
-    fn map<T: Send, R: Send>(
-        &self,
-        items: Vec<T>,
-        function: impl Fn(T) -> R + Sync + Send,
-    ) -> Vec<R> {
+    fn map<T: Send, R: Send>(&self, items: Vec<T>, function: impl Fn(T) -> R + Sync + Send) -> Vec<R> {
         items.into_iter().map(function).collect()
     }
 }
@@ -47,15 +39,7 @@ impl Threads {
 }
 
 impl Executor for Threads {
-    fn map<T: Send, R: Send>(
-        &self,
-        items: Vec<T>,
-        function: impl Fn(T) -> R + Sync + Send,
-    ) -> Vec<R> {
-        items
-            .into_par_iter()
-            .with_max_len(1)
-            .map(function)
-            .collect()
+    fn map<T: Send, R: Send>(&self, items: Vec<T>, function: impl Fn(T) -> R + Sync + Send) -> Vec<R> {
+        items.into_par_iter().with_max_len(1).map(function).collect()
     }
 }

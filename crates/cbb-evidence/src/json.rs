@@ -10,8 +10,7 @@ use crate::{Answer, Event, EvidenceError, PayloadReader};
 
 /// Returns a time in nanoseconds since the Unix epoch as RFC 3339, in UTC with nine decimals.
 pub fn format_time(time: i64) -> String {
-    let timestamp =
-        jiff::Timestamp::from_nanosecond(time.into()).expect("every i64 is within jiff's range");
+    let timestamp = jiff::Timestamp::from_nanosecond(time.into()).expect("every i64 is within jiff's range");
     format!("{timestamp:.9}")
 }
 
@@ -58,9 +57,7 @@ pub struct EventWriter<'a> {
 impl<'a> EventWriter<'a> {
     /// Creates a writer for the events of `answer`.
     pub fn new(answer: &'a Answer) -> Self {
-        let wall_time_writers = (0..answer.table.get_lane_count())
-            .map(|_| TimeWriter::default())
-            .collect();
+        let wall_time_writers = (0..answer.table.get_lane_count()).map(|_| TimeWriter::default()).collect();
         Self {
             marks_context: true,
             payloads: answer.payload_reader(),
@@ -78,31 +75,18 @@ impl<'a> EventWriter<'a> {
         write_integer(b",\"sequence\":", entry.header.sequence, output);
         write_hash(b",\"hash\":", &event.hash().0, output);
         write_string(b",\"type\":", Some(entry.event_type), output);
-        write_string(
-            b",\"zone\":",
-            Some(entry.zone).filter(|zone| !zone.is_empty()),
-            output,
-        );
-        output.extend_from_slice(if event.is_saved() {
-            b",\"saved\":true"
-        } else {
-            b",\"saved\":false"
-        });
+        write_string(b",\"zone\":", Some(entry.zone).filter(|zone| !zone.is_empty()), output);
+        output.extend_from_slice(if event.is_saved() { b",\"saved\":true" } else { b",\"saved\":false" });
         output.extend_from_slice(if self.marks_context && event.is_context() {
             b",\"context\":true"
         } else {
             b",\"context\":false"
         });
         output.extend_from_slice(b",\"earliest\":");
-        self.interval_writer
-            .write(event.interval().earliest, output);
+        self.interval_writer.write(event.interval().earliest, output);
         output.extend_from_slice(b",\"latest\":");
         self.interval_writer.write(event.interval().latest, output);
-        write_string(
-            b",\"time_basis\":",
-            Some(event.time_basis().as_str()),
-            output,
-        );
+        write_string(b",\"time_basis\":", Some(event.time_basis().as_str()), output);
         output.extend_from_slice(b",\"wall_time\":");
         self.wall_time_writers[event.id().lane as usize].write(entry.header.wall_time, output);
 
@@ -112,15 +96,9 @@ impl<'a> EventWriter<'a> {
             (entry.header.flags.urgent, b",\"urgent\":true"),
             (entry.header.flags.retained, b",\"retained\":true"),
             (entry.header.flags.observed, b",\"observed\":true"),
-            (
-                entry.payload.get_bytes().is_none(),
-                b",\"redacted\":true,\"payload_base64\":null",
-            ),
+            (entry.payload.get_bytes().is_none(), b",\"redacted\":true,\"payload_base64\":null"),
         ];
-        flags
-            .iter()
-            .filter(|(is_set, _)| *is_set)
-            .for_each(|(_, text)| output.extend_from_slice(text));
+        flags.iter().filter(|(is_set, _)| *is_set).for_each(|(_, text)| output.extend_from_slice(text));
         if !entry.source.is_empty() {
             write_string(b",\"source\":", Some(entry.source), output);
         }
@@ -137,9 +115,7 @@ impl<'a> EventWriter<'a> {
             output.extend_from_slice(b",\"payload_base64\":\"");
             let start = output.len();
             output.resize(start + payload.len().div_ceil(3) * 4, 0);
-            STANDARD
-                .encode_slice(payload, &mut output[start..])
-                .expect("the slice has the encoded length");
+            STANDARD.encode_slice(payload, &mut output[start..]).expect("the slice has the encoded length");
             output.push(b'"');
         }
         write_citations(event, output);
@@ -171,15 +147,7 @@ impl Answer {
 fn write_citations(event: &Event<'_>, output: &mut Vec<u8>) {
     output.extend_from_slice(b",\"citations\":[");
     for (index, citation) in event.citations().enumerate() {
-        write_string(
-            if index == 0 {
-                b"{\"robot\":"
-            } else {
-                b",{\"robot\":"
-            },
-            citation.robot,
-            output,
-        );
+        write_string(if index == 0 { b"{\"robot\":" } else { b",{\"robot\":" }, citation.robot, output);
         write_integer(b",\"sequence\":", citation.token.sequence, output);
         write_hash(b",\"hash\":", &citation.token.hash.0, output);
         write_string(b",\"status\":", Some(citation.status.as_str()), output);

@@ -29,20 +29,17 @@ mod trust_root;
 
 pub use answer::{Answer, assemble, evaluate};
 pub use bundle::{
-    BundleContents, BundleWriter, Claims, ExportInfo, LogRange, Manifest, RangeStatus, Redaction,
-    Report, Roster, RosterStatus, Section, Statement, VerifiedBundle, encode_robot_section,
-    read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
+    BundleContents, BundleWriter, Claims, ExportInfo, LogRange, Manifest, RangeStatus, Redaction, Report, Roster,
+    RosterStatus, Section, Statement, VerifiedBundle, encode_robot_section, read_bundle, verify_bundle, write_bundle,
+    write_unchecked_bundle,
 };
 pub use cbb_causality::{
-    Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind,
-    TimeBasis, Window,
+    Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind, TimeBasis, Window,
 };
 pub use citation::{CitationStatus, EventCitation};
 pub use error::{EvidenceError, VerifyError};
 pub use event::Event;
-pub use evidence::{
-    DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence,
-};
+pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence};
 pub use executor::{Executor, Serial, Threads};
 pub use json::{EventWriter, format_time};
 pub use listing::list_missing_targets;

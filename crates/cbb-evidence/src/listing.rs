@@ -33,30 +33,19 @@ pub(crate) struct Listings {
 ///
 /// They are cited within the context depth, or by an unmerged citation in the window. Adding their
 /// segments can make more tokens needed, so repeat until no new token is returned.
-pub fn list_missing_targets(
-    header: &EvidenceHeader,
-    robots: &[DecodedRobot],
-) -> Result<Vec<Token>, EvidenceError> {
+pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Result<Vec<Token>, EvidenceError> {
     let table = LaneTable::new(robots)?;
     let mut tokens = Listings::new(header, robots, &table).missing_targets;
     for robot in robots {
         for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
             for &entry_index in &index.citing {
-                if !branch.timeline.times[entry_index as usize]
-                    .interval
-                    .overlaps(header.selection.window())
-                {
+                if !branch.timeline.times[entry_index as usize].interval.overlaps(header.selection.window()) {
                     continue;
                 }
                 let entry = robot.get_entry(branch.locations[entry_index as usize]);
-                let unmerged = entry
-                    .citations
-                    .iter()
-                    .map(|citation| citation.token)
-                    .filter(|token| token.hlc >= entry.header.hlc);
-                tokens.extend(unmerged.filter(|token| {
-                    table.resolve(robots, token).status == CitationStatus::Pending
-                }));
+                let unmerged =
+                    entry.citations.iter().map(|citation| citation.token).filter(|token| token.hlc >= entry.header.hlc);
+                tokens.extend(unmerged.filter(|token| table.resolve(robots, token).status == CitationStatus::Pending));
             }
         }
     }
@@ -67,13 +56,7 @@ pub fn list_missing_targets(
 
 impl Listings {
     pub fn new(header: &EvidenceHeader, robots: &[DecodedRobot], table: &LaneTable) -> Self {
-        let mut builder = Builder {
-            header,
-            robots,
-            table,
-            listings: Self::default(),
-            frontier: Vec::new(),
-        };
+        let mut builder = Builder { header, robots, table, listings: Self::default(), frontier: Vec::new() };
         builder.list_results();
         let mut citing = builder.list_citing_results();
         builder.list_retained();
@@ -81,9 +64,7 @@ impl Listings {
             builder.list_targets(&citing);
             citing = std::mem::take(&mut builder.frontier);
             if depth < header.context_depth {
-                citing
-                    .iter()
-                    .for_each(|&id| builder.listings.set(id, Listing::Context));
+                citing.iter().for_each(|&id| builder.listings.set(id, Listing::Context));
             }
         }
         builder.listings
@@ -115,31 +96,18 @@ impl<'a> Builder<'a> {
     }
 
     fn list_results(&mut self) {
-        let selected: BTreeSet<&str> = self
-            .robots
-            .iter()
-            .filter(|robot| robot.is_selected())
-            .map(|robot| &*robot.record.name)
-            .collect();
+        let selected: BTreeSet<&str> =
+            self.robots.iter().filter(|robot| robot.is_selected()).map(|robot| &*robot.record.name).collect();
         for robot in self.robots {
             let is_selected = robot.is_selected();
             for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
                 let get_listing = |&is_matching: &bool| {
-                    if is_matching && is_selected {
-                        Listing::Result
-                    } else {
-                        Listing::Omitted
-                    }
+                    if is_matching && is_selected { Listing::Result } else { Listing::Omitted }
                 };
                 let mut lane: Vec<Listing> = index.is_matching.iter().map(get_listing).collect();
                 for &entry_index in &index.with_subjects {
-                    let subjects = robot
-                        .get_entry(branch.locations[entry_index as usize])
-                        .subjects;
-                    if subjects
-                        .iter()
-                        .any(|subject| selected.contains(subject.as_str()))
-                    {
+                    let subjects = robot.get_entry(branch.locations[entry_index as usize]).subjects;
+                    if subjects.iter().any(|subject| selected.contains(subject.as_str())) {
                         lane[entry_index as usize] = Listing::Result;
                     }
                 }
@@ -150,15 +118,9 @@ impl<'a> Builder<'a> {
 
     fn list_citing_results(&self) -> Vec<EventId> {
         let indexes = self.robots.iter().flat_map(|robot| &robot.indexes);
-        let citing = (0..).zip(indexes).flat_map(|(lane, index)| {
-            index
-                .citing
-                .iter()
-                .map(move |&index| EventId { lane, index })
-        });
-        citing
-            .filter(|&id| self.listings.get(id) == Listing::Result)
-            .collect()
+        let citing =
+            (0..).zip(indexes).flat_map(|(lane, index)| index.citing.iter().map(move |&index| EventId { lane, index }));
+        citing.filter(|&id| self.listings.get(id) == Listing::Result).collect()
     }
 
     /// Lists the retained entries that are in force during the window. An entry replaces the
@@ -200,8 +162,7 @@ impl<'a> Builder<'a> {
 
     fn add_context(&mut self, id: EventId) {
         if self.listings.get(id) == Listing::Omitted
-            && (self.header.selection.include_system
-                || !is_system_type(self.get_entry(id).event_type))
+            && (self.header.selection.include_system || !is_system_type(self.get_entry(id).event_type))
         {
             self.listings.set(id, Listing::OuterContext);
             self.frontier.push(id);

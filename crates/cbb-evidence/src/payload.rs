@@ -15,9 +15,7 @@ pub struct PayloadReader<'a> {
 
 impl<'a> PayloadReader<'a> {
     pub(crate) fn new(answer: &'a Answer) -> Self {
-        Self {
-            caches: vec![Default::default(); answer.table.get_lane_count() as usize],
-        }
+        Self { caches: vec![Default::default(); answer.table.get_lane_count() as usize] }
     }
 
     /// Returns the payload of `event`, or `None` if it is redacted. `event` must be of the same answer.
@@ -37,10 +35,7 @@ impl<'a> PayloadReader<'a> {
             *cached = None;
             // These immutable bytes were hashed when the answer was evaluated.
             let result = decoded.decode_unverified(&event.segment.segment);
-            result.map_err(|cause| EvidenceError::InvalidSegment {
-                robot: event.robot().to_owned(),
-                cause,
-            })?;
+            result.map_err(|cause| EvidenceError::InvalidSegment { robot: event.robot().to_owned(), cause })?;
             *cached = Some(event.segment);
         }
         Ok(decoded.get_entry(event.row))

@@ -64,12 +64,7 @@ impl DefectRecord {
             _ => return None,
         };
         let sequences = finding.sequences?;
-        Some(Self {
-            chain: finding.chain?,
-            reason,
-            first_sequence: sequences.first,
-            last_sequence: sequences.last,
-        })
+        Some(Self { chain: finding.chain?, reason, first_sequence: sequences.first, last_sequence: sequences.last })
     }
 }
 
@@ -92,10 +87,7 @@ pub struct RobotRecord {
 impl RobotRecord {
     /// Returns the parts of `window` in which the robot belonged to `site`.
     pub fn list_site_windows(&self, site: &str, window: Window) -> Vec<Window> {
-        let placements = self
-            .placements
-            .iter()
-            .filter(|placement| placement.site == site);
+        let placements = self.placements.iter().filter(|placement| placement.site == site);
         placements
             .map(|placement| Window {
                 from: placement.from.max(window.from),
@@ -107,10 +99,7 @@ impl RobotRecord {
 
     /// Returns the assumptions about this robot's clocks in `site`.
     pub fn get_clock_policy(&self, site: &SiteRecord) -> ClockPolicy {
-        let enrolled_at = self
-            .placements
-            .first()
-            .map_or(i64::MIN, |placement| placement.from);
+        let enrolled_at = self.placements.first().map_or(i64::MIN, |placement| placement.from);
         ClockPolicy::new(site.clock_error_bound_ns, enrolled_at)
     }
 }

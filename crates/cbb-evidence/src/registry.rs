@@ -4,8 +4,8 @@ use cbb_format::RobotId;
 use cbb_registry::{ControlState, Robot, Site};
 
 use crate::{
-    ChainRecord, DefectRecord, EvidenceHeader, FindingRecord, Placement, RobotEvidence,
-    RobotRecord, Selection, SiteRecord,
+    ChainRecord, DefectRecord, EvidenceHeader, FindingRecord, Placement, RobotEvidence, RobotRecord, Selection,
+    SiteRecord,
 };
 
 impl From<&Site> for SiteRecord {
@@ -25,12 +25,7 @@ impl EvidenceHeader {
             fleet: state.fleet.id,
             selection,
             site: site.into(),
-            node_keys: state
-                .nodes
-                .iter()
-                .flat_map(|node| node.iter_keys())
-                .map(|key| key.public_key)
-                .collect(),
+            node_keys: state.nodes.iter().flat_map(|node| node.iter_keys()).map(|key| key.public_key).collect(),
             registry_version: state.registry_version,
             is_registry_confirmed: false,
             is_fork_absence_confirmed: false,
@@ -43,25 +38,12 @@ impl EvidenceHeader {
 impl RobotRecord {
     /// Describes `robot`, with the defects that its recorded findings report.
     pub fn from_registry(state: &ControlState, robot: &Robot) -> Self {
-        let ends = robot
-            .site_history
-            .iter()
-            .skip(1)
-            .map(|next| Some(next.since))
-            .chain([robot.retired_at]);
-        let placements = robot
-            .site_history
-            .iter()
-            .zip(ends)
-            .map(|(stay, to)| Placement {
-                site: state
-                    .sites
-                    .get(stay.site)
-                    .map(|site| site.name.clone())
-                    .unwrap_or_default(),
-                from: stay.since,
-                to,
-            });
+        let ends = robot.site_history.iter().skip(1).map(|next| Some(next.since)).chain([robot.retired_at]);
+        let placements = robot.site_history.iter().zip(ends).map(|(stay, to)| Placement {
+            site: state.sites.get(stay.site).map(|site| site.name.clone()).unwrap_or_default(),
+            from: stay.since,
+            to,
+        });
         Self {
             name: robot.name.clone(),
             placements: placements.collect(),
@@ -69,10 +51,7 @@ impl RobotRecord {
             chains: robot
                 .chains
                 .iter()
-                .map(|chain| ChainRecord {
-                    id: chain.id,
-                    registered_at: chain.registered_at,
-                })
+                .map(|chain| ChainRecord { id: chain.id, registered_at: chain.registered_at })
                 .collect(),
             defects: state
                 .findings
@@ -87,20 +66,9 @@ impl RobotEvidence {
     /// Creates the evidence of `robot` with its recorded findings, and without any data yet.
     pub fn from_registry(state: &ControlState, robot: &Robot) -> Self {
         let get_name = |id: Option<RobotId>| Some(state.robots.get(id?)?.name.as_str());
-        let findings = state
-            .findings
-            .iter_robot(robot.id)
-            .map(|record| &record.finding)
-            .map(|finding| {
-                FindingRecord::new(
-                    finding,
-                    get_name(finding.robot).unwrap_or(&robot.name),
-                    get_name(finding.other_robot),
-                )
-            });
-        Self {
-            findings: findings.collect(),
-            ..Self::new(RobotRecord::from_registry(state, robot))
-        }
+        let findings = state.findings.iter_robot(robot.id).map(|record| &record.finding).map(|finding| {
+            FindingRecord::new(finding, get_name(finding.robot).unwrap_or(&robot.name), get_name(finding.other_robot))
+        });
+        Self { findings: findings.collect(), ..Self::new(RobotRecord::from_registry(state, robot)) }
     }
 }

@@ -8,8 +8,8 @@ use crate::coverage::{Coverage, assess_coverage};
 use crate::segment::{LoadedSegment, SegmentDecoder};
 use crate::timeline::estimate_branch_times;
 use crate::{
-    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord,
-    RobotEvidence, RobotRecord, Serial,
+    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord, RobotEvidence, RobotRecord,
+    Serial,
 };
 
 /// One robot's entries, authenticated, linked and bounded in time.
@@ -60,20 +60,9 @@ impl DecodedRobot {
         options: DecodeOptions,
         executor: &impl Executor,
     ) -> Result<Self, EvidenceError> {
-        let RobotEvidence {
-            record,
-            segments,
-            presence_seals,
-            reference_seal,
-            is_continuous,
-            is_available,
-            findings,
-        } = evidence;
-        let decoder = SegmentDecoder {
-            header,
-            record: &record,
-            options,
-        };
+        let RobotEvidence { record, segments, presence_seals, reference_seal, is_continuous, is_available, findings } =
+            evidence;
+        let decoder = SegmentDecoder { header, record: &record, options };
         decoder.verify_seals(presence_seals.iter().chain(&reference_seal))?;
         let segments = decoder.decode_all(segments, executor)?;
         let (branches, indexes, coverage) = (Vec::new(), Vec::new(), None);
@@ -112,21 +101,14 @@ impl DecodedRobot {
     }
 
     pub(crate) fn create_decoder<'a>(&'a self, header: &'a EvidenceHeader) -> SegmentDecoder<'a> {
-        SegmentDecoder {
-            header,
-            record: &self.record,
-            options: self.options,
-        }
+        SegmentDecoder { header, record: &self.record, options: self.options }
     }
 
     /// Returns whether coverage or results depend on the robot's segments. Otherwise they give
     /// only context, which the citing entries' hashes authenticate.
     pub(crate) fn is_accountable(&self, header: &EvidenceHeader) -> bool {
         (self.coverage.is_some() && self.presence_seals.is_empty())
-            || self
-                .indexes
-                .iter()
-                .any(|index| !index.with_subjects.is_empty())
+            || self.indexes.iter().any(|index| !index.with_subjects.is_empty())
             || !header.path.is_empty()
             || (self.is_selected() && !self.segments.is_empty())
     }
@@ -138,16 +120,12 @@ impl DecodedRobot {
 
     /// Returns whether the answer lists the robot's events.
     pub fn is_selected(&self) -> bool {
-        self.coverage
-            .as_ref()
-            .is_some_and(|coverage| coverage.is_selected)
+        self.coverage.as_ref().is_some_and(|coverage| coverage.is_selected)
     }
 
     /// Returns whether the selection must account for the robot, and nothing of it is missing.
     pub fn is_covered(&self) -> bool {
-        self.coverage
-            .as_ref()
-            .is_some_and(|coverage| coverage.missing.is_empty())
+        self.coverage.as_ref().is_some_and(|coverage| coverage.missing.is_empty())
     }
 
     /// Returns the site's clock error bound with which the intervals were computed.
@@ -157,36 +135,26 @@ impl DecodedRobot {
 
     /// Returns the number of distinct entries.
     pub fn get_entry_count(&self) -> usize {
-        self.branches
-            .iter()
-            .map(|branch| branch.entries.len())
-            .sum()
+        self.branches.iter().map(|branch| branch.entries.len()).sum()
     }
 
     /// Returns whether the clocks of a loaded boot contradict each other. Its intervals are then
     /// the proven bounds, which can be wider than the summaries suggested.
     pub fn has_clock_anomaly(&self) -> bool {
-        self.branches
-            .iter()
-            .any(|branch| !branch.timeline.anomalies.is_empty())
+        self.branches.iter().any(|branch| !branch.timeline.anomalies.is_empty())
     }
 
     pub(crate) fn relink(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        self.branches =
-            link_segments(&self.segments).ok_or_else(|| EvidenceError::LimitExceeded {
-                robot: self.record.name.clone(),
-                field: "branches",
-                limit: MAX_BRANCHES,
-            })?;
+        self.branches = link_segments(&self.segments).ok_or_else(|| EvidenceError::LimitExceeded {
+            robot: self.record.name.clone(),
+            field: "branches",
+            limit: MAX_BRANCHES,
+        })?;
         self.clock_error_bound_ns = header.site.clock_error_bound_ns;
         if self.has_excerpts() {
             self.apply_attested_times()?;
         } else {
-            estimate_branch_times(
-                &mut self.branches,
-                &self.segments,
-                &self.record.get_clock_policy(&header.site),
-            );
+            estimate_branch_times(&mut self.branches, &self.segments, &self.record.get_clock_policy(&header.site));
         }
         self.apply_selection(header)
     }
@@ -194,11 +162,7 @@ impl DecodedRobot {
     /// Recomputes everything that depends on the selection.
     pub(crate) fn apply_selection(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
         let windows = self.list_event_windows(header);
-        self.indexes = self
-            .branches
-            .iter()
-            .map(|branch| self.index_branch(branch, header, &windows))
-            .collect();
+        self.indexes = self.branches.iter().map(|branch| self.index_branch(branch, header, &windows)).collect();
         self.coverage = assess_coverage(self, header)?;
         Ok(())
     }
@@ -207,10 +171,7 @@ impl DecodedRobot {
     ///
     /// Only a move bounds them. Events from before an enrolment or after a retirement are evidence.
     fn list_event_windows(&self, header: &EvidenceHeader) -> Vec<Window> {
-        let mut record = RobotRecord {
-            placements: self.record.placements.clone(),
-            ..RobotRecord::default()
-        };
+        let mut record = RobotRecord { placements: self.record.placements.clone(), ..RobotRecord::default() };
         if let Some(first) = record.placements.first_mut() {
             first.from = i64::MIN;
         }
@@ -220,19 +181,9 @@ impl DecodedRobot {
         record.list_site_windows(&header.selection.site, header.selection.window())
     }
 
-    fn index_branch(
-        &self,
-        branch: &Branch,
-        header: &EvidenceHeader,
-        windows: &[Window],
-    ) -> BranchIndex {
-        let mut index = BranchIndex {
-            is_matching: Vec::with_capacity(branch.entries.len()),
-            ..BranchIndex::default()
-        };
-        for (entry_index, (location, time)) in
-            (0..).zip(branch.locations.iter().zip(&branch.timeline.times))
-        {
+    fn index_branch(&self, branch: &Branch, header: &EvidenceHeader, windows: &[Window]) -> BranchIndex {
+        let mut index = BranchIndex { is_matching: Vec::with_capacity(branch.entries.len()), ..BranchIndex::default() };
+        for (entry_index, (location, time)) in (0..).zip(branch.locations.iter().zip(&branch.timeline.times)) {
             let entry = self.get_entry(*location);
             let is_matching = windows.iter().any(|&window| time.interval.overlaps(window))
                 && header.selection.accepts_type(entry.event_type);
@@ -253,44 +204,26 @@ impl DecodedRobot {
     /// Returns an entry. Its payload is empty unless payloads are kept.
     #[inline]
     pub(crate) fn get_entry(&self, location: Location) -> Entry<'_> {
-        self.segments[location.segment as usize]
-            .decoded
-            .get_entry(location.row as usize)
+        self.segments[location.segment as usize].decoded.get_entry(location.row as usize)
     }
 
     /// Returns the entry of which every field matches `token`.
     pub(crate) fn find_target(&self, token: &Token) -> Option<Position> {
-        let position = find_entry(
-            &self.branches,
-            &self.segments,
-            token.chain,
-            token.sequence,
-            token.hash,
-        )?;
+        let position = find_entry(&self.branches, &self.segments, token.chain, token.sequence, token.hash)?;
         let location = self.branches[position.branch].locations[position.index];
-        (self.segments[location.segment as usize]
-            .decoded
-            .get_token(location.row as usize)
-            == *token)
+        (self.segments[location.segment as usize].decoded.get_token(location.row as usize) == *token)
             .then_some(position)
     }
 
     /// Returns the sealed branches of `chain`, the trunk first.
     pub(crate) fn list_sealed_branches(&self, chain: ChainId) -> impl Iterator<Item = &Branch> {
-        self.branches
-            .iter()
-            .filter(move |branch| branch.chain == chain && branch.class == StreamClass::Sealed)
+        self.branches.iter().filter(move |branch| branch.chain == chain && branch.class == StreamClass::Sealed)
     }
 
     /// Returns the first sequence at which two loaded sealed entries of `chain` conflict.
     pub(crate) fn find_fork(&self, chain: ChainId) -> Option<u64> {
-        let first_entries = self
-            .list_sealed_branches(chain)
-            .skip(1)
-            .map(|branch| branch.entries[0]);
+        let first_entries = self.list_sealed_branches(chain).skip(1).map(|branch| branch.entries[0]);
         // An entry that is not linked conflicts through the hash before it.
-        first_entries
-            .map(|entry| entry.sequence.saturating_sub(u64::from(!entry.is_linked)))
-            .min()
+        first_entries.map(|entry| entry.sequence.saturating_sub(u64::from(!entry.is_linked))).min()
     }
 }

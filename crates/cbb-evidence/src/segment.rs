@@ -4,14 +4,9 @@ use std::cell::RefCell;
 
 use cbb_crypto::{SignedMessage, verify_batch};
 use cbb_format::system::SystemEvent;
-use cbb_format::{
-    AnchorSummary, DecodedSegment, Hash, KeyId, PublicKey, Seal, Segment, StreamClass, decode_batch,
-};
+use cbb_format::{AnchorSummary, DecodedSegment, Hash, KeyId, PublicKey, Seal, Segment, StreamClass, decode_batch};
 
-use crate::{
-    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, Interval, Receipt,
-    RobotRecord,
-};
+use crate::{DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, Interval, Receipt, RobotRecord};
 
 /// A task decodes this many uncompressed bytes at once, so that its buffers stay in the L2 cache.
 const BATCH_BYTES: usize = 512 << 10;
@@ -39,15 +34,8 @@ impl LoadedSegment {
     /// Returns the input that this segment was decoded from.
     pub fn to_evidence(&self) -> EvidenceSegment {
         let mut earlier_receipts = self.receipts.clone();
-        let received_at = earlier_receipts
-            .pop()
-            .map_or(i64::MAX, |receipt| receipt.received_at);
-        let Self {
-            class,
-            is_saved,
-            attested_time,
-            ..
-        } = *self;
+        let received_at = earlier_receipts.pop().map_or(i64::MAX, |receipt| receipt.received_at);
+        let Self { class, is_saved, attested_time, .. } = *self;
         EvidenceSegment {
             bytes: self.segment.get_bytes().clone(),
             received_at,
@@ -61,20 +49,13 @@ impl LoadedSegment {
     /// Returns the hash of the entry before the one at `row`.
     #[inline]
     pub fn get_previous_hash(&self, row: usize) -> Hash {
-        row.checked_sub(1)
-            .map_or(self.segment.previous_hash, |row| {
-                self.decoded.get_hashes()[row]
-            })
+        row.checked_sub(1).map_or(self.segment.previous_hash, |row| self.decoded.get_hashes()[row])
     }
 
     /// Returns whether the entry at `sequence`, which may be the one just before the segment, has `hash`.
     pub fn commits_to(&self, sequence: u64, hash: Hash) -> bool {
-        let row = sequence
-            .saturating_add(1)
-            .checked_sub(self.segment.sequences.first);
-        row.is_some_and(|row| {
-            sequence <= self.segment.sequences.last && self.get_previous_hash(row as usize) == hash
-        })
+        let row = sequence.saturating_add(1).checked_sub(self.segment.sequences.first);
+        row.is_some_and(|row| sequence <= self.segment.sequences.last && self.get_previous_hash(row as usize) == hash)
     }
 
     /// Returns the number of leading entries that a seal of this segment covers.
@@ -113,9 +94,7 @@ impl SegmentDecoder<'_> {
             batch_bytes += loaded.segment.get_uncompressed_length();
             batches.last_mut().expect("a batch was pushed").push(loaded);
         }
-        let batches = executor.try_map(batches, |mut batch| {
-            self.decode_batch(&mut batch).map(|()| batch)
-        })?;
+        let batches = executor.try_map(batches, |mut batch| self.decode_batch(&mut batch).map(|()| batch))?;
         let mut segments = Vec::with_capacity(segment_count);
         batches.into_iter().for_each(|batch| segments.extend(batch));
         Ok(segments)
@@ -124,35 +103,15 @@ impl SegmentDecoder<'_> {
     fn parse_envelope(&self, input: EvidenceSegment) -> Result<LoadedSegment, EvidenceError> {
         let robot = || self.record.name.clone();
         let segment =
-            Segment::parse(input.bytes).map_err(|cause| EvidenceError::InvalidSegment {
-                robot: robot(),
-                cause,
-            })?;
+            Segment::parse(input.bytes).map_err(|cause| EvidenceError::InvalidSegment { robot: robot(), cause })?;
         let mut receipts = input.earlier_receipts;
-        receipts.push(Receipt {
-            sequence: segment.sequences.last,
-            received_at: input.received_at,
-        });
+        receipts.push(Receipt { sequence: segment.sequences.last, received_at: input.received_at });
         receipts.sort_unstable();
-        if let Some(receipt) = receipts
-            .iter()
-            .find(|receipt| !segment.sequences.contains(receipt.sequence))
-        {
-            return Err(EvidenceError::InvalidReceipt {
-                robot: robot(),
-                sequence: receipt.sequence,
-            });
+        if let Some(receipt) = receipts.iter().find(|receipt| !segment.sequences.contains(receipt.sequence)) {
+            return Err(EvidenceError::InvalidReceipt { robot: robot(), sequence: receipt.sequence });
         }
-        if !self
-            .record
-            .chains
-            .iter()
-            .any(|chain| chain.id == segment.chain)
-        {
-            return Err(EvidenceError::UnregisteredChain {
-                robot: robot(),
-                chain: segment.chain,
-            });
+        if !self.record.chains.iter().any(|chain| chain.id == segment.chain) {
+            return Err(EvidenceError::UnregisteredChain { robot: robot(), chain: segment.chain });
         }
         Ok(LoadedSegment {
             segment,
@@ -174,13 +133,8 @@ impl SegmentDecoder<'_> {
             }
             let segments: Vec<&Segment> = batch.iter().map(|loaded| &loaded.segment).collect();
             let results = decode_batch(&segments, scratch);
-            for (index, ((loaded, decoded), result)) in
-                batch.iter_mut().zip(scratch).zip(results).enumerate()
-            {
-                result.map_err(|cause| EvidenceError::InvalidSegment {
-                    robot: self.record.name.clone(),
-                    cause,
-                })?;
+            for (index, ((loaded, decoded), result)) in batch.iter_mut().zip(scratch).zip(results).enumerate() {
+                result.map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
                 if self.options.keep_payloads {
                     loaded.decoded = std::mem::take(decoded);
                     continue;
@@ -197,38 +151,26 @@ impl SegmentDecoder<'_> {
     }
 
     /// Checks that the robot's keys signed `seals`, unless the options skip that.
-    pub fn verify_seals<'s>(
-        &self,
-        seals: impl Iterator<Item = &'s Seal>,
-    ) -> Result<(), EvidenceError> {
+    pub fn verify_seals<'s>(&self, seals: impl Iterator<Item = &'s Seal>) -> Result<(), EvidenceError> {
         if !self.options.verify_seals {
             return Ok(());
         }
         let robot = || self.record.name.clone();
-        let seals: Vec<(&Seal, Vec<u8>)> = seals
-            .map(|seal| (seal, seal.get_signed_message()))
-            .collect();
+        let seals: Vec<(&Seal, Vec<u8>)> = seals.map(|seal| (seal, seal.get_signed_message())).collect();
         let mut items = Vec::with_capacity(seals.len());
         for (seal, message) in &seals {
             let (sequence, key_id) = (seal.body.sequence, seal.key_id);
-            let public_key = find_key(&self.record.keys, key_id).ok_or_else(|| {
-                EvidenceError::UnregisteredKey {
-                    robot: robot(),
-                    sequence,
-                    key_id,
-                }
+            let public_key = find_key(&self.record.keys, key_id).ok_or_else(|| EvidenceError::UnregisteredKey {
+                robot: robot(),
+                sequence,
+                key_id,
             })?;
-            items.push(SignedMessage {
-                public_key,
-                message,
-                signature: seal.signature,
-            });
+            items.push(SignedMessage { public_key, message, signature: seal.signature });
         }
         match verify_batch(&items).iter().position(|is_valid| !is_valid) {
-            Some(index) => Err(EvidenceError::InvalidSignature {
-                robot: robot(),
-                sequence: seals[index].0.body.sequence,
-            }),
+            Some(index) => {
+                Err(EvidenceError::InvalidSignature { robot: robot(), sequence: seals[index].0.body.sequence })
+            }
             None => Ok(()),
         }
     }
@@ -253,15 +195,8 @@ impl SegmentDecoder<'_> {
                         let summary = AnchorSummary::new(loaded.decoded.get_header(*row), anchor);
                         let key = find_key(&self.header.node_keys, anchor.beacon.key_id);
                         let message = anchor.beacon.get_signed_message();
-                        candidates.extend(key.map(|key| {
-                            (
-                                segment_index,
-                                summary,
-                                key,
-                                message,
-                                anchor.beacon.signature,
-                            )
-                        }));
+                        candidates
+                            .extend(key.map(|key| (segment_index, summary, key, message, anchor.beacon.signature)));
                     }
                     _ => {}
                 }
@@ -275,8 +210,7 @@ impl SegmentDecoder<'_> {
                 signature: *signature,
             })
             .collect();
-        for ((segment_index, summary, ..), is_valid) in candidates.iter().zip(verify_batch(&items))
-        {
+        for ((segment_index, summary, ..), is_valid) in candidates.iter().zip(verify_batch(&items)) {
             if is_valid {
                 batch[*segment_index].anchors.push(*summary);
             }

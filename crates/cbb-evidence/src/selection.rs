@@ -38,10 +38,7 @@ pub enum SelectionError {
     #[error("near needs finite values and a radius of at least 0, not x={}, y={}, radius={}", .0.x, .0.y, .0.radius)]
     InvalidCircle(Circle),
     /// A list is too long.
-    #[error(
-        "the selection has {count} {field}, above the limit of {}",
-        Selection::MAX_NAMES
-    )]
+    #[error("the selection has {count} {field}, above the limit of {}", Selection::MAX_NAMES)]
     TooManyNames { field: &'static str, count: usize },
     /// A selection on a bundle asks for more than the bundle holds.
     #[error("the selection is not inside the bundle's selection: {0}")]
@@ -54,37 +51,22 @@ impl Selection {
 
     /// Selects all of `site` from `from` to `to`.
     pub fn new(site: impl Into<String>, from: i64, to: i64) -> Self {
-        Self {
-            site: site.into(),
-            from,
-            to,
-            ..Self::default()
-        }
+        Self { site: site.into(), from, to, ..Self::default() }
     }
 
     /// Checks everything that does not depend on the registry.
     pub fn validate(&self) -> Result<(), SelectionError> {
         if self.from > self.to {
-            return Err(SelectionError::ReversedWindow {
-                from: self.from,
-                to: self.to,
-            });
+            return Err(SelectionError::ReversedWindow { from: self.from, to: self.to });
         }
         if let Some(circle @ Circle { x, y, radius }) = self.near
             && !(x.is_finite() && y.is_finite() && radius.is_finite() && radius >= 0.0)
         {
             return Err(SelectionError::InvalidCircle(circle));
         }
-        for (field, names) in [
-            ("zones", &self.zones),
-            ("robots", &self.robots),
-            ("types", &self.types),
-        ] {
+        for (field, names) in [("zones", &self.zones), ("robots", &self.robots), ("types", &self.types)] {
             if names.len() > Self::MAX_NAMES {
-                return Err(SelectionError::TooManyNames {
-                    field,
-                    count: names.len(),
-                });
+                return Err(SelectionError::TooManyNames { field, count: names.len() });
             }
         }
         Ok(())
@@ -92,18 +74,12 @@ impl Selection {
 
     /// Returns the time window.
     pub fn window(&self) -> Window {
-        Window {
-            from: self.from,
-            to: self.to,
-        }
+        Window { from: self.from, to: self.to }
     }
 
     /// Returns the spatial condition.
     pub fn area(&self) -> Area<'_> {
-        Area {
-            zones: &self.zones,
-            circle: self.near,
-        }
+        Area { zones: &self.zones, circle: self.near }
     }
 
     /// Returns whether the `robots` filter accepts `name`.
@@ -129,20 +105,14 @@ impl Selection {
         let reason = if self.site != outer.site {
             format!("its site is {:?}", outer.site)
         } else if self.from < outer.from || self.to > outer.to {
-            format!(
-                "its window is {} to {}",
-                format_time(outer.from),
-                format_time(outer.to)
-            )
+            format!("its window is {} to {}", format_time(outer.from), format_time(outer.to))
         } else if !is_subset(&self.zones, &outer.zones) {
             format!("its zones are {:?}", outer.zones)
         } else if !is_subset(&self.robots, &outer.robots) {
             format!("its robots are {:?}", outer.robots)
         } else if !is_subset(&self.types, &outer.types) {
             format!("its types are {:?}", outer.types)
-        } else if let Some(Circle { x, y, radius }) =
-            outer.near.filter(|&circle| self.near != Some(circle))
-        {
+        } else if let Some(Circle { x, y, radius }) = outer.near.filter(|&circle| self.near != Some(circle)) {
             format!("it is near {x},{y},{radius}")
         } else {
             return Ok(());

@@ -72,10 +72,7 @@ pub(crate) fn serialize_time<S: Serializer>(time: &i64, serializer: S) -> Result
     serializer.serialize_str(&format_time(*time))
 }
 
-pub(crate) fn serialize_optional_time<S: Serializer>(
-    time: &Option<i64>,
-    serializer: S,
-) -> Result<S::Ok, S::Error> {
+pub(crate) fn serialize_optional_time<S: Serializer>(time: &Option<i64>, serializer: S) -> Result<S::Ok, S::Error> {
     time.map(format_time).serialize(serializer)
 }
 
@@ -92,8 +89,7 @@ impl AnswerSummary {
             is_fork_absence_confirmed: header.is_fork_absence_confirmed,
             ..Self::default()
         };
-        let mut unaccounted: std::collections::BTreeSet<&String> =
-            header.selection.robots.iter().collect();
+        let mut unaccounted: std::collections::BTreeSet<&String> = header.selection.robots.iter().collect();
         for robot in robots {
             let (name, Some(coverage)) = (&robot.record.name, &robot.coverage) else {
                 continue;
@@ -134,34 +130,17 @@ fn list_new_findings(robot: &DecodedRobot) -> Vec<FindingRecord> {
     let mut findings = Vec::new();
     for chain in &robot.record.chains {
         if let Some(sequence) = robot.find_fork(chain.id) {
-            findings.push(create_finding(
-                FindingKind::Fork,
-                chain.id,
-                sequence,
-                sequence,
-                Reason::Fork.describe(),
-            ));
+            findings.push(create_finding(FindingKind::Fork, chain.id, sequence, sequence, Reason::Fork.describe()));
         }
     }
     for branch in &robot.branches {
         for anomaly in &branch.timeline.anomalies {
             let detail = anomaly.cause.describe();
-            let [first, last] = [anomaly.indexes.start, anomaly.indexes.end - 1]
-                .map(|index| branch.entries[index].sequence);
-            findings.push(create_finding(
-                FindingKind::ClockAnomaly,
-                branch.chain,
-                first,
-                last,
-                detail,
-            ));
+            let [first, last] =
+                [anomaly.indexes.start, anomaly.indexes.end - 1].map(|index| branch.entries[index].sequence);
+            findings.push(create_finding(FindingKind::ClockAnomaly, branch.chain, first, last, detail));
         }
     }
-    findings.retain(|new| {
-        !robot
-            .findings
-            .iter()
-            .any(|durable| (durable.kind, durable.chain) == (new.kind, new.chain))
-    });
+    findings.retain(|new| !robot.findings.iter().any(|durable| (durable.kind, durable.chain) == (new.kind, new.chain)));
     findings
 }

@@ -7,11 +7,7 @@ use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 
 /// Sets the timeline of each of `branches`.
-pub(crate) fn estimate_branch_times(
-    branches: &mut [Branch],
-    segments: &[LoadedSegment],
-    policy: &ClockPolicy,
-) {
+pub(crate) fn estimate_branch_times(branches: &mut [Branch], segments: &[LoadedSegment], policy: &ClockPolicy) {
     let anchors = collect_anchors(branches, segments);
     for branch_index in 0..branches.len() {
         let branch = &branches[branch_index];
@@ -27,15 +23,10 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<A
     let mut anchors = vec![Vec::new(); branches.len()];
     for loaded in segments {
         let locate = |sequence: u64| {
-            let hash =
-                loaded.decoded.get_hashes()[(sequence - loaded.segment.sequences.first) as usize];
+            let hash = loaded.decoded.get_hashes()[(sequence - loaded.segment.sequences.first) as usize];
             let position = find_entry(branches, segments, loaded.segment.chain, sequence, hash);
             let Position { branch, index } = position.expect("every entry is in a branch");
-            (
-                branch,
-                index,
-                branches[branch].entries[index].monotonic_time,
-            )
+            (branch, index, branches[branch].entries[index].monotonic_time)
         };
         for anchor in &loaded.anchors {
             let (branch, index, monotonic_time) = locate(anchor.sequence);
@@ -43,31 +34,16 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<A
         }
         for receipt in &loaded.receipts {
             let (branch, index, monotonic_time) = locate(receipt.sequence);
-            anchors[branch].push(Anchor::from_receipt(
-                index,
-                monotonic_time,
-                receipt.received_at,
-            ));
+            anchors[branch].push(Anchor::from_receipt(index, monotonic_time, receipt.received_at));
         }
         // The robot's own estimate at the end of each run keeps its time fixed even if the evidence
         // leaves out every anchor entry.
-        if let Some(seal) = loaded
-            .segment
-            .get_final_seal()
-            .filter(|_| loaded.class != StreamClass::Unsealed)
+        if let Some(seal) = loaded.segment.get_final_seal().filter(|_| loaded.class != StreamClass::Unsealed)
             && let Some(estimate) = seal.body.time_estimate
         {
             let (branch, index, monotonic_time) = locate(seal.body.sequence);
-            if branches[branch]
-                .entries
-                .get(index + 1)
-                .is_none_or(|next| !next.is_linked)
-            {
-                anchors[branch].push(Anchor::from_measurement(
-                    index,
-                    monotonic_time,
-                    estimate.into(),
-                ));
+            if branches[branch].entries.get(index + 1).is_none_or(|next| !next.is_linked) {
+                anchors[branch].push(Anchor::from_measurement(index, monotonic_time, estimate.into()));
             }
         }
     }
@@ -85,33 +61,21 @@ fn estimate_with_ancestors(
     policy: &ClockPolicy,
 ) -> Timeline {
     let own_count = branches[branch_index].entries.len();
-    let last = Position {
-        branch: branch_index,
-        index: own_count - 1,
-    };
-    let ends: Vec<Position> =
-        std::iter::successors(Some(last), |end| branches[end.branch].parent).collect();
+    let last = Position { branch: branch_index, index: own_count - 1 };
+    let ends: Vec<Position> = std::iter::successors(Some(last), |end| branches[end.branch].parent).collect();
     let (mut path_entries, mut path_anchors) = (Vec::new(), Vec::new());
     for end in ends.into_iter().rev() {
         let offset = path_entries.len();
         path_entries.extend_from_slice(&branches[end.branch].entries[..=end.index]);
-        let included = anchors[end.branch]
-            .iter()
-            .take_while(|anchor| anchor.index <= end.index);
-        path_anchors.extend(included.map(|anchor| Anchor {
-            index: anchor.index + offset,
-            ..*anchor
-        }));
+        let included = anchors[end.branch].iter().take_while(|anchor| anchor.index <= end.index);
+        path_anchors.extend(included.map(|anchor| Anchor { index: anchor.index + offset, ..*anchor }));
     }
     let mut timeline = estimate_times(&path_entries, &path_anchors, policy);
     let offset = path_entries.len() - own_count;
     timeline.times.drain(..offset);
-    timeline
-        .anomalies
-        .retain(|anomaly| anomaly.indexes.end > offset);
+    timeline.anomalies.retain(|anomaly| anomaly.indexes.end > offset);
     for anomaly in &mut timeline.anomalies {
-        anomaly.indexes =
-            anomaly.indexes.start.saturating_sub(offset)..anomaly.indexes.end - offset;
+        anomaly.indexes = anomaly.indexes.start.saturating_sub(offset)..anomaly.indexes.end - offset;
     }
     timeline
 }

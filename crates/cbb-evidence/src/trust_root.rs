@@ -41,12 +41,7 @@ impl TrustRoot {
 
     /// Creates a trust root with one recorder key and no transparency log.
     pub fn new(fleet: FleetId, recorder_key: PublicKey) -> Self {
-        Self {
-            version: Self::VERSION,
-            fleet,
-            recorder_keys: vec![recorder_key],
-            log: LogPolicy::default(),
-        }
+        Self { version: Self::VERSION, fleet, recorder_keys: vec![recorder_key], log: LogPolicy::default() }
     }
 
     /// Parses and checks UTF-8 JSON, with or without a byte order mark.

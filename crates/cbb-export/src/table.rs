@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use arrow_array::builder::{LargeBinaryBuilder, ListBuilder, StringBuilder};
 use arrow_array::{
-    ArrayRef, BooleanArray, Float64Array, ListArray, RecordBatch, StringArray, StructArray,
-    TimestampNanosecondArray, UInt64Array,
+    ArrayRef, BooleanArray, Float64Array, ListArray, RecordBatch, StringArray, StructArray, TimestampNanosecondArray,
+    UInt64Array,
 };
 use arrow_buffer::OffsetBuffer;
 use arrow_schema::Field;
@@ -17,112 +17,45 @@ const BATCH_ROW_COUNT: usize = 8192;
 /// Converts all listed events of `answer`. There is at least one batch, which carries the schema.
 ///
 /// The answer should keep its payloads: otherwise each batch decompresses its segments again.
-pub fn build_event_batches(
-    answer: &Answer,
-    executor: &impl Executor,
-) -> Result<Vec<RecordBatch>, EvidenceError> {
+pub fn build_event_batches(answer: &Answer, executor: &impl Executor) -> Result<Vec<RecordBatch>, EvidenceError> {
     let starts = (0..answer.len().max(1)).step_by(BATCH_ROW_COUNT).collect();
-    executor.try_map(starts, |start| {
-        build_event_batch(answer, start..answer.len().min(start + BATCH_ROW_COUNT))
-    })
+    executor.try_map(starts, |start| build_event_batch(answer, start..answer.len().min(start + BATCH_ROW_COUNT)))
 }
 
 /// Converts the listed events at `positions`.
-pub fn build_event_batch(
-    answer: &Answer,
-    positions: Range<usize>,
-) -> Result<RecordBatch, EvidenceError> {
-    let events: Vec<_> = positions
-        .map(|position| answer.get_event(position))
-        .collect();
+pub fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Result<RecordBatch, EvidenceError> {
+    let events: Vec<_> = positions.map(|position| answer.get_event(position)).collect();
     let events = &events[..];
     let build_flags = |get: fn(&Event<'_>) -> bool| -> ArrayRef {
-        Arc::new(BooleanArray::from(
-            events.iter().map(get).collect::<Vec<_>>(),
-        ))
+        Arc::new(BooleanArray::from(events.iter().map(get).collect::<Vec<_>>()))
     };
     let build_times = |get: fn(&Event<'_>) -> i64| -> ArrayRef {
-        Arc::new(
-            TimestampNanosecondArray::from_iter_values(events.iter().map(get)).with_timezone("UTC"),
-        )
+        Arc::new(TimestampNanosecondArray::from_iter_values(events.iter().map(get)).with_timezone("UTC"))
     };
     let build_pose_part = |get: fn((f64, f64, f64)) -> f64| -> ArrayRef {
-        Arc::new(
-            events
-                .iter()
-                .map(|event| Some(get(event.pose()?.to_metres())))
-                .collect::<Float64Array>(),
-        )
+        Arc::new(events.iter().map(|event| Some(get(event.pose()?.to_metres()))).collect::<Float64Array>())
     };
     let columns: [(&str, ArrayRef, bool); 26] = [
-        (
-            "robot",
-            build_texts(events.iter().map(|event| Some(event.robot()))),
-            false,
-        ),
-        (
-            "chain",
-            build_hashes(events.iter().map(|event| event.chain().0)),
-            false,
-        ),
-        (
-            "boot",
-            build_integers(events.iter().map(|event| event.boot().into())),
-            false,
-        ),
-        (
-            "sequence",
-            build_integers(events.iter().map(Event::sequence)),
-            false,
-        ),
-        (
-            "hash",
-            build_hashes(events.iter().map(|event| event.hash().0)),
-            false,
-        ),
-        (
-            "type",
-            build_texts(events.iter().map(|event| Some(event.event_type()))),
-            false,
-        ),
+        ("robot", build_texts(events.iter().map(|event| Some(event.robot()))), false),
+        ("chain", build_hashes(events.iter().map(|event| event.chain().0)), false),
+        ("boot", build_integers(events.iter().map(|event| event.boot().into())), false),
+        ("sequence", build_integers(events.iter().map(Event::sequence)), false),
+        ("hash", build_hashes(events.iter().map(|event| event.hash().0)), false),
+        ("type", build_texts(events.iter().map(|event| Some(event.event_type()))), false),
         ("zone", build_texts(events.iter().map(Event::zone)), true),
-        (
-            "earliest",
-            build_times(|event| event.interval().earliest),
-            false,
-        ),
-        (
-            "latest",
-            build_times(|event| event.interval().latest),
-            false,
-        ),
-        (
-            "time_basis",
-            build_texts(events.iter().map(|event| Some(event.time_basis().as_str()))),
-            false,
-        ),
+        ("earliest", build_times(|event| event.interval().earliest), false),
+        ("latest", build_times(|event| event.interval().latest), false),
+        ("time_basis", build_texts(events.iter().map(|event| Some(event.time_basis().as_str()))), false),
         ("wall_time", build_times(|event| event.wall_time()), false),
         ("saved", build_flags(|event| event.is_saved()), false),
         ("context", build_flags(|event| event.is_context()), false),
         ("unsealed", build_flags(|event| event.is_unsealed()), false),
-        (
-            "after_revocation",
-            build_flags(|event| event.is_after_revocation()),
-            false,
-        ),
+        ("after_revocation", build_flags(|event| event.is_after_revocation()), false),
         ("urgent", build_flags(|event| event.is_urgent()), false),
         ("retained", build_flags(|event| event.is_retained()), false),
-        (
-            "observed",
-            build_flags(|event| event.header().flags.observed),
-            false,
-        ),
+        ("observed", build_flags(|event| event.header().flags.observed), false),
         ("redacted", build_flags(|event| event.is_redacted()), false),
-        (
-            "source",
-            build_texts(events.iter().map(Event::source)),
-            true,
-        ),
+        ("source", build_texts(events.iter().map(Event::source)), true),
         ("x", build_pose_part(|(x, _, _)| x), true),
         ("y", build_pose_part(|(_, y, _)| y), true),
         ("heading", build_pose_part(|(_, _, heading)| heading), true),
@@ -130,8 +63,7 @@ pub fn build_event_batch(
         ("citations", build_citations(events), false),
         ("payload", build_payloads(answer, events)?, true),
     ];
-    Ok(RecordBatch::try_from_iter_with_nullable(columns)
-        .expect("each column has one row per event"))
+    Ok(RecordBatch::try_from_iter_with_nullable(columns).expect("each column has one row per event"))
 }
 
 fn build_texts<'a>(texts: impl Iterator<Item = Option<&'a str>>) -> ArrayRef {
@@ -154,58 +86,27 @@ fn build_hashes(hashes: impl ExactSizeIterator<Item = [u8; 32]>) -> ArrayRef {
 
 fn build_subjects(events: &[Event<'_>]) -> ArrayRef {
     let mut builder = ListBuilder::new(StringBuilder::new());
-    events
-        .iter()
-        .for_each(|event| builder.append_value(event.subjects().iter().map(Some)));
+    events.iter().for_each(|event| builder.append_value(event.subjects().iter().map(Some)));
     Arc::new(builder.finish())
 }
 
 fn build_citations(events: &[Event<'_>]) -> ArrayRef {
     let citations: Vec<_> = events.iter().flat_map(Event::citations).collect();
     let columns = [
-        (
-            "robot",
-            build_texts(citations.iter().map(|citation| citation.robot)),
-            true,
-        ),
-        (
-            "sequence",
-            build_integers(citations.iter().map(|citation| citation.token.sequence)),
-            false,
-        ),
-        (
-            "hash",
-            build_hashes(citations.iter().map(|citation| citation.token.hash.0)),
-            false,
-        ),
-        (
-            "status",
-            build_texts(
-                citations
-                    .iter()
-                    .map(|citation| Some(citation.status.as_str())),
-            ),
-            false,
-        ),
+        ("robot", build_texts(citations.iter().map(|citation| citation.robot)), true),
+        ("sequence", build_integers(citations.iter().map(|citation| citation.token.sequence)), false),
+        ("hash", build_hashes(citations.iter().map(|citation| citation.token.hash.0)), false),
+        ("status", build_texts(citations.iter().map(|citation| Some(citation.status.as_str()))), false),
     ];
-    let values = RecordBatch::try_from_iter_with_nullable(columns)
-        .expect("each column has one row per citation");
+    let values = RecordBatch::try_from_iter_with_nullable(columns).expect("each column has one row per citation");
     let values: ArrayRef = Arc::new(StructArray::from(values));
     let offsets = OffsetBuffer::from_lengths(events.iter().map(|event| event.citations().len()));
-    Arc::new(ListArray::new(
-        Field::new_list_field(values.data_type().clone(), false).into(),
-        offsets,
-        values,
-        None,
-    ))
+    Arc::new(ListArray::new(Field::new_list_field(values.data_type().clone(), false).into(), offsets, values, None))
 }
 
 /// The offsets have 64 bits, because one batch of large payloads can exceed 2 GiB.
 fn build_payloads<'a>(answer: &'a Answer, events: &[Event<'a>]) -> Result<ArrayRef, EvidenceError> {
-    let mut builder = LargeBinaryBuilder::with_capacity(
-        events.len(),
-        events.iter().map(Event::estimate_length).sum(),
-    );
+    let mut builder = LargeBinaryBuilder::with_capacity(events.len(), events.iter().map(Event::estimate_length).sum());
     let mut reader = answer.payload_reader();
     for event in events {
         builder.append_option(reader.read(event)?);

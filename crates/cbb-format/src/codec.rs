@@ -55,10 +55,7 @@ macro_rules! define_integer_readers {
 impl<'a> Reader<'a> {
     /// Starts reading the structure named `field` from `bytes`.
     pub fn new(field: &'static str, bytes: &'a [u8]) -> Self {
-        Self {
-            remaining: bytes,
-            field,
-        }
+        Self { remaining: bytes, field }
     }
 
     /// Returns the unread bytes.
@@ -78,10 +75,7 @@ impl<'a> Reader<'a> {
     /// Reads `N` bytes.
     #[inline]
     pub fn read_array<const N: usize>(&mut self) -> Result<[u8; N], FormatError> {
-        Ok(self
-            .read_bytes(N)?
-            .try_into()
-            .expect("read_bytes returns N bytes"))
+        Ok(self.read_bytes(N)?.try_into().expect("read_bytes returns N bytes"))
     }
 
     define_integer_readers!(read_u8: u8, read_u16: u16, read_u32: u32, read_u64: u64, read_i32: i32, read_i64: i64);
@@ -91,10 +85,7 @@ impl<'a> Reader<'a> {
         match self.read_u8()? {
             0 => Ok(false),
             1 => Ok(true),
-            other => Err(FormatError::malformed(
-                self.field,
-                format!("boolean byte is {other}"),
-            )),
+            other => Err(FormatError::malformed(self.field, format!("boolean byte is {other}"))),
         }
     }
 
@@ -110,11 +101,7 @@ impl<'a> Reader<'a> {
     pub fn read_version(&mut self, field: &'static str, supported: u8) -> Result<(), FormatError> {
         match self.read_u8()? {
             actual if actual == supported => Ok(()),
-            actual => Err(FormatError::UnsupportedVersion {
-                field,
-                actual,
-                supported,
-            }),
+            actual => Err(FormatError::UnsupportedVersion { field, actual, supported }),
         }
     }
 
@@ -122,10 +109,7 @@ impl<'a> Reader<'a> {
     #[inline(always)]
     pub fn read_varint(&mut self) -> Result<u64, FormatError> {
         const CONTINUATION_BITS: u64 = 0x8080_8080_8080_8080;
-        let word = self
-            .remaining
-            .first_chunk()
-            .map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
+        let word = self.remaining.first_chunk().map_or(u64::MAX, |bytes| u64::from_le_bytes(*bytes));
         if word & 0x80 == 0 {
             self.remaining = &self.remaining[1..];
             return Ok(word & 0x7f);
@@ -161,8 +145,7 @@ impl<'a> Reader<'a> {
     /// Reads a zigzag-coded varint.
     #[inline(always)]
     pub fn read_zigzag(&mut self) -> Result<i64, FormatError> {
-        self.read_varint()
-            .map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
+        self.read_varint().map(|value| (value >> 1) as i64 ^ -((value & 1) as i64))
     }
 
     /// Reads a varint that must not exceed `limit`.
@@ -176,28 +159,20 @@ impl<'a> Reader<'a> {
     /// Reads a one-byte length and that many UTF-8 bytes.
     pub fn read_name(&mut self) -> Result<&'a str, FormatError> {
         let length = self.read_u8()?;
-        str::from_utf8(self.read_bytes(length.into())?)
-            .map_err(|error| FormatError::malformed(self.field, error))
+        str::from_utf8(self.read_bytes(length.into())?).map_err(|error| FormatError::malformed(self.field, error))
     }
 
     /// Fails if bytes remain.
     pub fn finish(self) -> Result<(), FormatError> {
         match self.remaining.len() {
             0 => Ok(()),
-            count => Err(FormatError::malformed(
-                self.field,
-                format!("{count} trailing bytes"),
-            )),
+            count => Err(FormatError::malformed(self.field, format!("{count} trailing bytes"))),
         }
     }
 }
 
 /// Writes a presence byte and then the value, if there is one.
-pub fn write_option<B: BufMut, T>(
-    output: &mut B,
-    value: Option<T>,
-    write_value: impl FnOnce(T, &mut B),
-) {
+pub fn write_option<B: BufMut, T>(output: &mut B, value: Option<T>, write_value: impl FnOnce(T, &mut B)) {
     output.put_u8(value.is_some().into());
     if let Some(value) = value {
         write_value(value, output);
@@ -211,17 +186,9 @@ pub fn compute_checksum(bytes: &[u8]) -> u32 {
 }
 
 /// Fails unless the CRC-32C of `bytes` is `expected`.
-pub fn verify_checksum(
-    field: &'static str,
-    bytes: &[u8],
-    expected: u32,
-) -> Result<(), FormatError> {
+pub fn verify_checksum(field: &'static str, bytes: &[u8], expected: u32) -> Result<(), FormatError> {
     match compute_checksum(bytes) {
         actual if actual == expected => Ok(()),
-        actual => Err(FormatError::BadChecksum {
-            field,
-            expected,
-            actual,
-        }),
+        actual => Err(FormatError::BadChecksum { field, expected, actual }),
     }
 }

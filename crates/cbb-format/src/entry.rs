@@ -54,11 +54,7 @@ impl SaltSeed {
     /// Derives the seed of the run that contains `sequence`. `boot_secret` never leaves the robot.
     pub fn derive(boot_secret: &[u8; 32], sequence: u64) -> Self {
         let run_index = sequence / SALT_RUN_LENGTH;
-        Self(truncate_digest(sha256(&[
-            &[SEED_DOMAIN],
-            boot_secret,
-            &run_index.to_le_bytes(),
-        ])))
+        Self(truncate_digest(sha256(&[&[SEED_DOMAIN], boot_secret, &run_index.to_le_bytes()])))
     }
 
     /// Derives the salt of the entry at `sequence`.
@@ -99,10 +95,7 @@ impl<'a> Payload<'a> {
     /// Returns the equivalent payload that does not disclose the run's seed.
     pub fn conceal_seed(self, sequence: u64) -> Self {
         match self {
-            Self::Seeded { seed, bytes } => Self::Salted {
-                salt: seed.derive_salt(sequence),
-                bytes,
-            },
+            Self::Seeded { seed, bytes } => Self::Salted { salt: seed.derive_salt(sequence), bytes },
             other => other,
         }
     }
@@ -138,10 +131,7 @@ impl Pose {
             if value.abs() <= limit {
                 Ok((value * scale).round() as i32)
             } else {
-                Err(FormatError::malformed(
-                    "pose",
-                    format!("{name}={value} is outside ±{limit:.0}"),
-                ))
+                Err(FormatError::malformed("pose", format!("{name}={value} is outside ±{limit:.0}")))
             }
         };
         Ok(Self {
@@ -209,11 +199,7 @@ impl Entry<'_> {
         if self.event_type.is_empty() {
             return Err(FormatError::malformed("type", "it is empty"));
         }
-        FormatError::check_limit(
-            "type length in bytes",
-            self.event_type.len(),
-            MAX_NAME_BYTES,
-        )?;
+        FormatError::check_limit("type length in bytes", self.event_type.len(), MAX_NAME_BYTES)?;
         FormatError::check_limit("zone length in bytes", self.zone.len(), MAX_NAME_BYTES)?;
         FormatError::check_limit("source length in bytes", self.source.len(), MAX_NAME_BYTES)?;
         FormatError::check_limit("subject count", self.subjects.len(), MAX_SUBJECTS)?;
@@ -239,11 +225,7 @@ impl Entry<'_> {
             !self.citations.is_empty(),
         ];
         output.put_u8(ENTRY_DOMAIN);
-        output.put_u8(
-            bits.iter()
-                .rev()
-                .fold(0, |byte, &bit| byte << 1 | u8::from(bit)),
-        );
+        output.put_u8(bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit)));
         output.put_u64_le(self.header.sequence);
         output.put_u32_le(self.header.boot);
         output.put_u64_le(self.header.monotonic_time);
@@ -261,20 +243,13 @@ impl Entry<'_> {
         }
         if !self.subjects.is_empty() {
             output.put_u16_le(self.subjects.len() as u16);
-            self.subjects
-                .iter()
-                .for_each(|subject| output.put_name(subject));
+            self.subjects.iter().for_each(|subject| output.put_name(subject));
         }
         if !self.citations.is_empty() {
             output.put_u16_le(self.citations.len() as u16);
-            self.citations
-                .iter()
-                .for_each(|citation| citation.write(output));
+            self.citations.iter().for_each(|citation| citation.write(output));
         }
-        output.resize(
-            start + (output.len() - start).next_multiple_of(SHA256_BLOCK_BYTES),
-            0,
-        );
+        output.resize(start + (output.len() - start).next_multiple_of(SHA256_BLOCK_BYTES), 0);
     }
 
     /// Returns the entry's hash. `previous_hash` is [`Hash::ZERO`] for a genesis entry.

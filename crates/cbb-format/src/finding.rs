@@ -71,12 +71,7 @@ impl Finding {
     pub const MAX_EVIDENCE_BYTES: usize = 4096;
 
     /// Creates a finding that concerns no robot and has no evidence; set other fields as needed.
-    pub fn new(
-        kind: FindingKind,
-        reported_by: NodeId,
-        reported_at: Timestamp,
-        detail: String,
-    ) -> Self {
+    pub fn new(kind: FindingKind, reported_by: NodeId, reported_at: Timestamp, detail: String) -> Self {
         Self {
             kind,
             robot: None,
@@ -105,11 +100,6 @@ impl Finding {
             self.discriminator,
         );
         let bytes = postcard::to_stdvec(&identity).expect("serialization to a Vec cannot fail");
-        FindingId(
-            *sha256(&[b"cbb finding v1\0", &bytes])
-                .0
-                .first_chunk()
-                .expect("a digest has 32 bytes"),
-        )
+        FindingId(*sha256(&[b"cbb finding v1\0", &bytes]).0.first_chunk().expect("a digest has 32 bytes"))
     }
 }

@@ -32,10 +32,7 @@ pub struct SequenceRange {
 
 impl SequenceRange {
     /// Every sequence number.
-    pub const ALL: Self = Self {
-        first: 0,
-        last: crate::limits::MAX_SEQUENCE,
-    };
+    pub const ALL: Self = Self { first: 0, last: crate::limits::MAX_SEQUENCE };
 
     /// Creates the range from `first` to `last`.
     pub const fn new(first: u64, last: u64) -> Self {
@@ -77,8 +74,7 @@ pub struct ChainRange {
 impl ChainRange {
     /// Whether `next` starts with the successor of this range's last entry.
     pub fn is_continued_by(&self, next: &Self) -> bool {
-        self.sequences.last.checked_add(1) == Some(next.sequences.first)
-            && self.last_hash == next.previous_hash
+        self.sequences.last.checked_add(1) == Some(next.sequences.first) && self.last_hash == next.previous_hash
     }
 }
 
@@ -106,9 +102,7 @@ impl SequenceSet {
     /// Whether every element of `range` is in the set.
     pub fn covers(&self, range: SequenceRange) -> bool {
         let index = self.0.partition_point(|held| held.last < range.first);
-        self.0
-            .get(index)
-            .is_some_and(|held| held.first <= range.first && range.last <= held.last)
+        self.0.get(index).is_some_and(|held| held.first <= range.first && range.last <= held.last)
     }
 
     /// Adds the elements of `range`.
@@ -116,17 +110,10 @@ impl SequenceSet {
         if range.first > range.last {
             return;
         }
-        let start = self
-            .0
-            .partition_point(|held| held.last.saturating_add(1) < range.first);
-        let end = self
-            .0
-            .partition_point(|held| held.first <= range.last.saturating_add(1));
+        let start = self.0.partition_point(|held| held.last.saturating_add(1) < range.first);
+        let end = self.0.partition_point(|held| held.first <= range.last.saturating_add(1));
         if start < end {
-            range = SequenceRange::new(
-                range.first.min(self.0[start].first),
-                range.last.max(self.0[end - 1].last),
-            );
+            range = SequenceRange::new(range.first.min(self.0[start].first), range.last.max(self.0[end - 1].last));
         }
         self.0.splice(start..end, [range]);
     }

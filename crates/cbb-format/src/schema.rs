@@ -23,11 +23,7 @@ pub struct ChannelSchema {
 pub struct SchemaDefinition {
     pub name: String,
     pub encoding: String,
-    #[serde(
-        rename = "data_base64",
-        serialize_with = "serialize_base64",
-        deserialize_with = "deserialize_base64"
-    )]
+    #[serde(rename = "data_base64", serialize_with = "serialize_base64", deserialize_with = "deserialize_base64")]
     pub data: Vec<u8>,
 }
 
@@ -36,9 +32,7 @@ fn serialize_base64<S: Serializer>(data: &[u8], serializer: S) -> Result<S::Ok, 
 }
 
 fn deserialize_base64<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<u8>, D::Error> {
-    BASE64_STANDARD
-        .decode(String::deserialize(deserializer)?)
-        .map_err(serde::de::Error::custom)
+    BASE64_STANDARD.decode(String::deserialize(deserializer)?).map_err(serde::de::Error::custom)
 }
 
 impl ChannelSchema {
@@ -57,7 +51,6 @@ impl ChannelSchema {
 
     /// Parses an entry's payload.
     pub fn decode(payload: &[u8]) -> Result<Self, FormatError> {
-        serde_json::from_slice(payload)
-            .map_err(|error| FormatError::malformed("schema entry", error))
+        serde_json::from_slice(payload).map_err(|error| FormatError::malformed("schema entry", error))
     }
 }

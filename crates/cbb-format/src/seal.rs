@@ -4,9 +4,7 @@ use bytes::BufMut;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, WriteExt, write_option};
-use crate::{
-    ChainId, FormatError, Hash, KeyId, Name, Pose, PublicKey, Signature, SigningKey, TimeInterval,
-};
+use crate::{ChainId, FormatError, Hash, KeyId, Name, Pose, PublicKey, Signature, SigningKey, TimeInterval};
 
 /// An axis-aligned rectangle, in millimetres, with inclusive edges.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -20,12 +18,7 @@ pub struct BoundingBox {
 impl From<Pose> for BoundingBox {
     #[inline]
     fn from(Pose { x_mm, y_mm, .. }: Pose) -> Self {
-        Self {
-            min_x_mm: x_mm,
-            min_y_mm: y_mm,
-            max_x_mm: x_mm,
-            max_y_mm: y_mm,
-        }
+        Self { min_x_mm: x_mm, min_y_mm: y_mm, max_x_mm: x_mm, max_y_mm: y_mm }
     }
 }
 
@@ -84,11 +77,7 @@ pub struct SealBody {
 impl SealBody {
     /// Signs the statement.
     pub fn sign(self, key: &SigningKey) -> Seal {
-        let mut seal = Seal {
-            body: self,
-            key_id: key.get_key_id(),
-            signature: Signature::ZERO,
-        };
+        let mut seal = Seal { body: self, key_id: key.get_key_id(), signature: Signature::ZERO };
         seal.signature = key.sign(&seal.get_signed_message());
         seal
     }

@@ -47,20 +47,15 @@ impl RecordMetadata {
         const FIELD: &str = "record metadata";
         let mut reader = Reader::new(FIELD, bytes);
         let (checksum, length) = (reader.read_u32()?, reader.read_u32()? as usize);
-        let covered = bytes
-            .get(4..length.max(FIXED_LENGTH))
-            .ok_or(FormatError::Truncated { field: FIELD })?;
+        let covered = bytes.get(4..length.max(FIXED_LENGTH)).ok_or(FormatError::Truncated { field: FIELD })?;
         verify_checksum(FIELD, covered, checksum)?;
         let mut reader = Reader::new(FIELD, &covered[4..]);
         let (prefix_length, prefix_checksum) = (reader.read_u32()?, reader.read_u32()?);
         let (payloads_length, payloads_checksum) = (reader.read_u32()?, reader.read_u32()?);
         let (digest_count, citation_count) = (reader.read_u32()?, reader.read_u32()?);
-        reader.read_bytes(
-            digest_count as usize * DIGEST_LENGTH
-                + citation_count as usize * CITATION_DIGEST_LENGTH,
-        )?;
-        let summary = postcard::from_bytes(reader.get_remaining())
-            .map_err(|error| FormatError::malformed(FIELD, error))?;
+        reader.read_bytes(digest_count as usize * DIGEST_LENGTH + citation_count as usize * CITATION_DIGEST_LENGTH)?;
+        let summary =
+            postcard::from_bytes(reader.get_remaining()).map_err(|error| FormatError::malformed(FIELD, error))?;
         let bytes = bytes.slice(..length);
         Ok(Self {
             summary,
@@ -92,9 +87,7 @@ impl RecordMetadata {
     /// Returns the little-endian [`Token::compute_digest`](crate::Token::compute_digest) of each
     /// entry, or nothing if the record was written without digests.
     pub fn get_token_digests(&self) -> &[[u8; DIGEST_LENGTH]] {
-        self.bytes[FIXED_LENGTH..][..self.digest_count as usize * DIGEST_LENGTH]
-            .as_chunks()
-            .0
+        self.bytes[FIXED_LENGTH..][..self.digest_count as usize * DIGEST_LENGTH].as_chunks().0
     }
 
     /// Returns the segment's citations in order, or nothing if the record was written without digests.
@@ -121,9 +114,7 @@ impl RecordMetadata {
 
     fn verify_prefix<'a>(&self, segment: &'a [u8]) -> Result<&'a [u8], FormatError> {
         const FIELD: &str = "record headers";
-        let prefix = segment
-            .get(..self.prefix_length as usize)
-            .ok_or(FormatError::Truncated { field: FIELD })?;
+        let prefix = segment.get(..self.prefix_length as usize).ok_or(FormatError::Truncated { field: FIELD })?;
         verify_checksum(FIELD, prefix, self.prefix_checksum)?;
         Ok(prefix)
     }
@@ -131,8 +122,7 @@ impl RecordMetadata {
 
 /// Appends `summary` to `bytes`, and fills in their length and checksum.
 fn finish_metadata(summary: &Summary, bytes: Vec<u8>) -> Bytes {
-    let mut bytes =
-        postcard::to_extend(summary, bytes).expect("serialization to a Vec cannot fail");
+    let mut bytes = postcard::to_extend(summary, bytes).expect("serialization to a Vec cannot fail");
     let length = bytes.len() as u32;
     bytes[4..8].copy_from_slice(&length.to_le_bytes());
     let checksum = compute_checksum(&bytes[4..]);
@@ -151,23 +141,14 @@ pub struct StoredRecord {
 impl StoredRecord {
     /// Creates the record of a segment that `decoded` has verified. Token digests are included
     /// if `digest_secret` is given.
-    pub fn new(
-        summary: Summary,
-        segment: &Segment,
-        decoded: &DecodedSegment,
-        digest_secret: Option<u64>,
-    ) -> Self {
+    pub fn new(summary: Summary, segment: &Segment, decoded: &DecodedSegment, digest_secret: Option<u64>) -> Self {
         let (prefix, payloads) = segment.get_bytes().split_at(segment.get_prefix_length());
         let (prefix_length, prefix_checksum) = (prefix.len() as u32, compute_checksum(prefix));
-        let (payloads_length, payloads_checksum) =
-            (payloads.len() as u32, compute_checksum(payloads));
+        let (payloads_length, payloads_checksum) = (payloads.len() as u32, compute_checksum(payloads));
         let digest_count = digest_secret.map_or(0, |_| decoded.get_entry_count());
         let citation_count = digest_secret.map_or(0, |_| decoded.get_citations().len());
         let mut bytes = Vec::with_capacity(
-            FIXED_LENGTH
-                + digest_count * DIGEST_LENGTH
-                + citation_count * CITATION_DIGEST_LENGTH
-                + 320,
+            FIXED_LENGTH + digest_count * DIGEST_LENGTH + citation_count * CITATION_DIGEST_LENGTH + 320,
         );
         for value in [
             0,
@@ -182,9 +163,7 @@ impl StoredRecord {
             bytes.put_u32_le(value);
         }
         if let Some(secret) = digest_secret {
-            (0..digest_count).for_each(|index| {
-                bytes.put_u32_le(decoded.get_token(index).compute_digest(secret))
-            });
+            (0..digest_count).for_each(|index| bytes.put_u32_le(decoded.get_token(index).compute_digest(secret)));
             for (entry_index, citation) in decoded.iter_indexed_citations() {
                 let token = &citation.token;
                 bytes.put_u16_le(entry_index as u16);
@@ -205,10 +184,7 @@ impl StoredRecord {
             digest_count: digest_count as u32,
             citation_count: citation_count as u32,
         };
-        Self {
-            metadata,
-            segment: segment.get_bytes().clone(),
-        }
+        Self { metadata, segment: segment.get_bytes().clone() }
     }
 
     /// Creates a record without a segment, which stands for the deleted entries of `summary`.

@@ -4,10 +4,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::system::{Anchor, SystemEvent};
-use crate::{
-    BoundingBox, ChainRange, DecodedSegment, Header, Name, Segment, StreamKey, TimeInterval,
-    Timestamp,
-};
+use crate::{BoundingBox, ChainRange, DecodedSegment, Header, Name, Segment, StreamKey, TimeInterval, Timestamp};
 
 /// A 32-bit digest of a name. Equal digests only make a block a candidate.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,21 +36,8 @@ pub struct ClockReading {
 }
 
 impl From<&Header> for ClockReading {
-    fn from(
-        &Header {
-            boot,
-            monotonic_time,
-            wall_time,
-            hlc,
-            ..
-        }: &Header,
-    ) -> Self {
-        Self {
-            boot,
-            monotonic_time,
-            wall_time,
-            hlc,
-        }
+    fn from(&Header { boot, monotonic_time, wall_time, hlc, .. }: &Header) -> Self {
+        Self { boot, monotonic_time, wall_time, hlc }
     }
 }
 
@@ -159,9 +143,7 @@ impl Summary {
             first: decoded.get_header(0).into(),
             last: (&last_entry.header).into(),
             received_at,
-            time_estimate: segment
-                .get_final_seal()
-                .and_then(|seal| seal.body.time_estimate),
+            time_estimate: segment.get_final_seal().and_then(|seal| seal.body.time_estimate),
             anchors: Vec::new(),
             flags: SummaryFlags::default(),
             citation_count: decoded.get_citations().len() as u64,
@@ -176,40 +158,24 @@ impl Summary {
         };
         insert_names(&mut summary.types, decoded.list_types().map(NameHash::new));
         insert_names(&mut summary.zones, decoded.list_zones().map(NameHash::new));
-        insert_names(
-            &mut summary.subjects,
-            decoded
-                .get_subjects()
-                .iter()
-                .map(|name| NameHash::new(name)),
-        );
+        insert_names(&mut summary.subjects, decoded.get_subjects().iter().map(|name| NameHash::new(name)));
         for entry in decoded.iter_entries() {
             let header = &entry.header;
-            summary
-                .flags
-                .insert_if(header.flags.urgent, SummaryFlags::URGENT);
-            summary
-                .flags
-                .insert_if(header.flags.retained, SummaryFlags::RETAINED);
+            summary.flags.insert_if(header.flags.urgent, SummaryFlags::URGENT);
+            summary.flags.insert_if(header.flags.retained, SummaryFlags::RETAINED);
             if header.flags.retained {
                 let hash = NameHash::new(&[entry.event_type, entry.source].join("\0"));
                 insert_names(&mut summary.retained_types, [hash].into_iter());
             }
             summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));
-            for citation in entry
-                .citations
-                .iter()
-                .filter(|citation| citation.token.hlc >= header.hlc)
-            {
+            for citation in entry.citations.iter().filter(|citation| citation.token.hlc >= header.hlc) {
                 summary.note_unmerged_edge(citation.token.hlc);
             }
         }
         for (index, event) in decoded.get_system_events() {
             let flag = match event {
                 SystemEvent::Anchor(anchor) if is_anchor_valid(anchor) => {
-                    summary
-                        .anchors
-                        .push(AnchorSummary::new(decoded.get_header(*index), anchor));
+                    summary.anchors.push(AnchorSummary::new(decoded.get_header(*index), anchor));
                     continue;
                 }
                 SystemEvent::Boot { .. } => SummaryFlags::BOOT,
@@ -231,10 +197,7 @@ impl Summary {
 
     /// Extends this summary over `next`, which must continue its range.
     pub fn merge(&mut self, next: &Self) {
-        assert!(
-            self.stream == next.stream && self.range.is_continued_by(&next.range),
-            "summaries must be consecutive"
-        );
+        assert!(self.stream == next.stream && self.range.is_continued_by(&next.range), "summaries must be consecutive");
         if next.first.hlc <= self.last.hlc {
             self.note_unmerged_edge(self.last.hlc);
         }
@@ -252,10 +215,7 @@ impl Summary {
     /// The sequence numbers, `hlc` values, `received_at`, flags, name sets and `bounds` then enclose
     /// both. The result has no anchors, and its hashes do not imply a link.
     pub fn enclose(&mut self, other: &Self) {
-        let (first_hlc, last_hlc) = (
-            self.first.hlc.min(other.first.hlc),
-            self.last.hlc.max(other.last.hlc),
-        );
+        let (first_hlc, last_hlc) = (self.first.hlc.min(other.first.hlc), self.last.hlc.max(other.last.hlc));
         if other.range.sequences.first < self.range.sequences.first {
             self.range.sequences.first = other.range.sequences.first;
             (self.range.previous_hash, self.first) = (other.range.previous_hash, other.first);

@@ -122,9 +122,7 @@ impl SystemEvent {
                     output.put_slice(&head.hash.0);
                 });
             }
-            Self::Boot {
-                last_sealed_sequence,
-            } => output.put_u64_le(*last_sealed_sequence),
+            Self::Boot { last_sealed_sequence } => output.put_u64_le(*last_sealed_sequence),
             Self::Anchor(anchor) => {
                 anchor.beacon.write(&mut output);
                 output.put_u64_le(anchor.request_monotonic_time);
@@ -132,11 +130,7 @@ impl SystemEvent {
                 anchor.node_time.write(&mut output);
             }
             Self::Heartbeat | Self::Shutdown => {}
-            Self::Overflow {
-                refused_count,
-                first_monotonic_time,
-                last_monotonic_time,
-            } => {
+            Self::Overflow { refused_count, first_monotonic_time, last_monotonic_time } => {
                 output.put_u64_le(*refused_count);
                 output.put_u64_le(*first_monotonic_time);
                 output.put_u64_le(*last_monotonic_time);
@@ -162,9 +156,7 @@ impl SystemEvent {
                     })
                 })?,
             }),
-            BOOT => Self::Boot {
-                last_sealed_sequence: reader.read_u64()?,
-            },
+            BOOT => Self::Boot { last_sealed_sequence: reader.read_u64()? },
             ANCHOR => Self::Anchor(Anchor {
                 beacon: Beacon::read(&mut reader)?,
                 request_monotonic_time: reader.read_u64()?,
@@ -178,9 +170,7 @@ impl SystemEvent {
                 first_monotonic_time: reader.read_u64()?,
                 last_monotonic_time: reader.read_u64()?,
             },
-            KEY => Self::Key {
-                public_key: read_public_key(&mut reader)?,
-            },
+            KEY => Self::Key { public_key: read_public_key(&mut reader)? },
             _ => return Ok(None),
         };
         reader.finish()?;

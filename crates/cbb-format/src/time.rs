@@ -21,10 +21,7 @@ pub struct TimeInterval {
 
 impl TimeInterval {
     /// The interval that contains every time.
-    pub const UNBOUNDED: Self = Self {
-        earliest: i64::MIN,
-        latest: i64::MAX,
-    };
+    pub const UNBOUNDED: Self = Self { earliest: i64::MIN, latest: i64::MAX };
 
     /// Whether `time` is in the interval.
     pub fn contains(&self, time: Timestamp) -> bool {
@@ -42,10 +39,7 @@ impl TimeInterval {
     }
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        Ok(Self {
-            earliest: reader.read_i64()?,
-            latest: reader.read_i64()?,
-        })
+        Ok(Self { earliest: reader.read_i64()?, latest: reader.read_i64()? })
     }
 }
 
@@ -63,12 +57,7 @@ pub struct Beacon {
 impl Beacon {
     /// Signs a beacon.
     pub fn new(issuer: NodeId, issued: TimeInterval, key: &SigningKey) -> Self {
-        let mut beacon = Self {
-            issuer,
-            key_id: key.get_key_id(),
-            issued,
-            signature: Signature::ZERO,
-        };
+        let mut beacon = Self { issuer, key_id: key.get_key_id(), issued, signature: Signature::ZERO };
         beacon.signature = key.sign(&beacon.get_signed_message());
         beacon
     }

@@ -29,21 +29,8 @@ impl Token {
     /// Creates the token of the entry of `chain` that has `header` and `hash`.
     #[inline]
     pub fn new(chain: ChainId, header: &Header, hash: Hash) -> Self {
-        let Header {
-            sequence,
-            boot,
-            hlc,
-            durable_count,
-            ..
-        } = *header;
-        Self {
-            chain,
-            sequence,
-            boot,
-            hlc,
-            durable_count,
-            hash,
-        }
+        let Header { sequence, boot, hlc, durable_count, .. } = *header;
+        Self { chain, sequence, boot, hlc, durable_count, hash }
     }
 
     /// Returns the canonical encoding.
@@ -87,10 +74,7 @@ impl TokenSignature {
     }
 
     pub(crate) fn read(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
-        Ok(Self {
-            key_id: KeyId(reader.read_array()?),
-            signature: Signature(reader.read_array()?),
-        })
+        Ok(Self { key_id: KeyId(reader.read_array()?), signature: Signature(reader.read_array()?) })
     }
 }
 
@@ -104,10 +88,7 @@ pub struct Citation {
 
 impl From<Token> for Citation {
     fn from(token: Token) -> Self {
-        Self {
-            token,
-            signature: None,
-        }
+        Self { token, signature: None }
     }
 }
 
@@ -115,13 +96,7 @@ impl Citation {
     /// Creates a signed token.
     pub fn sign(token: Token, key: &SigningKey) -> Self {
         let signature = key.sign(&token.get_signed_message());
-        Self {
-            token,
-            signature: Some(TokenSignature {
-                key_id: key.get_key_id(),
-                signature,
-            }),
-        }
+        Self { token, signature: Some(TokenSignature { key_id: key.get_key_id(), signature }) }
     }
 
     /// Writes the form that the citing entry's hash covers.
@@ -167,10 +142,6 @@ impl std::str::FromStr for Citation {
     type Err = FormatError;
 
     fn from_str(text: &str) -> Result<Self, FormatError> {
-        Self::from_bytes(
-            &URL_SAFE_NO_PAD
-                .decode(text)
-                .map_err(|error| FormatError::malformed("token", error))?,
-        )
+        Self::from_bytes(&URL_SAFE_NO_PAD.decode(text).map_err(|error| FormatError::malformed("token", error))?)
     }
 }

@@ -17,9 +17,7 @@ pub struct SystemClock;
 
 fn read_clock(id: ClockId) -> i64 {
     let time = clock_gettime(id);
-    time.tv_sec
-        .saturating_mul(1_000_000_000)
-        .saturating_add(time.tv_nsec)
+    time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)
 }
 
 impl Clock for SystemClock {
@@ -42,10 +40,7 @@ pub struct TokioClock {
 impl TokioClock {
     /// Creates clocks whose wall time is now `wall_time`.
     pub fn new(wall_time: i64) -> Self {
-        Self {
-            origin: tokio::time::Instant::now(),
-            origin_wall_time: wall_time,
-        }
+        Self { origin: tokio::time::Instant::now(), origin_wall_time: wall_time }
     }
 }
 

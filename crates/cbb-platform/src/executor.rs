@@ -48,15 +48,10 @@ impl ThreadPoolExecutor {
             WorkClass::Backlog => ("cbb-backlog", 10),
             WorkClass::Background => ("cbb-background", 10),
         };
-        let thread_count = if class == WorkClass::Disk {
-            DISK_THREAD_COUNT
-        } else {
-            self.get_parallelism()
-        };
+        let thread_count = if class == WorkClass::Disk { DISK_THREAD_COUNT } else { self.get_parallelism() };
         // Linux applies the nice value to the calling thread alone.
         let process = Some(rustix::process::getpid());
-        let nice_value =
-            rustix::process::getpriority_process(process).unwrap_or(0) + nice_increment;
+        let nice_value = rustix::process::getpriority_process(process).unwrap_or(0) + nice_increment;
         Builder::new_current_thread()
             .thread_name(name)
             .max_blocking_threads(thread_count)
@@ -72,9 +67,7 @@ impl ThreadPoolExecutor {
 impl Executor for ThreadPoolExecutor {
     fn submit(&self, class: WorkClass, job: Job) {
         static POOLS: [OnceLock<Runtime>; 6] = [const { OnceLock::new() }; 6];
-        POOLS[class as usize]
-            .get_or_init(|| self.create_pool(class))
-            .spawn_blocking(job);
+        POOLS[class as usize].get_or_init(|| self.create_pool(class)).spawn_blocking(job);
     }
 
     fn get_parallelism(&self) -> usize {

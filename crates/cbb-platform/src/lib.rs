@@ -51,10 +51,7 @@ impl Platform {
 
     /// Makes all random values a function of `seed`. They are then not secret.
     pub fn with_seed(self, seed: u64) -> Self {
-        Self {
-            seeded_random: Some(Arc::new(Mutex::new(StdRng::seed_from_u64(seed)))),
-            ..self
-        }
+        Self { seeded_random: Some(Arc::new(Mutex::new(StdRng::seed_from_u64(seed)))), ..self }
     }
 
     /// Returns a random value, such as a `u64`, an `f64` in `[0, 1)` or a `[u8; 32]`.
@@ -70,18 +67,13 @@ impl Platform {
 
     /// Starts `job` at once on the pool of `class`, and returns a future of its result. The job
     /// runs to completion even if the future is dropped. It must not wait for another job.
-    pub fn run_blocking<T, F>(
-        &self,
-        class: WorkClass,
-        job: F,
-    ) -> impl Future<Output = T> + Send + use<T, F>
+    pub fn run_blocking<T, F>(&self, class: WorkClass, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.executor
-            .submit(class, Box::new(move || drop(sender.send(job()))));
+        self.executor.submit(class, Box::new(move || drop(sender.send(job()))));
         async move { receiver.await.expect("a blocking job panicked") }
     }
 }

@@ -35,8 +35,7 @@ struct Contents {
 
 impl Contents {
     fn mark_dirty(&mut self, start: usize, end: usize) {
-        self.dirty_sectors
-            .extend(start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
+        self.dirty_sectors.extend(start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
     }
 
     /// Makes the dirty sectors durable for which `is_persisted` returns true.
@@ -46,8 +45,7 @@ impl Contents {
         }
         let length = self.current.len().min(self.durable.len());
         for sector in std::mem::take(&mut self.dirty_sectors) {
-            let range =
-                (sector * SECTOR_BYTES).min(length)..((sector + 1) * SECTOR_BYTES).min(length);
+            let range = (sector * SECTOR_BYTES).min(length)..((sector + 1) * SECTOR_BYTES).min(length);
             if is_persisted() {
                 self.durable[range.clone()].copy_from_slice(&self.current[range]);
             }
@@ -70,20 +68,11 @@ impl Disk {
         let Some(capacity) = self.faults.capacity_bytes else {
             return 1 << 40;
         };
-        capacity.saturating_sub(
-            self.files
-                .values()
-                .map(|inode| inode.lock().current.len() as u64)
-                .sum(),
-        )
+        capacity.saturating_sub(self.files.values().map(|inode| inode.lock().current.len() as u64).sum())
     }
 
     fn check_directory(&self, path: &Path) -> io::Result<()> {
-        if self.directories.contains(path) {
-            Ok(())
-        } else {
-            Err(io::ErrorKind::NotFound.into())
-        }
+        if self.directories.contains(path) { Ok(()) } else { Err(io::ErrorKind::NotFound.into()) }
     }
 }
 
@@ -110,11 +99,7 @@ impl MemoryFileSystem {
         let mut random = StdRng::seed_from_u64(seed);
         let survival_probability = [0.0, 0.5, 0.9][random.random_range(0..3)];
         let disk = self.0.lock();
-        let names = if random.random_bool(survival_probability) {
-            &disk.files
-        } else {
-            &disk.durable_files
-        };
+        let names = if random.random_bool(survival_probability) { &disk.files } else { &disk.durable_files };
         let mut files = BTreeMap::new();
         for (path, inode) in names {
             let mut contents = inode.lock().clone();
@@ -133,20 +118,13 @@ impl MemoryFileSystem {
 
     /// Returns the path and length of every file.
     pub fn list_files(&self) -> Vec<(PathBuf, u64)> {
-        self.0
-            .lock()
-            .files
-            .iter()
-            .map(|(path, inode)| (path.clone(), inode.lock().current.len() as u64))
-            .collect()
+        self.0.lock().files.iter().map(|(path, inode)| (path.clone(), inode.lock().current.len() as u64)).collect()
     }
 
     /// Inverts the lowest bit of the byte at `offset` of the file at `path`, if both exist.
     pub fn flip_bit(&self, path: &Path, offset: u64) {
         if let Some(inode) = self.0.lock().files.get(path) {
-            let Contents {
-                current, durable, ..
-            } = &mut *inode.lock();
+            let Contents { current, durable, .. } = &mut *inode.lock();
             [current, durable]
                 .into_iter()
                 .filter_map(|bytes| bytes.get_mut(offset as usize))
@@ -173,13 +151,9 @@ struct MemoryFile {
 
 impl MemoryFile {
     fn check_alignment(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
-        let is_aligned = (bytes.as_ptr() as usize | bytes.len() | offset as usize)
-            .is_multiple_of(DIRECT_IO_ALIGNMENT);
+        let is_aligned = (bytes.as_ptr() as usize | bytes.len() | offset as usize).is_multiple_of(DIRECT_IO_ALIGNMENT);
         if self.mode.is_direct() && !is_aligned {
-            return Err(io::Error::new(
-                io::ErrorKind::InvalidInput,
-                "direct I/O is not aligned",
-            ));
+            return Err(io::Error::new(io::ErrorKind::InvalidInput, "direct I/O is not aligned"));
         }
         Ok(())
     }
@@ -189,10 +163,7 @@ impl MemoryFile {
         if !self.mode.is_writable() {
             return Err(io::ErrorKind::PermissionDenied.into());
         }
-        let available_bytes = self
-            .file_system
-            .begin_operation(true)?
-            .get_available_bytes();
+        let available_bytes = self.file_system.begin_operation(true)?.get_available_bytes();
         let mut contents = self.inode.lock();
         let growth = length.saturating_sub(contents.current.len() as u64);
         if growth > available_bytes {
@@ -210,10 +181,7 @@ impl File for MemoryFile {
         self.check_alignment(buffer, offset)?;
         drop(self.file_system.begin_operation(false)?);
         let contents = self.inode.lock();
-        let source = contents
-            .current
-            .get(offset as usize..)
-            .and_then(|rest| rest.get(..buffer.len()));
+        let source = contents.current.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())
     }
@@ -262,32 +230,20 @@ impl FileSystem for MemoryFileSystem {
             disk.check_directory(path.parent().unwrap_or(path))?;
             disk.files.entry(path.to_owned()).or_default().clone()
         };
-        Ok(Arc::new(MemoryFile {
-            file_system: self.clone(),
-            inode,
-            mode,
-        }))
+        Ok(Arc::new(MemoryFile { file_system: self.clone(), inode, mode }))
     }
 
     fn create_directories(&self, path: &Path) -> io::Result<()> {
-        self.begin_operation(true)?
-            .directories
-            .extend(path.ancestors().map(Path::to_owned));
+        self.begin_operation(true)?.directories.extend(path.ancestors().map(Path::to_owned));
         Ok(())
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
         let disk = self.begin_operation(false)?;
         disk.check_directory(path)?;
-        let children = disk
-            .files
-            .keys()
-            .chain(&disk.directories)
-            .filter(|child| child.parent() == Some(path));
-        let names: BTreeSet<_> = children
-            .filter_map(|child| child.file_name())
-            .map(|name| name.to_string_lossy().into_owned())
-            .collect();
+        let children = disk.files.keys().chain(&disk.directories).filter(|child| child.parent() == Some(path));
+        let names: BTreeSet<_> =
+            children.filter_map(|child| child.file_name()).map(|name| name.to_string_lossy().into_owned()).collect();
         Ok(names.into_iter().collect())
     }
 
@@ -299,21 +255,13 @@ impl FileSystem for MemoryFileSystem {
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        self.begin_operation(true)?
-            .files
-            .remove(path)
-            .map(drop)
-            .ok_or(io::ErrorKind::NotFound.into())
+        self.begin_operation(true)?.files.remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 
     fn sync_directory(&self, path: &Path) -> io::Result<()> {
         let mut disk = self.begin_operation(true)?;
         disk.check_directory(path)?;
-        let Disk {
-            files,
-            durable_files,
-            ..
-        } = &mut *disk;
+        let Disk { files, durable_files, .. } = &mut *disk;
         durable_files.retain(|file, _| file.parent() != Some(path));
         let children = files.iter().filter(|(file, _)| file.parent() == Some(path));
         durable_files.extend(children.map(|(file, inode)| (file.clone(), inode.clone())));

@@ -51,13 +51,8 @@ impl Network for TcpNetwork {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let resolved = tokio::net::lookup_host(address).await?.next();
-        let resolved = resolved
-            .ok_or_else(|| io::Error::other(format!("{address} resolves to no address")))?;
-        let socket = if resolved.is_ipv4() {
-            TcpSocket::new_v4()
-        } else {
-            TcpSocket::new_v6()
-        }?;
+        let resolved = resolved.ok_or_else(|| io::Error::other(format!("{address} resolves to no address")))?;
+        let socket = if resolved.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
         socket.set_reuseaddr(true)?;
         socket.bind(resolved)?;
         Ok(Box::new(socket.listen(LISTEN_BACKLOG)?))

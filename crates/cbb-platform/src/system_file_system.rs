@@ -31,12 +31,7 @@ impl File for fs::File {
     }
 
     fn allocate(&self, length: u64) -> io::Result<()> {
-        Ok(rustix::fs::fallocate(
-            self,
-            FallocateFlags::empty(),
-            0,
-            length,
-        )?)
+        Ok(rustix::fs::fallocate(self, FallocateFlags::empty(), 0, length)?)
     }
 
     fn sync(&self) -> io::Result<()> {
@@ -55,35 +50,17 @@ impl File for fs::File {
 impl FileSystem for SystemFileSystem {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let is_writable = mode.is_writable();
-        let flags = if mode.is_direct() {
-            OFlags::DIRECT
-        } else {
-            OFlags::empty()
-        };
+        let flags = if mode.is_direct() { OFlags::DIRECT } else { OFlags::empty() };
         let mut options = fs::OpenOptions::new();
-        options
-            .read(true)
-            .write(is_writable)
-            .create(is_writable)
-            .mode(0o600)
-            .custom_flags(flags.bits() as i32);
+        options.read(true).write(is_writable).create(is_writable).mode(0o600).custom_flags(flags.bits() as i32);
         Ok(Arc::new(options.open(path)?))
     }
 
     fn create_directories(&self, path: &Path) -> io::Result<()> {
         let path = std::path::absolute(path)?;
-        let missing_count = path
-            .ancestors()
-            .take_while(|ancestor| !ancestor.exists())
-            .count();
-        fs::DirBuilder::new()
-            .recursive(true)
-            .mode(0o700)
-            .create(&path)?;
-        path.ancestors()
-            .skip(1)
-            .take(missing_count)
-            .try_for_each(|parent| self.sync_directory(parent))
+        let missing_count = path.ancestors().take_while(|ancestor| !ancestor.exists()).count();
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(&path)?;
+        path.ancestors().skip(1).take(missing_count).try_for_each(|parent| self.sync_directory(parent))
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {

@@ -42,23 +42,13 @@ pub struct FrameReader<R> {
 impl<R: AsyncRead + Unpin> FrameReader<R> {
     /// Creates a reader that refuses frames longer than `max_frame_bytes`.
     pub fn new(input: R, max_frame_bytes: usize) -> Self {
-        Self {
-            input,
-            max_frame_bytes,
-            header: [0; HEADER_BYTES],
-            header_length: 0,
-            body: Vec::new(),
-        }
+        Self { input, max_frame_bytes, header: [0; HEADER_BYTES], header_length: 0, body: Vec::new() }
     }
 
     /// Returns the length of the next frame without reading its body. Cancel safe.
     pub async fn peek_length(&mut self) -> io::Result<usize> {
         while self.header_length < HEADER_BYTES {
-            match self
-                .input
-                .read(&mut self.header[self.header_length..])
-                .await?
-            {
+            match self.input.read(&mut self.header[self.header_length..]).await? {
                 0 => return Err(io::ErrorKind::UnexpectedEof.into()),
                 count => self.header_length += count,
             }
@@ -80,22 +70,14 @@ impl<R: AsyncRead + Unpin> FrameReader<R> {
         self.body.reserve_exact(length - self.body.len());
         while self.body.len() < length {
             let missing_count = length - self.body.len();
-            if self
-                .input
-                .read_buf(&mut (&mut self.body).limit(missing_count))
-                .await?
-                == 0
-            {
+            if self.input.read_buf(&mut (&mut self.body).limit(missing_count)).await? == 0 {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }
         self.header_length = 0;
         let mut attachment = Bytes::from(std::mem::take(&mut self.body));
         let message = attachment.split_to((&self.header[..]).get_u32_le() as usize);
-        Ok(Frame {
-            message,
-            attachment,
-        })
+        Ok(Frame { message, attachment })
     }
 }
 
@@ -110,11 +92,7 @@ pub struct FrameWriter<W> {
 impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     /// Creates a writer with an empty queue.
     pub fn new(output: W) -> Self {
-        Self {
-            output,
-            queue: VecDeque::new(),
-            tail: BytesMut::new(),
-        }
+        Self { output, queue: VecDeque::new(), tail: BytesMut::new() }
     }
 
     /// Queues a frame whose attachment is the concatenation of `attachment`.
@@ -126,10 +104,8 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         let parts = attachment.into_iter();
         let start = self.tail.len();
         self.tail.put_u32_le(0);
-        self.tail
-            .put_u32_le(parts.clone().map(|part| part.len()).sum::<usize>() as u32);
-        postcard::to_io(message, (&mut self.tail).writer())
-            .expect("serialization to memory cannot fail");
+        self.tail.put_u32_le(parts.clone().map(|part| part.len()).sum::<usize>() as u32);
+        postcard::to_io(message, (&mut self.tail).writer()).expect("serialization to memory cannot fail");
         let message_length = (self.tail.len() - start - HEADER_BYTES) as u32;
         self.tail[start..][..4].copy_from_slice(&message_length.to_le_bytes());
         for part in parts.filter(|part| !part.is_empty()) {
@@ -153,12 +129,7 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     pub async fn flush(&mut self) -> io::Result<()> {
         self.enqueue_tail();
         while !self.queue.is_empty() {
-            let slices: Vec<_> = self
-                .queue
-                .iter()
-                .take(MAX_SLICES_PER_WRITE)
-                .map(|part| IoSlice::new(part))
-                .collect();
+            let slices: Vec<_> = self.queue.iter().take(MAX_SLICES_PER_WRITE).map(|part| IoSlice::new(part)).collect();
             let mut written_count = self.output.write_vectored(&slices).await?;
             if written_count == 0 {
                 return Err(io::ErrorKind::WriteZero.into());

@@ -20,20 +20,12 @@ pub struct ReadAheadStream {
 
 impl ReadAheadStream {
     pub fn new(inner: BoxedStream) -> Self {
-        Self {
-            inner,
-            buffer: BytesMut::new(),
-            is_streaming: false,
-        }
+        Self { inner, buffer: BytesMut::new(), is_streaming: false }
     }
 }
 
 impl AsyncRead for ReadAheadStream {
-    fn poll_read(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        output: &mut ReadBuf<'_>,
-    ) -> Poll<io::Result<()>> {
+    fn poll_read(self: Pin<&mut Self>, context: &mut Context<'_>, output: &mut ReadBuf<'_>) -> Poll<io::Result<()>> {
         let this = self.get_mut();
         if !this.is_streaming {
             ready!(Pin::new(&mut this.inner).poll_read(context, output))?;
@@ -42,10 +34,7 @@ impl AsyncRead for ReadAheadStream {
         }
         if this.buffer.is_empty() {
             this.buffer.reserve(READ_AHEAD_BYTES);
-            if pin!(this.inner.read_buf(&mut this.buffer))
-                .poll(context)?
-                .is_pending()
-            {
+            if pin!(this.inner.read_buf(&mut this.buffer)).poll(context)?.is_pending() {
                 (this.buffer, this.is_streaming) = (BytesMut::new(), false);
                 return Poll::Pending;
             }
@@ -58,11 +47,7 @@ impl AsyncRead for ReadAheadStream {
 }
 
 impl AsyncWrite for ReadAheadStream {
-    fn poll_write(
-        mut self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
+    fn poll_write(mut self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         Pin::new(&mut self.inner).poll_write(context, bytes)
     }
 

@@ -6,10 +6,7 @@
 use std::io;
 
 use cbb_format::limits::MAX_SEGMENT_BYTES;
-use cbb_format::{
-    Beacon, ChainId, ChainRange, FleetId, NodeId, PublicKey, SequenceRange, SequenceSet,
-    TimeInterval,
-};
+use cbb_format::{Beacon, ChainId, ChainRange, FleetId, NodeId, PublicKey, SequenceRange, SequenceSet, TimeInterval};
 use cbb_platform::Platform;
 use serde::{Deserialize, Serialize};
 use tokio::io::{ReadHalf, WriteHalf};
@@ -94,28 +91,14 @@ pub enum Refusal {
 pub enum NodeMessage {
     /// The replicas of the robot's shard, in order of preference. Any node sends it in reply to
     /// `Hello` and when it changes. A node that is not in the list accepts no segment.
-    Placement {
-        epoch: u64,
-        replicas: Vec<NodeContact>,
-    },
+    Placement { epoch: u64, replicas: Vec<NodeContact> },
     /// The range is verified and durable on two replicas. `is_forked` says that this node holds
     /// conflicting entries of the chain.
-    Saved {
-        chain: ChainId,
-        range: ChainRange,
-        is_forked: bool,
-    },
+    Saved { chain: ChainId, range: ChainRange, is_forked: bool },
     /// `segment` is `None` if the envelope could not be parsed. `index` counts this connection's segments from 0.
-    Refused {
-        index: u64,
-        segment: Option<(ChainId, SequenceRange)>,
-        refusal: Refusal,
-    },
+    Refused { index: u64, segment: Option<(ChainId, SequenceRange)>, refusal: Refusal },
     /// `time` is `None` while the node's clock is not confirmed by another node.
-    Time {
-        request_monotonic_time: u64,
-        time: Option<(Beacon, TimeInterval)>,
-    },
+    Time { request_monotonic_time: u64, time: Option<(Beacon, TimeInterval)> },
     /// The backlog bytes that may be unanswered on this connection. One segment is always allowed.
     Credit { window_bytes: u32 },
     /// An investigation waits for the entries in `window`; send them before other backlog.
@@ -127,10 +110,7 @@ pub enum NodeMessage {
 /// Splits a connection into its framed halves.
 pub fn split_connection(stream: TlsStream) -> (Reader, Writer) {
     let (input, output) = tokio::io::split(stream);
-    (
-        FrameReader::new(input, MAX_FRAME_BYTES),
-        FrameWriter::new(output),
-    )
+    (FrameReader::new(input, MAX_FRAME_BYTES), FrameWriter::new(output))
 }
 
 /// Connects to `node` and sends `Hello`. The caller applies a timeout.
@@ -142,11 +122,7 @@ pub async fn connect(
     lane: Lane,
 ) -> io::Result<(Reader, Writer)> {
     let stream = platform.network.connect(&node.address).await?;
-    let (reader, mut writer) = split_connection(
-        identity
-            .connect(stream, PROTOCOL, &node.public_keys)
-            .await?,
-    );
+    let (reader, mut writer) = split_connection(identity.connect(stream, PROTOCOL, &node.public_keys).await?);
     writer.queue_frame(&RobotMessage::Hello { fleet, lane }, None);
     writer.flush().await?;
     Ok((reader, writer))

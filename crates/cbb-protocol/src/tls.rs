@@ -15,16 +15,14 @@ use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
 use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{
-    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig,
-    SignatureScheme,
+    CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::read_ahead::ReadAheadStream;
 
 /// The DER that precedes an Ed25519 seed in a PKCS#8 document (RFC 8410).
-const PRIVATE_KEY_PREFIX: &[u8] =
-    b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
 /// Ciphertext that one connection may buffer, and so the size of one socket write.
@@ -42,11 +40,8 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
 pub type TlsStream = tokio_rustls::TlsStream<ReadAheadStream>;
 
 fn parse_public_key(der: &CertificateDer<'_>) -> Result<PublicKey, Error> {
-    let key = der
-        .strip_prefix(PUBLIC_KEY_PREFIX)
-        .and_then(|key| key.try_into().ok());
-    key.map(PublicKey)
-        .ok_or(CertificateError::BadEncoding.into())
+    let key = der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
+    key.map(PublicKey).ok_or(CertificateError::BadEncoding.into())
 }
 
 /// Checks that the other side holds the key that it presents. A client also requires that key to be
@@ -102,9 +97,7 @@ impl ServerCertVerifier for KeyVerifier {
     ) -> Result<ServerCertVerified, Error> {
         let key = parse_public_key(key)?;
         if !self.pinned_keys.contains(&key) {
-            return Err(Error::General(format!(
-                "the node presented public_key={key}, which is not pinned"
-            )));
+            return Err(Error::General(format!("the node presented public_key={key}, which is not pinned")));
         }
         Ok(ServerCertVerified::assertion())
     }
@@ -137,8 +130,7 @@ impl TlsIdentity {
     /// Prepares `key`.
     pub fn new(key: &SigningKey) -> Self {
         let private_key = PrivatePkcs8KeyDer::from([PRIVATE_KEY_PREFIX, key.get_seed()].concat());
-        let signer = aws_lc_rs::sign::any_eddsa_type(&private_key)
-            .expect("the document holds an Ed25519 seed");
+        let signer = aws_lc_rs::sign::any_eddsa_type(&private_key).expect("the document holds an Ed25519 seed");
         let public_key = [PUBLIC_KEY_PREFIX, &key.get_public_key().0].concat();
         Self(Arc::new(CertifiedKey::new(vec![public_key.into()], signer)))
     }
@@ -154,29 +146,15 @@ impl TlsIdentity {
             .with_protocol_versions(&[&rustls::version::TLS13])
             .map_err(io::Error::other)?
             .dangerous()
-            .with_custom_certificate_verifier(Arc::new(KeyVerifier {
-                pinned_keys: pinned_keys.to_vec(),
-            }))
-            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(
-                self.0.clone(),
-            )));
+            .with_custom_certificate_verifier(Arc::new(KeyVerifier { pinned_keys: pinned_keys.to_vec() }))
+            .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.0.clone())));
         config.alpn_protocols = vec![protocol.to_vec()];
         config.resumption = Resumption::disabled();
-        let name = pinned_keys
-            .first()
-            .map(format_server_name)
-            .unwrap_or_default();
-        let name = ServerName::try_from(name)
-            .map_err(|_| io::Error::other("no key of the node is pinned"))?;
-        let connecting =
-            TlsConnector::from(Arc::new(config)).connect(name, ReadAheadStream::new(stream));
-        let mut stream = connecting
-            .await
-            .map_err(|error| explain_version_refusal(error, protocol))?;
-        stream
-            .get_mut()
-            .1
-            .set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        let name = pinned_keys.first().map(format_server_name).unwrap_or_default();
+        let name = ServerName::try_from(name).map_err(|_| io::Error::other("no key of the node is pinned"))?;
+        let connecting = TlsConnector::from(Arc::new(config)).connect(name, ReadAheadStream::new(stream));
+        let mut stream = connecting.await.map_err(|error| explain_version_refusal(error, protocol))?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         Ok(stream.into())
     }
 }
@@ -197,16 +175,11 @@ struct Keys {
 
 impl Keys {
     fn new(current: SigningKey, others: &[SigningKey]) -> Self {
-        let identities = others.iter().chain([&current]).map(|key| {
-            (
-                format_server_name(&key.get_public_key()),
-                TlsIdentity::new(key),
-            )
-        });
-        Self {
-            identities: identities.collect(),
-            current,
-        }
+        let identities = others
+            .iter()
+            .chain([&current])
+            .map(|key| (format_server_name(&key.get_public_key()), TlsIdentity::new(key)));
+        Self { identities: identities.collect(), current }
     }
 }
 
@@ -218,9 +191,7 @@ impl std::fmt::Debug for KeyRing {
 
 impl ResolvesServerCert for KeyRing {
     fn resolve(&self, hello: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
-        let requested = hello
-            .server_name()
-            .and_then(|name| self.0.read().identities.get(name).cloned());
+        let requested = hello.server_name().and_then(|name| self.0.read().identities.get(name).cloned());
         Some(requested.unwrap_or_else(|| self.get_identity()).0)
     }
 
@@ -253,9 +224,7 @@ impl KeyRing {
         let mut config = ServerConfig::builder_with_provider(PROVIDER.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])
             .expect("the provider supports TLS 1.3")
-            .with_client_cert_verifier(Arc::new(KeyVerifier {
-                pinned_keys: Vec::new(),
-            }))
+            .with_client_cert_verifier(Arc::new(KeyVerifier { pinned_keys: Vec::new() }))
             .with_cert_resolver(self.clone());
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.send_tls13_tickets = 0;
@@ -265,15 +234,10 @@ impl KeyRing {
 
 fn explain_version_refusal(error: io::Error, protocol: &[u8]) -> io::Error {
     match error.get_ref().and_then(|cause| cause.downcast_ref()) {
-        Some(Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => {
-            io::Error::new(
-                io::ErrorKind::Unsupported,
-                format!(
-                    "the node does not support protocol version {}",
-                    protocol.escape_ascii()
-                ),
-            )
-        }
+        Some(Error::AlertReceived(rustls::AlertDescription::NoApplicationProtocol)) => io::Error::new(
+            io::ErrorKind::Unsupported,
+            format!("the node does not support protocol version {}", protocol.escape_ascii()),
+        ),
         _ => error,
     }
 }
@@ -289,10 +253,7 @@ impl Acceptor {
         let connection = stream.get_mut().1;
         connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         let protocol = connection.alpn_protocol().unwrap_or_default().to_vec();
-        let key = connection
-            .peer_certificates()
-            .and_then(<[_]>::first)
-            .ok_or(Error::NoCertificatesPresented);
+        let key = connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented);
         let public_key = key.and_then(parse_public_key).map_err(io::Error::other)?;
         Ok((stream.into(), protocol, public_key))
     }

@@ -89,13 +89,7 @@ pub(crate) struct Engine {
 
 impl Engine {
     pub(crate) fn prioritize(&self, robots: Vec<RobotId>, window: Window) {
-        self.replica.prioritize(
-            &robots,
-            TimeInterval {
-                earliest: window.from,
-                latest: window.to,
-            },
-        );
+        self.replica.prioritize(&robots, TimeInterval { earliest: window.from, latest: window.to });
     }
 }
 
@@ -113,13 +107,7 @@ impl QueryEngine {
         replica: Replica,
         options: QueryOptions,
     ) -> Self {
-        Service::register(
-            platform.clone(),
-            &mesh,
-            control.clone(),
-            store,
-            replica.clone(),
-        );
+        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone());
         let responder = Arc::new(Responder {
             platform: platform.clone(),
             budget: MemoryBudget::new(options.memory_bytes),
@@ -144,32 +132,21 @@ impl QueryEngine {
     pub async fn run_query(&self, selection: Selection) -> Result<QueryResult, QueryError> {
         let selection = &selection;
         let gather = |session: Session| async move {
-            (
-                session
-                    .gather_answer(selection)
-                    .await
-                    .map(|answer| (answer, ())),
-                session,
-            )
+            (session.gather_answer(selection).await.map(|answer| (answer, ())), session)
         };
         Ok(self.run_attempts(gather).await?.0)
     }
 
     /// Answers `question`. The list refers to the events of the result.
-    pub async fn explain(
-        &self,
-        question: Question,
-    ) -> Result<(QueryResult, EventList), QueryError> {
+    pub async fn explain(&self, question: Question) -> Result<(QueryResult, EventList), QueryError> {
         let question = &question;
-        self.run_attempts(|session| async move { (session.explain(question).await, session) })
-            .await
+        self.run_attempts(|session| async move { (session.explain(question).await, session) }).await
     }
 
     /// Runs `search`. The list refers to the events of the result.
     pub async fn search(&self, search: Search) -> Result<(QueryResult, EventList), QueryError> {
         let search = &search;
-        self.run_attempts(|session| async move { (session.search(search).await, session) })
-            .await
+        self.run_attempts(|session| async move { (session.search(search).await, session) }).await
     }
 
     /// Returns the counters.
@@ -210,20 +187,11 @@ impl QueryEngine {
     }
 
     /// Returns a slot among the open queries and one among the running queries.
-    async fn acquire_slots(
-        &self,
-    ) -> Result<(OwnedSemaphorePermit, SemaphorePermit<'_>), QueryError> {
-        let Engine {
-            open_slots,
-            running_slots,
-            options,
-            ..
-        } = &*self.0;
+    async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, SemaphorePermit<'_>), QueryError> {
+        let Engine { open_slots, running_slots, options, .. } = &*self.0;
         let open_slot = open_slots.clone().try_acquire_owned().map_err(|_| {
             let limit = options.max_open_queries;
-            QueryError::Unavailable(format!(
-                "this node has {limit} open queries, which is its limit; retry"
-            ))
+            QueryError::Unavailable(format!("this node has {limit} open queries, which is its limit; retry"))
         })?;
         match tokio::time::timeout(QUEUE_TIMEOUT, running_slots.acquire()).await {
             Ok(Ok(running_slot)) => Ok((open_slot, running_slot)),
@@ -245,8 +213,7 @@ impl QueryEngine {
         let mut remaining_attempts = MAX_ATTEMPTS;
         loop {
             remaining_attempts -= 1;
-            let (result, session) =
-                attempt(self.start_session(remaining_attempts == 0).await).await;
+            let (result, session) = attempt(self.start_session(remaining_attempts == 0).await).await;
             if let Err(QueryError::Interrupted(cause)) = &result
                 && remaining_attempts > 0
             {
@@ -255,21 +222,14 @@ impl QueryEngine {
                 continue;
             }
             let (answer, output) = result?;
-            session
-                .reservation
-                .reserve(0, estimate_encoding_bytes(&answer))
-                .await?;
-            return Ok((
-                QueryResult::new(self.0.clone(), answer, session.reservation, slot),
-                output,
-            ));
+            session.reservation.reserve(0, estimate_encoding_bytes(&answer)).await?;
+            return Ok((QueryResult::new(self.0.clone(), answer, session.reservation, slot), output));
         }
     }
 
     async fn start_session(&self, is_last_attempt: bool) -> Session {
         let engine = self.0.clone();
-        let confirmation =
-            tokio::time::timeout(CONFIRMATION_TIMEOUT, engine.control.confirm_version()).await;
+        let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, engine.control.confirm_version()).await;
         Session {
             is_state_confirmed: matches!(confirmation, Ok(Ok(_))),
             state: engine.control.get_state(),

@@ -40,23 +40,14 @@ impl std::str::FromStr for EventReference {
     fn from_str(text: &str) -> Result<Self, QueryError> {
         let parse = || {
             let (robot, position) = text.rsplit_once(':')?;
-            let (sequence, hash) = position
-                .split_once('@')
-                .map_or((position, None), |(sequence, hash)| (sequence, Some(hash)));
+            let (sequence, hash) =
+                position.split_once('@').map_or((position, None), |(sequence, hash)| (sequence, Some(hash)));
             let is_hash = |hash: &str| {
-                (MIN_HASH_DIGITS..=64).contains(&hash.len())
-                    && hash.bytes().all(|byte| byte.is_ascii_hexdigit())
+                (MIN_HASH_DIGITS..=64).contains(&hash.len()) && hash.bytes().all(|byte| byte.is_ascii_hexdigit())
             };
-            let sequence = sequence
-                .parse()
-                .ok()
-                .filter(|sequence| SequenceRange::ALL.contains(*sequence))?;
+            let sequence = sequence.parse().ok().filter(|sequence| SequenceRange::ALL.contains(*sequence))?;
             let hash_prefix = hash.unwrap_or_default().to_ascii_lowercase();
-            (!robot.is_empty() && hash.is_none_or(is_hash)).then(|| Self {
-                robot: robot.into(),
-                sequence,
-                hash_prefix,
-            })
+            (!robot.is_empty() && hash.is_none_or(is_hash)).then(|| Self { robot: robot.into(), sequence, hash_prefix })
         };
         parse().ok_or_else(|| {
             QueryError::InvalidInput(format!(
@@ -69,22 +60,12 @@ impl std::str::FromStr for EventReference {
 impl EventReference {
     /// Returns the one loaded event that this names.
     pub fn resolve<'a>(&self, answer: &'a Answer) -> Result<Event<'a>, QueryError> {
-        let Self {
-            robot,
-            sequence,
-            hash_prefix,
-        } = self;
+        let Self { robot, sequence, hash_prefix } = self;
         let mut events = answer.find_events(robot, *sequence);
-        let list_events = |events: &[Event<'_>]| {
-            events
-                .iter()
-                .map(|event| format!("\n  {event:?}"))
-                .collect::<String>()
-        };
+        let list_events =
+            |events: &[Event<'_>]| events.iter().map(|event| format!("\n  {event:?}")).collect::<String>();
         if events.is_empty() {
-            return Err(QueryError::NotFound(format!(
-                "there is no event {robot}:{sequence} in the evidence"
-            )));
+            return Err(QueryError::NotFound(format!("there is no event {robot}:{sequence} in the evidence")));
         }
         let candidates = list_events(&events);
         events.retain(|event| event.hash().to_string().starts_with(hash_prefix));
@@ -156,35 +137,22 @@ impl Question {
 
     /// Answers from the loaded entries of `answer`. `is_exhaustive` says that they include every
     /// entry through which a path could lead.
-    pub fn answer_from(
-        &self,
-        answer: &Answer,
-        is_exhaustive: bool,
-    ) -> Result<EventList, QueryError> {
+    pub fn answer_from(&self, answer: &Answer, is_exhaustive: bool) -> Result<EventList, QueryError> {
         let time_zone = answer.get_header().site.time_zone.clone();
         match self {
             Self::Ancestors(reference, limit) => {
                 let event = reference.resolve(answer)?;
                 let (ancestors, truncated) = list_ancestors(answer, event, *limit);
                 let chosen: BTreeSet<EventId> = ancestors.iter().map(Event::id).collect();
-                let ids = answer
-                    .loaded_events()
-                    .map(|event| event.id())
-                    .filter(|id| chosen.contains(id));
-                let fields = AncestorFields {
-                    robot: event.robot().into(),
-                    sequence: event.sequence(),
-                    time_zone,
-                    truncated,
-                };
+                let ids = answer.loaded_events().map(|event| event.id()).filter(|id| chosen.contains(id));
+                let fields =
+                    AncestorFields { robot: event.robot().into(), sequence: event.sequence(), time_zone, truncated };
                 Ok(EventList::new(&fields, "events", ids.collect()))
             }
             Self::Relation(first, second) => {
-                let mut relation =
-                    answer.relate(first.resolve(answer)?.id(), second.resolve(answer)?.id());
+                let mut relation = answer.relate(first.resolve(answer)?.id(), second.resolve(answer)?.id());
                 let is_doubtful = relation.path.iter().any(|step| {
-                    step.edge == EdgeKind::ChainWithOmissions
-                        && is_forked(answer, answer.get_event_by_id(step.node))
+                    step.edge == EdgeKind::ChainWithOmissions && is_forked(answer, answer.get_event_by_id(step.node))
                 });
                 if is_doubtful {
                     (relation.kind, relation.path) = (RelationKind::Unknown, Vec::new());
@@ -196,11 +164,7 @@ impl Question {
                     search_complete: !relation.path.is_empty() || (is_exhaustive && !is_doubtful),
                     edges: relation.path.iter().map(|step| step.edge).collect(),
                 };
-                Ok(EventList::new(
-                    &fields,
-                    "path",
-                    relation.path.iter().map(|step| step.node).collect(),
-                ))
+                Ok(EventList::new(&fields, "path", relation.path.iter().map(|step| step.node).collect()))
             }
         }
     }
@@ -208,76 +172,47 @@ impl Question {
 
 /// Whether sequence numbers alone do not order the entries of the chain of `event`.
 fn is_forked(answer: &Answer, event: Event<'_>) -> bool {
-    let mut defects = answer
-        .get_robots()
-        .iter()
-        .flat_map(|robot| &robot.get_record().defects);
+    let mut defects = answer.get_robots().iter().flat_map(|robot| &robot.get_record().defects);
     defects.any(|defect| {
-        defect.reason == Reason::Fork
-            && defect.chain == event.chain()
-            && defect.first_sequence <= event.sequence()
+        defect.reason == Reason::Fork && defect.chain == event.chain() && defect.first_sequence <= event.sequence()
     })
 }
 
 /// Returns `event`, the entries that it cites and its latest `limit` ancestors, and whether it has more.
-fn list_ancestors<'a>(
-    answer: &'a Answer,
-    event: Event<'a>,
-    limit: usize,
-) -> (Vec<Event<'a>>, bool) {
-    let mut events = answer.list_ancestors(event.id(), limit + 1, |event| {
-        !is_system_type(event.event_type())
-    });
+fn list_ancestors<'a>(answer: &'a Answer, event: Event<'a>, limit: usize) -> (Vec<Event<'a>>, bool) {
+    let mut events = answer.list_ancestors(event.id(), limit + 1, |event| !is_system_type(event.event_type()));
     let is_truncated = events.len() > limit;
     events.truncate(limit);
-    events.extend(
-        event
-            .citations()
-            .filter_map(|citation| citation.target)
-            .map(|id| answer.get_event_by_id(id)),
-    );
+    events.extend(event.citations().filter_map(|citation| citation.target).map(|id| answer.get_event_by_id(id)));
     events.push(event);
     (events, is_truncated)
 }
 
 impl Session {
-    pub(crate) async fn explain(
-        &self,
-        question: &Question,
-    ) -> Result<(Answer, EventList), QueryError> {
+    pub(crate) async fn explain(&self, question: &Question) -> Result<(Answer, EventList), QueryError> {
         let references = question.list_references();
-        let site = self
-            .find_robot(&references[0].robot)?
-            .get_site()
-            .and_then(|site| self.state.sites.get(site));
+        let site = self.find_robot(&references[0].robot)?.get_site().and_then(|site| self.state.sites.get(site));
         let site = site.expect("a robot that has a name has a site");
         // No robot is in the site at this time, so every entry is loaded as context only.
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
         let mut entries = EntrySet::default();
         for reference in &references {
             for chain in &self.find_robot(&reference.robot)?.chains {
-                entries.insert(
-                    chain.id,
-                    SequenceRange::new(reference.sequence, reference.sequence),
-                    u32::MAX,
-                );
+                entries.insert(chain.id, SequenceRange::new(reference.sequence, reference.sequence), u32::MAX);
             }
         }
         loader.load_entries(entries).await?;
         let answer = loader.take_snapshot().await?;
         let resolve = |reference: &EventReference| match reference.resolve(&answer) {
-            Err(QueryError::NotFound(cause)) if !loader.header.is_fork_absence_confirmed => Err(
-                QueryError::Unavailable(format!("too few replicas answered, and {cause}")),
-            ),
+            Err(QueryError::NotFound(cause)) if !loader.header.is_fork_absence_confirmed => {
+                Err(QueryError::Unavailable(format!("too few replicas answered, and {cause}")))
+            }
             result => result,
         };
         let (answer, is_exhaustive) = match question {
             Question::Ancestors(reference, limit) => {
                 let token = resolve(reference)?.token();
-                (
-                    load_ancestors(&mut loader, reference, token, *limit).await?,
-                    true,
-                )
+                (load_ancestors(&mut loader, reference, token, *limit).await?, true)
             }
             Question::Relation(first, second) => {
                 let searches = [
@@ -287,10 +222,7 @@ impl Session {
                 load_path(&mut loader, [first, second], searches).await?
             }
         };
-        let list = question.answer_from(
-            &answer,
-            is_exhaustive && loader.header.is_fork_absence_confirmed,
-        )?;
+        let list = question.answer_from(&answer, is_exhaustive && loader.header.is_fork_absence_confirmed)?;
         Ok((answer, list))
     }
 }
@@ -318,18 +250,11 @@ async fn load_ancestors(
         loader.load_entries(entries).await?;
         let answer = loader.take_snapshot().await?;
         let (events, is_truncated) = list_ancestors(&answer, reference.resolve(&answer)?, limit);
-        let cited = events
-            .iter()
-            .flat_map(|event| event.citations())
-            .map(|citation| *citation.token);
+        let cited = events.iter().flat_map(|event| event.citations()).map(|citation| *citation.token);
         new_tokens.extend(cited.filter(|token| reached.insert(*token)));
         // An idle robot records only heartbeats, so its previous event can be far back.
         let has_earlier_entries = reached.iter().any(|token| token.sequence > lookback);
-        if new_tokens.is_empty()
-            && !is_truncated
-            && has_earlier_entries
-            && lookback < MAX_LOOKBACK_ENTRIES
-        {
+        if new_tokens.is_empty() && !is_truncated && has_earlier_entries && lookback < MAX_LOOKBACK_ENTRIES {
             lookback *= 8;
             new_tokens.extend(&reached);
         }
@@ -350,33 +275,21 @@ async fn load_path(
         for attempt in 1..=MAX_PATH_ATTEMPTS {
             let spans = match search.run(loader.session).await? {
                 SearchOutcome::Found(spans) => spans,
-                SearchOutcome::NotFound {
-                    is_exhaustive: is_search_exhaustive,
-                } => {
+                SearchOutcome::NotFound { is_exhaustive: is_search_exhaustive } => {
                     is_exhaustive &= is_search_exhaustive;
                     break;
                 }
             };
-            let is_short = spans
-                .iter()
-                .map(|(_, sequences)| sequences.get_count())
-                .sum::<u64>()
-                <= MAX_PATH_ENTRIES;
+            let is_short = spans.iter().map(|(_, sequences)| sequences.get_count()).sum::<u64>() <= MAX_PATH_ENTRIES;
             let mut entries = EntrySet::default();
             for &(chain, sequences @ SequenceRange { first, last }) in &spans {
-                let ranges = if is_short {
-                    [sequences; 2]
-                } else {
-                    [first, last].map(|end| SequenceRange::new(end, end))
-                };
-                ranges
-                    .into_iter()
-                    .for_each(|range| entries.insert(chain, range, u32::MAX));
+                let ranges =
+                    if is_short { [sequences; 2] } else { [first, last].map(|end| SequenceRange::new(end, end)) };
+                ranges.into_iter().for_each(|range| entries.insert(chain, range, u32::MAX));
             }
             loader.load_entries(entries).await?;
             let answer = loader.take_snapshot().await?;
-            let [first, second] =
-                references.map(|reference| reference.resolve(&answer).map(|event| event.id()));
+            let [first, second] = references.map(|reference| reference.resolve(&answer).map(|event| event.id()));
             if !answer.relate(first?, second?).path.is_empty() {
                 return Ok((answer, true));
             }
@@ -395,9 +308,7 @@ impl Loader<'_> {
     /// Orders a copy of the entries that are loaded so far.
     async fn take_snapshot(&mut self) -> Result<Answer, QueryError> {
         let header = Arc::unwrap_or_clone(self.header.clone());
-        Ok(self
-            .inspect_robots(move |_, robots| cbb_evidence::assemble(header, robots.to_vec()))
-            .await?)
+        Ok(self.inspect_robots(move |_, robots| cbb_evidence::assemble(header, robots.to_vec())).await?)
     }
 }
 
@@ -408,23 +319,8 @@ mod tests {
     #[test]
     fn parses_robot_names_that_contain_separators() {
         let reference: EventReference = "line:3@a:17@00FF".parse().unwrap();
-        assert_eq!(
-            (
-                &*reference.robot,
-                reference.sequence,
-                &*reference.hash_prefix
-            ),
-            ("line:3@a", 17, "00ff")
-        );
-        for text in [
-            "cart",
-            "cart:",
-            ":1",
-            "cart:-1",
-            "cart:1@",
-            "cart:1@xyzw",
-            "cart:18446744073709551615",
-        ] {
+        assert_eq!((&*reference.robot, reference.sequence, &*reference.hash_prefix), ("line:3@a", 17, "00ff"));
+        for text in ["cart", "cart:", ":1", "cart:-1", "cart:1@", "cart:1@xyzw", "cart:18446744073709551615"] {
             assert!(text.parse::<EventReference>().is_err(), "{text}");
         }
     }

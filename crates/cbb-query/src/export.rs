@@ -5,8 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, EventId, Evidence, EvidenceSegment, Roster, Selection,
-    decode_robot,
+    Answer, DecodeOptions, DecodedRobot, EventId, Evidence, EvidenceSegment, Roster, Selection, decode_robot,
 };
 use cbb_format::{ChainId, RobotId, Seal, SequenceSet, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
@@ -60,8 +59,7 @@ impl QueryEngine {
     ) -> Result<(QueryResult, LogEvidence), QueryError> {
         let selection = &selection;
         self.run_attempts(|session: Session| async move {
-            let result =
-                async { finish_export(session.gather_evidence(selection).await?, log).await }.await;
+            let result = async { finish_export(session.gather_evidence(selection).await?, log).await }.await;
             (result, session)
         })
         .await
@@ -75,16 +73,10 @@ impl QueryEngine {
         log: &Transparency,
     ) -> Result<(QueryResult, LogEvidence), QueryError> {
         let extract = move || result.get_answer().extract_path(first, second);
-        let evidence = self
-            .0
-            .platform
-            .run_blocking(WorkClass::Query, extract)
-            .await;
+        let evidence = self.0.platform.run_blocking(WorkClass::Query, extract).await;
         let evidence = &evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         self.run_attempts(|session: Session| async move {
-            let result =
-                async { finish_export(load_path(&session, evidence.clone()).await?, log).await }
-                    .await;
+            let result = async { finish_export(load_path(&session, evidence.clone()).await?, log).await }.await;
             (result, session)
         })
         .await
@@ -94,66 +86,34 @@ impl QueryEngine {
 async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
     let Evidence { header, robots } = evidence;
     let first_robot = session.find_robot(robots.first().map_or("", |robot| &robot.record.name))?;
-    let site = first_robot
-        .site_history
-        .last()
-        .and_then(|stay| session.state.sites.get(stay.site));
-    let site = site
-        .ok_or_else(|| QueryError::NotFound(format!("robot {:?} has no site", first_robot.name)))?;
+    let site = first_robot.site_history.last().and_then(|stay| session.state.sites.get(stay.site));
+    let site = site.ok_or_else(|| QueryError::NotFound(format!("robot {:?} has no site", first_robot.name)))?;
     let mut loader = Loader::new(session, site, header.selection.clone());
     loader.header = Arc::new(header);
     for robot in robots {
-        let (id, header) = (
-            session.find_robot(&robot.record.name)?.id,
-            loader.header.clone(),
-        );
+        let (id, header) = (session.find_robot(&robot.record.name)?.id, loader.header.clone());
         let decode = move || decode_robot(&header, robot, DecodeOptions::default());
-        loader.robots.insert(
-            id,
-            session
-                .engine
-                .platform
-                .run_blocking(WorkClass::Query, decode)
-                .await?,
-        );
+        loader.robots.insert(id, session.engine.platform.run_blocking(WorkClass::Query, decode).await?);
     }
     Ok(loader)
 }
 
-async fn finish_export(
-    mut loader: Loader<'_>,
-    log: &Transparency,
-) -> Result<(Answer, LogEvidence), QueryError> {
+async fn finish_export(mut loader: Loader<'_>, log: &Transparency) -> Result<(Answer, LogEvidence), QueryError> {
     let session = loader.session;
     let policy = session.state.transparency.settings.build_policy();
-    let timeout = if policy.witnesses.is_empty() {
-        Duration::ZERO
-    } else {
-        WITNESS_TIMEOUT
-    };
+    let timeout = if policy.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT };
     let mut proofs = request_proofs(&loader, log, timeout).await;
     let unaligned = align_presence_seals(&mut loader, &proofs).await;
     if !unaligned.is_empty() && !policy.witnesses.is_empty() {
         // No logged seal proves what these robots' seals do, so their entries must.
         let mut needs = Vec::new();
-        for (id, robot) in loader
-            .robots
-            .iter_mut()
-            .filter(|(id, _)| unaligned.contains(id))
-        {
+        for (id, robot) in loader.robots.iter_mut().filter(|(id, _)| unaligned.contains(id)) {
             robot.discard_presence_seals(&loader.header)?;
-            needs.extend(session.state.robots.get(*id).map(|robot| {
-                (
-                    robot.clone(),
-                    Need::Window {
-                        accepts_seals: false,
-                    },
-                )
-            }));
+            needs.extend(
+                session.state.robots.get(*id).map(|robot| (robot.clone(), Need::Window { accepts_seals: false })),
+            );
         }
-        loader
-            .load_plans(session.plan_reads(&loader.scope, needs).await?)
-            .await?;
+        loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await?;
         proofs = request_proofs(&loader, log, timeout).await;
     }
     adopt_logged_clock_bound(&mut loader, &proofs);
@@ -163,17 +123,10 @@ async fn finish_export(
     session.prioritize_backlog(&answer);
     let now = session.get_time();
     let check = move || {
-        let warning = answer
-            .check_log(&proofs, &policy, now)
-            .err()
-            .map(|error| error.to_string());
+        let warning = answer.check_log(&proofs, &policy, now).err().map(|error| error.to_string());
         (answer, LogEvidence { proofs, warning })
     };
-    Ok(session
-        .engine
-        .platform
-        .run_blocking(WorkClass::Query, check)
-        .await)
+    Ok(session.engine.platform.run_blocking(WorkClass::Query, check).await)
 }
 
 impl Session {
@@ -187,35 +140,20 @@ async fn request_proofs(loader: &Loader<'_>, log: &Transparency, timeout: Durati
     let (session, header) = (loader.session, &loader.header);
     let ranges = loader.robots.iter().flat_map(|(&robot, decoded)| {
         let ranges = decoded.list_log_ranges(header).into_iter();
-        ranges.map(move |range| RangeRequest {
-            robot,
-            chain: range.chain,
-            sequences: range.sequences,
-        })
+        ranges.map(move |range| RangeRequest { robot, chain: range.chain, sequences: range.sequences })
     });
     let request = ProofRequest {
-        site: session
-            .state
-            .sites
-            .get_by_name(&header.selection.site)
-            .map(|site| site.id)
-            .unwrap_or_default(),
+        site: session.state.sites.get_by_name(&header.selection.site).map(|site| site.id).unwrap_or_default(),
         window_end_ns: header.selection.to.min(session.get_time()),
         ranges: ranges.collect(),
         timeout,
     };
     let result = tokio::time::timeout(timeout + ASSEMBLY_TIMEOUT, log.prove(&request)).await;
-    let result = result
-        .map_err(|error| error.to_string())
-        .and_then(|result| result.map_err(|error| error.to_string()));
-    let mut proofs = result
-        .inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs"))
-        .unwrap_or_default();
+    let result = result.map_err(|error| error.to_string()).and_then(|result| result.map_err(|error| error.to_string()));
+    let mut proofs =
+        result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default();
     if !header.path.is_empty() {
-        proofs
-            .checkpoints
-            .iter_mut()
-            .for_each(|checkpoint| checkpoint.rosters.clear());
+        proofs.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.rosters.clear());
     }
     proofs
 }
@@ -232,15 +170,10 @@ fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<RobotId, Vec<
 
 /// A bound that was lowered after the window must not narrow the window's intervals.
 fn adopt_logged_clock_bound(loader: &mut Loader<'_>, proofs: &LogProofs) {
-    let rosters = proofs
-        .checkpoints
-        .iter()
-        .flat_map(|checkpoint| &checkpoint.rosters);
+    let rosters = proofs.checkpoints.iter().flat_map(|checkpoint| &checkpoint.rosters);
     let site = &mut Arc::make_mut(&mut loader.header).site;
     for roster in rosters.filter_map(|proof| Roster::decode(&proof.roster).ok()) {
-        site.clock_error_bound_ns = site
-            .clock_error_bound_ns
-            .max(roster.site.clock_error_bound_ns);
+        site.clock_error_bound_ns = site.clock_error_bound_ns.max(roster.site.clock_error_bound_ns);
     }
 }
 
@@ -249,55 +182,26 @@ async fn align_presence_seals(loader: &mut Loader<'_>, proofs: &LogProofs) -> Ve
     let session = loader.session;
     let leaves = group_leaves(session, proofs);
     let requests = leaves.iter().filter_map(|(id, leaves)| {
-        let (robot, sequences) = (
-            session.state.robots.get(*id)?,
-            loader.robots.get(id)?.list_leaf_end_seals(leaves),
-        );
-        let stream = StreamKey {
-            robot: *id,
-            chain: robot.chains.first()?.id,
-            class: StreamClass::Sealed,
-        };
-        Some(
-            sequences
-                .into_iter()
-                .map(move |sequence| (robot.clone(), (stream, sequence))),
-        )
+        let (robot, sequences) = (session.state.robots.get(*id)?, loader.robots.get(id)?.list_leaf_end_seals(leaves));
+        let stream = StreamKey { robot: *id, chain: robot.chains.first()?.id, class: StreamClass::Sealed };
+        Some(sequences.into_iter().map(move |sequence| (robot.clone(), (stream, sequence))))
     });
-    let reads = session.group_by_shard(requests.flatten()).into_iter().map(
-        |(shard, requests)| async move {
-            let request = &ReadSeals(requests.into_iter().map(|(_, request)| request).collect());
-            let mut nodes = Vec::from_iter(shard.list_nodes());
-            session.sort_by_preference(&mut nodes);
-            let call = |node| async move {
-                session
-                    .engine
-                    .mesh
-                    .call(node, request, session.get_call_timeout(node))
-                    .await
-                    .ok()?
-                    .ok()
-            };
-            let has_all = |replies: &[(_, Vec<Option<Seal>>)]| {
-                replies
-                    .iter()
-                    .any(|(_, seals)| seals.iter().all(Option::is_some))
-            };
-            let replies = collect_replies(&nodes, 1, SEAL_HEDGE_DELAY, call, has_all).await;
-            let answered = replies
-                .into_iter()
-                .flat_map(|(_, seals)| seals.into_iter().zip(&request.0));
-            let mut seals: BTreeMap<RobotId, Vec<Seal>> = request
-                .0
-                .iter()
-                .map(|(stream, _)| (stream.robot, Vec::new()))
-                .collect();
-            answered.for_each(|(seal, (stream, _))| {
-                seals.entry(stream.robot).or_default().extend(seal)
-            });
-            seals
-        },
-    );
+    let reads = session.group_by_shard(requests.flatten()).into_iter().map(|(shard, requests)| async move {
+        let request = &ReadSeals(requests.into_iter().map(|(_, request)| request).collect());
+        let mut nodes = Vec::from_iter(shard.list_nodes());
+        session.sort_by_preference(&mut nodes);
+        let call = |node| async move {
+            session.engine.mesh.call(node, request, session.get_call_timeout(node)).await.ok()?.ok()
+        };
+        let has_all =
+            |replies: &[(_, Vec<Option<Seal>>)]| replies.iter().any(|(_, seals)| seals.iter().all(Option::is_some));
+        let replies = collect_replies(&nodes, 1, SEAL_HEDGE_DELAY, call, has_all).await;
+        let answered = replies.into_iter().flat_map(|(_, seals)| seals.into_iter().zip(&request.0));
+        let mut seals: BTreeMap<RobotId, Vec<Seal>> =
+            request.0.iter().map(|(stream, _)| (stream.robot, Vec::new())).collect();
+        answered.for_each(|(seal, (stream, _))| seals.entry(stream.robot).or_default().extend(seal));
+        seals
+    });
     let mut unaligned = Vec::new();
     for (id, seals) in join_all(reads).await.into_iter().flatten() {
         if let Some(robot) = loader.robots.get_mut(&id)
@@ -316,40 +220,18 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
     let needs = leaves.iter().filter_map(|(id, leaves)| {
         let mut chains: BTreeMap<ChainId, SequenceSet> = BTreeMap::new();
         for range in loader.robots.get(id)?.list_leaf_remainders(header, leaves) {
-            chains
-                .entry(range.chain)
-                .or_default()
-                .insert(range.sequences);
+            chains.entry(range.chain).or_default().insert(range.sequences);
         }
-        let needs: Vec<_> = chains
-            .into_iter()
-            .map(|(chain, sequences)| ChainNeed {
-                chain,
-                sequences,
-                min_boot: u32::MAX,
-            })
-            .collect();
-        (!needs.is_empty())
-            .then_some((session.state.robots.get(*id)?.clone(), Need::Entries(needs)))
+        let needs: Vec<_> =
+            chains.into_iter().map(|(chain, sequences)| ChainNeed { chain, sequences, min_boot: u32::MAX }).collect();
+        (!needs.is_empty()).then_some((session.state.robots.get(*id)?.clone(), Need::Entries(needs)))
     });
     let plans = session.plan_reads(&loader.scope, needs.collect()).await?;
-    let mut plans: BTreeMap<RobotId, _> = plans
-        .into_iter()
-        .map(|plan| (plan.robot.id, plan))
-        .collect();
+    let mut plans: BTreeMap<RobotId, _> = plans.into_iter().map(|plan| (plan.robot.id, plan)).collect();
 
-    let with_entries = loader
-        .robots
-        .extract_if(.., |_, robot| robot.get_entry_count() > 0);
+    let with_entries = loader.robots.extract_if(.., |_, robot| robot.get_entry_count() > 0);
     let jobs: Vec<_> = with_entries
-        .map(|(id, robot)| {
-            (
-                id,
-                robot,
-                leaves.remove(&id).unwrap_or_default(),
-                plans.remove(&id),
-            )
-        })
+        .map(|(id, robot)| (id, robot, leaves.remove(&id).unwrap_or_default(), plans.remove(&id)))
         .collect();
     let align = |(id, mut robot, leaves, plan): (RobotId, DecodedRobot, Vec<RangeLeaf>, _)| async move {
         let remainders: Vec<EvidenceSegment> = match &plan {
@@ -360,24 +242,11 @@ async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), Q
             return Ok((id, robot));
         }
         let header = header.clone();
-        let job = move || {
-            robot
-                .align_with_log(&header, &leaves, remainders)
-                .map(|()| (id, robot))
-        };
-        Ok::<_, QueryError>(
-            session
-                .engine
-                .platform
-                .run_blocking(WorkClass::Query, job)
-                .await?,
-        )
+        let job = move || robot.align_with_log(&header, &leaves, remainders).map(|()| (id, robot));
+        Ok::<_, QueryError>(session.engine.platform.run_blocking(WorkClass::Query, job).await?)
     };
-    let aligned: Vec<_> = futures::stream::iter(jobs)
-        .map(align)
-        .buffer_unordered(MAX_CONCURRENT_READS)
-        .try_collect()
-        .await?;
+    let aligned: Vec<_> =
+        futures::stream::iter(jobs).map(align).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
     loader.robots.extend(aligned);
     Ok(())
 }

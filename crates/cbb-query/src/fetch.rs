@@ -52,26 +52,18 @@ impl Session {
             while !sequences.is_empty() {
                 let Some(page) = self.read_page(&mut holders, *stream, sequences).await else {
                     if !self.is_last_attempt {
-                        let cause =
-                            format!("nodes {holders:?} did not serve robot {}", plan.robot.name);
+                        let cause = format!("nodes {holders:?} did not serve robot {}", plan.robot.name);
                         return Err(QueryError::Interrupted(cause));
                     }
                     is_available = false;
                     break;
                 };
-                self.reservation
-                    .consume(page.records.iter().map(estimate_memory).sum())
-                    .await?;
+                self.reservation.consume(page.records.iter().map(estimate_memory).sum()).await?;
                 if !portion.is_saved && can_repair {
                     can_repair = self.repair_records(page.records.clone()).await;
                 }
                 let is_saved = portion.is_saved || can_repair;
-                expired.extend(
-                    page.records
-                        .iter()
-                        .filter(|record| has_expiry(record))
-                        .cloned(),
-                );
+                expired.extend(page.records.iter().filter(|record| has_expiry(record)).cloned());
                 for record in page.records.iter().filter(|record| !record.is_tombstone()) {
                     (segments.entry((*stream, record.get_summary().range)))
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
@@ -80,66 +72,34 @@ impl Session {
                 sequences = page.remainder;
             }
         }
-        Ok(Fetched {
-            segments: segments.into_values().collect(),
-            expired,
-            is_available,
-        })
+        Ok(Fetched { segments: segments.into_values().collect(), expired, is_available })
     }
 
     /// Reads the first page of `sequences`, and moves the holder that served it to the front.
-    async fn read_page(
-        &self,
-        holders: &mut [NodeId],
-        stream: StreamKey,
-        sequences: SequenceSet,
-    ) -> Option<Page> {
+    async fn read_page(&self, holders: &mut [NodeId], stream: StreamKey, sequences: SequenceSet) -> Option<Page> {
         let request = &ReadRecords { stream, sequences };
         let call = |node: NodeId| async move {
             let result = self.read_page_from(node, request).await;
             result.inspect_err(|cause| tracing::debug!(%node, robot = %stream.robot, cause, "page read failed")).ok()
         };
-        let (node, page) = collect_replies(holders, 1, PAGE_HEDGE_DELAY, call, |_| true)
-            .await
-            .pop()?;
+        let (node, page) = collect_replies(holders, 1, PAGE_HEDGE_DELAY, call, |_| true).await.pop()?;
         holders.sort_by_key(|holder| *holder != node);
         Some(page)
     }
 
     async fn read_page_from(&self, node: NodeId, request: &ReadRecords) -> Result<Page, String> {
-        let call = self.engine.mesh.call_with_attachment(
-            node,
-            request,
-            Vec::new(),
-            self.get_call_timeout(node),
-        );
+        let call = self.engine.mesh.call_with_attachment(node, request, Vec::new(), self.get_call_timeout(node));
         let (response, bytes) = call.await.map_err(|error| error.to_string())?;
         let next_sequence = response?.unwrap_or(u64::MAX);
-        self.engine
-            .stats
-            .read_bytes
-            .fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let parse = self
-            .engine
-            .platform
-            .run_blocking(WorkClass::Query, move || StoredRecord::parse_all(&bytes));
+        self.engine.stats.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+        let parse = self.engine.platform.run_blocking(WorkClass::Query, move || StoredRecord::parse_all(&bytes));
         let records = parse.await.map_err(|error| error.to_string())?;
 
         // A replica that lost the range after the survey must not make it look absent.
-        let received: SequenceSet = records
-            .iter()
-            .map(|record| record.get_summary().range.sequences)
-            .collect();
-        let later = [SequenceRange::new(next_sequence, u64::MAX)]
-            .into_iter()
-            .collect();
+        let received: SequenceSet = records.iter().map(|record| record.get_summary().range.sequences).collect();
+        let later = [SequenceRange::new(next_sequence, u64::MAX)].into_iter().collect();
         let remainder = request.sequences.intersect(&later);
-        match request
-            .sequences
-            .subtract(&remainder)
-            .subtract(&received)
-            .get_ranges()
-        {
+        match request.sequences.subtract(&remainder).subtract(&received).get_ranges() {
             [] if remainder == request.sequences => Err("the page is empty".into()),
             [] => Ok(Page { records, remainder }),
             [missing, ..] => Err(format!("the page lacks sequences {missing}")),
@@ -149,14 +109,10 @@ impl Session {
     /// Writes `records` to a quorum, and returns whether that succeeded.
     async fn repair_records(&self, records: Vec<StoredRecord>) -> bool {
         let record_count = records.len() as u64;
-        let result =
-            tokio::time::timeout(REPAIR_TIMEOUT, self.engine.replica.save_records(records)).await;
+        let result = tokio::time::timeout(REPAIR_TIMEOUT, self.engine.replica.save_records(records)).await;
         let is_saved = matches!(result, Ok(Ok(_)));
         if is_saved {
-            self.engine
-                .stats
-                .repaired_record_count
-                .fetch_add(record_count, Ordering::Relaxed);
+            self.engine.stats.repaired_record_count.fetch_add(record_count, Ordering::Relaxed);
         }
         is_saved
     }
@@ -166,6 +122,5 @@ fn estimate_memory(record: &StoredRecord) -> u64 {
     if record.is_tombstone() {
         return record.get_length() as u64;
     }
-    record.get_length() as u64
-        + record.get_summary().range.sequences.get_count() * DECODED_ENTRY_BYTES
+    record.get_length() as u64 + record.get_summary().range.sequences.get_count() * DECODED_ENTRY_BYTES
 }

@@ -36,29 +36,16 @@ impl EventFilter {
     /// Whether the block that `summary` describes can hold a match.
     pub(crate) fn can_match_block(&self, summary: &Summary) -> bool {
         let has_any = |names: &[String], hashes: &[NameHash]| {
-            names.is_empty()
-                || names
-                    .iter()
-                    .any(|name| hashes.contains(&NameHash::new(name)))
+            names.is_empty() || names.iter().any(|name| hashes.contains(&NameHash::new(name)))
         };
         (!self.is_urgent || summary.flags.intersects(SummaryFlags::URGENT))
             && has_any(&self.types, &summary.types)
             && has_any(&self.zones, &summary.zones)
-            && self.circle.is_none_or(|circle| {
-                summary
-                    .bounds
-                    .is_some_and(|bounds| circle.intersects(bounds))
-            })
+            && self.circle.is_none_or(|circle| summary.bounds.is_some_and(|bounds| circle.intersects(bounds)))
     }
 
     /// Whether the conditions on the header hold.
-    pub fn matches_header(
-        &self,
-        event_type: &str,
-        zone: &str,
-        pose: Option<Pose>,
-        is_urgent: bool,
-    ) -> bool {
+    pub fn matches_header(&self, event_type: &str, zone: &str, pose: Option<Pose>, is_urgent: bool) -> bool {
         let lists = |names: &[String], name: &str| names.iter().any(|listed| listed == name);
         let has_type = if self.types.is_empty() {
             self.include_system || !is_system_type(event_type)
@@ -88,13 +75,7 @@ impl EventFilter {
         }
         // Without an escape in the payload, a key appears literally, so most payloads need no parse.
         let is_present = |key: &String| key.parse::<usize>().is_ok() || contains(key);
-        if !self
-            .fields
-            .iter()
-            .flat_map(|field| &field.path)
-            .all(is_present)
-            && !payload.contains(&b'\\')
-        {
+        if !self.fields.iter().flat_map(|field| &field.path).all(is_present) && !payload.contains(&b'\\') {
             return false;
         }
         serde_json::from_slice::<Value>(payload.strip_prefix(BYTE_ORDER_MARK).unwrap_or(payload))
@@ -139,46 +120,31 @@ impl std::str::FromStr for FieldCondition {
     type Err = QueryError;
 
     fn from_str(text: &str) -> Result<Self, QueryError> {
-        let invalid =
-            |cause: &str| QueryError::InvalidInput(format!("field condition {text:?} {cause}"));
-        let (path, rest) =
-            text.split_at(text.find(['=', '!', '<', '>', '~']).unwrap_or(text.len()));
+        let invalid = |cause: &str| QueryError::InvalidInput(format!("field condition {text:?} {cause}"));
+        let (path, rest) = text.split_at(text.find(['=', '!', '<', '>', '~']).unwrap_or(text.len()));
         let path: Vec<String> = path.trim().split('.').map(str::to_owned).collect();
         if path.iter().any(String::is_empty) {
-            return Err(invalid(
-                "has an empty key; expected a form such as motor.current>12",
-            ));
+            return Err(invalid("has an empty key; expected a form such as motor.current>12"));
         }
-        let split = OPERATORS
-            .iter()
-            .find_map(|(symbol, operator)| Some((*operator, rest.strip_prefix(symbol)?)));
+        let split = OPERATORS.iter().find_map(|(symbol, operator)| Some((*operator, rest.strip_prefix(symbol)?)));
         let (operator, operand) = match split {
             Some((operator, operand)) => (operator, operand.trim()),
             None if rest.is_empty() => (Operator::Exists, ""),
             None => {
-                return Err(invalid(
-                    "has an unknown operator; expected =, !=, <, <=, >, >= or ~",
-                ));
+                return Err(invalid("has an unknown operator; expected =, !=, <, <=, >, >= or ~"));
             }
         };
         let operand = serde_json::from_str(operand).unwrap_or_else(|_| operand.to_owned());
-        Ok(Self {
-            path,
-            operator,
-            operand,
-        })
+        Ok(Self { path, operator, operand })
     }
 }
 
 impl FieldCondition {
     fn is_met_by(&self, document: &Value) -> bool {
-        let field = self
-            .path
-            .iter()
-            .try_fold(document, |value, key| match value {
-                Value::Array(elements) => elements.get(key.parse::<usize>().ok()?),
-                _ => value.get(key),
-            });
+        let field = self.path.iter().try_fold(document, |value, key| match value {
+            Value::Array(elements) => elements.get(key.parse::<usize>().ok()?),
+            _ => value.get(key),
+        });
         let Some(field) = field else {
             return false;
         };
@@ -191,9 +157,7 @@ impl FieldCondition {
             Operator::LessOrEqual => ordering.is_some_and(Ordering::is_le),
             Operator::Greater => ordering.is_some_and(Ordering::is_gt),
             Operator::GreaterOrEqual => ordering.is_some_and(Ordering::is_ge),
-            Operator::Contains => field
-                .as_str()
-                .is_some_and(|text| text.contains(&self.operand)),
+            Operator::Contains => field.as_str().is_some_and(|text| text.contains(&self.operand)),
         }
     }
 
@@ -202,8 +166,7 @@ impl FieldCondition {
         match field {
             Value::String(text) => Some(text.cmp(&self.operand)),
             Value::Number(number) => compare_numbers(number, &self.operand),
-            _ => (serde_json::from_str::<Value>(&self.operand).ok()? == *field)
-                .then_some(Ordering::Equal),
+            _ => (serde_json::from_str::<Value>(&self.operand).ok()? == *field).then_some(Ordering::Equal),
         }
     }
 }
@@ -221,10 +184,7 @@ mod tests {
     use super::*;
 
     fn matches_field(condition: &str, payload: &str) -> bool {
-        let filter = EventFilter {
-            fields: vec![condition.parse().unwrap()],
-            ..EventFilter::default()
-        };
+        let filter = EventFilter { fields: vec![condition.parse().unwrap()], ..EventFilter::default() };
         filter.matches_payload(payload.as_bytes())
     }
 

@@ -22,30 +22,17 @@ const MAX_CONTEXT_ROUNDS: usize = 64;
 
 impl Session {
     /// Checks that the cluster knows every name in `selection`, and returns its site.
-    pub(crate) async fn resolve_selection(
-        &self,
-        selection: &Selection,
-    ) -> Result<&Site, QueryError> {
-        selection
-            .validate()
-            .map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+    pub(crate) async fn resolve_selection(&self, selection: &Selection) -> Result<&Site, QueryError> {
+        selection.validate().map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         let site = self.state.sites.get_by_name(&selection.site);
-        let site =
-            site.ok_or_else(|| QueryError::NotFound(format!("unknown site {:?}", selection.site)))?;
+        let site = site.ok_or_else(|| QueryError::NotFound(format!("unknown site {:?}", selection.site)))?;
         for name in &selection.robots {
             let robot = self.find_robot(name)?;
             if !robot.site_history.iter().any(|stay| stay.site == site.id) {
-                return Err(QueryError::NotFound(format!(
-                    "robot {name:?} has never been in site {:?}",
-                    site.name
-                )));
+                return Err(QueryError::NotFound(format!("robot {name:?} has never been in site {:?}", site.name)));
             }
         }
-        for zone in selection
-            .zones
-            .iter()
-            .filter(|zone| !site.zones.contains(*zone))
-        {
+        for zone in selection.zones.iter().filter(|zone| !site.zones.contains(*zone)) {
             if !self.can_have_zone(site, zone).await? {
                 return Err(QueryError::NotFound(format!(
                     "unknown zone {zone:?}: neither the map of site {:?} nor any saved event names it",
@@ -58,37 +45,18 @@ impl Session {
 
     pub(crate) fn find_robot(&self, name: &str) -> Result<&Arc<Robot>, QueryError> {
         let robot = self.state.robots.get_by_name(name);
-        robot.ok_or_else(|| {
-            QueryError::NotFound(format!(
-                "unknown robot {name:?}; `cbb robot list` shows the robots"
-            ))
-        })
+        robot.ok_or_else(|| QueryError::NotFound(format!("unknown robot {name:?}; `cbb robot list` shows the robots")))
     }
 
     /// Returns false only if a quorum of every shard confirms that no entry names `zone`.
     async fn can_have_zone(&self, site: &Site, zone: &str) -> Result<bool, QueryError> {
-        let robots = self
-            .state
-            .robots
-            .iter_site(site.id)
-            .map(|robot| (robot.clone(), ()));
-        let reads = self
-            .group_by_shard(robots)
-            .into_iter()
-            .map(|(shard, robots)| {
-                let robots = robots.iter().map(|(robot, ())| robot.id).collect();
-                self.read_quorum(
-                    shard,
-                    FindZone {
-                        robots,
-                        zone: NameHash::new(zone),
-                    },
-                )
-            });
+        let robots = self.state.robots.iter_site(site.id).map(|robot| (robot.clone(), ()));
+        let reads = self.group_by_shard(robots).into_iter().map(|(shard, robots)| {
+            let robots = robots.iter().map(|(robot, ())| robot.id).collect();
+            self.read_quorum(shard, FindZone { robots, zone: NameHash::new(zone) })
+        });
         let quorums = try_join_all(reads).await?;
-        Ok(quorums.iter().any(|quorum| {
-            !quorum.is_quorum || quorum.replies.iter().any(|(_, is_found)| *is_found)
-        }))
+        Ok(quorums.iter().any(|quorum| !quorum.is_quorum || quorum.replies.iter().any(|(_, is_found)| *is_found)))
     }
 
     /// Answers `selection`.
@@ -99,30 +67,19 @@ impl Session {
     }
 
     /// Loads everything that the answer to `selection` needs.
-    pub(crate) async fn gather_evidence(
-        &self,
-        selection: &Selection,
-    ) -> Result<Loader<'_>, QueryError> {
+    pub(crate) async fn gather_evidence(&self, selection: &Selection) -> Result<Loader<'_>, QueryError> {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
-        let mut plans = self
-            .plan_reads(&loader.scope, self.list_window_needs(site, selection))
-            .await?;
+        let mut plans = self.plan_reads(&loader.scope, self.list_window_needs(site, selection)).await?;
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
         plans.retain(|plan| {
-            !plan.portions.is_empty()
-                || named_robots.is_empty()
-                || named_robots.contains(&plan.robot.name)
+            !plan.portions.is_empty() || named_robots.is_empty() || named_robots.contains(&plan.robot.name)
         });
         loader.load_plans(plans).await?;
 
         // Summaries show only some clock readings, so decoding can widen the intervals.
-        let widened = loader
-            .robots
-            .iter()
-            .filter(|(_, robot)| robot.has_clock_anomaly() && !robot.is_covered());
-        let widened = widened
-            .filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
+        let widened = loader.robots.iter().filter(|(_, robot)| robot.has_clock_anomaly() && !robot.is_covered());
+        let widened = widened.filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
         let plans = self.plan_reads(&loader.scope, widened.collect()).await?;
         loader.load_plans(plans).await?;
 
@@ -136,39 +93,24 @@ impl Session {
             if !named_robots.is_empty() && !named_robots.contains(&robot.name) {
                 return Need::Bystander;
             }
-            let is_forked = self
-                .state
-                .findings
-                .iter_robot(robot.id)
-                .any(|record| record.finding.kind == FindingKind::Fork);
-            Need::Window {
-                accepts_seals: robot.chains.len() == 1 && !is_forked,
-            }
+            let is_forked =
+                self.state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork);
+            Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked }
         };
         let robots = self.state.robots.iter_site(site.id);
-        let robots =
-            robots.filter(|robot| robot.was_in_site(site.id, selection.from, selection.to));
-        robots
-            .map(|robot| (robot.clone(), get_need(robot)))
-            .collect()
+        let robots = robots.filter(|robot| robot.was_in_site(site.id, selection.from, selection.to));
+        robots.map(|robot| (robot.clone(), get_need(robot))).collect()
     }
 
     /// Asks the robots that still hold a part of the window to upload it first.
     pub(crate) fn prioritize_backlog(&self, answer: &Answer) {
         use cbb_evidence::Reason::{BacklogPending, NotSealed};
         let summary = answer.get_summary();
-        let spans = summary
-            .incomplete
-            .iter()
-            .filter(|span| matches!(span.reason, BacklogPending | NotSealed));
-        let robots: BTreeSet<_> = spans
-            .filter_map(|span| Some(self.state.robots.get_by_name(&span.robot)?.id))
-            .collect();
+        let spans = summary.incomplete.iter().filter(|span| matches!(span.reason, BacklogPending | NotSealed));
+        let robots: BTreeSet<_> =
+            spans.filter_map(|span| Some(self.state.robots.get_by_name(&span.robot)?.id)).collect();
         if !robots.is_empty() {
-            self.engine.prioritize(
-                robots.into_iter().collect(),
-                answer.get_header().selection.window(),
-            );
+            self.engine.prioritize(robots.into_iter().collect(), answer.get_header().selection.window());
         }
     }
 }
@@ -180,25 +122,15 @@ async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryError> {
         let mut entries = EntrySet::default();
         for token in loader.inspect_robots(list_missing_targets).await? {
             if requested.insert(token) {
-                entries.insert(
-                    token.chain,
-                    SequenceRange::new(token.sequence, token.sequence),
-                    token.boot,
-                );
+                entries.insert(token.chain, SequenceRange::new(token.sequence, token.sequence), token.boot);
             }
         }
         if !entries.is_empty() {
             loader.load_entries(entries).await?;
             continue;
         }
-        let entry_count: usize = loader
-            .robots
-            .values()
-            .map(|robot| robot.get_entry_count())
-            .sum();
-        if loader.header.context_depth == MAX_CONTEXT_DEPTH
-            || entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT
-        {
+        let entry_count: usize = loader.robots.values().map(|robot| robot.get_entry_count()).sum();
+        if loader.header.context_depth == MAX_CONTEXT_DEPTH || entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT {
             break;
         }
         Arc::make_mut(&mut loader.header).context_depth += 1;

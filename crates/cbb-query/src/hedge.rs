@@ -67,15 +67,9 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn calls_spare_node_only_after_failure_or_delay() {
-        assert_eq!(
-            collect_two([Some(5), Some(9), Some(1)]).await,
-            (vec![0, 1], 9)
-        );
+        assert_eq!(collect_two([Some(5), Some(9), Some(1)]).await, (vec![0, 1], 9));
         assert_eq!(collect_two([None, Some(9), Some(1)]).await, (vec![2, 1], 9));
-        assert_eq!(
-            collect_two([Some(5), Some(9000), Some(1)]).await,
-            (vec![0, 2], 56)
-        );
+        assert_eq!(collect_two([Some(5), Some(9000), Some(1)]).await, (vec![0, 2], 56));
         assert_eq!(collect_two([None, None, Some(1)]).await, (vec![2], 1));
     }
 }

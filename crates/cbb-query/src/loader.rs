@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader,
-    FindingRecord, RobotEvidence, Selection, assemble, decode_robot,
+    Answer, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, FindingRecord, RobotEvidence,
+    Selection, assemble, decode_robot,
 };
 use cbb_format::{ChainId, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
@@ -32,11 +32,7 @@ pub(crate) struct EntrySet(BTreeMap<ChainId, ChainNeed>);
 impl EntrySet {
     /// Adds `sequences` of `chain`, which are expected in `boot`.
     pub(crate) fn insert(&mut self, chain: ChainId, sequences: SequenceRange, boot: u32) {
-        let create = || ChainNeed {
-            chain,
-            sequences: SequenceSet::default(),
-            min_boot: boot,
-        };
+        let create = || ChainNeed { chain, sequences: SequenceSet::default(), min_boot: boot };
         let need = self.0.entry(chain).or_insert_with(create);
         need.sequences.insert(sequences);
         need.min_boot = need.min_boot.min(boot);
@@ -63,11 +59,7 @@ impl<'a> Loader<'a> {
             window: selection.window(),
             zones: selection.zones.clone(),
             circle: selection.near,
-            subjects: selection
-                .robots
-                .iter()
-                .map(|name| NameHash::new(name))
-                .collect(),
+            subjects: selection.robots.iter().map(|name| NameHash::new(name)).collect(),
             clock_error_bound_ns: site.clock_error_bound_ns,
             max_entry_count: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES,
         };
@@ -78,40 +70,20 @@ impl<'a> Loader<'a> {
         };
         let mut pending_findings = session.engine.control.list_pending_findings(None);
         pending_findings.retain(|finding| session.state.findings.get(&finding.get_id()).is_none());
-        Self {
-            session,
-            header: Arc::new(header),
-            scope,
-            robots: BTreeMap::new(),
-            pending_findings,
-        }
+        Self { session, header: Arc::new(header), scope, robots: BTreeMap::new(), pending_findings }
     }
 
     /// Reads `entries`. Those of unregistered chains are skipped.
     pub(crate) async fn load_entries(&mut self, entries: EntrySet) -> Result<(), QueryError> {
         let mut needs: BTreeMap<RobotId, (Arc<Robot>, Vec<ChainNeed>)> = BTreeMap::new();
         for need in entries.0.into_values() {
-            if let Some(robot) = self
-                .session
-                .state
-                .robots
-                .get_by_chain(&need.chain)
-                .filter(|robot| !robot.is_recorder)
+            if let Some(robot) = self.session.state.robots.get_by_chain(&need.chain).filter(|robot| !robot.is_recorder)
             {
-                needs
-                    .entry(robot.id)
-                    .or_insert_with(|| (robot.clone(), Vec::new()))
-                    .1
-                    .push(need);
+                needs.entry(robot.id).or_insert_with(|| (robot.clone(), Vec::new())).1.push(need);
             }
         }
-        let needs = needs
-            .into_values()
-            .map(|(robot, chains)| (robot, Need::Entries(chains)));
-        let plans = self
-            .session
-            .plan_reads(&self.scope, needs.collect())
-            .await?;
+        let needs = needs.into_values().map(|(robot, chains)| (robot, Need::Entries(chains)));
+        let plans = self.session.plan_reads(&self.scope, needs.collect()).await?;
         self.load_plans(plans).await
     }
 
@@ -119,14 +91,9 @@ impl<'a> Loader<'a> {
     pub(crate) async fn load_plans(&mut self, plans: Vec<RobotPlan>) -> Result<(), QueryError> {
         let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
         let payload_bytes: u64 = plans.iter().map(|plan| plan.payload_bytes).sum();
-        let (certain_bytes, likely_bytes) = (
-            entry_count * DECODED_ENTRY_BYTES,
-            payload_bytes / ASSUMED_COMPRESSION_RATIO,
-        );
-        self.session
-            .reservation
-            .reserve(certain_bytes, likely_bytes)
-            .await?;
+        let (certain_bytes, likely_bytes) =
+            (entry_count * DECODED_ENTRY_BYTES, payload_bytes / ASSUMED_COMPRESSION_RATIO);
+        self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
 
         let mut jobs: Vec<Vec<_>> = Vec::new();
         let mut empty_job = Vec::new();
@@ -142,9 +109,7 @@ impl<'a> Loader<'a> {
             }
         }
         jobs.push(empty_job);
-        let results = futures::stream::iter(jobs)
-            .map(|job| self.run_job(job))
-            .buffer_unordered(MAX_CONCURRENT_JOBS);
+        let results = futures::stream::iter(jobs).map(|job| self.run_job(job)).buffer_unordered(MAX_CONCURRENT_JOBS);
         for (id, robot, is_available) in results.try_concat().await? {
             self.robots.insert(id, robot);
             if !is_available {
@@ -162,8 +127,7 @@ impl<'a> Loader<'a> {
         for (plan, loaded) in job {
             let fetched = self.session.fetch_segments(&plan).await?;
             let mut evidence = self.create_evidence(&plan.robot);
-            (evidence.record.defects)
-                .extend(list_expiry_defects(fetched.expired, &self.header.selection));
+            (evidence.record.defects).extend(list_expiry_defects(fetched.expired, &self.header.selection));
             (evidence.segments, evidence.is_available) = (fetched.segments, fetched.is_available);
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);
@@ -171,52 +135,30 @@ impl<'a> Loader<'a> {
             inputs.push((plan.robot.id, evidence, loaded));
         }
         let header = self.header.clone();
-        let decode =
-            move |(id, evidence, loaded): (RobotId, RobotEvidence, Option<DecodedRobot>)| {
-                let is_available = evidence.is_available;
-                let robot = match loaded {
-                    Some(robot) if evidence.segments.is_empty() => robot,
-                    Some(mut robot) => robot
-                        .add_segments(&header, evidence.segments)
-                        .map(|()| robot)?,
-                    None => decode_robot(
-                        &header,
-                        evidence,
-                        DecodeOptions {
-                            keep_payloads: false,
-                            verify_seals: false,
-                        },
-                    )?,
-                };
-                Ok::<_, EvidenceError>((id, robot, is_available))
+        let decode = move |(id, evidence, loaded): (RobotId, RobotEvidence, Option<DecodedRobot>)| {
+            let is_available = evidence.is_available;
+            let robot = match loaded {
+                Some(robot) if evidence.segments.is_empty() => robot,
+                Some(mut robot) => robot.add_segments(&header, evidence.segments).map(|()| robot)?,
+                None => decode_robot(&header, evidence, DecodeOptions { keep_payloads: false, verify_seals: false })?,
             };
+            Ok::<_, EvidenceError>((id, robot, is_available))
+        };
         let decode_all = move || inputs.into_iter().map(decode).collect::<Result<_, _>>();
-        Ok(self
-            .session
-            .engine
-            .platform
-            .run_blocking(WorkClass::Query, decode_all)
-            .await?)
+        Ok(self.session.engine.platform.run_blocking(WorkClass::Query, decode_all).await?)
     }
 
     fn create_evidence(&self, robot: &Robot) -> RobotEvidence {
         let state = &self.session.state;
         let mut evidence = RobotEvidence::from_registry(state, robot);
-        for finding in self
-            .pending_findings
-            .iter()
-            .filter(|finding| finding.robot == Some(robot.id))
-        {
+        for finding in self.pending_findings.iter().filter(|finding| finding.robot == Some(robot.id)) {
             let other_robot = finding.other_robot.and_then(|id| state.robots.get(id));
             evidence.findings.push(FindingRecord::new(
                 finding,
                 &robot.name,
                 other_robot.map(|other| other.name.as_str()),
             ));
-            evidence
-                .record
-                .defects
-                .extend(DefectRecord::from_finding(finding));
+            evidence.record.defects.extend(DefectRecord::from_finding(finding));
         }
         evidence
     }
@@ -229,12 +171,7 @@ impl<'a> Loader<'a> {
         let (ids, robots): (Vec<_>, Vec<_>) = std::mem::take(&mut self.robots).into_iter().unzip();
         let header = self.header.clone();
         let job = move || (inspect(&header, &robots), robots);
-        let (result, robots) = self
-            .session
-            .engine
-            .platform
-            .run_blocking(WorkClass::Query, job)
-            .await;
+        let (result, robots) = self.session.engine.platform.run_blocking(WorkClass::Query, job).await;
         self.robots = ids.into_iter().zip(robots).collect();
         result
     }
@@ -243,11 +180,6 @@ impl<'a> Loader<'a> {
     pub(crate) async fn finish(self) -> Result<Answer, QueryError> {
         let (header, robots) = (Arc::unwrap_or_clone(self.header), self.robots);
         let job = move || assemble(header, robots.into_values().collect());
-        Ok(self
-            .session
-            .engine
-            .platform
-            .run_blocking(WorkClass::Query, job)
-            .await?)
+        Ok(self.session.engine.platform.run_blocking(WorkClass::Query, job).await?)
     }
 }

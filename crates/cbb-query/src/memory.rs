@@ -52,23 +52,14 @@ impl MemoryBudget {
         let _ = receiver.wait_for(|count| *count > 0).await;
     }
 
-    async fn acquire(
-        &self,
-        bytes: u64,
-        timeout: Duration,
-    ) -> Result<OwnedSemaphorePermit, QueryError> {
+    async fn acquire(&self, bytes: u64, timeout: Duration) -> Result<OwnedSemaphorePermit, QueryError> {
         let permit_count = u32::try_from(bytes.div_ceil(UNIT_BYTES)).unwrap_or(u32::MAX);
         if let Ok(permit) = self.permits.clone().try_acquire_many_owned(permit_count) {
             return Ok(permit);
         }
         self.waiter_count.send_modify(|count| *count += 1);
         let _waiter = Waiter(&self.waiter_count);
-        match tokio::time::timeout(
-            timeout,
-            self.permits.clone().acquire_many_owned(permit_count),
-        )
-        .await
-        {
+        match tokio::time::timeout(timeout, self.permits.clone().acquire_many_owned(permit_count)).await {
             Ok(Ok(permit)) => Ok(permit),
             _ => Err(QueryError::Unavailable(format!(
                 "other queries held this node's {} MiB of query memory for {timeout:?}; retry",
@@ -94,19 +85,12 @@ struct Usage {
 
 impl Reservation {
     pub(crate) fn new(budget: Arc<MemoryBudget>) -> Self {
-        Self {
-            budget,
-            usage: Mutex::default(),
-        }
+        Self { budget, usage: Mutex::default() }
     }
 
     /// Reserves ahead for `certain_bytes`, and for `likely_bytes` as far as the limit allows.
     /// One large reservation avoids that queries wait for each other while each holds a part.
-    pub(crate) async fn reserve(
-        &self,
-        certain_bytes: u64,
-        likely_bytes: u64,
-    ) -> Result<(), QueryError> {
+    pub(crate) async fn reserve(&self, certain_bytes: u64, likely_bytes: u64) -> Result<(), QueryError> {
         let certain_total = self.usage.lock().used_bytes.saturating_add(certain_bytes);
         self.check_limit(certain_total)?;
         let total = certain_total.saturating_add(likely_bytes);
@@ -127,10 +111,7 @@ impl Reservation {
     fn check_limit(&self, required_bytes: u64) -> Result<(), QueryError> {
         let limit_bytes = self.budget.limit_bytes;
         if required_bytes > limit_bytes {
-            return Err(QueryError::TooLarge {
-                required_bytes,
-                limit_bytes,
-            });
+            return Err(QueryError::TooLarge { required_bytes, limit_bytes });
         }
         Ok(())
     }
@@ -144,15 +125,8 @@ impl Reservation {
             previous_bytes
         };
         if total_bytes > previous_bytes {
-            let timeout = if previous_bytes == 0 {
-                ADMISSION_TIMEOUT
-            } else {
-                GROWTH_TIMEOUT
-            };
-            let permit = self
-                .budget
-                .acquire(total_bytes - previous_bytes, timeout)
-                .await?;
+            let timeout = if previous_bytes == 0 { ADMISSION_TIMEOUT } else { GROWTH_TIMEOUT };
+            let permit = self.budget.acquire(total_bytes - previous_bytes, timeout).await?;
             self.usage.lock().permits.push(permit);
         }
         Ok(())
@@ -172,10 +146,7 @@ mod tests {
         assert!(matches!(result, Err(QueryError::TooLarge { .. })));
         reservation.reserve(MIB, 100 * MIB).await.unwrap();
         reservation.consume(10 * MIB).await.unwrap();
-        assert!(matches!(
-            reservation.consume(1).await,
-            Err(QueryError::TooLarge { .. })
-        ));
+        assert!(matches!(reservation.consume(1).await, Err(QueryError::TooLarge { .. })));
     }
 
     #[tokio::test(start_paused = true)]

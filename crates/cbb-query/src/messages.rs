@@ -60,10 +60,7 @@ pub(crate) struct Scope {
 
 impl Scope {
     pub(crate) fn get_area(&self) -> Area<'_> {
-        Area {
-            zones: &self.zones,
-            circle: self.circle,
-        }
+        Area { zones: &self.zones, circle: self.circle }
     }
 
     pub(crate) fn get_clock_policy(&self, enrolled_at: i64) -> ClockPolicy {

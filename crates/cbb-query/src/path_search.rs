@@ -6,9 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_evidence::{Answer, Event};
-use cbb_format::{
-    ChainId, DecodedSegment, RobotId, Segment, SequenceRange, SequenceSet, StreamKey, Summary,
-};
+use cbb_format::{ChainId, DecodedSegment, RobotId, Segment, SequenceRange, SequenceSet, StreamKey, Summary};
 use cbb_platform::WorkClass;
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -77,35 +75,18 @@ impl QuorumRead for ReadEdges {
 }
 
 impl Service {
-    pub(crate) async fn read_edges(
-        &self,
-        request: ReadEdges,
-    ) -> Result<Vec<ChainEdges>, ServiceError> {
-        let reads = futures::stream::iter(0..request.chains.len())
-            .map(|index| self.read_chain_edges(&request, index));
+    pub(crate) async fn read_edges(&self, request: ReadEdges) -> Result<Vec<ChainEdges>, ServiceError> {
+        let reads = futures::stream::iter(0..request.chains.len()).map(|index| self.read_chain_edges(&request, index));
         reads.buffered(MAX_CONCURRENT_CHAINS).try_collect().await
     }
 
-    async fn read_chain_edges(
-        &self,
-        request: &ReadEdges,
-        index: usize,
-    ) -> Result<ChainEdges, ServiceError> {
+    async fn read_chain_edges(&self, request: &ReadEdges, index: usize) -> Result<ChainEdges, ServiceError> {
         let ((robot, chain, sequences), floor) = (request.chains[index], request.floor);
         let (mut latest_edges, mut has_earlier) = (BTreeMap::<[u8; 8], Edge>::new(), false);
-        for status in self
-            .store
-            .list_streams(robot)
-            .into_iter()
-            .filter(|status| status.key.chain == chain)
-        {
+        for status in self.store.list_streams(robot).into_iter().filter(|status| status.key.chain == chain) {
             let all_earlier = SequenceRange::new(0, sequences.last);
-            let Some(block) = self
-                .store
-                .find_first_block(&status.key, all_earlier, move |summary| {
-                    floor.admits(summary)
-                })
-                .await?
+            let Some(block) =
+                self.store.find_first_block(&status.key, all_earlier, move |summary| floor.admits(summary)).await?
             else {
                 continue;
             };
@@ -113,13 +94,8 @@ impl Service {
             let mut next_sequence = Some(sequences.first.max(block.range.sequences.first));
             while let Some(first) = next_sequence {
                 let edges;
-                (edges, next_sequence) = self
-                    .read_edge_page(
-                        &status.key,
-                        SequenceRange::new(first, sequences.last),
-                        floor,
-                    )
-                    .await?;
+                (edges, next_sequence) =
+                    self.read_edge_page(&status.key, SequenceRange::new(first, sequences.last), floor).await?;
                 let is_included = |edge: &Edge| {
                     sequences.contains(edge.source_sequence)
                         && !request.excluded.contains(&(chain, edge.source_sequence))
@@ -132,10 +108,7 @@ impl Service {
                 }
             }
         }
-        Ok(ChainEdges {
-            edges: latest_edges.into_values().collect(),
-            has_earlier,
-        })
+        Ok(ChainEdges { edges: latest_edges.into_values().collect(), has_earlier })
     }
 
     async fn read_edge_page(
@@ -144,40 +117,26 @@ impl Service {
         sequences: SequenceRange,
         floor: Floor,
     ) -> Result<(Vec<Edge>, Option<u64>), ServiceError> {
-        let page = self
-            .store
-            .read_metadata(stream, sequences, METADATA_PAGE_BYTES)
-            .await?;
-        let is_indexed = page.records.iter().all(|record| {
-            record.iter_citation_digests().len() as u64 == record.summary.citation_count
-        });
+        let page = self.store.read_metadata(stream, sequences, METADATA_PAGE_BYTES).await?;
+        let is_indexed = page
+            .records
+            .iter()
+            .all(|record| record.iter_citation_digests().len() as u64 == record.summary.citation_count);
         if is_indexed {
-            let edges = page
-                .records
-                .iter()
-                .filter(|record| floor.admits(&record.summary))
-                .flat_map(|record| {
-                    record.iter_citation_digests().map(|citation| Edge {
-                        source_sequence: record.summary.range.sequences.first
-                            + u64::from(citation.entry_index),
-                        chain_prefix: citation.chain_prefix,
-                        target_sequence: citation.target_sequence,
-                    })
-                });
+            let edges = page.records.iter().filter(|record| floor.admits(&record.summary)).flat_map(|record| {
+                record.iter_citation_digests().map(|citation| Edge {
+                    source_sequence: record.summary.range.sequences.first + u64::from(citation.entry_index),
+                    chain_prefix: citation.chain_prefix,
+                    target_sequence: citation.target_sequence,
+                })
+            });
             return Ok((edges.collect(), page.next_sequence));
         }
         // Compacted records have no citation index, so their headers are decoded.
-        let page = self
-            .store
-            .read_records(stream, sequences, METADATA_PAGE_BYTES)
-            .await?;
+        let page = self.store.read_records(stream, sequences, METADATA_PAGE_BYTES).await?;
         let decode = move || {
             let (mut edges, mut decoded) = (Vec::new(), DecodedSegment::default());
-            for record in page
-                .records
-                .into_iter()
-                .filter(|record| floor.admits(record.get_summary()))
-            {
+            for record in page.records.into_iter().filter(|record| floor.admits(record.get_summary())) {
                 decoded.decode_headers(&Segment::parse(record.segment)?)?;
                 for entry in decoded.iter_entries() {
                     edges.extend(entry.citations.iter().map(|citation| Edge {
@@ -241,14 +200,9 @@ struct Frontier {
 impl Frontier {
     fn add_visit(&mut self, visit: Visit) {
         let progress = self.chains.entry(visit.chain).or_default();
-        let first_new = progress
-            .visits
-            .last()
-            .map_or(0, |index| self.visits[*index].sequence + 1);
+        let first_new = progress.visits.last().map_or(0, |index| self.visits[*index].sequence + 1);
         if visit.sequence >= first_new {
-            progress
-                .unsearched
-                .insert(SequenceRange::new(first_new, visit.sequence));
+            progress.unsearched.insert(SequenceRange::new(first_new, visit.sequence));
             progress.visits.push(self.visits.len());
             self.visits.push(visit);
         }
@@ -256,12 +210,7 @@ impl Frontier {
 
     /// Returns the earliest visit of `chain` at or after `sequence`.
     fn find_visit(&self, chain: &ChainId, sequence: u64) -> Option<usize> {
-        self.chains
-            .get(chain)?
-            .visits
-            .iter()
-            .copied()
-            .find(|index| self.visits[*index].sequence >= sequence)
+        self.chains.get(chain)?.visits.iter().copied().find(|index| self.visits[*index].sequence >= sequence)
     }
 
     fn find_path(&self, (chain, mut sequence): (ChainId, u64)) -> Option<Vec<Span>> {
@@ -281,48 +230,30 @@ impl PathSearch {
         let to_hlc = |time: i64| u64::try_from(time).unwrap_or(0);
         // An `hlc` beyond the entry's own time is not merged by the robots that cite it.
         let is_plausible = earlier.hlc() <= to_hlc(earlier.interval().latest);
-        let hlc = if is_plausible {
-            earlier.hlc()
-        } else {
-            to_hlc(earlier.interval().earliest)
-        };
+        let hlc = if is_plausible { earlier.hlc() } else { to_hlc(earlier.interval().earliest) };
         Self {
             goal: (earlier.chain(), earlier.sequence()),
             start: (later.chain(), later.sequence()),
-            floor: Floor {
-                hlc: hlc.saturating_sub(HLC_MARGIN_NS),
-                received_at: earlier.proven_interval().earliest,
-            },
+            floor: Floor { hlc: hlc.saturating_sub(HLC_MARGIN_NS), received_at: earlier.proven_interval().earliest },
             excluded: BTreeSet::new(),
         }
     }
 
     pub(crate) async fn run(&self, session: &Session) -> Result<SearchOutcome, QueryError> {
         let mut frontier = Frontier::default();
-        frontier.add_visit(Visit {
-            chain: self.start.0,
-            sequence: self.start.1,
-            successor: None,
-        });
-        let (mut round_entries, mut searched_count, mut is_exhaustive) =
-            (FIRST_ROUND_ENTRIES, 0, true);
+        frontier.add_visit(Visit { chain: self.start.0, sequence: self.start.1, successor: None });
+        let (mut round_entries, mut searched_count, mut is_exhaustive) = (FIRST_ROUND_ENTRIES, 0, true);
         for _ in 0..MAX_ROUNDS {
             if let Some(spans) = frontier.find_path(self.goal) {
                 return Ok(SearchOutcome::Found(spans));
             }
             let mut reads = Vec::new();
             // What precedes the goal in its own chain cannot come after it.
-            for (chain, progress) in frontier
-                .chains
-                .iter_mut()
-                .filter(|(chain, _)| **chain != self.goal.0)
-            {
-                if let Some(&SequenceRange { first, last }) =
-                    progress.unsearched.get_ranges().last()
+            for (chain, progress) in frontier.chains.iter_mut().filter(|(chain, _)| **chain != self.goal.0) {
+                if let Some(&SequenceRange { first, last }) = progress.unsearched.get_ranges().last()
                     && let Some(robot) = session.state.robots.get_by_chain(chain)
                 {
-                    let sequences =
-                        SequenceRange::new(first.max(last.saturating_sub(round_entries)), last);
+                    let sequences = SequenceRange::new(first.max(last.saturating_sub(round_entries)), last);
                     progress.unsearched.remove(sequences);
                     searched_count += sequences.get_count();
                     reads.push((robot.clone(), (robot.id, *chain, sequences)));
@@ -337,9 +268,7 @@ impl PathSearch {
             is_exhaustive &= self.expand(session, &mut frontier, reads).await?;
             round_entries = (round_entries * 2).min(MAX_ROUND_ENTRIES);
         }
-        Ok(SearchOutcome::NotFound {
-            is_exhaustive: false,
-        })
+        Ok(SearchOutcome::NotFound { is_exhaustive: false })
     }
 
     /// Visits what `reads` cite, and returns whether a quorum answered for all of them.
@@ -347,62 +276,35 @@ impl PathSearch {
         &self,
         session: &Session,
         frontier: &mut Frontier,
-        reads: Vec<(
-            std::sync::Arc<cbb_registry::Robot>,
-            (RobotId, ChainId, SequenceRange),
-        )>,
+        reads: Vec<(std::sync::Arc<cbb_registry::Robot>, (RobotId, ChainId, SequenceRange))>,
     ) -> Result<bool, QueryError> {
-        let calls = session
-            .group_by_shard(reads)
-            .into_iter()
-            .map(|(shard, reads)| async move {
-                let chains: Vec<_> = reads.into_iter().map(|(_, read)| read).collect();
-                let request = ReadEdges {
-                    floor: self.floor,
-                    chains: chains.clone(),
-                    excluded: self.excluded.clone(),
-                };
-                Ok::<_, QueryError>((chains, session.read_quorum(shard, request).await?))
-            });
+        let calls = session.group_by_shard(reads).into_iter().map(|(shard, reads)| async move {
+            let chains: Vec<_> = reads.into_iter().map(|(_, read)| read).collect();
+            let request = ReadEdges { floor: self.floor, chains: chains.clone(), excluded: self.excluded.clone() };
+            Ok::<_, QueryError>((chains, session.read_quorum(shard, request).await?))
+        });
         let (mut visits, mut is_quorum) = (Vec::new(), true);
         for (chains, quorum) in try_join_all(calls).await? {
             is_quorum &= quorum.is_quorum;
             for (index, (_, chain, sequences)) in chains.iter().enumerate() {
-                let replies = || {
-                    quorum
-                        .replies
-                        .iter()
-                        .filter_map(|(_, reply)| reply.get(index))
-                };
+                let replies = || quorum.replies.iter().filter_map(|(_, reply)| reply.get(index));
                 if !replies().any(|reply| reply.has_earlier) {
-                    frontier
-                        .chains
-                        .entry(*chain)
-                        .or_default()
-                        .unsearched
-                        .remove(SequenceRange::new(0, sequences.last));
+                    frontier.chains.entry(*chain).or_default().unsearched.remove(SequenceRange::new(0, sequences.last));
                 }
                 for edge in replies()
                     .flat_map(|reply| &reply.edges)
                     .filter(|edge| SequenceRange::ALL.contains(edge.target_sequence))
                 {
-                    let successor = frontier
-                        .find_visit(chain, edge.source_sequence)
-                        .map(|index| (index, edge.source_sequence));
+                    let successor =
+                        frontier.find_visit(chain, edge.source_sequence).map(|index| (index, edge.source_sequence));
                     let target = session.state.robots.find_chain_by_prefix(edge.chain_prefix);
-                    visits.extend(target.map(|(chain, _)| Visit {
-                        chain,
-                        sequence: edge.target_sequence,
-                        successor,
-                    }));
+                    visits.extend(target.map(|(chain, _)| Visit { chain, sequence: edge.target_sequence, successor }));
                 }
             }
         }
         // In ascending order every visit is kept, so a path can take the nearest one.
         visits.sort_by_key(|visit| visit.sequence);
-        visits
-            .into_iter()
-            .for_each(|visit| frontier.add_visit(visit));
+        visits.into_iter().for_each(|visit| frontier.add_visit(visit));
         Ok(is_quorum)
     }
 
@@ -412,13 +314,9 @@ impl PathSearch {
         let excluded_count = self.excluded.len();
         for pair in spans.windows(2) {
             let (cited, citing) = ((pair[0].0, pair[0].1.last), (pair[1].0, pair[1].1.first));
-            let entries = answer
-                .loaded_events()
-                .filter(|event| (event.chain(), event.sequence()) == citing);
+            let entries = answer.loaded_events().filter(|event| (event.chain(), event.sequence()) == citing);
             let mut citations = entries.flat_map(|event| event.citations());
-            if !citations
-                .any(|it| it.target.is_some() && (it.token.chain, it.token.sequence) == cited)
-            {
+            if !citations.any(|it| it.target.is_some() && (it.token.chain, it.token.sequence) == cited) {
                 self.excluded.insert(citing);
             }
         }

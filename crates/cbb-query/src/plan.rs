@@ -15,8 +15,8 @@ use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::hedge::collect_replies;
 use crate::memory::Reservation;
 use crate::messages::{
-    ContainsEntries, Need, QuorumRead, ReadPresence, RobotNeed, Scope, ShardRequest, ShardResponse,
-    StreamSurvey, Survey,
+    ContainsEntries, Need, QuorumRead, ReadPresence, RobotNeed, Scope, ShardRequest, ShardResponse, StreamSurvey,
+    Survey,
 };
 use crate::presence::{PresenceProof, is_equivalent};
 use crate::reconcile::{Holding, Portion, has_quorum, list_branch_checks, split_by_holders};
@@ -60,10 +60,7 @@ pub(crate) struct RobotPlan {
 
 impl RobotPlan {
     pub(crate) fn count_entries(&self) -> u64 {
-        self.portions
-            .iter()
-            .map(|(_, portion)| portion.sequences.get_count())
-            .sum()
+        self.portions.iter().map(|(_, portion)| portion.sequences.get_count()).sum()
     }
 }
 
@@ -76,22 +73,11 @@ struct StreamViews<'a> {
 
 impl StreamViews<'_> {
     fn list_holdings(&self) -> Vec<Holding<'_>> {
-        self.views
-            .iter()
-            .map(|(node, view)| Holding {
-                node: *node,
-                ranges: &view.ranges,
-            })
-            .collect()
+        self.views.iter().map(|(node, view)| Holding { node: *node, ranges: &view.ranges }).collect()
     }
 
     fn split(&self, needed: &SequenceSet, replica_sets: &[ReplicaSet]) -> Vec<Portion> {
-        split_by_holders(
-            needed,
-            &self.list_holdings(),
-            self.is_same_branch,
-            replica_sets,
-        )
+        split_by_holders(needed, &self.list_holdings(), self.is_same_branch, replica_sets)
     }
 
     /// Returns the seals that can stand for the stream, if all replicas agree and they are saved.
@@ -99,30 +85,18 @@ impl StreamViews<'_> {
         // Replicas choose different seals when their blocks differ, and either choice is a proof.
         let presence = self.views[0].1.presence.as_ref()?;
         let agrees = |view: &StreamSurvey| {
-            let holds = |sequence: &u64| {
-                view.ranges
-                    .iter()
-                    .any(|range| range.sequences.contains(*sequence))
-            };
-            view.presence
-                .as_ref()
-                .is_some_and(|other| is_equivalent(other, presence))
+            let holds = |sequence: &u64| view.ranges.iter().any(|range| range.sequences.contains(*sequence));
+            view.presence.as_ref().is_some_and(|other| is_equivalent(other, presence))
                 && presence.sequences.iter().all(holds)
         };
         let is_holder = |node| self.views.iter().any(|(holder, _)| *holder == node);
         let is_saved = replica_sets.iter().any(|set| has_quorum(set, is_holder));
-        (is_saved && self.is_same_branch && self.views.iter().all(|(_, view)| agrees(view)))
-            .then_some(presence)
+        (is_saved && self.is_same_branch && self.views.iter().all(|(_, view)| agrees(view))).then_some(presence)
     }
 }
 
 fn list_replica_sets(shard: &Shard) -> Vec<ReplicaSet> {
-    shard
-        .previous
-        .iter()
-        .copied()
-        .chain([shard.replicas])
-        .collect()
+    shard.previous.iter().copied().chain([shard.replicas]).collect()
 }
 
 impl Session {
@@ -135,17 +109,8 @@ impl Session {
         for item in items {
             groups.entry(item.0.shard).or_default().push(item);
         }
-        let get_shard = |id| {
-            &**self
-                .state
-                .shards
-                .get(id)
-                .expect("every robot's shard is registered")
-        };
-        groups
-            .into_iter()
-            .map(|(id, group)| (get_shard(id), group))
-            .collect()
+        let get_shard = |id| &**self.state.shards.get(id).expect("every robot's shard is registered");
+        groups.into_iter().map(|(id, group)| (get_shard(id), group)).collect()
     }
 
     /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
@@ -155,13 +120,8 @@ impl Session {
     }
 
     pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {
-        let is_live =
-            node == self.engine.mesh.get_node_id() || self.engine.control.is_node_live(node);
-        if is_live {
-            CALL_TIMEOUT
-        } else {
-            SUSPECT_CALL_TIMEOUT
-        }
+        let is_live = node == self.engine.mesh.get_node_id() || self.engine.control.is_node_live(node);
+        if is_live { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT }
     }
 
     /// Sends `read` to a quorum of the current and of every previous replica set of `shard`.
@@ -170,27 +130,12 @@ impl Session {
         shard: &Shard,
         read: R,
     ) -> Result<QuorumReplies<R::Reply>, QueryError> {
-        let request = &ShardRequest {
-            shard: shard.id,
-            epoch: shard.epoch,
-            state_version: self.state.version,
-            read,
-        };
+        let request = &ShardRequest { shard: shard.id, epoch: shard.epoch, state_version: self.state.version, read };
         let mut nodes: Vec<NodeId> = shard.replicas.into_iter().collect();
-        nodes.extend(
-            shard
-                .list_nodes()
-                .into_iter()
-                .filter(|node| !shard.replicas.contains(node)),
-        );
+        nodes.extend(shard.list_nodes().into_iter().filter(|node| !shard.replicas.contains(node)));
         self.sort_by_preference(&mut nodes);
         let call = |node: NodeId| async move {
-            let cause = match self
-                .engine
-                .mesh
-                .call(node, request, self.get_call_timeout(node))
-                .await
-            {
+            let cause = match self.engine.mesh.call(node, request, self.get_call_timeout(node)).await {
                 Ok(ShardResponse::Failed(cause)) => cause,
                 Ok(response) => return Some(response),
                 Err(error) => error.to_string(),
@@ -202,19 +147,10 @@ impl Session {
         let is_quorum = |responses: &[(NodeId, ShardResponse<R::Reply>)]| {
             let is_up_to_date = |node: NodeId| {
                 responses.iter().any(|(sender, response)| {
-                    *sender == node
-                        && matches!(
-                            response,
-                            ShardResponse::Answered {
-                                is_up_to_date: true,
-                                ..
-                            }
-                        )
+                    *sender == node && matches!(response, ShardResponse::Answered { is_up_to_date: true, .. })
                 })
             };
-            replica_sets
-                .iter()
-                .all(|set| has_quorum(set, is_up_to_date))
+            replica_sets.iter().all(|set| has_quorum(set, is_up_to_date))
         };
         let find_newer_version = |responses: &[(NodeId, ShardResponse<R::Reply>)]| {
             responses.iter().find_map(|(_, response)| match response {
@@ -222,54 +158,27 @@ impl Session {
                 _ => None,
             })
         };
-        let initial_count = if shard.previous.is_empty() {
-            QUORUM_SIZE
-        } else {
-            nodes.len()
-        };
-        let is_sufficient =
-            |responses: &[_]| is_quorum(responses) || find_newer_version(responses).is_some();
-        let responses = collect_replies(
-            &nodes,
-            initial_count,
-            METADATA_HEDGE_DELAY,
-            call,
-            is_sufficient,
-        )
-        .await;
+        let initial_count = if shard.previous.is_empty() { QUORUM_SIZE } else { nodes.len() };
+        let is_sufficient = |responses: &[_]| is_quorum(responses) || find_newer_version(responses).is_some();
+        let responses = collect_replies(&nodes, initial_count, METADATA_HEDGE_DELAY, call, is_sufficient).await;
 
         for (_, response) in &responses {
             if let ShardResponse::TooLarge { entry_count } = response {
                 let required_bytes = entry_count.saturating_mul(DECODED_ENTRY_BYTES);
-                return Err(QueryError::TooLarge {
-                    required_bytes,
-                    limit_bytes: self.engine.options.memory_bytes,
-                });
+                return Err(QueryError::TooLarge { required_bytes, limit_bytes: self.engine.options.memory_bytes });
             }
         }
         if let Some(version) = find_newer_version(&responses).filter(|_| !self.is_last_attempt) {
             // If the state does not arrive, the last attempt names the shard's robots as unavailable.
-            let _ = tokio::time::timeout(
-                NEWER_VERSION_TIMEOUT,
-                self.engine.control.wait_for_version(version),
-            )
-            .await;
-            return Err(QueryError::Interrupted(format!(
-                "shard {} has a newer epoch",
-                shard.id
-            )));
+            let _ = tokio::time::timeout(NEWER_VERSION_TIMEOUT, self.engine.control.wait_for_version(version)).await;
+            return Err(QueryError::Interrupted(format!("shard {} has a newer epoch", shard.id)));
         }
         let is_quorum = is_quorum(&responses);
-        let replies = responses
-            .into_iter()
-            .filter_map(|(node, response)| match response {
-                ShardResponse::Answered { reply, .. } => Some((node, reply)),
-                _ => None,
-            });
-        Ok(QuorumReplies {
-            replies: replies.collect(),
-            is_quorum,
-        })
+        let replies = responses.into_iter().filter_map(|(node, response)| match response {
+            ShardResponse::Answered { reply, .. } => Some((node, reply)),
+            _ => None,
+        });
+        Ok(QuorumReplies { replies: replies.collect(), is_quorum })
     }
 
     /// Returns a plan for each robot of `needs`, ordered by shard.
@@ -279,8 +188,7 @@ impl Session {
         needs: Vec<(Arc<Robot>, Need)>,
     ) -> Result<Vec<RobotPlan>, QueryError> {
         let groups = self.group_by_shard(needs).into_iter();
-        let plans =
-            try_join_all(groups.map(|(shard, needs)| self.plan_shard(scope, shard, needs))).await?;
+        let plans = try_join_all(groups.map(|(shard, needs)| self.plan_shard(scope, shard, needs))).await?;
         Ok(plans.into_iter().flatten().collect())
     }
 
@@ -292,23 +200,11 @@ impl Session {
     ) -> Result<Vec<RobotPlan>, QueryError> {
         let (robots, needs): (Vec<_>, Vec<_>) = (needs.into_iter())
             .map(|(robot, need)| {
-                let need = RobotNeed {
-                    robot: robot.id,
-                    enrolled_at: robot.enrolled_at,
-                    need,
-                };
+                let need = RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, need };
                 (robot, need)
             })
             .unzip();
-        let quorum = self
-            .read_quorum(
-                shard,
-                Survey {
-                    scope: scope.clone(),
-                    robots: needs,
-                },
-            )
-            .await?;
+        let quorum = self.read_quorum(shard, Survey { scope: scope.clone(), robots: needs }).await?;
         let mut streams = group_by_stream(&quorum.replies);
         self.compare_branches(&mut streams).await;
 
@@ -321,19 +217,14 @@ impl Session {
         };
         let mut plans: Vec<RobotPlan> = robots.into_iter().map(create_plan).collect();
         let replica_sets = list_replica_sets(shard);
-        self.read_presence(scope, &streams, &replica_sets, &mut plans)
-            .await;
+        self.read_presence(scope, &streams, &replica_sets, &mut plans).await;
         for (stream, views) in &streams {
             let plan = &mut plans[views.robot_index];
             let surveys = || views.views.iter().map(|(_, view)| *view);
             if plan.presence.is_none() {
-                let needed = surveys()
-                    .flat_map(|view| view.needed.get_ranges())
-                    .copied()
-                    .collect();
+                let needed = surveys().flat_map(|view| view.needed.get_ranges()).copied().collect();
                 let portions = views.split(&needed, &replica_sets);
-                plan.portions
-                    .extend(portions.into_iter().map(|portion| (*stream, portion)));
+                plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
                 plan.payload_bytes += surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
             }
         }
@@ -347,30 +238,19 @@ impl Session {
             let checks = list_branch_checks(&views.list_holdings());
             views.is_same_branch = checks.is_some();
             for check in checks.into_iter().flatten() {
-                requests
-                    .entry(check.node)
-                    .or_default()
-                    .push((*stream, check.sequence, check.hash));
+                requests.entry(check.node).or_default().push((*stream, check.sequence, check.hash));
             }
         }
         let calls = requests.into_iter().map(|(node, entries)| async move {
             let request = ContainsEntries(entries);
-            let response = self
-                .engine
-                .mesh
-                .call(node, &request, BRANCH_CHECK_TIMEOUT)
-                .await;
+            let response = self.engine.mesh.call(node, &request, BRANCH_CHECK_TIMEOUT).await;
             let answers = response.ok().and_then(Result::ok).unwrap_or_default();
             let entries = request.0.into_iter().enumerate();
             let unconfirmed = entries.filter(|(index, _)| answers.get(*index) != Some(&true));
-            unconfirmed
-                .map(|(_, (stream, ..))| stream)
-                .collect::<Vec<_>>()
+            unconfirmed.map(|(_, (stream, ..))| stream).collect::<Vec<_>>()
         });
         for stream in join_all(calls).await.into_iter().flatten() {
-            streams
-                .entry(stream)
-                .and_modify(|views| views.is_same_branch = false);
+            streams.entry(stream).and_modify(|views| views.is_same_branch = false);
         }
     }
 
@@ -384,24 +264,12 @@ impl Session {
         plans: &mut [RobotPlan],
     ) {
         let mut stream_counts = vec![0; plans.len()];
-        streams
-            .values()
-            .for_each(|views| stream_counts[views.robot_index] += 1);
-        let mut request = ReadPresence {
-            scope: scope.clone(),
-            streams: Vec::new(),
-        };
+        streams.values().for_each(|views| stream_counts[views.robot_index] += 1);
+        let mut request = ReadPresence { scope: scope.clone(), streams: Vec::new() };
         let (mut robot_indexes, mut holders) = (Vec::new(), BTreeSet::new());
-        for (stream, views) in streams
-            .iter()
-            .filter(|(_, views)| stream_counts[views.robot_index] == 1)
-        {
+        for (stream, views) in streams.iter().filter(|(_, views)| stream_counts[views.robot_index] == 1) {
             if let Some(presence) = views.find_presence(replica_sets) {
-                request.streams.push((
-                    *stream,
-                    plans[views.robot_index].robot.enrolled_at,
-                    presence.clone(),
-                ));
+                request.streams.push((*stream, plans[views.robot_index].robot.enrolled_at, presence.clone()));
                 robot_indexes.push(views.robot_index);
                 holders.extend(views.views.iter().map(|(node, _)| *node));
             }
@@ -409,40 +277,23 @@ impl Session {
         let mut nodes: Vec<NodeId> = holders.into_iter().collect();
         self.sort_by_preference(&mut nodes);
         let call = |node| {
-            let response = self
-                .engine
-                .mesh
-                .call(node, &request, self.get_call_timeout(node));
+            let response = self.engine.mesh.call(node, &request, self.get_call_timeout(node));
             async move { response.await.ok()?.ok() }
         };
         let replies = collect_replies(&nodes, 1, METADATA_HEDGE_DELAY, call, |_| true).await;
-        for (proof, robot_index) in replies
-            .into_iter()
-            .flat_map(|(_, proofs)| proofs)
-            .zip(robot_indexes)
-        {
+        for (proof, robot_index) in replies.into_iter().flat_map(|(_, proofs)| proofs).zip(robot_indexes) {
             plans[robot_index].presence = proof;
         }
     }
 }
 
-fn group_by_stream(
-    replies: &[(NodeId, Vec<Vec<StreamSurvey>>)],
-) -> BTreeMap<StreamKey, StreamViews<'_>> {
+fn group_by_stream(replies: &[(NodeId, Vec<Vec<StreamSurvey>>)]) -> BTreeMap<StreamKey, StreamViews<'_>> {
     let mut streams = BTreeMap::new();
     for (node, robots) in replies {
         for (robot_index, surveys) in robots.iter().enumerate() {
             for survey in surveys {
-                let create = || StreamViews {
-                    robot_index,
-                    views: Vec::new(),
-                    is_same_branch: false,
-                };
-                streams
-                    .entry(survey.stream)
-                    .or_insert_with(create)
-                    .views
-                    .push((*node, survey));
+                let create = || StreamViews { robot_index, views: Vec::new(), is_same_branch: false };
+                streams.entry(survey.stream).or_insert_with(create).views.push((*node, survey));
             }
         }
     }

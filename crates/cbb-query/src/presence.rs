@@ -42,9 +42,8 @@ impl Service {
     ) -> Result<Vec<Option<PresenceProof>>, ServiceError> {
         let ReadPresence { scope, streams } = request;
         let scope = &scope;
-        let proofs = futures::stream::iter(streams).map(|(stream, enrolled_at, presence)| {
-            self.prove_presence(scope, stream, enrolled_at, presence)
-        });
+        let proofs = futures::stream::iter(streams)
+            .map(|(stream, enrolled_at, presence)| self.prove_presence(scope, stream, enrolled_at, presence));
         proofs.buffered(MAX_CONCURRENT_ROBOTS).try_collect().await
     }
 
@@ -69,9 +68,8 @@ impl Service {
         };
         let is_continuous = presence.is_continuous;
         while is_continuous
-            && let Some(sequence) = seals
-                .first()
-                .and_then(|first| clock.get_previous_stay_end(&first.body, scope.window))
+            && let Some(sequence) =
+                seals.first().and_then(|first| clock.get_previous_stay_end(&first.body, scope.window))
         {
             match self.read_seal(&stream, sequence).await? {
                 Some(seal) if seals.len() < MAX_STAYS => seals.insert(0, seal),
@@ -83,23 +81,10 @@ impl Service {
         } else {
             clock.split_silence(&seals, scope.window).is_some()
         };
-        Ok(is_proven.then_some(PresenceProof {
-            seals,
-            reference,
-            is_continuous,
-        }))
+        Ok(is_proven.then_some(PresenceProof { seals, reference, is_continuous }))
     }
 
-    async fn read_seal(
-        &self,
-        stream: &StreamKey,
-        sequence: u64,
-    ) -> Result<Option<Seal>, ServiceError> {
-        Ok(self
-            .store
-            .read_seals(vec![(*stream, sequence)])
-            .await?
-            .pop()
-            .flatten())
+    async fn read_seal(&self, stream: &StreamKey, sequence: u64) -> Result<Option<Seal>, ServiceError> {
+        Ok(self.store.read_seals(vec![(*stream, sequence)]).await?.pop().flatten())
     }
 }

@@ -33,32 +33,24 @@ pub(crate) struct BranchCheck {
 pub(crate) fn list_branch_checks(holdings: &[Holding<'_>]) -> Option<Vec<BranchCheck>> {
     let mut checks = Vec::new();
     for (index, left) in holdings.iter().enumerate() {
-        for right in holdings[..index]
-            .iter()
-            .filter(|right| right.ranges != left.ranges)
-        {
+        for right in holdings[..index].iter().filter(|right| right.ranges != left.ranges) {
             if has_branches(left.ranges) || has_branches(right.ranges) {
                 return None;
             }
             let (mut left_ranges, mut right_ranges) = (left.ranges, right.ranges);
             while let ([left_range, ..], [right_range, ..]) = (left_ranges, right_ranges) {
-                let (shorter, longer, node) =
-                    if left_range.sequences.last <= right_range.sequences.last {
-                        left_ranges = &left_ranges[1..];
-                        (left_range, right_range, right.node)
-                    } else {
-                        right_ranges = &right_ranges[1..];
-                        (right_range, left_range, left.node)
-                    };
+                let (shorter, longer, node) = if left_range.sequences.last <= right_range.sequences.last {
+                    left_ranges = &left_ranges[1..];
+                    (left_range, right_range, right.node)
+                } else {
+                    right_ranges = &right_ranges[1..];
+                    (right_range, left_range, left.node)
+                };
                 let (sequence, hash) = (shorter.sequences.last, shorter.last_hash);
                 if sequence == longer.sequences.last {
                     (hash == longer.last_hash).then_some(())?;
                 } else if sequence >= longer.sequences.first {
-                    checks.push(BranchCheck {
-                        node,
-                        sequence,
-                        hash,
-                    });
+                    checks.push(BranchCheck { node, sequence, hash });
                 }
             }
         }
@@ -67,9 +59,7 @@ pub(crate) fn list_branch_checks(holdings: &[Holding<'_>]) -> Option<Vec<BranchC
 }
 
 fn has_branches(ranges: &[ChainRange]) -> bool {
-    ranges
-        .windows(2)
-        .any(|pair| pair[0].sequences.last >= pair[1].sequences.first)
+    ranges.windows(2).any(|pair| pair[0].sequences.last >= pair[1].sequences.first)
 }
 
 /// Splits `needed` by the replicas that hold it, and omits what none holds.
@@ -94,10 +84,7 @@ pub(crate) fn split_by_holders(
             if remainder.is_empty() {
                 holders.push(holding.node);
             } else if remainder != *sequences {
-                let common = (
-                    sequences.subtract(&remainder),
-                    [&holders[..], &[holding.node]].concat(),
-                );
+                let common = (sequences.subtract(&remainder), [&holders[..], &[holding.node]].concat());
                 *sequences = remainder;
                 groups.push(common);
             }
@@ -105,9 +92,7 @@ pub(crate) fn split_by_holders(
     }
     groups.retain(|(sequences, holders)| !sequences.is_empty() && !holders.is_empty());
     let create_portion = |(sequences, holders): (SequenceSet, Vec<NodeId>)| Portion {
-        is_saved: replica_sets
-            .iter()
-            .any(|set| has_quorum(set, |node| holders.contains(&node))),
+        is_saved: replica_sets.iter().any(|set| has_quorum(set, |node| holders.contains(&node))),
         sequences,
         holders,
     };
@@ -123,9 +108,7 @@ pub(crate) fn has_quorum(set: &ReplicaSet, predicate: impl Fn(NodeId) -> bool) -
 pub(crate) fn overlaps(sequences: &SequenceSet, range: SequenceRange) -> bool {
     let ranges = sequences.get_ranges();
     let index = ranges.partition_point(|held| held.last < range.first);
-    ranges
-        .get(index)
-        .is_some_and(|held| held.first <= range.last)
+    ranges.get(index).is_some_and(|held| held.first <= range.last)
 }
 
 #[cfg(test)]
@@ -143,19 +126,13 @@ mod tests {
     }
 
     fn create_holdings<'a>(ranges: &[&'a [ChainRange]]) -> Vec<Holding<'a>> {
-        let create = |(ranges, id): (&&'a [ChainRange], u32)| Holding {
-            node: NodeId(id),
-            ranges,
-        };
+        let create = |(ranges, id): (&&'a [ChainRange], u32)| Holding { node: NodeId(id), ranges };
         ranges.iter().zip(1..).map(create).collect()
     }
 
     fn create_portion(ranges: &[(u64, u64)], holders: &[u32], is_saved: bool) -> Portion {
         Portion {
-            sequences: ranges
-                .iter()
-                .map(|&(first, last)| SequenceRange::new(first, last))
-                .collect(),
+            sequences: ranges.iter().map(|&(first, last)| SequenceRange::new(first, last)).collect(),
             holders: holders.iter().copied().map(NodeId).collect(),
             is_saved,
         }
@@ -163,15 +140,9 @@ mod tests {
 
     #[test]
     fn checks_end_of_each_overlap_on_longer_range() {
-        let (left, right) = (
-            [create_range(0, 9, 1), create_range(20, 40, 2)],
-            [create_range(0, 30, 3)],
-        );
+        let (left, right) = ([create_range(0, 9, 1), create_range(20, 40, 2)], [create_range(0, 30, 3)]);
         let checks = list_branch_checks(&create_holdings(&[&left, &right])).unwrap();
-        let checks: Vec<_> = checks
-            .iter()
-            .map(|it| (it.node.0, it.sequence, it.hash.0[0]))
-            .collect();
+        let checks: Vec<_> = checks.iter().map(|it| (it.node.0, it.sequence, it.hash.0[0])).collect();
         assert_eq!(checks, [(2, 9, 1), (1, 30, 3)]);
     }
 
@@ -179,18 +150,12 @@ mod tests {
     fn detects_different_branches_of_equal_length() {
         let (left, right) = ([create_range(0, 9, 1)], [create_range(0, 9, 2)]);
         assert_eq!(list_branch_checks(&create_holdings(&[&left, &right])), None);
-        assert_eq!(
-            list_branch_checks(&create_holdings(&[&left, &left])),
-            Some(Vec::new())
-        );
+        assert_eq!(list_branch_checks(&create_holdings(&[&left, &left])), Some(Vec::new()));
     }
 
     #[test]
     fn marks_only_entries_of_a_quorum_as_saved() {
-        let (left, right) = (
-            [create_range(0, 9, 1), create_range(20, 40, 2)],
-            [create_range(0, 30, 3)],
-        );
+        let (left, right) = ([create_range(0, 9, 1), create_range(20, 40, 2)], [create_range(0, 30, 3)]);
         let holdings = create_holdings(&[&left, &right]);
         let needed = [SequenceRange::new(5, 50)].into_iter().collect();
         let mut portions = split_by_holders(&needed, &holdings, true, &[SET]);
@@ -212,10 +177,7 @@ mod tests {
         let (left, right) = ([create_range(0, 9, 1)], [create_range(0, 9, 2)]);
         let needed = [SequenceRange::ALL].into_iter().collect();
         let portions = split_by_holders(&needed, &create_holdings(&[&left, &right]), false, &[SET]);
-        let expected = [
-            create_portion(&[(0, 9)], &[1], false),
-            create_portion(&[(0, 9)], &[2], false),
-        ];
+        let expected = [create_portion(&[(0, 9)], &[1], false), create_portion(&[(0, 9)], &[2], false)];
         assert_eq!(portions, expected);
     }
 }

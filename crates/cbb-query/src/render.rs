@@ -4,9 +4,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_evidence::{
-    Answer, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_robot_section,
-};
+use cbb_evidence::{Answer, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_robot_section};
 use cbb_platform::{Platform, WorkClass};
 use cbb_tlog::LogProofs;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -64,14 +62,7 @@ impl QueryResult {
         reservation: Reservation,
         slot: OwnedSemaphorePermit,
     ) -> Self {
-        Self {
-            engine,
-            charged: Arc::new(ChargedAnswer {
-                answer,
-                _reservation: reservation,
-            }),
-            slot,
-        }
+        Self { engine, charged: Arc::new(ChargedAnswer { answer, _reservation: reservation }), slot }
     }
 
     /// Returns the answer.
@@ -95,11 +86,7 @@ impl QueryResult {
     pub fn into_bundle(self, export: ExportInfo, log_proofs: LogProofs) -> Body {
         let key = self.engine.control.get_state().fleet.derive_recorder_key();
         let platform = self.engine.platform.clone();
-        let sections = encode_sections(
-            platform.clone(),
-            self.charged.clone(),
-            Arc::new(export.clone()),
-        );
+        let sections = encode_sections(platform.clone(), self.charged.clone(), Arc::new(export.clone()));
         let charged = self.charged;
         let finish = move |writer: BundleWriter| {
             let job = move || writer.finish(&charged.answer, export, &log_proofs, &key);
@@ -116,9 +103,7 @@ impl QueryResult {
                 None => (finish(writer).await, None),
             }))
         });
-        self.engine
-            .responder
-            .start_body(preamble.chain(rest), self.slot)
+        self.engine.responder.start_body(preamble.chain(rest), self.slot)
     }
 }
 
@@ -128,22 +113,13 @@ fn encode_sections(
     export: Arc<ExportInfo>,
 ) -> stream::BoxStream<'static, io::Result<Section>> {
     let robots = charged.answer.get_robots().iter().enumerate();
-    let indexes: Vec<usize> = robots
-        .filter(|(_, robot)| robot.get_entry_count() > 0)
-        .map(|(index, _)| index)
-        .collect();
+    let indexes: Vec<usize> = robots.filter(|(_, robot)| robot.get_entry_count() > 0).map(|(index, _)| index).collect();
     let encode = move |index| {
         let (charged, export) = (charged.clone(), export.clone());
-        platform.run_blocking(WorkClass::Query, move || {
-            encode_robot_section(&charged.answer, index, &export.redaction)
-        })
+        platform.run_blocking(WorkClass::Query, move || encode_robot_section(&charged.answer, index, &export.redaction))
     };
-    let sections = stream::iter(indexes)
-        .map(encode)
-        .buffered(MAX_CONCURRENT_JOBS);
-    sections
-        .filter_map(async |section| section.map_err(io::Error::other).transpose())
-        .boxed()
+    let sections = stream::iter(indexes).map(encode).buffered(MAX_CONCURRENT_JOBS);
+    sections.filter_map(async |section| section.map_err(io::Error::other).transpose()).boxed()
 }
 
 /// Encodes an answer as JSON on the query pool of `platform`.
@@ -152,15 +128,8 @@ where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
     let summary = (*answer).as_ref().get_summary();
-    let ids: Vec<EventId> = (*answer)
-        .as_ref()
-        .events()
-        .map(|event| event.id())
-        .collect();
-    let list = EventList {
-        marks_context: true,
-        ..EventList::new(summary, "events", ids)
-    };
+    let ids: Vec<EventId> = (*answer).as_ref().events().map(|event| event.id()).collect();
+    let list = EventList { marks_context: true, ..EventList::new(summary, "events", ids) };
     match layout {
         JsonLayout::Document => encode_event_list(platform, answer, list),
         JsonLayout::Lines => {
@@ -175,10 +144,7 @@ pub fn encode_event_list<A>(platform: Platform, answer: Arc<A>, list: EventList)
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let open_object = list
-        .fields
-        .strip_suffix('}')
-        .expect("the fields are an object");
+    let open_object = list.fields.strip_suffix('}').expect("the fields are an object");
     let prefix = format!("{open_object},\"{}\":[", list.key);
     encode_events(platform, answer, list, prefix, b",\n", b"\n]}\n")
 }
@@ -195,9 +161,7 @@ fn encode_events<A>(
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let EventList {
-        ids, marks_context, ..
-    } = list;
+    let EventList { ids, marks_context, .. } = list;
     let (splitter, mut start) = (answer.clone(), 0);
     let jobs = std::iter::from_fn(move || {
         let (mut end, mut byte_count) = (start, 0);
@@ -213,23 +177,15 @@ where
         let answer = answer.clone();
         platform.run_blocking(WorkClass::Query, move || {
             let answer = (*answer).as_ref();
-            let (mut writer, mut output) = (
-                EventWriter::new(answer),
-                Vec::with_capacity(byte_count + byte_count / 4),
-            );
+            let (mut writer, mut output) = (EventWriter::new(answer), Vec::with_capacity(byte_count + byte_count / 4));
             writer.marks_context = marks_context;
             for (position, id) in (first..).zip(ids) {
                 output.extend_from_slice(if position == 0 { b"\n" } else { separator });
-                writer
-                    .write(&answer.get_event_by_id(id), &mut output)
-                    .map_err(io::Error::other)?;
+                writer.write(&answer.get_event_by_id(id), &mut output).map_err(io::Error::other)?;
             }
             Ok(Bytes::from(output))
         })
     };
     let events = stream::iter(jobs).map(encode).buffered(MAX_CONCURRENT_JOBS);
-    stream::iter([Ok(prefix.into())])
-        .chain(events)
-        .chain(stream::iter([Ok(Bytes::from_static(suffix))]))
-        .boxed()
+    stream::iter([Ok(prefix.into())]).chain(events).chain(stream::iter([Ok(Bytes::from_static(suffix))])).boxed()
 }

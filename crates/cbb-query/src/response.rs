@@ -61,10 +61,7 @@ impl Responder {
             drop(slot);
         });
         futures::stream::try_unfold(receiver, |mut receiver| async move {
-            let chunk = receiver
-                .recv()
-                .await
-                .unwrap_or_else(|| Err(io::Error::other("the query was aborted")))?;
+            let chunk = receiver.recv().await.unwrap_or_else(|| Err(io::Error::other("the query was aborted")))?;
             Ok(chunk.map(|chunk| (chunk, receiver)))
         })
         .boxed()
@@ -96,12 +93,7 @@ impl Responder {
         Ok(())
     }
 
-    async fn spill_body(
-        self: &Arc<Self>,
-        first_part: Bytes,
-        mut source: Body,
-        sender: &Sender,
-    ) -> io::Result<()> {
+    async fn spill_body(self: &Arc<Self>, first_part: Bytes, mut source: Body, sender: &Sender) -> io::Result<()> {
         let mut spill = SpillFile::create(self.clone()).await?;
         spill.append(first_part).await?;
         while let Some(part) = source.next().await {
@@ -116,14 +108,10 @@ impl Responder {
     }
 }
 
-async fn reserve_capacity(
-    sender: &Sender,
-) -> io::Result<mpsc::Permit<'_, io::Result<Option<Bytes>>>> {
+async fn reserve_capacity(sender: &Sender) -> io::Result<mpsc::Permit<'_, io::Result<Option<Bytes>>>> {
     match tokio::time::timeout(STALL_TIMEOUT, sender.reserve()).await {
         Ok(permit) => permit.map_err(|_| io::ErrorKind::BrokenPipe.into()),
-        Err(_) => Err(io::Error::other(format!(
-            "the reader accepted nothing for {STALL_TIMEOUT:?}"
-        ))),
+        Err(_) => Err(io::Error::other(format!("the reader accepted nothing for {STALL_TIMEOUT:?}"))),
     }
 }
 
@@ -137,10 +125,7 @@ struct SpillFile {
 impl SpillFile {
     async fn create(responder: Arc<Responder>) -> io::Result<Self> {
         let platform = &responder.platform;
-        let (file_system, directory) = (
-            platform.file_system.clone(),
-            responder.spill_directory.clone(),
-        );
+        let (file_system, directory) = (platform.file_system.clone(), responder.spill_directory.clone());
         let path = directory.join(format!("{:016x}.spill", platform.generate_random::<u64>()));
         let open = move || {
             file_system.create_directories(&directory)?;
@@ -148,11 +133,7 @@ impl SpillFile {
             file_system.remove_file(&path).map(|()| file)
         };
         let file = platform.run_blocking(WorkClass::Query, open).await?;
-        Ok(Self {
-            responder,
-            file,
-            length: 0,
-        })
+        Ok(Self { responder, file, length: 0 })
     }
 
     async fn append(&mut self, bytes: Bytes) -> io::Result<()> {
@@ -161,10 +142,7 @@ impl SpillFile {
         let (responder, file) = (self.responder.clone(), self.file.clone());
         let total_bytes = responder.spilled_bytes.fetch_add(length, Ordering::Relaxed) + length;
         let write = move || {
-            let available_bytes = responder
-                .platform
-                .file_system
-                .get_available_bytes(&responder.spill_directory)?;
+            let available_bytes = responder.platform.file_system.get_available_bytes(&responder.spill_directory)?;
             if total_bytes > responder.spill_limit_bytes || available_bytes < RESERVED_DISK_BYTES {
                 return Err(io::Error::other(format!(
                     "no space to spill a slow reader's response: {total_bytes} bytes spilled, \
@@ -173,31 +151,20 @@ impl SpillFile {
             }
             file.write_all_at(&bytes, offset)
         };
-        self.responder
-            .platform
-            .run_blocking(WorkClass::Query, write)
-            .await
+        self.responder.platform.run_blocking(WorkClass::Query, write).await
     }
 
     async fn read_chunk(&self, offset: u64) -> io::Result<Bytes> {
         let file = self.file.clone();
         let mut chunk = vec![0; (self.length - offset).min(CHUNK_BYTES as u64) as usize];
-        let read = move || {
-            file.read_exact_at(&mut chunk, offset)
-                .map(|()| chunk.into())
-        };
-        self.responder
-            .platform
-            .run_blocking(WorkClass::Query, read)
-            .await
+        let read = move || file.read_exact_at(&mut chunk, offset).map(|()| chunk.into());
+        self.responder.platform.run_blocking(WorkClass::Query, read).await
     }
 }
 
 impl Drop for SpillFile {
     fn drop(&mut self) {
-        self.responder
-            .spilled_bytes
-            .fetch_sub(self.length, Ordering::Relaxed);
+        self.responder.spilled_bytes.fetch_sub(self.length, Ordering::Relaxed);
     }
 }
 

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::{ClockPolicy, Interval, Window, estimate_summary_times, to_signed_time};
-use cbb_format::{
-    DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, SummaryFlags,
-};
+use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, SummaryFlags};
 use cbb_platform::WorkClass;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -41,10 +39,8 @@ impl BestMatches {
     pub(crate) fn add(&mut self, matches: impl IntoIterator<Item = Match>) {
         self.matches.extend(matches);
         // Two replicas can estimate slightly different times for one entry.
-        self.matches
-            .sort_unstable_by_key(|found| (found.stream, found.sequence, found.time));
-        self.matches
-            .dedup_by_key(|found| (found.stream, found.sequence));
+        self.matches.sort_unstable_by_key(|found| (found.stream, found.sequence, found.time));
+        self.matches.dedup_by_key(|found| (found.stream, found.sequence));
         self.matches.sort_unstable();
         if self.is_newest_first {
             self.matches.reverse();
@@ -54,19 +50,9 @@ impl BestMatches {
 
     /// Returns the part of `window` in which a match can still be among the best.
     fn narrow(&self, window: Window) -> Window {
-        match self
-            .matches
-            .last()
-            .filter(|_| self.matches.len() == self.limit)
-        {
-            Some(last) if self.is_newest_first => Window {
-                from: window.from.max(last.time.min(window.to)),
-                ..window
-            },
-            Some(last) => Window {
-                to: window.to.min(last.time.max(window.from)),
-                ..window
-            },
+        match self.matches.last().filter(|_| self.matches.len() == self.limit) {
+            Some(last) if self.is_newest_first => Window { from: window.from.max(last.time.min(window.to)), ..window },
+            Some(last) => Window { to: window.to.min(last.time.max(window.from)), ..window },
             None => window,
         }
     }
@@ -122,16 +108,8 @@ struct ScanContext {
 }
 
 impl Service {
-    pub(crate) async fn scan(
-        &self,
-        request: Scan,
-    ) -> Result<(Vec<Match>, Vec<StreamScan>), ServiceError> {
-        let Scan {
-            scope,
-            filter,
-            best,
-            robots,
-        } = request;
+    pub(crate) async fn scan(&self, request: Scan) -> Result<(Vec<Match>, Vec<StreamScan>), ServiceError> {
+        let Scan { scope, filter, best, robots } = request;
         let context = ScanContext {
             scope,
             filter: Arc::new(filter),
@@ -143,10 +121,7 @@ impl Service {
             let streams = self.store.list_streams(robot.robot).into_iter();
             scans.extend(streams.map(|status| self.scan_stream(&context, robot, status)));
         }
-        let streams = futures::stream::iter(scans)
-            .buffered(MAX_CONCURRENT_STREAMS)
-            .try_collect()
-            .await?;
+        let streams = futures::stream::iter(scans).buffered(MAX_CONCURRENT_STREAMS).try_collect().await?;
         Ok((context.best.into_inner().matches, streams))
     }
 
@@ -156,33 +131,18 @@ impl Service {
         robot: &ScannedRobot,
         status: cbb_storage::StreamStatus,
     ) -> Result<StreamScan, ServiceError> {
-        let (stream, policy) = (
-            status.key,
-            context.scope.get_clock_policy(robot.enrolled_at),
-        );
-        let proven_range = self
-            .find_proven_range(&stream, context.scope.window)
-            .await?;
+        let (stream, policy) = (status.key, context.scope.get_clock_policy(robot.enrolled_at));
+        let proven_range = self.find_proven_range(&stream, context.scope.window).await?;
         let earlier_remainder = robot.remainders.iter().find(|(key, _)| *key == stream);
         let mut remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
         while let Some(sequences) = remainder.filter(|_| Instant::now() < context.deadline) {
-            remainder = self
-                .scan_next_block(context, &stream, sequences, &policy)
-                .await?;
+            remainder = self.scan_next_block(context, &stream, sequences, &policy).await?;
             tokio::task::consume_budget().await;
         }
-        let head = status
-            .ranges
-            .iter()
-            .map(|range| range.sequences.last)
-            .max()
-            .unwrap_or(0);
+        let head = status.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0);
         let is_held = |needed: SequenceRange| {
             let ends = [needed.first.saturating_sub(1), needed.last.min(head)];
-            status
-                .ranges
-                .iter()
-                .any(|range| ends.iter().all(|end| range.sequences.contains(*end)))
+            status.ranges.iter().any(|range| ends.iter().all(|end| range.sequences.contains(*end)))
         };
         let filter = context.filter.clone();
         let hides_match = move |summary: &Summary| {
@@ -192,11 +152,7 @@ impl Service {
                     && filter.can_match_block(summary))
         };
         let has_expiry = match proven_range {
-            Some(range) => self
-                .store
-                .find_first_block(&stream, range, hides_match)
-                .await?
-                .is_some(),
+            Some(range) => self.store.find_first_block(&stream, range, hides_match).await?.is_some(),
             None => false,
         };
         Ok(StreamScan {
@@ -221,46 +177,28 @@ impl Service {
             (best.narrow(context.scope.window), best.is_newest_first)
         };
         let filter = context.filter.clone();
-        let can_match = move |summary: &Summary| {
-            summary.received_at >= window.from && filter.can_match_block(summary)
-        };
+        let can_match = move |summary: &Summary| summary.received_at >= window.from && filter.can_match_block(summary);
         let block = if is_newest_first {
-            self.store
-                .find_last_block(stream, sequences, can_match)
-                .await?
+            self.store.find_last_block(stream, sequences, can_match).await?
         } else {
-            self.store
-                .find_first_block(stream, sequences, can_match)
-                .await?
+            self.store.find_first_block(stream, sequences, can_match).await?
         };
         let Some(block) = block else {
             return Ok(None);
         };
         let SequenceRange { first, last } = block.range.sequences;
         let [first_time, last_time] = self.estimate_block_times(stream, &block, policy).await?;
-        if if is_newest_first {
-            last_time.is_before(window)
-        } else {
-            first_time.is_after(window)
-        } {
+        if if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) } {
             return Ok(None);
         }
         let span = Interval::new(first_time.earliest, last_time.latest);
         if span.overlaps(window) {
-            let records = self
-                .store
-                .read_records(stream, block.range.sequences, usize::MAX)
-                .await?
-                .records;
+            let records = self.store.read_records(stream, block.range.sequences, usize::MAX).await?.records;
             let (filter, policy, window) = (context.filter.clone(), *policy, context.scope.window);
             let estimate_time = move |boot: u32, monotonic_time: u64| {
                 let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
                 let carried = policy.carry(last_time, from, to).intersect(span);
-                if boot == block.last.boot && !carried.is_empty() {
-                    carried
-                } else {
-                    span
-                }
+                if boot == block.last.boot && !carried.is_empty() { carried } else { span }
             };
             let find = move || find_matches(records, &filter, window, estimate_time);
             let matches = self.platform.run_blocking(WorkClass::Query, find).await?;
@@ -286,15 +224,10 @@ impl Service {
         let SequenceRange { first, last } = block.range.sequences;
         let (mut before, mut after) = (None, None);
         if block.anchors.is_empty() || block.first.boot != block.last.boot {
-            before = self
-                .store
-                .find_last_anchor_block(stream, SequenceRange::new(0, first))
-                .await?;
+            before = self.store.find_last_anchor_block(stream, SequenceRange::new(0, first)).await?;
             before.take_if(|before| before.range.sequences.last >= first);
-            after = self
-                .store
-                .find_first_anchor_block(stream, SequenceRange::new(last + 1, u64::MAX), i64::MIN)
-                .await?;
+            after =
+                self.store.find_first_anchor_block(stream, SequenceRange::new(last + 1, u64::MAX), i64::MIN).await?;
             after.take_if(|after| after.range.sequences.first <= last);
         }
         let times = estimate_summary_times(before.iter().chain([block]).chain(&after), policy);
@@ -309,9 +242,8 @@ fn find_matches(
     estimate_time: impl Fn(u32, u64) -> Interval,
 ) -> Result<Vec<Match>, ServiceError> {
     let (mut matches, mut decoded) = (Vec::new(), DecodedSegment::default());
-    for record in records
-        .into_iter()
-        .filter(|record| !record.is_tombstone() && filter.can_match_block(record.get_summary()))
+    for record in
+        records.into_iter().filter(|record| !record.is_tombstone() && filter.can_match_block(record.get_summary()))
     {
         let (stream, segment) = (record.get_summary().stream, Segment::parse(record.segment)?);
         if filter.needs_payload() {
@@ -323,23 +255,11 @@ fn find_matches(
             let header = &entry.header;
             let interval = estimate_time(header.boot, header.monotonic_time);
             if interval.overlaps(window)
-                && filter.matches_header(
-                    entry.event_type,
-                    entry.zone,
-                    header.pose,
-                    header.flags.urgent,
-                )
+                && filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent)
                 && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default())
             {
-                let time = interval
-                    .earliest
-                    .max(window.from)
-                    .midpoint(interval.latest.min(window.to));
-                matches.push(Match {
-                    time,
-                    stream,
-                    sequence: header.sequence,
-                });
+                let time = interval.earliest.max(window.from).midpoint(interval.latest.min(window.to));
+                matches.push(Match { time, stream, sequence: header.sequence });
             }
         }
     }

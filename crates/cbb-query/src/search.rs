@@ -68,9 +68,7 @@ impl Search {
         is_newest_first: bool,
     ) -> Result<Self, QueryError> {
         if !(1..=MAX_MATCH_COUNT).contains(&limit) {
-            return Err(QueryError::InvalidInput(format!(
-                "limit {limit} is outside 1 to {MAX_MATCH_COUNT}"
-            )));
+            return Err(QueryError::InvalidInput(format!("limit {limit} is outside 1 to {MAX_MATCH_COUNT}")));
         }
         let filter = EventFilter {
             types: selection.types.clone(),
@@ -79,38 +77,18 @@ impl Search {
             is_urgent,
             include_system: selection.include_system,
             text,
-            fields: fields
-                .iter()
-                .map(|text| text.parse())
-                .collect::<Result<_, _>>()?,
+            fields: fields.iter().map(|text| text.parse()).collect::<Result<_, _>>()?,
         };
-        Ok(Self {
-            selection,
-            filter,
-            limit,
-            is_newest_first,
-        })
+        Ok(Self { selection, filter, limit, is_newest_first })
     }
 
     /// Searches the listed events of a bundle's `answer`.
     pub fn answer_from(&self, answer: &Answer) -> Result<EventList, QueryError> {
         // The bundle's area selected its robots; this search's area filters their events.
-        let outer = Selection {
-            zones: Vec::new(),
-            near: None,
-            ..answer.get_header().selection.clone()
-        };
-        self.selection
-            .check_inside(&outer)
-            .map_err(|error| QueryError::InvalidInput(error.to_string()))?;
-        let spans = answer
-            .get_summary()
-            .incomplete
-            .iter()
-            .filter(|span| self.selection.accepts_robot(&span.robot));
-        let reasons: BTreeMap<_, _> = spans
-            .map(|span| (span.robot.clone(), span.reason))
-            .collect();
+        let outer = Selection { zones: Vec::new(), near: None, ..answer.get_header().selection.clone() };
+        self.selection.check_inside(&outer).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        let spans = answer.get_summary().incomplete.iter().filter(|span| self.selection.accepts_robot(&span.robot));
+        let reasons: BTreeMap<_, _> = spans.map(|span| (span.robot.clone(), span.reason)).collect();
         let ids = self.filter_events(answer, answer.events())?;
         Ok(self.create_list(answer, ids, reasons, false))
     }
@@ -131,9 +109,7 @@ impl Search {
                     event.is_urgent(),
                 )
                 && (!self.filter.needs_payload()
-                    || payloads
-                        .read(&event)?
-                        .is_some_and(|payload| self.filter.matches_payload(payload)));
+                    || payloads.read(&event)?.is_some_and(|payload| self.filter.matches_payload(payload)));
             ids.extend(is_match.then(|| event.id()));
         }
         Ok(ids)
@@ -154,10 +130,7 @@ impl Search {
             time_zone: &answer.get_header().site.time_zone,
             truncated: ids.len() > self.limit,
             timed_out,
-            possibly_incomplete: reasons
-                .into_iter()
-                .map(|(robot, reason)| UnsearchedRobot { robot, reason })
-                .collect(),
+            possibly_incomplete: reasons.into_iter().map(|(robot, reason)| UnsearchedRobot { robot, reason }).collect(),
         };
         ids.truncate(self.limit);
         EventList::new(&fields, "events", ids)
@@ -170,61 +143,43 @@ impl Session {
         let site = self.resolve_selection(selection).await?;
         // No robot is in the site at this time, so the matches are loaded without any coverage.
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
-        let scope = Scope {
-            window: selection.window(),
-            ..loader.scope.clone()
-        };
+        let scope = Scope { window: selection.window(), ..loader.scope.clone() };
         let robots = (self.state.robots.iter_site(site.id)).filter(|robot| {
-            robot.was_in_site(site.id, selection.from, selection.to)
-                && selection.accepts_robot(&robot.name)
+            robot.was_in_site(site.id, selection.from, selection.to) && selection.accepts_robot(&robot.name)
         });
         let groups = self.group_by_shard(robots.map(|robot| (robot.clone(), ())));
         // One match beyond the limit shows that there are more.
-        let mut best = BestMatches {
-            matches: Vec::new(),
-            limit: search.limit + 1,
-            is_newest_first: search.is_newest_first,
-        };
-        let scans = groups.into_iter().map(|(shard, robots)| {
-            self.scan_shard(shard, robots, &scope, &search.filter, best.clone())
-        });
+        let mut best =
+            BestMatches { matches: Vec::new(), limit: search.limit + 1, is_newest_first: search.is_newest_first };
+        let scans = groups
+            .into_iter()
+            .map(|(shard, robots)| self.scan_shard(shard, robots, &scope, &search.filter, best.clone()));
         let (mut reasons, mut is_timed_out) = (BTreeMap::new(), false);
         for scan in try_join_all(scans.collect::<Vec<_>>()).await? {
             best.add(scan.best.matches);
             is_timed_out |= scan.is_timed_out;
-            reasons.extend(scan.reasons.into_iter().filter_map(|(id, reason)| {
-                Some((self.state.robots.get(id)?.name.clone(), reason))
-            }));
+            reasons.extend(
+                scan.reasons
+                    .into_iter()
+                    .filter_map(|(id, reason)| Some((self.state.robots.get(id)?.name.clone(), reason))),
+            );
         }
 
         let mut entries = EntrySet::default();
         for found in &best.matches {
-            entries.insert(
-                found.stream.chain,
-                SequenceRange::new(found.sequence, found.sequence),
-                u32::MAX,
-            );
+            entries.insert(found.stream.chain, SequenceRange::new(found.sequence, found.sequence), u32::MAX);
         }
         loader.load_entries(entries).await?;
         let answer = loader.finish().await?;
-        let positions: BTreeSet<_> = best
-            .matches
-            .iter()
-            .map(|found| (found.stream.chain, found.sequence))
-            .collect();
+        let positions: BTreeSet<_> = best.matches.iter().map(|found| (found.stream.chain, found.sequence)).collect();
         let search = search.clone();
         let list_matches = move || {
-            let events = answer
-                .loaded_events()
-                .filter(|event| positions.contains(&(event.chain(), event.sequence())));
+            let events = answer.loaded_events().filter(|event| positions.contains(&(event.chain(), event.sequence())));
             let ids = search.filter_events(&answer, events)?;
             let list = search.create_list(&answer, ids, reasons, is_timed_out);
             Ok((answer, list))
         };
-        self.engine
-            .platform
-            .run_blocking(cbb_platform::WorkClass::Query, list_matches)
-            .await
+        self.engine.platform.run_blocking(cbb_platform::WorkClass::Query, list_matches).await
     }
 
     async fn scan_shard(
@@ -236,11 +191,7 @@ impl Session {
         best: BestMatches,
     ) -> Result<ShardScan, QueryError> {
         let deadline = Instant::now() + SEARCH_TIMEOUT;
-        let mut scan = ShardScan {
-            best,
-            reasons: BTreeMap::new(),
-            is_timed_out: false,
-        };
+        let mut scan = ShardScan { best, reasons: BTreeMap::new(), is_timed_out: false };
         let create = |(robot, ()): &(Arc<Robot>, ())| ScannedRobot {
             robot: robot.id,
             enrolled_at: robot.enrolled_at,
@@ -258,24 +209,17 @@ impl Session {
             let mut views: BTreeMap<RobotId, Vec<StreamScan>> = BTreeMap::new();
             for (_, (matches, streams)) in quorum.replies {
                 scan.best.add(matches);
-                streams
-                    .into_iter()
-                    .for_each(|stream| views.entry(stream.stream.robot).or_default().push(stream));
+                streams.into_iter().for_each(|stream| views.entry(stream.stream.robot).or_default().push(stream));
             }
             unfinished.retain_mut(|robot| {
                 let views = views.remove(&robot.robot).unwrap_or_default();
-                if let Some(reason) = if quorum.is_quorum {
-                    find_reason(&views)
-                } else {
-                    Some(Reason::ReplicasUnavailable)
-                } {
+                if let Some(reason) =
+                    if quorum.is_quorum { find_reason(&views) } else { Some(Reason::ReplicasUnavailable) }
+                {
                     scan.reasons.insert(robot.robot, reason);
                 }
                 robot.remainders = merge_remainders(&views);
-                robot
-                    .remainders
-                    .iter()
-                    .any(|(_, remainder)| remainder.is_some())
+                robot.remainders.iter().any(|(_, remainder)| remainder.is_some())
             });
         }
         scan.is_timed_out = !unfinished.is_empty();
@@ -285,16 +229,11 @@ impl Session {
 
 /// Returns why some of a robot's entries in the window may not have been searched.
 fn find_reason(views: &[StreamScan]) -> Option<Reason> {
-    let sealed = || {
-        views
-            .iter()
-            .filter(|view| view.stream.class == StreamClass::Sealed)
-    };
+    let sealed = || views.iter().filter(|view| view.stream.class == StreamClass::Sealed);
     if views.iter().any(|view| view.has_expiry) {
         return Some(Reason::Expired);
     }
-    if sealed().any(|view| !sealed().any(|other| other.stream == view.stream && other.is_unbroken))
-    {
+    if sealed().any(|view| !sealed().any(|other| other.stream == view.stream && other.is_unbroken)) {
         return Some(Reason::BacklogPending);
     }
     (!sealed().any(|view| view.is_sealed_past)).then_some(Reason::NotSealed)

@@ -14,8 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::export::ReadSeals;
 use crate::messages::{
-    ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse,
-    Survey,
+    ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
 };
 use crate::path_search::ReadEdges;
 use crate::reconcile::overlaps;
@@ -55,13 +54,7 @@ pub(crate) struct Service {
 
 impl Service {
     /// Registers the handlers with `mesh`.
-    pub(crate) fn register(
-        platform: Platform,
-        mesh: &Mesh,
-        control: Control,
-        store: Store,
-        replica: Replica,
-    ) {
+    pub(crate) fn register(platform: Platform, mesh: &Mesh, control: Control, store: Store, replica: Replica) {
         let service = Arc::new(Self {
             platform,
             store,
@@ -70,35 +63,19 @@ impl Service {
             replica,
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         });
-        service.register_quorum_read(mesh, |service, read: Survey| async move {
-            service.survey(read).await
-        });
-        service.register_quorum_read(mesh, |service, read: FindZone| async move {
-            service.find_zone(read).await
-        });
-        service.register_quorum_read(mesh, |service, read: ReadEdges| async move {
-            service.read_edges(read).await
-        });
-        service.register_quorum_read(mesh, |service, read: Scan| async move {
-            service.scan(read).await
-        });
+        service.register_quorum_read(mesh, |service, read: Survey| async move { service.survey(read).await });
+        service.register_quorum_read(mesh, |service, read: FindZone| async move { service.find_zone(read).await });
+        service.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
+        service.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
         let this = service.clone();
         mesh.register(move |_, request: ContainsEntries| {
             let this = this.clone();
-            async move {
-                this.admit(this.check_entries(request))
-                    .await
-                    .map_err(|error| error.to_string())
-            }
+            async move { this.admit(this.check_entries(request)).await.map_err(|error| error.to_string()) }
         });
         let this = service.clone();
         mesh.register(move |_, request: ReadPresence| {
             let this = this.clone();
-            async move {
-                this.admit(this.read_presence(request))
-                    .await
-                    .map_err(|error| error.to_string())
-            }
+            async move { this.admit(this.read_presence(request)).await.map_err(|error| error.to_string()) }
         });
         let this = service.clone();
         mesh.register(move |_, ReadSeals(requests)| {
@@ -120,48 +97,31 @@ impl Service {
         });
     }
 
-    fn register_quorum_read<R: QuorumRead, F>(
-        self: &Arc<Self>,
-        mesh: &Mesh,
-        serve: fn(Arc<Self>, R) -> F,
-    ) where
+    fn register_quorum_read<R: QuorumRead, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Self>, R) -> F)
+    where
         F: Future<Output = Result<R::Reply, ServiceError>> + Send + 'static,
     {
         let service = self.clone();
         mesh.register(move |_, request: ShardRequest<R>| {
             let service = service.clone();
             async move {
-                let ShardRequest {
-                    shard,
-                    epoch,
-                    state_version,
-                    read,
-                } = request;
+                let ShardRequest { shard, epoch, state_version, read } = request;
                 let catch_up = service.control.wait_for_version(epoch);
                 if tokio::time::timeout(QUEUE_TIMEOUT, catch_up).await.is_err() {
-                    return ShardResponse::Failed(format!(
-                        "it has not seen epoch {epoch} of shard {shard}"
-                    ));
+                    return ShardResponse::Failed(format!("it has not seen epoch {epoch} of shard {shard}"));
                 }
                 // Catching up must precede the read, and the check of the epoch must follow it:
                 // a replica drops a shard's data only after it has seen the next epoch.
                 let was_up_to_date = service.replica.is_up_to_date(shard);
                 let robots = read.list_robots();
                 let result = service.admit(serve(service.clone(), read)).await;
-                if let Some(state_version) =
-                    service.find_newer_version(shard, epoch, state_version, &robots)
-                {
+                if let Some(state_version) = service.find_newer_version(shard, epoch, state_version, &robots) {
                     return ShardResponse::NewerEpoch { state_version };
                 }
                 let is_up_to_date = was_up_to_date && service.replica.is_up_to_date(shard);
                 match result {
-                    Ok(reply) => ShardResponse::Answered {
-                        is_up_to_date,
-                        reply,
-                    },
-                    Err(ServiceError::TooLarge { entry_count }) => {
-                        ShardResponse::TooLarge { entry_count }
-                    }
+                    Ok(reply) => ShardResponse::Answered { is_up_to_date, reply },
+                    Err(ServiceError::TooLarge { entry_count }) => ShardResponse::TooLarge { entry_count },
                     Err(error) => ShardResponse::Failed(error.to_string()),
                 }
             }
@@ -169,49 +129,27 @@ impl Service {
     }
 
     /// Returns the local state's version if it contradicts the coordinator's older shard map.
-    fn find_newer_version(
-        &self,
-        shard: ShardId,
-        epoch: u64,
-        state_version: u64,
-        robots: &[RobotId],
-    ) -> Option<u64> {
+    fn find_newer_version(&self, shard: ShardId, epoch: u64, state_version: u64, robots: &[RobotId]) -> Option<u64> {
         let state = self.control.get_state();
         if state.version <= state_version {
             return None;
         }
         let is_member = (state.shards.get(shard))
             .is_some_and(|shard| shard.epoch == epoch && shard.list_nodes().contains(&self.node));
-        let is_in_shard = |robot: &RobotId| {
-            state
-                .robots
-                .get(*robot)
-                .is_some_and(|robot| robot.shard == shard)
-        };
+        let is_in_shard = |robot: &RobotId| state.robots.get(*robot).is_some_and(|robot| robot.shard == shard);
         (!is_member || !robots.iter().all(is_in_shard)).then_some(state.version)
     }
 
-    async fn admit<T>(
-        &self,
-        read: impl Future<Output = Result<T, ServiceError>>,
-    ) -> Result<T, ServiceError> {
+    async fn admit<T>(&self, read: impl Future<Output = Result<T, ServiceError>>) -> Result<T, ServiceError> {
         let slot = tokio::time::timeout(QUEUE_TIMEOUT, self.read_slots.acquire()).await;
         let _slot = slot.map_err(|_| ServiceError::Overloaded)?;
         read.await
     }
 
     async fn find_zone(&self, FindZone { robots, zone }: FindZone) -> Result<bool, ServiceError> {
-        for status in robots
-            .into_iter()
-            .flat_map(|robot| self.store.list_streams(robot))
-        {
+        for status in robots.into_iter().flat_map(|robot| self.store.list_streams(robot)) {
             let has_zone = move |summary: &cbb_format::Summary| summary.zones.contains(&zone);
-            if self
-                .store
-                .find_last_block(&status.key, SequenceRange::ALL, has_zone)
-                .await?
-                .is_some()
-            {
+            if self.store.find_last_block(&status.key, SequenceRange::ALL, has_zone).await?.is_some() {
                 return Ok(true);
             }
         }
@@ -219,18 +157,13 @@ impl Service {
     }
 
     async fn check_entries(&self, request: ContainsEntries) -> Result<Vec<bool>, ServiceError> {
-        let checks = request
-            .0
-            .iter()
-            .map(|(stream, sequence, hash)| self.store.contains(stream, *sequence, hash));
+        let checks = request.0.iter().map(|(stream, sequence, hash)| self.store.contains(stream, *sequence, hash));
         Ok(futures::future::try_join_all(checks).await?)
     }
 
     async fn read_page(&self, request: ReadRecords) -> Result<(Option<u64>, Bytes), ServiceError> {
         let ReadRecords { stream, sequences } = request;
-        let is_near = |left: &SequenceRange, right: &SequenceRange| {
-            right.first - left.last <= COALESCED_GAP_ENTRIES
-        };
+        let is_near = |left: &SequenceRange, right: &SequenceRange| right.first - left.last <= COALESCED_GAP_ENTRIES;
         let mut records: Vec<StoredRecord> = Vec::new();
         let (mut read_bytes, mut next_sequence) = (0, None);
         for group in sequences.get_ranges().chunk_by(is_near) {
@@ -240,13 +173,8 @@ impl Service {
                 break;
             }
             let page = self.store.read_records(&stream, range, PAGE_BYTES).await?;
-            read_bytes += page
-                .records
-                .iter()
-                .map(StoredRecord::get_length)
-                .sum::<usize>();
-            let is_needed =
-                |record: &StoredRecord| overlaps(&sequences, record.get_summary().range.sequences);
+            read_bytes += page.records.iter().map(StoredRecord::get_length).sum::<usize>();
+            let is_needed = |record: &StoredRecord| overlaps(&sequences, record.get_summary().range.sequences);
             records.extend(page.records.into_iter().filter(is_needed));
             next_sequence = page.next_sequence;
             if next_sequence.is_some() {
@@ -255,17 +183,9 @@ impl Service {
         }
         let concatenate = move || {
             let mut page = Vec::with_capacity(records.iter().map(StoredRecord::get_length).sum());
-            records
-                .iter()
-                .flat_map(StoredRecord::get_parts)
-                .for_each(|part| page.extend_from_slice(part));
+            records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));
             Bytes::from(page)
         };
-        Ok((
-            next_sequence,
-            self.platform
-                .run_blocking(WorkClass::Query, concatenate)
-                .await,
-        ))
+        Ok((next_sequence, self.platform.run_blocking(WorkClass::Query, concatenate).await))
     }
 }

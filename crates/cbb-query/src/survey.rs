@@ -4,10 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_causality::{Window, narrow_window, plan_presence};
-use cbb_format::{
-    NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary,
-    SummaryFlags,
-};
+use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags};
 use cbb_platform::WorkClass;
 use cbb_storage::StreamStatus;
 
@@ -31,10 +28,7 @@ struct Subject {
 }
 
 impl Service {
-    pub(crate) async fn survey(
-        &self,
-        request: Survey,
-    ) -> Result<Vec<Vec<StreamSurvey>>, ServiceError> {
+    pub(crate) async fn survey(&self, request: Survey) -> Result<Vec<Vec<StreamSurvey>>, ServiceError> {
         let scope = Arc::new(request.scope);
         let mut reply: Vec<Vec<StreamSurvey>> = request.robots.iter().map(|_| Vec::new()).collect();
         // The ranges are read before the indexes, so every entry that they name is considered.
@@ -62,17 +56,10 @@ impl Service {
             let batch_length = if is_long { 1 } else { STREAMS_PER_BATCH };
             let batch = subjects.split_off(subjects.len().saturating_sub(batch_length));
             if is_long {
-                check_entry_count(
-                    self.count_entries(&batch[0].status, scope.window).await?,
-                    &scope,
-                )?;
+                check_entry_count(self.count_entries(&batch[0].status, scope.window).await?, &scope)?;
             }
             for (robot_index, survey) in self.survey_windows(&scope, batch).await? {
-                entry_count += if survey.presence.is_none() {
-                    survey.needed.get_count()
-                } else {
-                    0
-                };
+                entry_count += if survey.presence.is_none() { survey.needed.get_count() } else { 0 };
                 reply[robot_index].push(survey);
             }
             check_entry_count(entry_count, &scope)?;
@@ -81,16 +68,9 @@ impl Service {
     }
 
     /// Returns about how many entries lie between the proven bounds of `window`, in constant time.
-    async fn count_entries(
-        &self,
-        status: &StreamStatus,
-        window: Window,
-    ) -> Result<u64, ServiceError> {
+    async fn count_entries(&self, status: &StreamStatus, window: Window) -> Result<u64, ServiceError> {
         let sequences = self.find_proven_range(&status.key, window).await?;
-        let held = status
-            .ranges
-            .iter()
-            .filter_map(|range| range.sequences.intersect(&sequences?));
+        let held = status.ranges.iter().filter_map(|range| range.sequences.intersect(&sequences?));
         Ok(held.map(|range| range.get_count()).sum())
     }
 
@@ -101,17 +81,10 @@ impl Service {
         window: Window,
     ) -> Result<Option<SequenceRange>, ServiceError> {
         let is_received_later = move |summary: &Summary| summary.received_at >= window.from;
-        let Some(first) = self
-            .store
-            .find_first_block(stream, SequenceRange::ALL, is_received_later)
-            .await?
-        else {
+        let Some(first) = self.store.find_first_block(stream, SequenceRange::ALL, is_received_later).await? else {
             return Ok(None);
         };
-        let last = self
-            .store
-            .find_first_anchor_block(stream, SequenceRange::ALL, window.to)
-            .await?;
+        let last = self.store.find_first_anchor_block(stream, SequenceRange::ALL, window.to).await?;
         let last = last.map_or(SequenceRange::ALL.last, |block| block.range.sequences.last);
         Ok(SequenceRange::new(first.range.sequences.first, last).intersect(&SequenceRange::ALL))
     }
@@ -122,31 +95,20 @@ impl Service {
         batch: Vec<Subject>,
     ) -> Result<Vec<(usize, StreamSurvey)>, ServiceError> {
         let streams = batch.iter().map(|subject| subject.status.key).collect();
-        let located = self
-            .store
-            .locate(streams, scope.window.from, scope.window.to)
-            .await?;
+        let located = self.store.locate(streams, scope.window.from, scope.window.to).await?;
         let shared_scope = scope.clone();
         let narrow = move || {
             let narrow_subject = |(subject, summaries): (Subject, Vec<Summary>)| {
                 let (survey, window_start) = narrow_stream(&shared_scope, &subject, &summaries);
                 (subject, survey, window_start)
             };
-            batch
-                .into_iter()
-                .zip(located)
-                .map(narrow_subject)
-                .collect::<Vec<_>>()
+            batch.into_iter().zip(located).map(narrow_subject).collect::<Vec<_>>()
         };
         let mut surveys = Vec::new();
-        for (subject, mut survey, window_start) in
-            self.platform.run_blocking(WorkClass::Query, narrow).await
-        {
+        for (subject, mut survey, window_start) in self.platform.run_blocking(WorkClass::Query, narrow).await {
             if let Need::Window { .. } = subject.need {
                 let retained = self.find_retained(&survey.stream, window_start).await?;
-                retained
-                    .into_iter()
-                    .for_each(|range| survey.needed.insert(range));
+                retained.into_iter().for_each(|range| survey.needed.insert(range));
                 // Both branches show the fork before its finding has reached the registry.
                 if subject.status.is_forked
                     && let Some(fork) = self.store.find_fork(&survey.stream).await?
@@ -162,35 +124,18 @@ impl Service {
     }
 
     /// Returns the records before `end` that hold the latest retained entry of some type and source.
-    async fn find_retained(
-        &self,
-        stream: &StreamKey,
-        mut end: u64,
-    ) -> Result<Vec<SequenceRange>, ServiceError> {
+    async fn find_retained(&self, stream: &StreamKey, mut end: u64) -> Result<Vec<SequenceRange>, ServiceError> {
         let (mut ranges, mut seen_types) = (Vec::new(), BTreeSet::new());
         while end > 0 && ranges.len() < MAX_RETAINED_BLOCKS {
             let known_types = seen_types.clone();
-            let has_new_type = move |summary: &Summary| {
-                summary
-                    .retained_types
-                    .iter()
-                    .any(|hash| !known_types.contains(hash))
-            };
-            let Some(block) = self
-                .store
-                .find_last_block(stream, SequenceRange::new(0, end - 1), has_new_type)
-                .await?
+            let has_new_type =
+                move |summary: &Summary| summary.retained_types.iter().any(|hash| !known_types.contains(hash));
+            let Some(block) = self.store.find_last_block(stream, SequenceRange::new(0, end - 1), has_new_type).await?
             else {
                 break;
             };
             end = block.range.sequences.first;
-            for record in self
-                .store
-                .read_summaries(stream, block.range.sequences)
-                .await?
-                .iter()
-                .rev()
-            {
+            for record in self.store.read_summaries(stream, block.range.sequences).await?.iter().rev() {
                 let seen_count = seen_types.len();
                 seen_types.extend(record.retained_types.iter().copied());
                 ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
@@ -199,61 +144,31 @@ impl Service {
         Ok(ranges)
     }
 
-    async fn survey_entries(
-        &self,
-        status: StreamStatus,
-        need: &ChainNeed,
-    ) -> Result<StreamSurvey, ServiceError> {
+    async fn survey_entries(&self, status: StreamStatus, need: &ChainNeed) -> Result<StreamSurvey, ServiceError> {
         let stream = status.key;
         let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
         let mut needed = need.sequences.intersect(&held);
         let get_last = |set: &SequenceSet| set.get_ranges().last().map(|range| range.last);
         let mut extra_sequences = Vec::new();
-        if let (Some(first), Some(last)) = (
-            needed.get_ranges().first().map(|range| range.first),
-            get_last(&needed),
-        ) {
-            let (earlier, later) = (
-                SequenceRange::new(0, first),
-                SequenceRange::new(last, SequenceRange::ALL.last),
-            );
+        if let (Some(first), Some(last)) = (needed.get_ranges().first().map(|range| range.first), get_last(&needed)) {
+            let (earlier, later) = (SequenceRange::new(0, first), SequenceRange::new(last, SequenceRange::ALL.last));
             let before = self.store.find_last_anchor_block(&stream, earlier).await?;
-            let after = self
-                .store
-                .find_first_anchor_block(&stream, later, i64::MIN)
-                .await?;
+            let after = self.store.find_first_anchor_block(&stream, later, i64::MIN).await?;
             extra_sequences.extend(before.and_then(|block| Some(block.anchors.first()?.sequence)));
             extra_sequences.extend(after.and_then(|block| Some(block.anchors.last()?.sequence)));
         }
         if get_last(&need.sequences) > get_last(&held) {
-            let head = self
-                .store
-                .find_last_block(&stream, SequenceRange::ALL, |_| true)
-                .await?;
-            extra_sequences.extend(
-                head.filter(|head| head.last.boot > need.min_boot)
-                    .map(|head| head.range.sequences.last),
-            );
+            let head = self.store.find_last_block(&stream, SequenceRange::ALL, |_| true).await?;
+            extra_sequences
+                .extend(head.filter(|head| head.last.boot > need.min_boot).map(|head| head.range.sequences.last));
         }
-        extra_sequences
-            .into_iter()
-            .for_each(|sequence| needed.insert(SequenceRange::new(sequence, sequence)));
-        Ok(StreamSurvey {
-            stream,
-            ranges: status.ranges,
-            needed,
-            payload_bytes: 0,
-            presence: None,
-        })
+        extra_sequences.into_iter().for_each(|sequence| needed.insert(SequenceRange::new(sequence, sequence)));
+        Ok(StreamSurvey { stream, ranges: status.ranges, needed, payload_bytes: 0, presence: None })
     }
 }
 
 fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError> {
-    if entry_count > scope.max_entry_count {
-        Err(ServiceError::TooLarge { entry_count })
-    } else {
-        Ok(())
-    }
+    if entry_count > scope.max_entry_count { Err(ServiceError::TooLarge { entry_count }) } else { Ok(()) }
 }
 
 /// Returns what `subject` needs of its located `summaries`, and the first sequence of the window's run.
@@ -263,61 +178,29 @@ fn narrow_stream(scope: &Scope, subject: &Subject, summaries: &[Summary]) -> (St
     let run = &summaries[narrowed.bracketed.clone()];
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
-            || summary
-                .subjects
-                .iter()
-                .any(|name| scope.subjects.contains(name))
+            || summary.subjects.iter().any(|name| scope.subjects.contains(name))
     };
     let mut needed: SequenceSet = match subject.need {
-        Need::ProvenWindow => summaries
-            .iter()
-            .map(|summary| summary.range.sequences)
-            .collect(),
-        Need::Bystander
-            if !summaries[narrowed.overlapping.clone()]
-                .iter()
-                .any(concerns_result) =>
-        {
+        Need::ProvenWindow => summaries.iter().map(|summary| summary.range.sequences).collect(),
+        Need::Bystander if !summaries[narrowed.overlapping.clone()].iter().any(concerns_result) => {
             SequenceSet::default()
         }
-        _ => narrowed
-            .sequences
-            .iter()
-            .map(|range| SequenceRange::new(*range.start(), *range.end()))
-            .collect(),
+        _ => narrowed.sequences.iter().map(|range| SequenceRange::new(*range.start(), *range.end())).collect(),
     };
     crate::expiry::shrink_tombstones(&mut needed, summaries);
     let status = &subject.status;
-    let accepts_seals = matches!(
-        subject.need,
-        Need::Window {
-            accepts_seals: true
-        }
-    ) && status.key.class == StreamClass::Sealed
+    let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
+        && status.key.class == StreamClass::Sealed
         && !status.is_forked;
-    let needed_blocks = summaries
-        .iter()
-        .filter(|summary| overlaps(&needed, summary.range.sequences));
+    let needed_blocks = summaries.iter().filter(|summary| overlaps(&needed, summary.range.sequences));
     let survey = StreamSurvey {
         stream: status.key,
         ranges: status.ranges.clone(),
         payload_bytes: needed_blocks.map(|summary| summary.payload_bytes).sum(),
         presence: accepts_seals
-            .then(|| {
-                plan_presence(
-                    summaries,
-                    &narrowed,
-                    scope.window,
-                    &policy,
-                    &scope.get_area(),
-                )
-            })
+            .then(|| plan_presence(summaries, &narrowed, scope.window, &policy, &scope.get_area()))
             .flatten(),
         needed,
     };
-    (
-        survey,
-        run.first()
-            .map_or(0, |summary| summary.range.sequences.first),
-    )
+    (survey, run.first().map_or(0, |summary| summary.range.sequences.first))
 }

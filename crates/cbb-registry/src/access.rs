@@ -53,13 +53,7 @@ pub enum Role {
 
 impl Role {
     /// Every role.
-    pub const ALL: [Self; 5] = [
-        Self::Administrator,
-        Self::Operator,
-        Self::Investigator,
-        Self::Auditor,
-        Self::Monitor,
-    ];
+    pub const ALL: [Self; 5] = [Self::Administrator, Self::Operator, Self::Investigator, Self::Auditor, Self::Monitor];
 
     /// Returns the role as the API spells it.
     pub fn as_str(self) -> &'static str {
@@ -77,14 +71,12 @@ impl Role {
         use Permission::*;
         match self {
             Self::Administrator => true,
-            Self::Operator => matches!(
-                permission,
-                ReadStatus | ReadFindings | AnnotateFindings | ManageRobots | ManageNodes
-            ),
-            Self::Investigator => matches!(
-                permission,
-                ReadStatus | ReadFindings | AnnotateFindings | Investigate | ManageHolds
-            ),
+            Self::Operator => {
+                matches!(permission, ReadStatus | ReadFindings | AnnotateFindings | ManageRobots | ManageNodes)
+            }
+            Self::Investigator => {
+                matches!(permission, ReadStatus | ReadFindings | AnnotateFindings | Investigate | ManageHolds)
+            }
             Self::Auditor => matches!(permission, ReadStatus | ReadFindings | ReadAudit),
             Self::Monitor => permission == ReadStatus,
         }
@@ -178,9 +170,7 @@ impl Access {
             }
             AccessCommand::UseToken { digest, public_key } => {
                 let token = self.get_token_mut(digest)?;
-                if token.revoked_at.is_some()
-                    || *token.used_by.get_or_insert(public_key) != public_key
-                {
+                if token.revoked_at.is_some() || *token.used_by.get_or_insert(public_key) != public_key {
                     return Err(CommandError::Conflict(format!(
                         "the one-use token for {:?} is already used or revoked; create a new one",
                         token.name
@@ -209,9 +199,7 @@ impl Access {
         }
         for token in tokens {
             validate_name("name", &token.name)?;
-            self.tokens
-                .entry(token.digest)
-                .or_insert_with(|| Arc::new(token));
+            self.tokens.entry(token.digest).or_insert_with(|| Arc::new(token));
         }
         crate::names::validate_length("token list", self.tokens.len(), MAX_TOKEN_COUNT)
     }

@@ -22,30 +22,13 @@ pub enum Command {
     /// returns the same id.
     EnrollRobot(Enrollment),
     /// Records that `chain` belongs to `robot`. Idempotent.
-    RegisterChain {
-        robot: RobotId,
-        chain: ChainId,
-        time: i64,
-    },
+    RegisterChain { robot: RobotId, chain: ChainId, time: i64 },
     /// Adds a key to a robot; its other keys stay valid until they are revoked. Idempotent.
-    AddRobotKey {
-        robot: RobotId,
-        public_key: PublicKey,
-        time: i64,
-    },
+    AddRobotKey { robot: RobotId, public_key: PublicKey, time: i64 },
     /// Revokes one key of a robot, or all of them if `key` is `None`. The first revocation stands.
-    RevokeRobotKey {
-        robot: RobotId,
-        key: Option<KeyId>,
-        time: i64,
-        reason: String,
-    },
+    RevokeRobotKey { robot: RobotId, key: Option<KeyId>, time: i64, reason: String },
     /// Places a robot in `site` from `time` on. The robot keeps its shard.
-    MoveRobot {
-        robot: RobotId,
-        site: SiteId,
-        time: i64,
-    },
+    MoveRobot { robot: RobotId, site: SiteId, time: i64 },
     /// Ends the service of a robot at `time`. Its data stays, and its backlog is still accepted.
     RetireRobot { robot: RobotId, time: i64 },
     /// Sets the expected load of a robot in events per second.
@@ -55,49 +38,26 @@ pub enum Command {
     /// Changes the addresses, the failure domain or the labels of a node.
     UpdateNode(NodeUpdate),
     /// Lets a node authenticate with `public_key` besides its current key. Idempotent.
-    AnnounceNodeKey {
-        node: NodeId,
-        public_key: PublicKey,
-        time: i64,
-    },
+    AnnounceNodeKey { node: NodeId, public_key: PublicKey, time: i64 },
     /// Makes the announced `public_key` the current key of a node, and retires the old one. Idempotent.
     RotateNodeKey { node: NodeId, public_key: PublicKey },
     /// Changes the status of a node, and records who changed it.
-    SetNodeStatus {
-        node: NodeId,
-        status: NodeStatus,
-        time: i64,
-        actor: String,
-    },
+    SetNodeStatus { node: NodeId, status: NodeStatus, time: i64, actor: String },
     /// Records that a node stopped reporting to the leader or, with `None`, that it reports again.
-    SetNodeDown {
-        node: NodeId,
-        down_since: Option<i64>,
-    },
+    SetNodeDown { node: NodeId, down_since: Option<i64> },
     /// Replaces the parameters of shard placement.
     SetPlacementSettings(PlacementSettings),
     /// Sets the replicas of a shard whose epoch is `expected_epoch`. A different set starts a new
     /// epoch; the same set in another order only changes the steward.
-    SetShardReplicas {
-        shard: ShardId,
-        expected_epoch: u64,
-        replicas: ReplicaSet,
-    },
+    SetShardReplicas { shard: ShardId, expected_epoch: u64, replicas: ReplicaSet },
     /// Reports that `node` holds everything that was saved before `epoch`. A stale report is ignored.
-    ShardCopied {
-        shard: ShardId,
-        epoch: u64,
-        node: NodeId,
-    },
+    ShardCopied { shard: ShardId, epoch: u64, node: NodeId },
     /// Moves half of the load of `shard` to a new shard with the same replicas.
     SplitShard { shard: ShardId },
     /// Records a finding. Idempotent.
     ReportFinding(Box<Finding>),
     /// Attaches a note to a finding.
-    AnnotateFinding {
-        finding: FindingId,
-        annotation: Annotation,
-    },
+    AnnotateFinding { finding: FindingId, annotation: Annotation },
     /// Changes the holds.
     Hold(HoldCommand),
     /// Changes the retention policy.

@@ -22,35 +22,22 @@ pub enum CommandError {
         "site {site} needs nodes in 3 failure domains, but {node_count} active node(s) in \
          {domain_count} domain(s) match its placement labels; add nodes in other failure domains"
     )]
-    InsufficientFailureDomains {
-        site: String,
-        node_count: u32,
-        domain_count: u32,
-    },
+    InsufficientFailureDomains { site: String, node_count: u32, domain_count: u32 },
 }
 
 impl CommandError {
     /// Builds a [`CommandError::NotFound`].
     pub fn not_found(kind: &str, name: impl ToString) -> Self {
-        Self::NotFound {
-            kind: kind.to_owned(),
-            name: name.to_string(),
-        }
+        Self::NotFound { kind: kind.to_owned(), name: name.to_string() }
     }
 
     /// Builds a [`CommandError::AlreadyExists`].
     pub fn already_exists(kind: &str, name: impl ToString) -> Self {
-        Self::AlreadyExists {
-            kind: kind.to_owned(),
-            name: name.to_string(),
-        }
+        Self::AlreadyExists { kind: kind.to_owned(), name: name.to_string() }
     }
 
     /// Builds a [`CommandError::Invalid`].
     pub fn invalid(field: &str, reason: impl ToString) -> Self {
-        Self::Invalid {
-            field: field.to_owned(),
-            reason: reason.to_string(),
-        }
+        Self::Invalid { field: field.to_owned(), reason: reason.to_string() }
     }
 }

@@ -75,36 +75,20 @@ impl Findings {
 
     /// Iterates, oldest first, over the findings that have `robot` as `robot` or `other_robot`.
     pub fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Arc<FindingRecord>> {
-        self.by_robot
-            .iter(robot)
-            .filter_map(|index| self.get_by_index(index))
+        self.by_robot.iter(robot).filter_map(|index| self.get_by_index(index))
     }
 
     /// Whether the quota admits another finding with the robot and kind of `finding`.
     pub fn has_room_for(&self, finding: &Finding) -> bool {
-        let quota = if self.len() < FINDING_COUNT_SOFT_LIMIT {
-            MAX_FINDINGS_PER_ROBOT_AND_KIND
-        } else {
-            1
-        };
-        self.counts
-            .get(&(finding.robot, finding.kind))
-            .is_none_or(|count| *count < quota)
+        let quota = if self.len() < FINDING_COUNT_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 };
+        self.counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < quota)
     }
 
     /// Records `finding` unless it is known or over the quota.
     pub(crate) fn insert(&mut self, finding: Finding, version: u64) -> Result<(), CommandError> {
-        validate_length(
-            "finding evidence",
-            finding.evidence.len(),
-            Finding::MAX_EVIDENCE_BYTES,
-        )?;
+        validate_length("finding evidence", finding.evidence.len(), Finding::MAX_EVIDENCE_BYTES)?;
         validate_length("finding detail", finding.detail.len(), MAX_NOTE_BYTES)?;
-        validate_length(
-            "finding submitter",
-            finding.submitted_by.len(),
-            MAX_NOTE_BYTES,
-        )?;
+        validate_length("finding submitter", finding.submitted_by.len(), MAX_NOTE_BYTES)?;
         let id = finding.get_id();
         if self.by_id.contains_key(&id) {
             return Ok(());
@@ -113,45 +97,23 @@ impl Findings {
         if !self.has_room_for(&finding) {
             return Ok(());
         }
-        *self
-            .counts
-            .entry((finding.robot, finding.kind))
-            .or_default() += 1;
+        *self.counts.entry((finding.robot, finding.kind)).or_default() += 1;
         self.by_id.insert(id, index);
         for robot in finding.robot.into_iter().chain(finding.other_robot) {
             self.by_robot.insert(robot, index);
         }
-        self.records.push_back(Arc::new(FindingRecord {
-            id,
-            finding,
-            version,
-            annotations: Vec::new(),
-        }));
+        self.records.push_back(Arc::new(FindingRecord { id, finding, version, annotations: Vec::new() }));
         Ok(())
     }
 
-    pub(crate) fn annotate(
-        &mut self,
-        id: FindingId,
-        annotation: Annotation,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn annotate(&mut self, id: FindingId, annotation: Annotation) -> Result<(), CommandError> {
         validate_name("annotation author", &annotation.author)?;
         validate_length("annotation text", annotation.text.len(), MAX_NOTE_BYTES)?;
-        let index = *self
-            .by_id
-            .get(&id)
-            .ok_or_else(|| CommandError::not_found("finding", id))?;
+        let index = *self.by_id.get(&id).ok_or_else(|| CommandError::not_found("finding", id))?;
         let annotations = &mut Arc::make_mut(&mut self.records[index]).annotations;
         // A client that retries its request sends the same note with a later time.
-        if annotations
-            .last()
-            .is_none_or(|last| last.author != annotation.author || last.text != annotation.text)
-        {
-            validate_length(
-                "annotation list",
-                annotations.len() + 1,
-                MAX_ANNOTATIONS_PER_FINDING,
-            )?;
+        if annotations.last().is_none_or(|last| last.author != annotation.author || last.text != annotation.text) {
+            validate_length("annotation list", annotations.len() + 1, MAX_ANNOTATIONS_PER_FINDING)?;
             annotations.push(annotation);
         }
         Ok(())

@@ -82,38 +82,23 @@ impl Holds {
             HoldCommand::Create(hold) => {
                 validate_name("hold name", &hold.name)?;
                 if let Some(existing) = self.0.get(&hold.name) {
-                    return match existing.released_at.is_none()
-                        && existing.selection == hold.selection
-                    {
+                    return match existing.released_at.is_none() && existing.selection == hold.selection {
                         true => Ok(()),
                         false => Err(CommandError::already_exists("hold", &hold.name)),
                     };
                 }
-                let HoldSelection {
-                    zones,
-                    robots,
-                    types,
-                    ..
-                } = &hold.selection;
-                let texts = zones
-                    .iter()
-                    .chain(robots)
-                    .chain(types)
-                    .chain([&hold.reason]);
+                let HoldSelection { zones, robots, types, .. } = &hold.selection;
+                let texts = zones.iter().chain(robots).chain(types).chain([&hold.reason]);
                 let length: usize = texts.map(|text| text.len() + 1).sum();
                 if length > MAX_HOLD_BYTES || self.0.len() >= MAX_HOLD_COUNT {
-                    let reason = format!(
-                        "the limits are {MAX_HOLD_COUNT} holds, and {MAX_HOLD_BYTES} bytes of text in each"
-                    );
+                    let reason =
+                        format!("the limits are {MAX_HOLD_COUNT} holds, and {MAX_HOLD_BYTES} bytes of text in each");
                     return Err(CommandError::invalid("hold", reason));
                 }
                 self.0.insert(hold.name.clone(), hold.into());
             }
             HoldCommand::Release { name, time } => {
-                let hold = self
-                    .0
-                    .get_mut(&name)
-                    .ok_or_else(|| CommandError::not_found("hold", &name))?;
+                let hold = self.0.get_mut(&name).ok_or_else(|| CommandError::not_found("hold", &name))?;
                 Arc::make_mut(hold).released_at.get_or_insert(time);
             }
         }

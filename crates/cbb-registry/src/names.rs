@@ -22,16 +22,9 @@ pub fn validate_name(field: &str, name: &str) -> Result<(), CommandError> {
 }
 
 /// Checks that `length` does not exceed `limit`.
-pub(crate) fn validate_length(
-    field: &str,
-    length: usize,
-    limit: usize,
-) -> Result<(), CommandError> {
+pub(crate) fn validate_length(field: &str, length: usize, limit: usize) -> Result<(), CommandError> {
     if length > limit {
-        return Err(CommandError::invalid(
-            field,
-            format!("length {length} exceeds the limit of {limit}"),
-        ));
+        return Err(CommandError::invalid(field, format!("length {length} exceeds the limit of {limit}")));
     }
     Ok(())
 }

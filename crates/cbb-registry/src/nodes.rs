@@ -84,19 +84,13 @@ pub struct Node {
 impl Node {
     /// Iterates over all keys with which the node may have signed, oldest first.
     pub fn iter_keys(&self) -> impl Iterator<Item = &NodeKey> {
-        self.former_keys
-            .iter()
-            .chain([&self.key])
-            .chain(&self.next_key)
+        self.former_keys.iter().chain([&self.key]).chain(&self.next_key)
     }
 
     /// Whether the node is active and has the placement labels of `site`.
     pub fn can_store(&self, site: &Site) -> bool {
         self.status == NodeStatus::Active
-            && site
-                .placement_labels
-                .iter()
-                .all(|(key, value)| self.labels.get(key) == Some(value))
+            && site.placement_labels.iter().all(|(key, value)| self.labels.get(key) == Some(value))
     }
 
     fn validate(&self) -> Result<(), CommandError> {
@@ -161,8 +155,7 @@ impl Nodes {
 
     /// Iterates in id order over the nodes that are not removed.
     pub fn iter_members(&self) -> impl Iterator<Item = &Arc<Node>> {
-        self.iter()
-            .filter(|node| node.status != NodeStatus::Removed)
+        self.iter().filter(|node| node.status != NodeStatus::Removed)
     }
 
     /// Returns the number of nodes that are not removed.
@@ -176,30 +169,20 @@ impl Nodes {
     }
 
     pub(crate) fn require(&self, id: NodeId) -> Result<&Arc<Node>, CommandError> {
-        self.get(id)
-            .ok_or_else(|| CommandError::not_found("node", id))
+        self.get(id).ok_or_else(|| CommandError::not_found("node", id))
     }
 
     fn get_member_mut(&mut self, id: NodeId) -> Result<&mut Node, CommandError> {
-        let node = self
-            .by_id
-            .get_mut(&id)
-            .ok_or_else(|| CommandError::not_found("node", id))?;
+        let node = self.by_id.get_mut(&id).ok_or_else(|| CommandError::not_found("node", id))?;
         if node.status == NodeStatus::Removed {
-            return Err(CommandError::Conflict(format!(
-                "node {} is removed",
-                node.name
-            )));
+            return Err(CommandError::Conflict(format!("node {} is removed", node.name)));
         }
         Ok(Arc::make_mut(node))
     }
 
     fn index_key(&mut self, id: NodeId, public_key: PublicKey) -> Result<(), CommandError> {
         if public_key.is_weak() {
-            return Err(CommandError::invalid(
-                "public key",
-                format!("{public_key} is weak or is not a curve point"),
-            ));
+            return Err(CommandError::invalid("public key", format!("{public_key} is weak or is not a curve point")));
         }
         match self.by_key.insert(public_key, id) {
             Some(_) => Err(CommandError::already_exists("node key", public_key)),
@@ -219,10 +202,7 @@ impl Nodes {
             name: new.name,
             address: new.address,
             api_address: new.api_address,
-            key: NodeKey {
-                public_key: new.public_key,
-                since: new.time,
-            },
+            key: NodeKey { public_key: new.public_key, since: new.time },
             former_keys: Vec::new(),
             next_key: None,
             failure_domain: new.failure_domain,
@@ -251,53 +231,27 @@ impl Nodes {
         node.validate()
     }
 
-    pub(crate) fn announce_key(
-        &mut self,
-        id: NodeId,
-        public_key: PublicKey,
-        time: i64,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn announce_key(&mut self, id: NodeId, public_key: PublicKey, time: i64) -> Result<(), CommandError> {
         let node = self.get_member_mut(id)?;
-        if node
-            .next_key
-            .as_ref()
-            .is_some_and(|key| key.public_key == public_key)
-        {
+        if node.next_key.as_ref().is_some_and(|key| key.public_key == public_key) {
             return Ok(());
         }
-        node.next_key = Some(NodeKey {
-            public_key,
-            since: time.max(node.key.since),
-        });
+        node.next_key = Some(NodeKey { public_key, since: time.max(node.key.since) });
         self.index_key(id, public_key)
     }
 
-    pub(crate) fn rotate_key(
-        &mut self,
-        id: NodeId,
-        public_key: PublicKey,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn rotate_key(&mut self, id: NodeId, public_key: PublicKey) -> Result<(), CommandError> {
         let node = self.get_member_mut(id)?;
         if node.key.public_key != public_key {
-            let key = node
-                .next_key
-                .take_if(|key| key.public_key == public_key)
-                .ok_or_else(|| {
-                    CommandError::Conflict(format!(
-                        "node {} has not announced key {public_key}",
-                        node.name
-                    ))
-                })?;
+            let key = node.next_key.take_if(|key| key.public_key == public_key).ok_or_else(|| {
+                CommandError::Conflict(format!("node {} has not announced key {public_key}", node.name))
+            })?;
             node.former_keys.push(std::mem::replace(&mut node.key, key));
         }
         Ok(())
     }
 
-    pub(crate) fn set_down(
-        &mut self,
-        id: NodeId,
-        down_since: Option<i64>,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn set_down(&mut self, id: NodeId, down_since: Option<i64>) -> Result<(), CommandError> {
         self.get_member_mut(id)?.down_since = down_since;
         Ok(())
     }
@@ -318,11 +272,7 @@ impl ControlState {
         validate_name("actor", &actor)?;
         let node = self.nodes.get_member_mut(id)?;
         node.status = status;
-        node.status_history.push(StatusChange {
-            status,
-            time,
-            actor,
-        });
+        node.status_history.push(StatusChange { status, time, actor });
         let name = node.name.clone();
         self.nodes.removed_count += usize::from(status == NodeStatus::Removed);
         match status {
@@ -333,9 +283,7 @@ impl ControlState {
                 .try_for_each(|shard| self.check_failure_domains(self.sites.require(shard.site)?)),
             NodeStatus::Removed => match self.shards.iter_node(id).count() {
                 0 if self.nodes.count_members() > 0 => Ok(()),
-                0 => Err(CommandError::Conflict(format!(
-                    "node {name} is the last member of the cluster"
-                ))),
+                0 => Err(CommandError::Conflict(format!("node {name} is the last member of the cluster"))),
                 shard_count => Err(CommandError::Conflict(format!(
                     "node {name} still holds {shard_count} shard(s); drain it, or declare it lost, \
                      and wait until they have moved"

@@ -23,11 +23,7 @@ pub struct Restoration {
 impl ControlState {
     /// Prepares the state of a backup to be the first state of a cluster with empty disks.
     pub fn mark_restored(&mut self, restoration: Restoration) -> Result<(), CommandError> {
-        crate::names::validate_length(
-            "restoration list",
-            self.restorations.len() + 1,
-            MAX_RESTORATIONS,
-        )?;
+        crate::names::validate_length("restoration list", self.restorations.len() + 1, MAX_RESTORATIONS)?;
         self.restorations.push_back(restoration);
         self.start_log_origin();
         Ok(())

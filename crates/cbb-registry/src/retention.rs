@@ -49,9 +49,8 @@ impl RetentionRules {
         }
         for name in &change.types {
             if name.is_empty() || name.len() > MAX_NAME_BYTES || is_system_type(name) {
-                let reason = format!(
-                    "{name:?} is empty, longer than {MAX_NAME_BYTES} bytes, or reserved for the recorder"
-                );
+                let reason =
+                    format!("{name:?} is empty, longer than {MAX_NAME_BYTES} bytes, or reserved for the recorder");
                 return Err(CommandError::invalid("event type", reason));
             }
             match change.max_age_seconds {
@@ -111,11 +110,7 @@ impl Retention {
         self.change_count + holds.iter().len() as u64
     }
 
-    pub(crate) fn apply(
-        &mut self,
-        command: RetentionCommand,
-        holds: &Holds,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn apply(&mut self, command: RetentionCommand, holds: &Holds) -> Result<(), CommandError> {
         match command {
             RetentionCommand::ChangeRules(change) => {
                 Arc::make_mut(&mut self.rules).apply_change(&change)?;

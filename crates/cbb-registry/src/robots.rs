@@ -86,33 +86,20 @@ impl Robot {
     pub fn was_in_site(&self, site: SiteId, from: i64, to: i64) -> bool {
         let ends = self.site_history.iter().skip(1).map(|next| next.since);
         let ends = ends.chain([self.retired_at.unwrap_or(i64::MAX)]);
-        self.site_history
-            .iter()
-            .zip(ends)
-            .any(|(stay, end)| stay.site == site && stay.since <= to && from <= end)
+        self.site_history.iter().zip(ends).any(|(stay, end)| stay.site == site && stay.since <= to && from <= end)
     }
 
     /// Returns the load that the robot adds to its shard.
     pub(crate) fn get_active_load(&self) -> u64 {
-        if self.retired_at.is_some() {
-            0
-        } else {
-            self.load.into()
-        }
+        if self.retired_at.is_some() { 0 } else { self.load.into() }
     }
 
     fn check_not_before_last_move(&self, time: i64) -> Result<(), CommandError> {
         match self.site_history.last() {
-            None => Err(CommandError::Conflict(format!(
-                "{} is a recorder robot",
-                self.name
-            ))),
+            None => Err(CommandError::Conflict(format!("{} is a recorder robot", self.name))),
             Some(stay) if time < stay.since => Err(CommandError::invalid(
                 "time",
-                format!(
-                    "{time} is before {}, when robot {} entered its current site",
-                    stay.since, self.name
-                ),
+                format!("{time} is before {}, when robot {} entered its current site", stay.since, self.name),
             )),
             Some(_) => Ok(()),
         }
@@ -196,9 +183,7 @@ impl Robots {
 
     /// Iterates in id order over the chains from `start` on, for look-ups by an id prefix.
     pub fn iter_chains_from(&self, start: ChainId) -> impl Iterator<Item = (ChainId, RobotId)> {
-        self.by_chain
-            .range(start..)
-            .map(|(chain, robot)| (*chain, *robot))
+        self.by_chain.range(start..).map(|(chain, robot)| (*chain, *robot))
     }
 
     /// Iterates in id order over all robots, recorder robots included.
@@ -226,23 +211,15 @@ impl Robots {
         if !robot.is_recorder {
             self.by_name.insert(robot.name.as_str().into(), id);
         }
-        self.by_key
-            .extend(robot.keys.iter().map(|key| (key.id, id)));
-        self.by_chain
-            .extend(robot.chains.iter().map(|chain| (chain.id, id)));
+        self.by_key.extend(robot.keys.iter().map(|key| (key.id, id)));
+        self.by_chain.extend(robot.chains.iter().map(|chain| (chain.id, id)));
         self.by_shard.insert(robot.shard, id);
-        robot
-            .site_history
-            .iter()
-            .for_each(|stay| self.by_site.insert(stay.site, id));
+        robot.site_history.iter().for_each(|stay| self.by_site.insert(stay.site, id));
         self.by_id.insert(id, Arc::new(robot));
     }
 
     fn get_mut(&mut self, id: RobotId) -> Result<&mut Robot, CommandError> {
-        self.by_id
-            .get_mut(&id)
-            .map(Arc::make_mut)
-            .ok_or_else(|| CommandError::not_found("robot", id))
+        self.by_id.get_mut(&id).map(Arc::make_mut).ok_or_else(|| CommandError::not_found("robot", id))
     }
 
     pub(crate) fn add_recorder(&mut self, id: RobotId, shard: ShardId) -> RobotId {
@@ -268,12 +245,7 @@ impl Robots {
         Ok(())
     }
 
-    pub(crate) fn register_chain(
-        &mut self,
-        id: RobotId,
-        chain: ChainId,
-        time: i64,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn register_chain(&mut self, id: RobotId, chain: ChainId, time: i64) -> Result<(), CommandError> {
         match self.by_chain.insert(chain, id) {
             Some(owner) if owner == id => return Ok(()),
             Some(_) => return Err(CommandError::already_exists("chain", chain)),
@@ -283,42 +255,24 @@ impl Robots {
         if !robot.is_recorder {
             validate_length("chain list", robot.chains.len() + 1, MAX_CHAINS_PER_ROBOT)?;
         }
-        robot.chains.push(RobotChain {
-            id: chain,
-            registered_at: time,
-        });
+        robot.chains.push(RobotChain { id: chain, registered_at: time });
         Ok(())
     }
 
-    pub(crate) fn add_key(
-        &mut self,
-        id: RobotId,
-        public_key: PublicKey,
-        time: i64,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn add_key(&mut self, id: RobotId, public_key: PublicKey, time: i64) -> Result<(), CommandError> {
         let key_id = public_key.get_id();
         if let Some(owner) = self.get_by_key_id(key_id) {
             if owner.id == id && owner.keys.iter().any(|key| key.public_key == public_key) {
                 return Ok(());
             }
-            return Err(CommandError::Conflict(format!(
-                "key {key_id} already belongs to a robot"
-            )));
+            return Err(CommandError::Conflict(format!("key {key_id} already belongs to a robot")));
         }
         if public_key.is_weak() {
-            return Err(CommandError::invalid(
-                "public key",
-                format!("{public_key} is weak or is not a curve point"),
-            ));
+            return Err(CommandError::invalid("public key", format!("{public_key} is weak or is not a curve point")));
         }
         let robot = self.get_mut(id)?;
         validate_length("key list", robot.keys.len() + 1, MAX_KEYS_PER_ROBOT)?;
-        robot.keys.push(RobotKey {
-            id: key_id,
-            public_key,
-            added_at: time,
-            revocation: None,
-        });
+        robot.keys.push(RobotKey { id: key_id, public_key, added_at: time, revocation: None });
         self.by_key.insert(key_id, id);
         Ok(())
     }
@@ -333,20 +287,10 @@ impl Robots {
         validate_length("revocation reason", reason.len(), MAX_NOTE_BYTES)?;
         let robot = self.get_mut(id)?;
         if let Some(key_id) = key_id.filter(|key_id| robot.get_key(*key_id).is_none()) {
-            return Err(CommandError::not_found(
-                "key",
-                format!("{key_id} of robot {}", robot.name),
-            ));
+            return Err(CommandError::not_found("key", format!("{key_id} of robot {}", robot.name)));
         }
-        for key in robot
-            .keys
-            .iter_mut()
-            .filter(|key| key_id.is_none_or(|key_id| key.id == key_id))
-        {
-            key.revocation.get_or_insert_with(|| Revocation {
-                time,
-                reason: reason.clone(),
-            });
+        for key in robot.keys.iter_mut().filter(|key| key_id.is_none_or(|key_id| key.id == key_id)) {
+            key.revocation.get_or_insert_with(|| Revocation { time, reason: reason.clone() });
         }
         Ok(())
     }
@@ -358,24 +302,15 @@ impl ControlState {
     }
 
     pub(crate) fn enroll_robot(&mut self, enrollment: Enrollment) -> Result<RobotId, CommandError> {
-        let Enrollment {
-            name,
-            site,
-            public_key,
-            chain,
-            time,
-            load,
-        } = enrollment;
+        let Enrollment { name, site, public_key, chain, time, load } = enrollment;
         validate_name("robot name", &name)?;
         if name.starts_with(RECORDER_NAME_PREFIX) {
-            let reason =
-                format!("{name:?} starts with the reserved prefix {RECORDER_NAME_PREFIX:?}");
+            let reason = format!("{name:?} starts with the reserved prefix {RECORDER_NAME_PREFIX:?}");
             return Err(CommandError::invalid("robot name", reason));
         }
         let id = match self.robots.get_by_name(&name) {
             Some(robot)
-                if robot.get_site() == Some(site)
-                    && robot.keys.iter().any(|key| key.public_key == public_key) =>
+                if robot.get_site() == Some(site) && robot.keys.iter().any(|key| key.public_key == public_key) =>
             {
                 robot.id
             }
@@ -406,19 +341,11 @@ impl ControlState {
         Ok(id)
     }
 
-    pub(crate) fn move_robot(
-        &mut self,
-        id: RobotId,
-        site: SiteId,
-        time: i64,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn move_robot(&mut self, id: RobotId, site: SiteId, time: i64) -> Result<(), CommandError> {
         self.sites.require(site)?;
         let robot = self.robots.get_mut(id)?;
         if robot.retired_at.is_some() {
-            return Err(CommandError::Conflict(format!(
-                "robot {} is retired",
-                robot.name
-            )));
+            return Err(CommandError::Conflict(format!("robot {} is retired", robot.name)));
         }
         if robot.get_site() != Some(site) {
             robot.check_not_before_last_move(time)?;
@@ -440,7 +367,6 @@ impl ControlState {
         let robot = self.robots.get_mut(id)?;
         let old_load = robot.get_active_load();
         robot.load = load;
-        self.shards
-            .change_load(robot.shard, old_load, robot.get_active_load())
+        self.shards.change_load(robot.shard, old_load, robot.get_active_load())
     }
 }

@@ -49,12 +49,7 @@ impl Shard {
 
     /// Returns the members of the current and the previous replica sets.
     pub fn list_nodes(&self) -> BTreeSet<NodeId> {
-        self.previous
-            .iter()
-            .flatten()
-            .chain(&self.replicas)
-            .copied()
-            .collect()
+        self.previous.iter().flatten().chain(&self.replicas).copied().collect()
     }
 }
 
@@ -119,8 +114,7 @@ impl Shards {
     }
 
     pub(crate) fn require(&self, id: ShardId) -> Result<&Arc<Shard>, CommandError> {
-        self.get(id)
-            .ok_or_else(|| CommandError::not_found("shard", id))
+        self.get(id).ok_or_else(|| CommandError::not_found("shard", id))
     }
 
     /// Inserts or replaces `shard`, and keeps the indexes and load totals in step.
@@ -134,12 +128,8 @@ impl Shards {
         self.adjust_loads(&shard, u64::wrapping_add);
         let old_nodes = old.map(|old| old.list_nodes()).unwrap_or_default();
         let new_nodes = shard.list_nodes();
-        old_nodes
-            .difference(&new_nodes)
-            .for_each(|node| self.by_node.remove(node, &shard.id));
-        new_nodes
-            .difference(&old_nodes)
-            .for_each(|node| self.by_node.insert(*node, shard.id));
+        old_nodes.difference(&new_nodes).for_each(|node| self.by_node.remove(node, &shard.id));
+        new_nodes.difference(&old_nodes).for_each(|node| self.by_node.insert(*node, shard.id));
     }
 
     fn adjust_loads(&mut self, shard: &Shard, operation: fn(u64, u64) -> u64) {
@@ -155,29 +145,16 @@ impl Shards {
         }
     }
 
-    pub(crate) fn change_load(
-        &mut self,
-        id: ShardId,
-        removed: u64,
-        added: u64,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn change_load(&mut self, id: ShardId, removed: u64, added: u64) -> Result<(), CommandError> {
         let mut shard = Shard::clone(self.require(id)?);
         shard.load = shard.load + added - removed;
         self.store(shard);
         Ok(())
     }
 
-    pub(crate) fn record_copy(
-        &mut self,
-        id: ShardId,
-        epoch: u64,
-        node: NodeId,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn record_copy(&mut self, id: ShardId, epoch: u64, node: NodeId) -> Result<(), CommandError> {
         let mut shard = Shard::clone(self.require(id)?);
-        if shard.epoch == epoch
-            && shard.replicas.contains(&node)
-            && !shard.copied_by.contains(&node)
-        {
+        if shard.epoch == epoch && shard.replicas.contains(&node) && !shard.copied_by.contains(&node) {
             shard.copied_by.push(node);
             if shard.copied_by.len() >= QUORUM_SIZE {
                 shard.previous.clear();
@@ -215,10 +192,7 @@ impl ControlState {
     ) -> Result<(), CommandError> {
         let mut shard = Shard::clone(self.shards.require(id)?);
         if shard.epoch != expected_epoch {
-            let message = format!(
-                "shard {id} has epoch {}, expected {expected_epoch}",
-                shard.epoch
-            );
+            let message = format!("shard {id} has epoch {}, expected {expected_epoch}", shard.epoch);
             return Err(CommandError::Conflict(message));
         }
         if BTreeSet::from(replicas) != BTreeSet::from(shard.replicas) {
@@ -238,23 +212,14 @@ impl ControlState {
         if BTreeSet::from(replicas).len() < REPLICA_COUNT {
             return invalid(format!("{replicas:?} names a node twice"));
         }
-        for id in replicas
-            .into_iter()
-            .filter(|id| !shard.replicas.contains(id))
-        {
+        for id in replicas.into_iter().filter(|id| !shard.replicas.contains(id)) {
             let node = self.nodes.require(id)?;
             if !node.can_store(site) {
-                return invalid(format!(
-                    "node {} is not active or lacks the labels of site {}",
-                    node.name, site.name
-                ));
+                return invalid(format!("node {} is not active or lacks the labels of site {}", node.name, site.name));
             }
             for other in replicas.into_iter().filter(|other| *other != id) {
                 if self.nodes.require(other)?.failure_domain == node.failure_domain {
-                    return invalid(format!(
-                        "nodes {id} and {other} share failure domain {}",
-                        node.failure_domain
-                    ));
+                    return invalid(format!("nodes {id} and {other} share failure domain {}", node.failure_domain));
                 }
             }
         }
@@ -264,9 +229,7 @@ impl ControlState {
     pub(crate) fn split_shard(&mut self, id: ShardId) -> Result<ShardId, CommandError> {
         let parent = self.shards.require(id)?.clone();
         if !parent.is_fully_copied() {
-            return Err(CommandError::Conflict(format!(
-                "shard {id} is still being copied"
-            )));
+            return Err(CommandError::Conflict(format!("shard {id} is still being copied")));
         }
         let mut robots: Vec<_> = self
             .robots
@@ -275,9 +238,7 @@ impl ControlState {
             .filter(|(load, _)| *load > 0)
             .collect();
         if robots.len() < 2 {
-            return Err(CommandError::Conflict(format!(
-                "shard {id} has fewer than 2 robots in service"
-            )));
+            return Err(CommandError::Conflict(format!("shard {id} has fewer than 2 robots in service")));
         }
         let child = ShardId(self.get_next_id(self.shards.by_id.len()));
         // Giving each robot, heaviest first, to the lighter half balances the halves.
@@ -292,9 +253,7 @@ impl ControlState {
             }
         }
         self.shards.change_load(id, moved_load, 0)?;
-        self.transparency
-            .trees
-            .insert(child, self.transparency.get_trees(id));
+        self.transparency.trees.insert(child, self.transparency.get_trees(id));
         let recorder_robot = self.get_next_robot_id();
         self.shards.store(Shard {
             id: child,

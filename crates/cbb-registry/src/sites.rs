@@ -63,21 +63,13 @@ pub struct Site {
 impl Site {
     /// Returns the map in force at `time`. The first version also covers all earlier times.
     pub fn get_map(&self, time: i64) -> Option<&SiteMap> {
-        self.maps
-            .iter()
-            .rfind(|map| map.since <= time)
-            .or(self.maps.first())
+        self.maps.iter().rfind(|map| map.since <= time).or(self.maps.first())
     }
 
     fn add_map(&mut self, map: SiteMap) -> Result<(), CommandError> {
         validate_length("map", map.geojson.len(), MAX_MAP_BYTES)?;
-        map.zones
-            .iter()
-            .try_for_each(|zone| validate_name("zone name", zone))?;
-        if self
-            .get_map(map.since)
-            .is_none_or(|current| current.geojson != map.geojson)
-        {
+        map.zones.iter().try_for_each(|zone| validate_name("zone name", zone))?;
+        if self.get_map(map.since).is_none_or(|current| current.geojson != map.geojson) {
             self.zones.extend(map.zones.iter().cloned());
             let index = self.maps.partition_point(|other| other.since <= map.since);
             self.maps.insert(index, map);
@@ -93,10 +85,7 @@ impl Site {
             return Err(CommandError::invalid("clock error bound", reason));
         }
         if self.backlog_bytes_per_second == Some(0) {
-            return Err(CommandError::invalid(
-                "backlog budget",
-                "0 bytes per second would never drain a backlog",
-            ));
+            return Err(CommandError::invalid("backlog budget", "0 bytes per second would never drain a backlog"));
         }
         validate_labels(&self.placement_labels)
     }
@@ -177,15 +166,10 @@ impl Sites {
     }
 
     pub(crate) fn require(&self, id: SiteId) -> Result<&Arc<Site>, CommandError> {
-        self.get(id)
-            .ok_or_else(|| CommandError::not_found("site", id))
+        self.get(id).ok_or_else(|| CommandError::not_found("site", id))
     }
 
-    pub(crate) fn observe_zones(
-        &mut self,
-        id: SiteId,
-        zones: Vec<String>,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn observe_zones(&mut self, id: SiteId, zones: Vec<String>) -> Result<(), CommandError> {
         let mut site = Site::clone(self.require(id)?);
         for zone in zones {
             if site.zones.len() < MAX_ZONES_PER_SITE && zone.len() <= crate::MAX_NAME_BYTES {
@@ -211,10 +195,7 @@ impl Sites {
         site.validate()?;
         if let Some(map) = new.map {
             // The first map covers all earlier times, so its upload time is not part of the site.
-            site.add_map(SiteMap {
-                since: i64::MIN,
-                ..map
-            })?;
+            site.add_map(SiteMap { since: i64::MIN, ..map })?;
         }
         if let Some(existing) = existing {
             site.zones.clone_from(&existing.zones);
@@ -234,12 +215,8 @@ impl ControlState {
     pub(crate) fn update_site(&mut self, update: SiteUpdate) -> Result<(), CommandError> {
         let mut site = Site::clone(self.sites.require(update.site)?);
         site.time_zone = update.time_zone.unwrap_or(site.time_zone);
-        site.clock_error_bound_ns = update
-            .clock_error_bound_ns
-            .unwrap_or(site.clock_error_bound_ns);
-        site.backlog_bytes_per_second = update
-            .backlog_bytes_per_second
-            .unwrap_or(site.backlog_bytes_per_second);
+        site.clock_error_bound_ns = update.clock_error_bound_ns.unwrap_or(site.clock_error_bound_ns);
+        site.backlog_bytes_per_second = update.backlog_bytes_per_second.unwrap_or(site.backlog_bytes_per_second);
         if let Some(labels) = update.placement_labels {
             site.placement_labels = labels;
             self.check_failure_domains(&site)?;

@@ -35,11 +35,7 @@ impl Fleet {
 
 impl fmt::Debug for Fleet {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        formatter
-            .debug_struct("Fleet")
-            .field("name", &self.name)
-            .field("id", &self.id)
-            .finish_non_exhaustive()
+        formatter.debug_struct("Fleet").field("name", &self.name).field("id", &self.id).finish_non_exhaustive()
     }
 }
 
@@ -126,13 +122,10 @@ impl ControlState {
         if command.changes_registry()
             || matches!(
                 command,
-                Command::Hold(_)
-                    | Command::Retention(_)
-                    | Command::Access(AccessCommand::AdvanceAuditHead(_))
+                Command::Hold(_) | Command::Retention(_) | Command::Access(AccessCommand::AdvanceAuditHead(_))
             )
         {
-            self.transparency
-                .queue_change(self.version, PendingChange::Command(command.clone()));
+            self.transparency.queue_change(self.version, PendingChange::Command(command.clone()));
         }
         match command {
             Command::Atomic(commands) => {
@@ -153,53 +146,24 @@ impl ControlState {
             Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
             Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
             Command::UpdateSite(update) => self.update_site(update),
-            Command::RegisterChain { robot, chain, time } => {
-                self.robots.register_chain(robot, chain, time)
-            }
-            Command::AddRobotKey {
-                robot,
-                public_key,
-                time,
-            } => self.robots.add_key(robot, public_key, time),
-            Command::RevokeRobotKey {
-                robot,
-                key,
-                time,
-                reason,
-            } => self.robots.revoke_key(robot, key, time, reason),
+            Command::RegisterChain { robot, chain, time } => self.robots.register_chain(robot, chain, time),
+            Command::AddRobotKey { robot, public_key, time } => self.robots.add_key(robot, public_key, time),
+            Command::RevokeRobotKey { robot, key, time, reason } => self.robots.revoke_key(robot, key, time, reason),
             Command::MoveRobot { robot, site, time } => self.move_robot(robot, site, time),
             Command::RetireRobot { robot, time } => self.retire_robot(robot, time),
             Command::SetRobotLoad { robot, load } => self.set_robot_load(robot, load),
             Command::UpdateNode(update) => self.nodes.update(update),
-            Command::AnnounceNodeKey {
-                node,
-                public_key,
-                time,
-            } => self.nodes.announce_key(node, public_key, time),
+            Command::AnnounceNodeKey { node, public_key, time } => self.nodes.announce_key(node, public_key, time),
             Command::RotateNodeKey { node, public_key } => self.nodes.rotate_key(node, public_key),
-            Command::SetNodeStatus {
-                node,
-                status,
-                time,
-                actor,
-            } => self.set_node_status(node, status, time, actor),
+            Command::SetNodeStatus { node, status, time, actor } => self.set_node_status(node, status, time, actor),
             Command::SetNodeDown { node, down_since } => self.nodes.set_down(node, down_since),
-            Command::SetPlacementSettings(settings) => {
-                settings.validate().map(|()| self.settings = settings)
+            Command::SetPlacementSettings(settings) => settings.validate().map(|()| self.settings = settings),
+            Command::SetShardReplicas { shard, expected_epoch, replicas } => {
+                self.set_shard_replicas(shard, expected_epoch, replicas)
             }
-            Command::SetShardReplicas {
-                shard,
-                expected_epoch,
-                replicas,
-            } => self.set_shard_replicas(shard, expected_epoch, replicas),
-            Command::ShardCopied { shard, epoch, node } => {
-                self.shards.record_copy(shard, epoch, node)
-            }
+            Command::ShardCopied { shard, epoch, node } => self.shards.record_copy(shard, epoch, node),
             Command::ReportFinding(finding) => self.findings.insert(*finding, self.version),
-            Command::AnnotateFinding {
-                finding,
-                annotation,
-            } => self.findings.annotate(finding, annotation),
+            Command::AnnotateFinding { finding, annotation } => self.findings.annotate(finding, annotation),
             Command::Access(command) => self.access.apply(command),
             Command::Hold(command) => self.holds.apply(command),
             Command::Transparency(command) => self.transparency.apply(command, self.version),

@@ -61,16 +61,10 @@ impl History {
 
     /// Appends the record at `address`, which must store the history as it is before this call.
     pub fn push(&mut self, address: RecordAddress, log_position: u64, time_ns: i64) {
-        let (number, time_ns) = self.get_latest().map_or((1, time_ns), |latest| {
-            (latest.number + 1, time_ns.max(latest.time_ns))
-        });
+        let (number, time_ns) =
+            self.get_latest().map_or((1, time_ns), |latest| (latest.number + 1, time_ns.max(latest.time_ns)));
         self.0.retain(|link| link.number <= number & (number - 1));
-        self.0.push(RecordLink {
-            number,
-            address,
-            log_position,
-            time_ns,
-        });
+        self.0.push(RecordLink { number, address, log_position, time_ns });
     }
 }
 
@@ -95,16 +89,12 @@ pub struct LogKey {
 
 impl LogKey {
     fn new(origin: &str, seed: LogKeySeed) -> Self {
-        Self {
-            verifier_key: build_signer(origin, &seed).verifier_key().clone(),
-            seed: Some(seed),
-        }
+        Self { verifier_key: build_signer(origin, &seed).verifier_key().clone(), seed: Some(seed) }
     }
 
     /// Returns the private key, unless it is retired.
     pub fn get_signer(&self) -> Option<NoteSigner> {
-        self.seed
-            .map(|seed| build_signer(self.verifier_key.name(), &seed))
+        self.seed.map(|seed| build_signer(self.verifier_key.name(), &seed))
     }
 
     /// Whether the key signs new checkpoints.
@@ -114,8 +104,7 @@ impl LogKey {
 }
 
 fn build_signer(origin: &str, seed: &LogKeySeed) -> NoteSigner {
-    NoteSigner::new(origin, KeyKind::Log, &seed.0)
-        .expect("an origin has only digits, letters and '/'")
+    NoteSigner::new(origin, KeyKind::Log, &seed.0).expect("an origin has only digits, letters and '/'")
 }
 
 /// An outside party that cosigns checkpoints.
@@ -155,16 +144,8 @@ impl LogSettings {
     /// Returns the log's part of the trust root.
     pub fn build_policy(&self) -> LogPolicy {
         LogPolicy {
-            log_keys: self
-                .keys
-                .iter()
-                .map(|key| key.verifier_key.clone())
-                .collect(),
-            witnesses: self
-                .witnesses
-                .iter()
-                .map(|witness| witness.key.clone())
-                .collect(),
+            log_keys: self.keys.iter().map(|key| key.verifier_key.clone()).collect(),
+            witnesses: self.witnesses.iter().map(|witness| witness.key.clone()).collect(),
             witness_threshold: self.witness_threshold,
             timestamp_authorities: self.timestamp_authorities.clone(),
         }
@@ -174,12 +155,8 @@ impl LogSettings {
     fn apply(&mut self, change: LogSettingsChange) -> Result<String, CommandError> {
         let description = match change {
             LogSettingsChange::AddKey { current_key, seed } => {
-                let index = self
-                    .keys
-                    .iter()
-                    .position(|key| key.verifier_key == current_key);
-                let next_index =
-                    index.ok_or_else(|| CommandError::not_found("log key", &current_key))? + 1;
+                let index = self.keys.iter().position(|key| key.verifier_key == current_key);
+                let next_index = index.ok_or_else(|| CommandError::not_found("log key", &current_key))? + 1;
                 if next_index == self.keys.len() {
                     self.keys.push(LogKey::new(self.get_origin(), seed));
                 }
@@ -192,11 +169,7 @@ impl LogSettings {
                 description
             }
             LogSettingsChange::RetireOldKeys => {
-                self.keys
-                    .iter_mut()
-                    .rev()
-                    .skip(1)
-                    .for_each(|key| key.seed = None);
+                self.keys.iter_mut().rev().skip(1).for_each(|key| key.seed = None);
                 "retired all log keys but the newest".to_owned()
             }
             LogSettingsChange::SetWitness(witness) => {
@@ -209,13 +182,8 @@ impl LogSettings {
                 description
             }
             LogSettingsChange::RemoveWitness { name } => {
-                let index = self
-                    .witnesses
-                    .iter()
-                    .position(|witness| witness.key.name() == name);
-                let witness = self
-                    .witnesses
-                    .remove(index.ok_or_else(|| CommandError::not_found("witness", &name))?);
+                let index = self.witnesses.iter().position(|witness| witness.key.name() == name);
+                let witness = self.witnesses.remove(index.ok_or_else(|| CommandError::not_found("witness", &name))?);
                 self.witness_threshold = self.witness_threshold.min(self.witnesses.len());
                 format!("removed witness {}", witness.key)
             }
@@ -229,19 +197,14 @@ impl LogSettings {
                     return Ok("disabled timestamps".to_owned());
                 };
                 validate_length("timestamp URL", service.url.len(), MAX_URL_BYTES)?;
-                let description = format!(
-                    "set timestamp authority {}",
-                    service.authority.get_subject()
-                );
+                let description = format!("set timestamp authority {}", service.authority.get_subject());
                 if !self.timestamp_authorities.contains(&service.authority) {
                     self.timestamp_authorities.push(service.authority);
                 }
                 description
             }
         };
-        self.build_policy()
-            .validate()
-            .map_err(|error| CommandError::invalid("log settings", error.to_string()))?;
+        self.build_policy().validate().map_err(|error| CommandError::invalid("log settings", error.to_string()))?;
         Ok(description)
     }
 }
@@ -348,20 +311,12 @@ impl Transparency {
         self.pending_changes.push_back(Arc::new((version, change)));
     }
 
-    pub(crate) fn apply(
-        &mut self,
-        command: TransparencyCommand,
-        version: u64,
-    ) -> Result<(), CommandError> {
+    pub(crate) fn apply(&mut self, command: TransparencyCommand, version: u64) -> Result<(), CommandError> {
         match command {
             TransparencyCommand::Advance(advance) => {
                 let size = advance.frontier.get_size();
                 check_growth(self.frontier.get_size(), advance.expected_size, size)?;
-                validate_length(
-                    "list of logged changes",
-                    advance.change_count,
-                    self.pending_changes.len(),
-                )?;
+                validate_length("list of logged changes", advance.change_count, self.pending_changes.len())?;
                 for (log_index, address) in (advance.expected_size..).zip(advance.trees) {
                     Arc::make_mut(self.trees.entry(address.shard).or_default()).push(
                         address,
@@ -377,13 +332,7 @@ impl Transparency {
                 self.logged_finding_count += advance.finding_count;
                 self.pending_changes = self.pending_changes.skip(advance.change_count);
             }
-            TransparencyCommand::Attest {
-                kind,
-                expected_size,
-                size,
-                address,
-                time_ns,
-            } => {
+            TransparencyCommand::Attest { kind, expected_size, size, address, time_ns } => {
                 let history = match kind {
                     AttestationKind::Cosignatures => &mut self.cosignatures,
                     AttestationKind::Timestamp => &mut self.timestamps,
@@ -418,11 +367,7 @@ impl ControlState {
             Some(restoration) => format!("cbb/{}/{:016x}", self.fleet.id, restoration.id),
         };
         let settings = Arc::make_mut(&mut self.transparency.settings);
-        let secret = settings
-            .keys
-            .last()
-            .and_then(|key| key.seed)
-            .map_or(self.fleet.secret_seed, |seed| seed.0);
+        let secret = settings.keys.last().and_then(|key| key.seed).map_or(self.fleet.secret_seed, |seed| seed.0);
         let seed = cbb_crypto::sha256(&[b"cbb log key v1\0", &secret, origin.as_bytes()]);
         settings.keys.iter_mut().for_each(|key| key.seed = None);
         settings.keys.push(LogKey::new(&origin, LogKeySeed(seed.0)));

@@ -45,15 +45,11 @@ impl Context {
         F: Future<Output = R::Response> + Send + 'static,
     {
         let context = self.clone();
-        self.mesh
-            .register(move |caller, request| handler(context.clone(), caller, request));
+        self.mesh.register(move |caller, request| handler(context.clone(), caller, request));
     }
 
     /// Returns a time for the registry and for findings. It is not evidence.
     pub fn get_approximate_time(&self) -> Timestamp {
-        self.get_time_interval().map_or_else(
-            || self.platform.clock.get_wall_time(),
-            |interval| interval.earliest,
-        )
+        self.get_time_interval().map_or_else(|| self.platform.clock.get_wall_time(), |interval| interval.earliest)
     }
 }

@@ -54,11 +54,7 @@ pub(crate) enum Placement {
 
 pub(crate) fn start(context: &Arc<Context>) {
     context.register(|context, caller, request: Fence| async move {
-        context
-            .fencing
-            .peer_incarnations
-            .lock()
-            .insert(caller, request.incarnation);
+        context.fencing.peer_incarnations.lock().insert(caller, request.incarnation);
         context.wait_for_version(request.version).await.version
     });
 }
@@ -74,18 +70,14 @@ impl Context {
     /// Returns the control state once it has reached `version`, or an earlier one after a timeout.
     pub async fn wait_for_version(&self, version: u64) -> Arc<ControlState> {
         if self.control.get_state().version < version {
-            let _ =
-                tokio::time::timeout(VERSION_TIMEOUT, self.control.wait_for_version(version)).await;
+            let _ = tokio::time::timeout(VERSION_TIMEOUT, self.control.wait_for_version(version)).await;
         }
         self.control.get_state()
     }
 
     /// Announces this incarnation to `peer`, and returns the version at which it is fenced.
     pub async fn fence_peer(&self, peer: NodeId, version: u64) -> Option<u64> {
-        let request = Fence {
-            version,
-            incarnation: self.incarnation,
-        };
+        let request = Fence { version, incarnation: self.incarnation };
         let peer_version = self.mesh.call(peer, &request, FENCE_TIMEOUT).await.ok()?;
         self.fencing.peer_versions.lock().insert(peer, peer_version);
         Some(peer_version)
@@ -107,11 +99,8 @@ impl Context {
 
     /// Tries to make [`Context::is_shard_fenced`] true.
     pub async fn fence_shard(&self, shard: &Shard) {
-        let mut calls: FuturesUnordered<_> = shard
-            .list_nodes()
-            .into_iter()
-            .map(|peer| self.fence_peer(peer, shard.epoch))
-            .collect();
+        let mut calls: FuturesUnordered<_> =
+            shard.list_nodes().into_iter().map(|peer| self.fence_peer(peer, shard.epoch)).collect();
         while !self.is_shard_fenced(shard) && calls.next().await.is_some() {}
     }
 
@@ -140,11 +129,7 @@ impl Context {
                         && shard.replicas.contains(&self.node_id)
                         && self.has_recovered_fences(&state, shard)
                 });
-            placements.push(if is_accepted {
-                Placement::Durable
-            } else {
-                Placement::Fenced
-            });
+            placements.push(if is_accepted { Placement::Durable } else { Placement::Fenced });
             is_accepted
         });
         let insertion = self.store.insert(records, priority);
@@ -156,21 +141,14 @@ impl Context {
     }
 
     /// Stores records that were fetched from a peer. They count towards no quorum, so no epoch applies.
-    pub async fn insert_copies(
-        self: &Arc<Self>,
-        records: Vec<StoredRecord>,
-    ) -> Result<Vec<InsertOutcome>, StoreError> {
+    pub async fn insert_copies(self: &Arc<Self>, records: Vec<StoredRecord>) -> Result<Vec<InsertOutcome>, StoreError> {
         let outcomes = self.store.insert(records, Priority::Bulk).await?;
         self.report_forks(&outcomes).await;
         Ok(outcomes)
     }
 
     /// Removes the data of `robot` if `is_removable` holds at a moment when no write is being accepted.
-    pub async fn remove_robot(
-        &self,
-        robot: RobotId,
-        is_removable: impl FnOnce() -> bool,
-    ) -> Result<(), StoreError> {
+    pub async fn remove_robot(&self, robot: RobotId, is_removable: impl FnOnce() -> bool) -> Result<(), StoreError> {
         {
             let mut removed_robots = self.fencing.removed_robots.write();
             if !is_removable() {

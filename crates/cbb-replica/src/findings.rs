@@ -5,10 +5,7 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_format::{
-    ChainId, Finding, FindingId, FindingKind, RobotId, Segment, SequenceRange, StreamClass,
-    StreamKey,
-};
+use cbb_format::{ChainId, Finding, FindingId, FindingKind, RobotId, Segment, SequenceRange, StreamClass, StreamKey};
 use cbb_platform::{OpenMode, WorkClass};
 use cbb_storage::{Fork, InsertOutcome};
 use parking_lot::{Mutex, RwLock};
@@ -37,14 +34,10 @@ impl Reporter {
 /// Returns the chain id followed by the final seals of both branches.
 fn encode_fork_evidence(fork: &Fork) -> Bytes {
     let mut evidence = fork.held.get_summary().stream.chain.0.to_vec();
-    for segment in [&fork.held, &fork.inserted]
-        .into_iter()
-        .filter_map(|record| Segment::parse(record.segment.clone()).ok())
+    for segment in
+        [&fork.held, &fork.inserted].into_iter().filter_map(|record| Segment::parse(record.segment.clone()).ok())
     {
-        segment
-            .seals
-            .last()
-            .inspect(|seal| seal.write(&mut evidence));
+        segment.seals.last().inspect(|seal| seal.write(&mut evidence));
     }
     evidence.into()
 }
@@ -63,12 +56,7 @@ impl Context {
         sequences: Option<SequenceRange>,
         detail: String,
     ) -> Finding {
-        Finding {
-            robot: Some(stream.robot),
-            chain: Some(stream.chain),
-            sequences,
-            ..self.create_finding(kind, detail)
-        }
+        Finding { robot: Some(stream.robot), chain: Some(stream.chain), sequences, ..self.create_finding(kind, detail) }
     }
 
     /// Makes `finding` durable in the outbox. Returns false if that failed.
@@ -102,39 +90,22 @@ impl Context {
     pub async fn report_fork(&self, fork: &Fork) {
         let (stream, sequence) = (fork.inserted.get_summary().stream, fork.sequence);
         if stream.class == StreamClass::Unsealed
-            || self
-                .reporter
-                .forks
-                .read()
-                .get(&stream.chain)
-                .is_some_and(|known| *known <= sequence)
+            || self.reporter.forks.read().get(&stream.chain).is_some_and(|known| *known <= sequence)
         {
             return;
         }
-        let is_recorded = self
-            .control
-            .get_state()
-            .findings
-            .iter_robot(stream.robot)
-            .map(|record| &record.finding)
-            .any(|finding| {
+        let is_recorded =
+            self.control.get_state().findings.iter_robot(stream.robot).map(|record| &record.finding).any(|finding| {
                 finding.kind == FindingKind::Fork
                     && finding.chain == Some(stream.chain)
-                    && finding
-                        .sequences
-                        .is_some_and(|known| known.first <= sequence)
+                    && finding.sequences.is_some_and(|known| known.first <= sequence)
             });
         let detail = format!("two sealed branches of the chain differ at sequence {sequence}");
         let finding = Finding {
             // A revoked key may be in someone else's hands.
             blames_robot: stream.class == StreamClass::Sealed,
             evidence: encode_fork_evidence(fork),
-            ..self.create_chain_finding(
-                FindingKind::Fork,
-                stream,
-                Some(SequenceRange::new(sequence, sequence)),
-                detail,
-            )
+            ..self.create_chain_finding(FindingKind::Fork, stream, Some(SequenceRange::new(sequence, sequence)), detail)
         };
         if is_recorded || self.report_finding(finding).await {
             self.reporter.forks.write().insert(stream.chain, sequence);
@@ -142,16 +113,9 @@ impl Context {
     }
 
     /// Keeps the bytes of a refused segment, within the quotas. Returns the file's name if it was kept.
-    pub async fn quarantine_segment(
-        self: &Arc<Self>,
-        robot: RobotId,
-        bytes: Bytes,
-    ) -> Option<String> {
+    pub async fn quarantine_segment(self: &Arc<Self>, robot: RobotId, bytes: Bytes) -> Option<String> {
         let _exclusive = self.reporter.quarantine_lock.lock().await;
-        let (file_system, directory) = (
-            self.platform.file_system.clone(),
-            self.options.quarantine_directory.clone(),
-        );
+        let (file_system, directory) = (self.platform.file_system.clone(), self.options.quarantine_directory.clone());
         let write_file = move || -> io::Result<Option<String>> {
             let prefix = format!("robot-{robot}-");
             let name = format!("{prefix}{}.segment", cbb_crypto::sha256(&[&bytes]));
@@ -160,34 +124,17 @@ impl Context {
             if names.contains(&name) {
                 return Ok(Some(name));
             }
-            if names
-                .iter()
-                .filter(|name| name.starts_with(&prefix))
-                .count()
-                >= MAX_QUARANTINE_FILES_PER_ROBOT
-            {
+            if names.iter().filter(|name| name.starts_with(&prefix)).count() >= MAX_QUARANTINE_FILES_PER_ROBOT {
                 return Ok(None);
             }
-            let get_length = |name: &String| {
-                file_system
-                    .open(&directory.join(name), OpenMode::Read)?
-                    .get_length()
-            };
-            if names.iter().map(get_length).sum::<io::Result<u64>>()? + bytes.len() as u64
-                > MAX_QUARANTINE_BYTES
-            {
+            let get_length = |name: &String| file_system.open(&directory.join(name), OpenMode::Read)?.get_length();
+            if names.iter().map(get_length).sum::<io::Result<u64>>()? + bytes.len() as u64 > MAX_QUARANTINE_BYTES {
                 return Ok(None);
             }
             file_system.replace_file(&directory.join(&name), &bytes)?;
             Ok(Some(name))
         };
-        let result = self
-            .platform
-            .run_blocking(WorkClass::Disk, write_file)
-            .await;
-        result
-            .inspect_err(|error| tracing::warn!(%error, %robot, "cannot quarantine a segment"))
-            .ok()
-            .flatten()
+        let result = self.platform.run_blocking(WorkClass::Disk, write_file).await;
+        result.inspect_err(|error| tracing::warn!(%error, %robot, "cannot quarantine a segment")).ok().flatten()
     }
 }

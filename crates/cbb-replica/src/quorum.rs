@@ -45,16 +45,8 @@ struct Confirmation {
 }
 
 impl<const IS_LIVE: bool> Rpc for Replicate<IS_LIVE> {
-    const METHOD: &'static str = if IS_LIVE {
-        "replica.live"
-    } else {
-        "replica.bulk"
-    };
-    const LANE: MeshLane = if IS_LIVE {
-        MeshLane::Live
-    } else {
-        MeshLane::Backlog
-    };
+    const METHOD: &'static str = if IS_LIVE { "replica.live" } else { "replica.bulk" };
+    const LANE: MeshLane = if IS_LIVE { MeshLane::Live } else { MeshLane::Backlog };
     type Response = Result<Confirmation, String>;
 }
 
@@ -74,66 +66,48 @@ pub(crate) fn start(context: &Arc<Context>) {
     register_replicate::<true>(context, Priority::Live);
     register_replicate::<false>(context, Priority::Bulk);
     let handler_context = context.clone();
-    context
-        .mesh
-        .register_with_attachment(move |_, request: Coordinate, attachment| {
-            let context = handler_context.clone();
-            async move {
-                context.wait_for_version(request.version).await;
-                let records = StoredRecord::parse_all(&attachment)
-                    .map_err(|error| WriteError::NoQuorum(error.to_string()))?;
-                let write = context.write_records(records, Priority::Live).await;
-                let mut result = Ok(());
-                let stragglers = write
-                    .wait_for_quorums(|_, outcome| result = result.clone().and(outcome))
-                    .await;
-                context.tasks.spawn(stragglers);
-                result
-            }
-            .map(|result| (result, Vec::new()))
-        });
+    context.mesh.register_with_attachment(move |_, request: Coordinate, attachment| {
+        let context = handler_context.clone();
+        async move {
+            context.wait_for_version(request.version).await;
+            let records =
+                StoredRecord::parse_all(&attachment).map_err(|error| WriteError::NoQuorum(error.to_string()))?;
+            let write = context.write_records(records, Priority::Live).await;
+            let mut result = Ok(());
+            let stragglers = write.wait_for_quorums(|_, outcome| result = result.clone().and(outcome)).await;
+            context.tasks.spawn(stragglers);
+            result
+        }
+        .map(|result| (result, Vec::new()))
+    });
 }
 
 fn register_replicate<const IS_LIVE: bool>(context: &Arc<Context>, priority: Priority) {
     let handler_context = context.clone();
-    context
-        .mesh
-        .register_with_attachment(move |_, request: Replicate<IS_LIVE>, attachment| {
-            let context = handler_context.clone();
-            async move {
-                let records =
-                    StoredRecord::parse_all(&attachment).map_err(|error| error.to_string())?;
-                let state = context.control.get_state();
-                let is_replica = |record: &StoredRecord| {
-                    get_replicas(&state, record)
-                        .is_some_and(|replicas| replicas.contains(&context.node_id))
-                };
-                if state.version < request.coordinator_version && !records.iter().all(is_replica) {
-                    context.wait_for_version(request.coordinator_version).await;
-                }
-                context
-                    .confirm_records(request.coordinator_version, records, priority)
-                    .await
+    context.mesh.register_with_attachment(move |_, request: Replicate<IS_LIVE>, attachment| {
+        let context = handler_context.clone();
+        async move {
+            let records = StoredRecord::parse_all(&attachment).map_err(|error| error.to_string())?;
+            let state = context.control.get_state();
+            let is_replica = |record: &StoredRecord| {
+                get_replicas(&state, record).is_some_and(|replicas| replicas.contains(&context.node_id))
+            };
+            if state.version < request.coordinator_version && !records.iter().all(is_replica) {
+                context.wait_for_version(request.coordinator_version).await;
             }
-            .map(|result| (result, Vec::new()))
-        });
+            context.confirm_records(request.coordinator_version, records, priority).await
+        }
+        .map(|result| (result, Vec::new()))
+    });
 }
 
 fn get_replicas(state: &ControlState, record: &StoredRecord) -> Option<ReplicaSet> {
-    state
-        .get_robot_shard(record.get_summary().stream.robot)
-        .map(|shard| shard.replicas)
+    state.get_robot_shard(record.get_summary().stream.robot).map(|shard| shard.replicas)
 }
 
 /// Returns the parts whose concatenation encodes `records`.
-pub(crate) fn encode_records<'a>(
-    records: impl IntoIterator<Item = &'a StoredRecord>,
-) -> Vec<Bytes> {
-    records
-        .into_iter()
-        .flat_map(StoredRecord::get_parts)
-        .cloned()
-        .collect()
+pub(crate) fn encode_records<'a>(records: impl IntoIterator<Item = &'a StoredRecord>) -> Vec<Bytes> {
+    records.into_iter().flat_map(StoredRecord::get_parts).cloned().collect()
 }
 
 /// The records that one replica was sent, and what it has confirmed.
@@ -183,11 +157,8 @@ impl PendingWrite {
             }
         }
         for index in (0..is_waiting.len()).filter(|index| is_waiting[*index]) {
-            let cause = if causes.is_empty() {
-                "its replicas changed or restarted".to_owned()
-            } else {
-                causes.join("; ")
-            };
+            let cause =
+                if causes.is_empty() { "its replicas changed or restarted".to_owned() } else { causes.join("; ") };
             on_outcome(index, Err(WriteError::NoQuorum(cause)));
         }
         self.replies.for_each(|_| async {})
@@ -202,11 +173,8 @@ impl PendingWrite {
                 continue;
             };
             let announced = self.context.fencing.get_incarnation(target.node);
-            if announced == target.announced_incarnation
-                || announced == Some(confirmation.incarnation)
-            {
-                for (index, placement) in target.record_indexes.iter().zip(&confirmation.placements)
-                {
+            if announced == target.announced_incarnation || announced == Some(confirmation.incarnation) {
+                for (index, placement) in target.record_indexes.iter().zip(&confirmation.placements) {
                     copy_counts[*index] += usize::from(*placement == Placement::Durable);
                 }
             }
@@ -225,10 +193,7 @@ impl Context {
         let incarnation = self.incarnation;
         let insertion = self.insert_records(version, records, priority);
         Box::pin(async move {
-            Ok(Confirmation {
-                incarnation,
-                placements: insertion.await.map_err(|error| error.to_string())?,
-            })
+            Ok(Confirmation { incarnation, placements: insertion.await.map_err(|error| error.to_string())? })
         })
     }
 
@@ -239,23 +204,13 @@ impl Context {
         attachment: Vec<Bytes>,
     ) -> BoxFuture<'static, Result<Confirmation, String>> {
         let timeout = if IS_LIVE { LIVE_TIMEOUT } else { BULK_TIMEOUT };
-        let call = self.mesh.call_with_attachment(
-            peer,
-            &Replicate::<IS_LIVE> {
-                coordinator_version,
-            },
-            attachment,
-            timeout,
-        );
+        let call =
+            self.mesh.call_with_attachment(peer, &Replicate::<IS_LIVE> { coordinator_version }, attachment, timeout);
         Box::pin(async move { call.await.map_err(|error| error.to_string())?.0 })
     }
 
     /// Sends each record to its three replicas, of which this node must be one.
-    pub async fn write_records(
-        self: &Arc<Self>,
-        records: Vec<StoredRecord>,
-        priority: Priority,
-    ) -> PendingWrite {
+    pub async fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
         let state = self.control.get_state();
         let get_shard = |record: &StoredRecord| {
             state
@@ -269,12 +224,7 @@ impl Context {
             .filter(|shard| !self.is_shard_fenced(shard))
             .map(|shard| (shard.id, *shard))
             .collect();
-        futures::future::join_all(
-            unfenced_shards
-                .values()
-                .map(|shard| self.fence_shard(shard)),
-        )
-        .await;
+        futures::future::join_all(unfenced_shards.values().map(|shard| self.fence_shard(shard))).await;
 
         let mut indexes_by_node = BTreeMap::<NodeId, Vec<usize>>::new();
         let admit_record = |(index, shard): (usize, &Option<&Arc<cbb_registry::Shard>>)| {
@@ -282,20 +232,13 @@ impl Context {
             if !self.is_shard_fenced(shard) {
                 return Err(WriteError::NotFenced);
             }
-            shard
-                .replicas
-                .iter()
-                .for_each(|node| indexes_by_node.entry(*node).or_default().push(index));
+            shard.replicas.iter().for_each(|node| indexes_by_node.entry(*node).or_default().push(index));
             Ok(())
         };
         let admissions: Vec<_> = shards.iter().enumerate().map(admit_record).collect();
 
-        let mut write = PendingWrite {
-            context: self.clone(),
-            targets: Vec::new(),
-            replies: FuturesUnordered::new(),
-            admissions,
-        };
+        let mut write =
+            PendingWrite { context: self.clone(), targets: Vec::new(), replies: FuturesUnordered::new(), admissions };
         let local_indexes = indexes_by_node.remove(&self.node_id).unwrap_or_default();
         for (peer, record_indexes) in indexes_by_node {
             let attachment = encode_records(record_indexes.iter().map(|index| &records[*index]));
@@ -320,8 +263,7 @@ impl Context {
         let state = self.control.get_state();
         let mut groups = BTreeMap::<ReplicaSet, Vec<StoredRecord>>::new();
         for record in records {
-            let replicas =
-                get_replicas(&state, &record).ok_or(WriteError::NotReplica(self.node_id))?;
+            let replicas = get_replicas(&state, &record).ok_or(WriteError::NotReplica(self.node_id))?;
             groups.entry(replicas).or_default().push(record);
         }
         let version = state.version;
@@ -335,19 +277,15 @@ impl Context {
                     encode_records(&records),
                     FORWARD_TIMEOUT,
                 );
-                result = call.await.map_or_else(
-                    |error| Err(WriteError::NoQuorum(error.to_string())),
-                    |(result, _)| result,
-                );
+                result =
+                    call.await.map_or_else(|error| Err(WriteError::NoQuorum(error.to_string())), |(result, _)| result);
                 if result.is_ok() {
                     break;
                 }
             }
             result
         };
-        futures::future::try_join_all(groups.into_iter().map(save_group))
-            .await
-            .map(drop)
+        futures::future::try_join_all(groups.into_iter().map(save_group)).await.map(drop)
     }
 }
 
@@ -360,13 +298,7 @@ impl PendingWrite {
     ) {
         let target_index = self.targets.len();
         let announced_incarnation = self.context.fencing.get_incarnation(node);
-        self.targets.push(Target {
-            node,
-            record_indexes,
-            announced_incarnation,
-            confirmation: None,
-        });
-        self.replies
-            .push(send().map(move |reply| (target_index, reply)).boxed());
+        self.targets.push(Target { node, record_indexes, announced_incarnation, confirmation: None });
+        self.replies.push(send().map(move |reply| (target_index, reply)).boxed());
     }
 }

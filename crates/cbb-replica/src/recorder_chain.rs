@@ -7,9 +7,8 @@ use std::sync::Arc;
 
 use cbb_format::system::{Genesis, SystemEvent};
 use cbb_format::{
-    ChainId, Compression, DecodedSegment, Entry, FormatError, Hash, Header, Payload, RobotId,
-    SaltSeed, SealBody, Segment, SegmentBuilder, ShardId, StoredRecord, StreamClass, StreamKey,
-    Summary, Token,
+    ChainId, Compression, DecodedSegment, Entry, FormatError, Hash, Header, Payload, RobotId, SaltSeed, SealBody,
+    Segment, SegmentBuilder, ShardId, StoredRecord, StreamClass, StreamKey, Summary, Token,
 };
 use parking_lot::Mutex;
 
@@ -35,19 +34,9 @@ impl Context {
         payload: &[u8],
     ) -> Result<Token, SubmitError> {
         let state = self.control.get_state();
-        let robot = state
-            .shards
-            .get(shard)
-            .and_then(|shard| state.robots.get(shard.recorder_robot));
-        let robot =
-            robot.ok_or_else(|| SubmitError::Invalid(format!("shard {shard} does not exist")))?;
-        let chain = self
-            .recorder_chains
-            .0
-            .lock()
-            .entry(shard)
-            .or_default()
-            .clone();
+        let robot = state.shards.get(shard).and_then(|shard| state.robots.get(shard.recorder_robot));
+        let robot = robot.ok_or_else(|| SubmitError::Invalid(format!("shard {shard} does not exist")))?;
+        let chain = self.recorder_chains.0.lock().entry(shard).or_default().clone();
         let mut chain = chain.lock().await;
         self.save_chain_head(&mut chain).await?;
 
@@ -58,28 +47,17 @@ impl Context {
             predecessor: None,
         });
         let genesis_payload = genesis.encode();
-        let events = [
-            (genesis.get_type(), genesis_payload.as_slice()),
-            (event_type, payload),
-        ];
+        let events = [(genesis.get_type(), genesis_payload.as_slice()), (event_type, payload)];
         let (head, record) = self
-            .build_recorder_record(
-                robot.id,
-                chain.head,
-                &events[usize::from(chain.head.is_some())..],
-            )
+            .build_recorder_record(robot.id, chain.head, &events[usize::from(chain.head.is_some())..])
             .map_err(|error| SubmitError::Invalid(error.to_string()))?;
-        *chain = Chain {
-            head: Some(head),
-            unsaved: Some(record),
-        };
+        *chain = Chain { head: Some(head), unsaved: Some(record) };
         self.save_chain_head(&mut chain).await?;
         Ok(head)
     }
 
     async fn save_chain_head(&self, chain: &mut Chain) -> Result<(), SubmitError> {
-        self.save_records(chain.unsaved.iter().cloned().collect())
-            .await?;
+        self.save_records(chain.unsaved.iter().cloned().collect()).await?;
         chain.unsaved = None;
         Ok(())
     }
@@ -90,20 +68,12 @@ impl Context {
         mut head: Option<Token>,
         events: &[(&str, &[u8])],
     ) -> Result<(Token, StoredRecord), FormatError> {
-        let (seed, wall_time) = (
-            SaltSeed(self.platform.generate_random()),
-            self.get_approximate_time(),
-        );
+        let (seed, wall_time) = (SaltSeed(self.platform.generate_random()), self.get_approximate_time());
         let mut builder = SegmentBuilder::default();
         for &(event_type, bytes) in events {
             let sequence = head.map_or(0, |head| head.sequence + 1);
             // These chains make no claim about time; their receipt times locate them.
-            let header = Header {
-                sequence,
-                wall_time,
-                hlc: sequence + 1,
-                ..Header::default()
-            };
+            let header = Header { sequence, wall_time, hlc: sequence + 1, ..Header::default() };
             let entry = Entry {
                 header,
                 event_type,
@@ -140,14 +110,8 @@ impl Context {
         let segment = Segment::parse(builder.finish(Compression::default()))?;
         let mut decoded = DecodedSegment::default();
         decoded.decode(&segment)?;
-        let stream = StreamKey {
-            robot,
-            chain: head.chain,
-            class: StreamClass::Sealed,
-        };
-        let summary = Summary::extract(stream, &segment, &decoded, self.get_receipt_time(), |_| {
-            false
-        });
+        let stream = StreamKey { robot, chain: head.chain, class: StreamClass::Sealed };
+        let summary = Summary::extract(stream, &segment, &decoded, self.get_receipt_time(), |_| false);
         Ok((head, StoredRecord::new(summary, &segment, &decoded, None)))
     }
 }

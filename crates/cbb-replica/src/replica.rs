@@ -12,8 +12,8 @@ use cbb_storage::Store;
 use crate::context::Context;
 use crate::ingest::Ingest;
 use crate::{
-    ConnectedRobot, MissingCopies, ReplicaOptions, Stats, SubmitError, WriteError, fencing, ingest,
-    quorum, repair, time,
+    ConnectedRobot, MissingCopies, ReplicaOptions, Stats, SubmitError, WriteError, fencing, ingest, quorum, repair,
+    time,
 };
 
 /// A wall clock further than this from the confirmed time is reported as wrong.
@@ -87,15 +87,9 @@ impl Replica {
     /// Whether this node is the first live replica of `shard`, which does its deferred work. Two
     /// nodes can believe this at the same time, so that work must be idempotent.
     pub fn is_steward(&self, shard: ShardId) -> bool {
-        let Context {
-            control, node_id, ..
-        } = &*self.0;
+        let Context { control, node_id, .. } = &*self.0;
         let state = control.get_state();
-        let mut replicas = state
-            .shards
-            .get(shard)
-            .into_iter()
-            .flat_map(|shard| shard.replicas);
+        let mut replicas = state.shards.get(shard).into_iter().flat_map(|shard| shard.replicas);
         replicas.find(|node| node == node_id || control.is_node_live(*node)) == Some(*node_id)
     }
 
@@ -140,10 +134,7 @@ impl Replica {
     pub fn get_status(&self) -> ReplicaStatus {
         let context = &self.0;
         let state = context.control.get_state();
-        let shards = state
-            .shards
-            .iter_node(context.node_id)
-            .filter(|shard| shard.replicas.contains(&context.node_id));
+        let shards = state.shards.iter_node(context.node_id).filter(|shard| shard.replicas.contains(&context.node_id));
         let time = context.get_time_interval();
         let wall_time = context.platform.clock.get_wall_time();
         ReplicaStatus {
@@ -153,8 +144,7 @@ impl Replica {
                 .collect(),
             is_time_confirmed: time.is_some(),
             is_clock_wrong: time.is_some_and(|time| {
-                wall_time.abs_diff(wall_time.clamp(time.earliest, time.latest))
-                    > MAX_CLOCK_OFFSET_NS
+                wall_time.abs_diff(wall_time.clamp(time.earliest, time.latest)) > MAX_CLOCK_OFFSET_NS
             }),
             connected_robots: context.ingest.sessions.list_connected_robots(),
         }

@@ -4,8 +4,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 /// The upper bounds of [`LaneStats::latency_buckets`]. The last bucket is unbounded.
-pub const ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS: [u64; 10] =
-    [2, 5, 10, 25, 50, 100, 250, 500, 1000, 5000];
+pub const ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS: [u64; 10] = [2, 5, 10, 25, 50, 100, 250, 500, 1000, 5000];
 
 /// What this node acknowledged as coordinator on one lane.
 #[derive(Debug, Default)]
@@ -24,8 +23,7 @@ impl LaneStats {
         add(&self.entries, entry_count);
         add(&self.bytes, length as u64);
         let latency_us = latency.as_micros() as u64;
-        let bucket =
-            ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS.partition_point(|bound| bound * 1000 < latency_us);
+        let bucket = ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS.partition_point(|bound| bound * 1000 < latency_us);
         add(&self.latency_buckets[bucket], 1);
         add(&self.latency_sum_us, latency_us);
     }

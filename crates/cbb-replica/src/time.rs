@@ -49,16 +49,8 @@ struct Reading {
 impl Reading {
     /// `wall_time` was read between `start` and `end` of the monotonic clock.
     fn new(wall_time: Timestamp, start: u64, end: u64, error_bound: i64) -> Self {
-        let latest = wall_time
-            .saturating_add((end - start) as i64)
-            .saturating_add(error_bound);
-        Self {
-            monotonic_time: end,
-            interval: TimeInterval {
-                earliest: wall_time.saturating_sub(error_bound),
-                latest,
-            },
-        }
+        let latest = wall_time.saturating_add((end - start) as i64).saturating_add(error_bound);
+        Self { monotonic_time: end, interval: TimeInterval { earliest: wall_time.saturating_sub(error_bound), latest } }
     }
 
     fn advance(&self, monotonic_time: u64) -> TimeInterval {
@@ -76,17 +68,9 @@ fn get_width(interval: &TimeInterval) -> i64 {
 }
 
 /// Returns the interval that spans both readings at `monotonic_time`, if they agree.
-fn combine_readings(
-    left: &Reading,
-    right: &Reading,
-    monotonic_time: u64,
-    error_bound: i64,
-) -> Option<TimeInterval> {
+fn combine_readings(left: &Reading, right: &Reading, monotonic_time: u64, error_bound: i64) -> Option<TimeInterval> {
     let (left, right) = (left.advance(monotonic_time), right.advance(monotonic_time));
-    let span = TimeInterval {
-        earliest: left.earliest.min(right.earliest),
-        latest: left.latest.max(right.latest),
-    };
+    let span = TimeInterval { earliest: left.earliest.min(right.earliest), latest: left.latest.max(right.latest) };
     (get_width(&span) <= MAX_AGREEMENT_WIDTH_NS + 2 * error_bound).then_some(span)
 }
 
@@ -99,20 +83,13 @@ pub(crate) struct TimeSource {
 }
 
 pub(crate) fn start(context: &Arc<Context>) {
-    context.register(
-        |context, _, ReadWallClock| async move { context.platform.clock.get_wall_time() },
-    );
+    context.register(|context, _, ReadWallClock| async move { context.platform.clock.get_wall_time() });
     let task_context = context.clone();
     context.tasks.spawn(async move {
         loop {
             task_context.poll_clocks().await;
             let is_confirmed = task_context.get_time_interval().is_some();
-            tokio::time::sleep(if is_confirmed {
-                POLL_INTERVAL
-            } else {
-                UNCONFIRMED_POLL_INTERVAL
-            })
-            .await;
+            tokio::time::sleep(if is_confirmed { POLL_INTERVAL } else { UNCONFIRMED_POLL_INTERVAL }).await;
         }
     });
 }
@@ -122,28 +99,20 @@ impl Context {
     pub fn get_time_interval(&self) -> Option<TimeInterval> {
         let confirmation = (*self.time.confirmation.read())?;
         let now = self.platform.clock.get_monotonic_time();
-        (now.saturating_sub(confirmation.monotonic_time) < MAX_CONFIRMATION_AGE_NS)
-            .then(|| confirmation.advance(now))
+        (now.saturating_sub(confirmation.monotonic_time) < MAX_CONFIRMATION_AGE_NS).then(|| confirmation.advance(now))
     }
 
     /// Returns the proven upper bound on the time of anything that has already arrived.
     pub fn get_receipt_time(&self) -> Timestamp {
-        self.get_time_interval()
-            .map_or(Timestamp::MAX, |interval| interval.latest)
+        self.get_time_interval().map_or(Timestamp::MAX, |interval| interval.latest)
     }
 
     /// Returns a recent beacon and the present time.
     pub fn issue_time(&self) -> Option<(Beacon, TimeInterval)> {
         let mut latest_beacon = self.time.beacon.lock();
         let now = self.get_time_interval()?;
-        latest_beacon.take_if(|beacon| {
-            now.earliest.abs_diff(beacon.issued.earliest) >= BEACON_INTERVAL_NS as u64
-        });
-        Some((
-            *latest_beacon
-                .get_or_insert_with(|| Beacon::new(self.node_id, now, &self.mesh.get_key())),
-            now,
-        ))
+        latest_beacon.take_if(|beacon| now.earliest.abs_diff(beacon.issued.earliest) >= BEACON_INTERVAL_NS as u64);
+        Some((*latest_beacon.get_or_insert_with(|| Beacon::new(self.node_id, now, &self.mesh.get_key())), now))
     }
 
     /// Whether a node of the cluster signed `beacon`.
@@ -151,16 +120,9 @@ impl Context {
         if self.time.valid_beacons.read().contains(beacon) {
             return true;
         }
-        let mut keys = state
-            .nodes
-            .get(beacon.issuer)
-            .into_iter()
-            .flat_map(|node| node.iter_keys());
+        let mut keys = state.nodes.get(beacon.issuer).into_iter().flat_map(|node| node.iter_keys());
         let key = keys.find(|key| key.public_key.get_id() == beacon.key_id);
-        let is_valid = key.is_some_and(|key| {
-            key.public_key
-                .verify(&beacon.get_signed_message(), &beacon.signature)
-        });
+        let is_valid = key.is_some_and(|key| key.public_key.verify(&beacon.get_signed_message(), &beacon.signature));
         if is_valid {
             let mut valid_beacons = self.time.valid_beacons.write();
             if valid_beacons.len() >= MAX_CACHED_BEACONS {
@@ -174,47 +136,25 @@ impl Context {
     /// Returns the nodes that follow this one in id order, wrapping around, with live ones first.
     fn select_time_peers(&self) -> Vec<NodeId> {
         let state = self.control.get_state();
-        let mut peers: Vec<_> = state
-            .nodes
-            .iter_members()
-            .filter(|node| node.id != self.node_id)
-            .collect();
+        let mut peers: Vec<_> = state.nodes.iter_members().filter(|node| node.id != self.node_id).collect();
         peers.sort_by_key(|node| (node.down_since.is_some(), node.id < self.node_id, node.id));
-        peers
-            .iter()
-            .take(POLLED_PEER_COUNT)
-            .map(|node| node.id)
-            .collect()
+        peers.iter().take(POLLED_PEER_COUNT).map(|node| node.id).collect()
     }
 
     async fn poll_clocks(&self) {
         let clock = &self.platform.clock;
         let error_bound = self.options.clock_error_bound.as_nanos() as i64;
         let start = clock.get_monotonic_time();
-        let mut readings = vec![Reading::new(
-            clock.get_wall_time(),
-            start,
-            clock.get_monotonic_time(),
-            error_bound,
-        )];
+        let mut readings = vec![Reading::new(clock.get_wall_time(), start, clock.get_monotonic_time(), error_bound)];
         let call_peer = |peer| self.mesh.call(peer, &ReadWallClock, POLL_TIMEOUT);
-        let mut replies: FuturesUnordered<_> = self
-            .select_time_peers()
-            .into_iter()
-            .map(call_peer)
-            .collect();
+        let mut replies: FuturesUnordered<_> = self.select_time_peers().into_iter().map(call_peer).collect();
         while let Some(reply) = replies.next().await {
             let Ok(wall_time) = reply else { continue };
             let now = clock.get_monotonic_time();
             let reading = Reading::new(wall_time, start, now, error_bound);
-            let spans = readings
-                .iter()
-                .filter_map(|other| combine_readings(other, &reading, now, error_bound));
+            let spans = readings.iter().filter_map(|other| combine_readings(other, &reading, now, error_bound));
             if let Some(interval) = spans.min_by_key(get_width) {
-                self.update_confirmation(Reading {
-                    monotonic_time: now,
-                    interval,
-                });
+                self.update_confirmation(Reading { monotonic_time: now, interval });
             }
             readings.push(reading);
         }
@@ -249,15 +189,7 @@ mod tests {
             assert!(interval.contains(origin + 7_000_000), "offset={offset}");
         }
         for wall_time in [0, origin - 2_000_000_000, i64::MAX] {
-            assert_eq!(
-                combine_readings(
-                    &right,
-                    &Reading::new(wall_time, 0, 0, error_bound),
-                    0,
-                    error_bound
-                ),
-                None
-            );
+            assert_eq!(combine_readings(&right, &Reading::new(wall_time, 0, 0, error_bound), 0, error_bound), None);
         }
     }
 }

@@ -36,9 +36,8 @@ impl TokenSecret {
             grant,
             created_by: created_by.to_owned(),
             created_at,
-            expires_at: created_at.saturating_add_unsigned(
-                lifetime_seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64),
-            ),
+            expires_at: created_at
+                .saturating_add_unsigned(lifetime_seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64)),
             revoked_at: None,
             used_by: None,
         };
@@ -75,9 +74,7 @@ fn build_node_message(fleet: FleetId, node: NodeId, expires_at: i64) -> Vec<u8> 
 pub fn create_node_credential(identity: &NodeIdentity, now: i64) -> Secret {
     let (fleet, node) = (identity.membership.fleet, identity.membership.node_id);
     let expires_at = now.saturating_add(NODE_CREDENTIAL_LIFETIME_NS);
-    let signature = identity
-        .get_signing_key()
-        .sign(&build_node_message(fleet, node, expires_at));
+    let signature = identity.get_signing_key().sign(&build_node_message(fleet, node, expires_at));
     format!("cbbnode_{node}_{expires_at}_{signature}").into()
 }
 
@@ -85,17 +82,10 @@ pub fn create_node_credential(identity: &NodeIdentity, now: i64) -> Secret {
 pub(crate) fn verify_node_credential(state: &ControlState, text: &str, now: i64) -> Option<String> {
     let (node, remainder) = text.strip_prefix("cbbnode_")?.split_once('_')?;
     let (expires_at, signature) = remainder.split_once('_')?;
-    let (node, expires_at, signature): (NodeId, i64, Signature) = (
-        node.parse().ok()?,
-        expires_at.parse().ok()?,
-        signature.parse().ok()?,
-    );
-    let node = state
-        .nodes
-        .iter_members()
-        .find(|member| member.id == node)?;
-    let is_current =
-        (0..=2 * NODE_CREDENTIAL_LIFETIME_NS).contains(&expires_at.saturating_sub(now));
+    let (node, expires_at, signature): (NodeId, i64, Signature) =
+        (node.parse().ok()?, expires_at.parse().ok()?, signature.parse().ok()?);
+    let node = state.nodes.iter_members().find(|member| member.id == node)?;
+    let is_current = (0..=2 * NODE_CREDENTIAL_LIFETIME_NS).contains(&expires_at.saturating_sub(now));
     let message = build_node_message(state.fleet.id, node.id, expires_at);
     (is_current && node.key.public_key.verify(&message, &signature)).then(|| node.name.clone())
 }

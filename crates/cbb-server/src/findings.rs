@@ -7,21 +7,13 @@ use cbb_registry::{ControlState, FindingRecord};
 
 /// Returns `kind` as the API spells it.
 pub(crate) fn format_finding_kind(kind: FindingKind) -> String {
-    serde_json::json!(kind)
-        .as_str()
-        .unwrap_or_default()
-        .to_owned()
+    serde_json::json!(kind).as_str().unwrap_or_default().to_owned()
 }
 
 /// Describes `record` with names in place of ids, and without its evidence.
 pub(crate) fn describe_finding(state: &ControlState, record: &FindingRecord) -> FindingInfo {
     let finding = &record.finding;
-    let get_robot_name = |id: RobotId| {
-        state
-            .robots
-            .get(id)
-            .map_or_else(|| id.to_string(), |robot| robot.name.clone())
-    };
+    let get_robot_name = |id: RobotId| state.robots.get(id).map_or_else(|| id.to_string(), |robot| robot.name.clone());
     let annotations = record.annotations.iter().map(|annotation| AnnotationInfo {
         author: annotation.author.clone(),
         time: format_time(annotation.time),

@@ -31,21 +31,15 @@ pub struct NodeIdentity {
 impl NodeIdentity {
     /// Reads the identity file at `path`.
     pub fn load(path: &Path) -> Result<Self, NodeConfigError> {
-        let build_error = |cause: String| {
-            NodeConfigError::for_key("identity_file", format!("{}: {cause}", path.display()))
-        };
+        let build_error =
+            |cause: String| NodeConfigError::for_key("identity_file", format!("{}: {cause}", path.display()));
         let text = cbb_api::read_secret_file(path).map_err(|error| match error.kind() {
-            std::io::ErrorKind::NotFound => {
-                build_error("does not exist; `cbb init` or `cbb join` creates it".into())
-            }
+            std::io::ErrorKind::NotFound => build_error("does not exist; `cbb init` or `cbb join` creates it".into()),
             _ => build_error(error.to_string()),
         })?;
         // The message of a JSON error may quote a secret.
         serde_json::from_str(&text).map_err(|error| {
-            build_error(format!(
-                "is damaged at line {}; restore it, or remove the node and join again",
-                error.line()
-            ))
+            build_error(format!("is damaged at line {}; restore it, or remove the node and join again", error.line()))
         })
     }
 
@@ -68,12 +62,7 @@ impl NodeIdentity {
 
 /// Returns the members from which a node with an empty data directory fetches the control state.
 pub(crate) fn list_seeds(state: &ControlState) -> Vec<NodeContact> {
-    state
-        .nodes
-        .iter_members()
-        .take(MAX_SEED_COUNT)
-        .map(|node| cbb_control::get_contact(node))
-        .collect()
+    state.nodes.iter_members().take(MAX_SEED_COUNT).map(|node| cbb_control::get_contact(node)).collect()
 }
 
 /// A running node's identity and its file.
@@ -86,12 +75,7 @@ pub struct IdentityFile {
 
 impl IdentityFile {
     pub(crate) fn new(platform: Platform, path: PathBuf, identity: NodeIdentity) -> Self {
-        Self {
-            platform,
-            path,
-            current: ArcSwap::from_pointee(identity),
-            write_lock: Default::default(),
-        }
+        Self { platform, path, current: ArcSwap::from_pointee(identity), write_lock: Default::default() }
     }
 
     /// Returns the current identity.
@@ -104,16 +88,8 @@ impl IdentityFile {
         let _guard = self.write_lock.lock().await;
         let mut identity = NodeIdentity::clone(&self.get());
         change(&mut identity);
-        let (file_system, path, json) = (
-            self.platform.file_system.clone(),
-            self.path.clone(),
-            identity.to_json(),
-        );
-        self.platform
-            .run_blocking(WorkClass::Disk, move || {
-                file_system.replace_file(&path, &json)
-            })
-            .await?;
+        let (file_system, path, json) = (self.platform.file_system.clone(), self.path.clone(), identity.to_json());
+        self.platform.run_blocking(WorkClass::Disk, move || file_system.replace_file(&path, &json)).await?;
         self.current.store(Arc::new(identity));
         Ok(())
     }

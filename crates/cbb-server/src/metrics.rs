@@ -40,12 +40,7 @@ pub(crate) struct Snapshot(Vec<Family>);
 
 impl Snapshot {
     fn add_value(&mut self, name: &'static str, help: &'static str, value: Value) {
-        self.0.push(Family {
-            name,
-            help,
-            label: None,
-            samples: vec![(String::new(), value)],
-        });
+        self.0.push(Family { name, help, label: None, samples: vec![(String::new(), value)] });
     }
 
     fn add_gauge(&mut self, name: &'static str, help: &'static str, value: f64) {
@@ -64,21 +59,9 @@ impl Snapshot {
         samples: impl IntoIterator<Item = (&'a str, Value)>,
     ) {
         // The encoder writes label values as they are.
-        let escape = |text: &str| {
-            text.replace('\\', r"\\")
-                .replace('"', "\\\"")
-                .replace('\n', r"\n")
-        };
-        let samples = samples
-            .into_iter()
-            .map(|(text, value)| (escape(text), value))
-            .collect();
-        self.0.push(Family {
-            name,
-            help,
-            label: Some(label),
-            samples,
-        });
+        let escape = |text: &str| text.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n");
+        let samples = samples.into_iter().map(|(text, value)| (escape(text), value)).collect();
+        self.0.push(Family { name, help, label: Some(label), samples });
     }
 }
 
@@ -91,24 +74,19 @@ impl Collector for Snapshot {
                 Some((_, Value::Gauge(_))) => MetricType::Gauge,
                 Some((_, Value::Histogram { .. })) => MetricType::Histogram,
             };
-            let mut encoder =
-                encoder.encode_descriptor(family.name, family.help, None, metric_type)?;
+            let mut encoder = encoder.encode_descriptor(family.name, family.help, None, metric_type)?;
             for (label_value, value) in &family.samples {
                 let labels = family.label.map(|label| [(label, label_value.as_str())]);
-                let encode_value =
-                    |encoder: &mut prometheus_client::encoding::MetricEncoder| match value {
-                        Value::Counter(value) => {
-                            encoder.encode_counter::<NoLabelSet, _, f64>(value, None)
-                        }
-                        Value::Gauge(value) => encoder.encode_gauge(value),
-                        Value::Histogram { sum, buckets } => encoder
-                            .encode_histogram::<NoLabelSet>(
-                                *sum,
-                                buckets.iter().map(|bucket| bucket.1).sum(),
-                                buckets,
-                                None,
-                            ),
-                    };
+                let encode_value = |encoder: &mut prometheus_client::encoding::MetricEncoder| match value {
+                    Value::Counter(value) => encoder.encode_counter::<NoLabelSet, _, f64>(value, None),
+                    Value::Gauge(value) => encoder.encode_gauge(value),
+                    Value::Histogram { sum, buckets } => encoder.encode_histogram::<NoLabelSet>(
+                        *sum,
+                        buckets.iter().map(|bucket| bucket.1).sum(),
+                        buckets,
+                        None,
+                    ),
+                };
                 match &labels {
                     Some(labels) => encode_value(&mut encoder.encode_family(labels)?)?,
                     None => encode_value(&mut encoder)?,
@@ -120,15 +98,10 @@ impl Collector for Snapshot {
 }
 
 fn read_latency_histogram(lane: &LaneStats) -> Value {
-    let bounds = ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS
-        .iter()
-        .map(|bound_ms| *bound_ms as f64 / 1e3)
-        .chain([f64::MAX]);
+    let bounds = ACKNOWLEDGEMENT_LATENCY_BOUNDS_MS.iter().map(|bound_ms| *bound_ms as f64 / 1e3).chain([f64::MAX]);
     Value::Histogram {
         sum: lane.latency_sum_us.load(Relaxed) as f64 / 1e6,
-        buckets: bounds
-            .zip(lane.latency_buckets.iter().map(|count| count.load(Relaxed)))
-            .collect(),
+        buckets: bounds.zip(lane.latency_buckets.iter().map(|count| count.load(Relaxed))).collect(),
     }
 }
 

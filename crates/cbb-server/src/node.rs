@@ -83,24 +83,14 @@ impl Node {
         identity: NodeIdentity,
     ) -> Result<Arc<Self>, StartError> {
         let (id, key) = (identity.membership.node_id, identity.get_signing_key());
-        let mesh = Mesh::start(
-            platform.clone(),
-            id,
-            key.clone(),
-            &config.listen_address.to_string(),
-        )
-        .await;
-        let mesh = mesh.map_err(|error| {
-            NodeConfigError::for_listener("listen_address", config.listen_address, error)
-        })?;
+        let mesh = Mesh::start(platform.clone(), id, key.clone(), &config.listen_address.to_string()).await;
+        let mesh =
+            mesh.map_err(|error| NodeConfigError::for_listener("listen_address", config.listen_address, error))?;
         identity.install_keys(&mesh);
         let seeds = &identity.membership.seeds;
         mesh.set_peers(seeds.iter().cloned());
-        let control_options = ControlOptions::new(
-            id,
-            config.get_control_directory(),
-            seeds.iter().map(|seed| seed.id).collect(),
-        );
+        let control_options =
+            ControlOptions::new(id, config.get_control_directory(), seeds.iter().map(|seed| seed.id).collect());
         let control = Control::start(platform.clone(), mesh.clone(), control_options).await?;
         if control.get_state().fleet.id != identity.membership.fleet {
             let message = format!(
@@ -111,8 +101,7 @@ impl Node {
         }
 
         let data_directory = &config.data_directory;
-        let store =
-            Store::open(platform.clone(), config.storage.to_options(data_directory)).await?;
+        let store = Store::open(platform.clone(), config.storage.to_options(data_directory)).await?;
         let history = History::start(&platform, &config, &control, &store)?;
         let replica = Replica::start(
             platform.clone(),
@@ -147,11 +136,7 @@ impl Node {
             config.query.to_options(data_directory),
         );
 
-        let identity = Arc::new(IdentityFile::new(
-            platform.clone(),
-            config.identity_file.clone(),
-            identity,
-        ));
+        let identity = Arc::new(IdentityFile::new(platform.clone(), config.identity_file.clone(), identity));
         let tasks = TaskGroup::default();
         let audit = AuditLog::start(
             platform.clone(),
@@ -196,9 +181,7 @@ impl Node {
     /// Returns whether the node has caught up with its peers.
     pub fn is_ready(&self) -> bool {
         let status = self.control.get_status();
-        status.can_vote
-            && status.leader.is_some()
-            && self.replica.get_status().recovering_shards.is_empty()
+        status.can_vote && status.leader.is_some() && self.replica.get_status().recovering_shards.is_empty()
     }
 
     /// Stops every component, those that accept work first.
@@ -221,27 +204,18 @@ async fn keep_membership_current(control: Control, identity: Arc<IdentityFile>) 
     loop {
         let state = states.borrow_and_update().clone();
         let (seeds, current) = (list_seeds(&state), identity.get());
-        let own_address = state
-            .nodes
-            .get(control.get_node_id())
-            .map(|node| node.api_address.clone());
+        let own_address = state.nodes.get(control.get_node_id()).map(|node| node.api_address.clone());
         // A state that lacks this node is older than the file.
         if let Some(api_address) = own_address
-            && (&seeds, &api_address)
-                != (&current.membership.seeds, &current.membership.api_address)
+            && (&seeds, &api_address) != (&current.membership.seeds, &current.membership.api_address)
         {
-            let update = identity.update(|identity| {
-                (identity.membership.seeds, identity.membership.api_address) = (seeds, api_address)
-            });
+            let update = identity
+                .update(|identity| (identity.membership.seeds, identity.membership.api_address) = (seeds, api_address));
             if let Err(error) = update.await {
                 tracing::warn!(%error, "cannot update the seeds in identity_file");
             }
         }
-        if states
-            .wait_for(|next| !next.nodes.ptr_eq(&state.nodes))
-            .await
-            .is_err()
-        {
+        if states.wait_for(|next| !next.nodes.ptr_eq(&state.nodes)).await.is_err() {
             return;
         }
     }

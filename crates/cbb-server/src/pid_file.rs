@@ -12,16 +12,10 @@ use rustix::process::{Flock, FlockType, Pid, fcntl_getlk};
 
 /// Locks `path` until the returned file is closed, and writes the process id into it.
 pub fn lock_pid_file(path: &Path) -> io::Result<File> {
-    let mut file = File::options()
-        .create(true)
-        .write(true)
-        .truncate(false)
-        .open(path)?;
+    let mut file = File::options().create(true).write(true).truncate(false).open(path)?;
     if let Err(error) = fcntl_lock(&file, FlockOperation::NonBlockingLockExclusive) {
         return Err(match find_lock_holder(path)? {
-            Some(pid) => {
-                io::Error::other(format!("process {} holds the lock", pid.as_raw_nonzero()))
-            }
+            Some(pid) => io::Error::other(format!("process {} holds the lock", pid.as_raw_nonzero())),
             None => error.into(),
         });
     }
@@ -34,9 +28,7 @@ pub fn lock_pid_file(path: &Path) -> io::Result<File> {
 /// because closing any descriptor of the file releases its lock.
 pub fn find_lock_holder(path: &Path) -> io::Result<Option<Pid>> {
     match File::open(path) {
-        Ok(file) => {
-            Ok(fcntl_getlk(&file, &Flock::from(FlockType::WriteLock))?.and_then(|lock| lock.pid))
-        }
+        Ok(file) => Ok(fcntl_getlk(&file, &Flock::from(FlockType::WriteLock))?.and_then(|lock| lock.pid)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(error),
     }

@@ -7,9 +7,6 @@ use cbb_registry::ControlState;
 pub fn build_trust_root(state: &ControlState) -> TrustRoot {
     TrustRoot {
         log: state.transparency.settings.build_policy(),
-        ..TrustRoot::new(
-            state.fleet.id,
-            state.fleet.derive_recorder_key().get_public_key(),
-        )
+        ..TrustRoot::new(state.fleet.id, state.fleet.derive_recorder_key().get_public_key())
     }
 }

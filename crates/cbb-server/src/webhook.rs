@@ -30,14 +30,10 @@ impl Webhook {
     pub(crate) fn new(config: &WebhookConfig) -> Result<Self, NodeConfigError> {
         let read_key = |path: &std::path::PathBuf| match cbb_api::read_secret_file(path) {
             Ok(secret) => Ok(hmac::Key::new(hmac::HMAC_SHA256, secret.trim().as_bytes())),
-            Err(error) => Err(NodeConfigError::for_key(
-                "webhook.secret_file",
-                format!("{}: {error}", path.display()),
-            )),
+            Err(error) => Err(NodeConfigError::for_key("webhook.secret_file", format!("{}: {error}", path.display()))),
         };
         Ok(Self {
-            client: ExternalClient::new()
-                .map_err(|error| NodeConfigError::for_key("webhook", error))?,
+            client: ExternalClient::new().map_err(|error| NodeConfigError::for_key("webhook", error))?,
             url: config.parse_url()?,
             signing_key: config.secret_file.as_ref().map(read_key).transpose()?,
         })
@@ -45,23 +41,14 @@ impl Webhook {
 
     /// Sends the findings after the cursor, and returns the new cursor.
     async fn send_findings(&self, state: &Arc<ControlState>) -> Result<u64, ExternalError> {
-        let records = (state.access.webhook_cursor as usize..)
-            .map_while(|index| state.findings.get_by_index(index));
-        let findings: Vec<_> = records
-            .take(MAX_FINDINGS_PER_REQUEST)
-            .map(|record| describe_finding(state, record))
-            .collect();
+        let records = (state.access.webhook_cursor as usize..).map_while(|index| state.findings.get_by_index(index));
+        let findings: Vec<_> =
+            records.take(MAX_FINDINGS_PER_REQUEST).map(|record| describe_finding(state, record)).collect();
         let cursor = state.access.webhook_cursor + findings.len() as u64;
         let body = serde_json::to_vec(&FindingList { findings }).expect("a finding has no maps");
-        let mut request = self
-            .client
-            .build_post(&self.url)
-            .header("content-type", "application/json");
+        let mut request = self.client.build_post(&self.url).header("content-type", "application/json");
         if let Some(key) = &self.signing_key {
-            request = request.header(
-                "x-cbb-signature",
-                format!("sha256={}", hex::encode(hmac::sign(key, &body))),
-            );
+            request = request.header("x-cbb-signature", format!("sha256={}", hex::encode(hmac::sign(key, &body))));
         }
         ExternalClient::fetch_bytes(&self.url, request.body(body)).await?;
         Ok(cursor)
@@ -79,9 +66,7 @@ impl Webhook {
                 Ok(cursor) => {
                     interval = MIN_INTERVAL;
                     // If this fails, the same findings are sent again.
-                    let _ = control
-                        .propose(Command::Access(AccessCommand::AdvanceWebhookCursor(cursor)))
-                        .await;
+                    let _ = control.propose(Command::Access(AccessCommand::AdvanceWebhookCursor(cursor))).await;
                 }
                 Err(error) => {
                     interval = (interval * 2).min(MAX_RETRY_INTERVAL);

@@ -40,9 +40,6 @@ pub enum SimError {
 
 impl SimError {
     pub(crate) fn from_io(action: impl Into<String>) -> impl FnOnce(std::io::Error) -> Self {
-        move |cause| Self::Io {
-            action: action.into(),
-            cause,
-        }
+        move |cause| Self::Io { action: action.into(), cause }
     }
 }

@@ -40,12 +40,8 @@ impl LatencyHistogram {
 
     /// Adds all samples of `other`.
     pub fn merge(&mut self, other: &Self) {
-        self.counts
-            .resize(self.counts.len().max(other.counts.len()), 0);
-        self.counts
-            .iter_mut()
-            .zip(&other.counts)
-            .for_each(|(count, other_count)| *count += other_count);
+        self.counts.resize(self.counts.len().max(other.counts.len()), 0);
+        self.counts.iter_mut().zip(&other.counts).for_each(|(count, other_count)| *count += other_count);
         self.max_us = self.max_us.max(other.max_us);
     }
 
@@ -87,19 +83,12 @@ impl LatencySeries {
 
     /// Adds all samples of `other`.
     pub fn merge(&mut self, other: &Self) {
-        other
-            .0
-            .iter()
-            .enumerate()
-            .for_each(|(index, histogram)| self.get_histogram(index).merge(histogram));
+        other.0.iter().enumerate().for_each(|(index, histogram)| self.get_histogram(index).merge(histogram));
     }
 
     /// Returns the percentiles of histogram `index`.
     pub fn summarize_one(&self, index: usize) -> LatencySummary {
-        self.0
-            .get(index)
-            .map(LatencyHistogram::summarize)
-            .unwrap_or_default()
+        self.0.get(index).map(LatencyHistogram::summarize).unwrap_or_default()
     }
 
     /// Returns the percentiles over all histograms.
@@ -118,21 +107,11 @@ mod tests {
     fn merged_percentiles_are_tight_upper_bounds() {
         let mut series = LatencySeries::default();
         for latency_ms in 1..=1_000 {
-            series
-                .get_histogram(latency_ms as usize % 3)
-                .record_latency(latency_ms * 1_000_000);
+            series.get_histogram(latency_ms as usize % 3).record_latency(latency_ms * 1_000_000);
         }
         let summary = series.summarize_all();
         assert_eq!((summary.count, summary.max_ms), (1_000, 1_000.0));
-        assert!(
-            (500.0..508.0).contains(&summary.p50_ms),
-            "p50_ms={}",
-            summary.p50_ms
-        );
-        assert!(
-            (990.0..=1_000.0).contains(&summary.p99_ms),
-            "p99_ms={}",
-            summary.p99_ms
-        );
+        assert!((500.0..508.0).contains(&summary.p50_ms), "p50_ms={}", summary.p50_ms);
+        assert!((990.0..=1_000.0).contains(&summary.p99_ms), "p99_ms={}", summary.p99_ms);
     }
 }

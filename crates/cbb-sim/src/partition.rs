@@ -50,17 +50,13 @@ impl FromStr for Partition {
 
     /// Parses `I/N`. `N/N` is `0/N`, so that partitions may be numbered from 0 or from 1.
     fn from_str(text: &str) -> Result<Self, String> {
-        let numbers = text
-            .split_once('/')
-            .and_then(|(index, count)| Some((index.parse::<usize>().ok()?, count.parse().ok()?)));
+        let numbers =
+            text.split_once('/').and_then(|(index, count)| Some((index.parse::<usize>().ok()?, count.parse().ok()?)));
         match numbers {
-            Some((index, count @ 1..=MAX_PARTITION_COUNT)) if index <= count => Ok(Self {
-                index: index % count,
-                count,
-            }),
-            _ => Err(format!(
-                "expected I/N with 0 <= I <= N and 1 <= N <= {MAX_PARTITION_COUNT}, found {text:?}"
-            )),
+            Some((index, count @ 1..=MAX_PARTITION_COUNT)) if index <= count => {
+                Ok(Self { index: index % count, count })
+            }
+            _ => Err(format!("expected I/N with 0 <= I <= N and 1 <= N <= {MAX_PARTITION_COUNT}, found {text:?}")),
         }
     }
 }
@@ -72,10 +68,7 @@ struct Connection {
 
 impl Connection {
     fn create_error(&self, cause: io::Error) -> SimError {
-        SimError::Coordination {
-            peer: self.peer.clone(),
-            cause,
-        }
+        SimError::Coordination { peer: self.peer.clone(), cause }
     }
 
     async fn send_message(&mut self, message: &impl Serialize) -> Result<(), SimError> {
@@ -88,22 +81,14 @@ impl Connection {
         result.await.map_err(|cause| self.create_error(cause))
     }
 
-    async fn receive_message<T: DeserializeOwned>(
-        &mut self,
-        max_bytes: u64,
-    ) -> Result<T, SimError> {
+    async fn receive_message<T: DeserializeOwned>(&mut self, max_bytes: u64) -> Result<T, SimError> {
         let result = async {
             let length = self.stream.read_u64().await?;
             if length > max_bytes {
-                return Err(io::Error::other(format!(
-                    "a message has {length} bytes; the limit is {max_bytes}"
-                )));
+                return Err(io::Error::other(format!("a message has {length} bytes; the limit is {max_bytes}")));
             }
             let mut bytes = Vec::new();
-            (&mut self.stream)
-                .take(length)
-                .read_to_end(&mut bytes)
-                .await?;
+            (&mut self.stream).take(length).read_to_end(&mut bytes).await?;
             postcard::from_bytes(&bytes).map_err(io::Error::other)
         };
         result.await.map_err(|cause| self.create_error(cause))
@@ -127,32 +112,18 @@ impl PartitionGroup {
 
     /// Waits until all partitions have joined. Partition 0 listens at `address`. Partitions whose
     /// `fingerprint` of scenario, seed and scale differs from its own are refused.
-    pub async fn join(
-        partition: Partition,
-        address: &str,
-        fingerprint: [u8; 32],
-    ) -> Result<Self, SimError> {
+    pub async fn join(partition: Partition, address: &str, fingerprint: [u8; 32]) -> Result<Self, SimError> {
         let role = async {
             match partition.index {
-                0 => accept_members(partition.count, address, fingerprint)
-                    .await
-                    .map(Role::Leader),
-                _ => connect_to_leader(partition, address, fingerprint)
-                    .await
-                    .map(Role::Member),
+                0 => accept_members(partition.count, address, fingerprint).await.map(Role::Leader),
+                _ => connect_to_leader(partition, address, fingerprint).await.map(Role::Member),
             }
         };
         let create_error = |_| SimError::Coordination {
             peer: address.to_owned(),
-            cause: io::Error::other(format!(
-                "not all {} partitions joined within {JOIN_TIMEOUT:?}",
-                partition.count
-            )),
+            cause: io::Error::other(format!("not all {} partitions joined within {JOIN_TIMEOUT:?}", partition.count)),
         };
-        tokio::time::timeout(JOIN_TIMEOUT, role)
-            .await
-            .map_err(create_error)?
-            .map(Self)
+        tokio::time::timeout(JOIN_TIMEOUT, role).await.map_err(create_error)?.map(Self)
     }
 
     /// Returns whether this process computes the replies.
@@ -182,12 +153,8 @@ impl PartitionGroup {
                 leader.receive_message(MAX_MESSAGE_BYTES).await
             }
             Role::Leader(members) => {
-                let mut messages = try_join_all(
-                    members
-                        .iter_mut()
-                        .map(|member| member.receive_message(MAX_MESSAGE_BYTES)),
-                )
-                .await?;
+                let mut messages =
+                    try_join_all(members.iter_mut().map(|member| member.receive_message(MAX_MESSAGE_BYTES))).await?;
                 messages.insert(0, message);
                 let mut replies = compute_replies(messages).await?;
                 for (member, reply) in members.iter_mut().zip(replies.drain(1..)) {
@@ -206,45 +173,25 @@ impl PartitionGroup {
     where
         Value: Clone + Serialize + DeserializeOwned,
     {
-        self.exchange((), async |messages: Vec<()>| {
-            Ok(vec![compute_value().await?; messages.len()])
-        })
-        .await
+        self.exchange((), async |messages: Vec<()>| Ok(vec![compute_value().await?; messages.len()])).await
     }
 }
 
 type Hello = (usize, usize, [u8; 32]);
 
-async fn accept_members(
-    count: usize,
-    address: &str,
-    fingerprint: [u8; 32],
-) -> Result<Vec<Connection>, SimError> {
-    let create_error = |cause| SimError::Coordination {
-        peer: address.to_owned(),
-        cause,
-    };
+async fn accept_members(count: usize, address: &str, fingerprint: [u8; 32]) -> Result<Vec<Connection>, SimError> {
+    let create_error = |cause| SimError::Coordination { peer: address.to_owned(), cause };
     let mut listener = TcpNetwork.listen(address).await.map_err(create_error)?;
     let mut members = std::collections::BTreeMap::new();
     while members.len() + 1 < count {
         let (stream, peer) = listener.accept().await.map_err(create_error)?;
-        let mut connection = Connection {
-            peer,
-            stream: BufStream::new(stream),
-        };
-        let hello = tokio::time::timeout(
-            HELLO_TIMEOUT,
-            connection.receive_message::<Hello>(MAX_HELLO_BYTES),
-        )
-        .await;
+        let mut connection = Connection { peer, stream: BufStream::new(stream) };
+        let hello = tokio::time::timeout(HELLO_TIMEOUT, connection.receive_message::<Hello>(MAX_HELLO_BYTES)).await;
         let Ok(Ok((index, member_count, member_fingerprint))) = hello else {
             continue;
         };
         let refusal = if member_count != count || member_fingerprint != fingerprint {
-            Some(
-                "its scenario, seed, scale or partition count differs from that of partition 0"
-                    .to_owned(),
-            )
+            Some("its scenario, seed, scale or partition count differs from that of partition 0".to_owned())
         } else {
             (!(1..count).contains(&index) || members.contains_key(&index))
                 .then(|| format!("partition {index} has already joined"))
@@ -257,31 +204,17 @@ async fn accept_members(
     Ok(members.into_values().collect())
 }
 
-async fn connect_to_leader(
-    partition: Partition,
-    address: &str,
-    fingerprint: [u8; 32],
-) -> Result<Connection, SimError> {
+async fn connect_to_leader(partition: Partition, address: &str, fingerprint: [u8; 32]) -> Result<Connection, SimError> {
     let stream = loop {
         match TcpNetwork.connect(address).await {
             Ok(stream) => break stream,
             Err(_) => tokio::time::sleep(CONNECT_RETRY_INTERVAL).await,
         }
     };
-    let mut leader = Connection {
-        peer: format!("partition 0 at {address}"),
-        stream: BufStream::new(stream),
-    };
-    leader
-        .send_message(&(partition.index, partition.count, fingerprint))
-        .await?;
-    match leader
-        .receive_message::<Option<String>>(MAX_HELLO_BYTES)
-        .await?
-    {
-        Some(refusal) => Err(leader.create_error(io::Error::other(format!(
-            "this partition was refused: {refusal}"
-        )))),
+    let mut leader = Connection { peer: format!("partition 0 at {address}"), stream: BufStream::new(stream) };
+    leader.send_message(&(partition.index, partition.count, fingerprint)).await?;
+    match leader.receive_message::<Option<String>>(MAX_HELLO_BYTES).await? {
+        Some(refusal) => Err(leader.create_error(io::Error::other(format!("this partition was refused: {refusal}")))),
         None => Ok(leader),
     }
 }
@@ -292,13 +225,7 @@ mod tests {
 
     #[test]
     fn parses_partitions_numbered_from_zero_or_one() {
-        assert_eq!(
-            "3/1000".parse(),
-            Ok(Partition {
-                index: 3,
-                count: 1_000
-            })
-        );
+        assert_eq!("3/1000".parse(), Ok(Partition { index: 3, count: 1_000 }));
         assert_eq!("2/2".parse(), Ok(Partition { index: 0, count: 2 }));
         for text in ["3/2", "0/0", "1/1001", "1", "-1/2"] {
             assert!(text.parse::<Partition>().is_err(), "text={text}");
@@ -307,40 +234,19 @@ mod tests {
 
     #[tokio::test]
     async fn leader_replies_to_each_partition_and_refuses_another_scenario() {
-        let address = TcpNetwork
-            .listen("127.0.0.1:0")
-            .await
-            .unwrap()
-            .get_address()
-            .unwrap();
+        let address = TcpNetwork.listen("127.0.0.1:0").await.unwrap().get_address().unwrap();
         let run_partition = async |index: usize, fingerprint| {
-            let mut group =
-                PartitionGroup::join(Partition { index, count: 3 }, &address, fingerprint).await?;
+            let mut group = PartitionGroup::join(Partition { index, count: 3 }, &address, fingerprint).await?;
             group
-                .exchange(index, async |indexes| {
-                    Ok(indexes
-                        .iter()
-                        .map(|index| index * 10 + indexes.len())
-                        .collect())
-                })
+                .exchange(index, async |indexes| Ok(indexes.iter().map(|index| index * 10 + indexes.len()).collect()))
                 .await
         };
         let run_after_refusal = async {
-            assert!(
-                run_partition(2, [9; 32])
-                    .await
-                    .unwrap_err()
-                    .to_string()
-                    .contains("differs")
-            );
+            assert!(run_partition(2, [9; 32]).await.unwrap_err().to_string().contains("differs"));
             run_partition(2, [1; 32]).await
         };
-        let replies = tokio::try_join!(
-            run_partition(0, [1; 32]),
-            run_partition(1, [1; 32]),
-            run_after_refusal
-        )
-        .unwrap();
+        let replies =
+            tokio::try_join!(run_partition(0, [1; 32]), run_partition(1, [1; 32]), run_after_refusal).unwrap();
         assert_eq!(replies, (3, 13, 23));
     }
 }

@@ -138,32 +138,14 @@ fn to_seconds(duration_ns: i64) -> f64 {
 /// Returns each node's CPU seconds between two samples.
 fn subtract_usage(end: &[NodeUsage], start: &[NodeUsage]) -> Vec<f64> {
     let get_start_seconds = |index: usize| start.get(index).map_or(0.0, |usage| usage.cpu_seconds);
-    end.iter()
-        .enumerate()
-        .map(|(index, usage)| usage.cpu_seconds - get_start_seconds(index))
-        .collect()
+    end.iter().enumerate().map(|(index, usage)| usage.cpu_seconds - get_start_seconds(index)).collect()
 }
 
 /// Returns the bytes per second that a capped site has left for backlog beside its live traffic.
-fn compute_spare_capacity(
-    plan: &Plan,
-    site: &SitePlan,
-    totals: &SiteTotals,
-    load_seconds: f64,
-) -> Option<f64> {
-    let live_bytes_per_event = divide(
-        totals.live_sent_bytes as f64,
-        totals.live_event_count as f64,
-    )
-    .unwrap_or(0.0);
-    let live_bytes_per_second = divide(
-        live_bytes_per_event * totals.load_event_count as f64,
-        load_seconds,
-    )?;
-    Some(
-        SiteLinks::new(site, plan.scenario.run.scale).get_bytes_per_second()?
-            - live_bytes_per_second,
-    )
+fn compute_spare_capacity(plan: &Plan, site: &SitePlan, totals: &SiteTotals, load_seconds: f64) -> Option<f64> {
+    let live_bytes_per_event = divide(totals.live_sent_bytes as f64, totals.live_event_count as f64).unwrap_or(0.0);
+    let live_bytes_per_second = divide(live_bytes_per_event * totals.load_event_count as f64, load_seconds)?;
+    Some(SiteLinks::new(site, plan.scenario.run.scale).get_bytes_per_second()? - live_bytes_per_second)
 }
 
 impl Report {
@@ -175,28 +157,15 @@ impl Report {
         load: &LoadResult,
         cluster: &ClusterTotals,
     ) -> Self {
-        let (start, end) = (
-            load.start.clone().unwrap_or_default(),
-            load.end.clone().unwrap_or_default(),
-        );
+        let (start, end) = (load.start.clone().unwrap_or_default(), load.end.clone().unwrap_or_default());
         let node_cpu_seconds = subtract_usage(&end.usage, &start.usage);
         let server_cpu_seconds = node_cpu_seconds.iter().sum();
         let interval_seconds = to_seconds(end.run_time_ns - start.run_time_ns);
-        let interval_events = end
-            .saved_event_count
-            .saturating_sub(start.saved_event_count);
-        let get_storm_seconds =
-            |end_ns: Option<i64>| Some(to_seconds(end_ns? - load.storm_start_ns?));
-        let (live_ack, queries) = (
-            measured.live_ack_by_site.summarize_all(),
-            measured.query_by_class.summarize_all(),
-        );
+        let interval_events = end.saved_event_count.saturating_sub(start.saved_event_count);
+        let get_storm_seconds = |end_ns: Option<i64>| Some(to_seconds(end_ns? - load.storm_start_ns?));
+        let (live_ack, queries) = (measured.live_ack_by_site.summarize_all(), measured.query_by_class.summarize_all());
         let sites = create_site_reports(plan, &measured, load);
-        let classes = plan
-            .scenario
-            .queries
-            .iter()
-            .flat_map(|queries| queries.classes.as_slice());
+        let classes = plan.scenario.queries.iter().flat_map(|queries| queries.classes.as_slice());
         let create_slice = |index| SliceReport {
             start_seconds: to_seconds(index as i64 * SLICE_NS),
             live_ack: measured.live_ack_by_slice.summarize_one(index),
@@ -206,13 +175,7 @@ impl Report {
             peak_rss_bytes: usage.peak_rss_bytes,
         };
         let mut report = Self {
-            scenario: plan
-                .scenario
-                .path
-                .file_stem()
-                .unwrap_or_default()
-                .to_string_lossy()
-                .into_owned(),
+            scenario: plan.scenario.path.file_stem().unwrap_or_default().to_string_lossy().into_owned(),
             seed: plan.get_seed(),
             scale: plan.scenario.run.scale,
             robots: plan.robots.len(),
@@ -225,23 +188,14 @@ impl Report {
             interval_seconds,
             interval_events,
             events_per_second: divide(interval_events as f64, interval_seconds),
-            total_server_cpu_seconds: subtract_usage(&cluster.final_usage, &cluster.initial_usage)
-                .iter()
-                .sum(),
+            total_server_cpu_seconds: subtract_usage(&cluster.final_usage, &cluster.initial_usage).iter().sum(),
             storm_drain_seconds: get_storm_seconds(Some(end.run_time_ns)),
             storm_acknowledged_seconds: get_storm_seconds(load.storm_acknowledged_ns),
-            storm_events: measured
-                .sites
-                .values()
-                .map(|site| site.backlog_event_count)
-                .sum(),
+            storm_events: measured.sites.values().map(|site| site.backlog_event_count).sum(),
             live_ack_p50_ms: live_ack.p50_ms,
             live_ack_p99_ms: live_ack.p99_ms,
             live_ack_max_ms: live_ack.max_ms,
-            worst_site_live_ack_p99_ms: sites
-                .iter()
-                .map(|site| site.live_ack.p99_ms)
-                .fold(0.0, f64::max),
+            worst_site_live_ack_p99_ms: sites.iter().map(|site| site.live_ack.p99_ms).fold(0.0, f64::max),
             urgent_ack: measured.urgent_ack.summarize(),
             recovering_ack: measured.recovering_ack.summarize(),
             query_count: queries.count,
@@ -264,34 +218,17 @@ impl Report {
                 (cluster.stored_bytes / COPY_COUNT) as f64,
                 measured.saved_event_count as f64,
             ),
-            node_peak_rss_bytes: cluster
-                .final_usage
-                .iter()
-                .map(|usage| usage.peak_rss_bytes)
-                .max()
-                .unwrap_or(0),
+            node_peak_rss_bytes: cluster.final_usage.iter().map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
             simulator_lag_p99_ms: measured.simulator_lag.summarize().p99_ms,
             simulator_cores: divide(measured.simulator_cpu_seconds, to_seconds(load.load_end_ns)),
             query_classes: classes
                 .enumerate()
-                .map(|(index, class)| {
-                    (
-                        class.name.clone(),
-                        measured.query_by_class.summarize_one(index),
-                    )
-                })
+                .map(|(index, class)| (class.name.clone(), measured.query_by_class.summarize_one(index)))
                 .collect(),
             incidents: create_incident_reports(plan, &measured, load),
-            nodes: cluster
-                .final_usage
-                .iter()
-                .enumerate()
-                .map(create_node)
-                .collect(),
+            nodes: cluster.final_usage.iter().enumerate().map(create_node).collect(),
             sites,
-            slices: (0..measured.live_ack_by_slice.0.len())
-                .map(create_slice)
-                .collect(),
+            slices: (0..measured.live_ack_by_slice.0.len()).map(create_slice).collect(),
             violations: measured.audit.violations,
             violation_counts: measured.audit.violation_counts,
         };
@@ -307,22 +244,10 @@ impl Report {
     /// Returns the reasons for which `events_per_core_second` does not count.
     fn list_disqualifications(&self) -> Vec<String> {
         let limits = [
-            (
-                "violations",
-                self.violation_counts.values().sum::<u64>() as f64,
-                0.0,
-            ),
-            (
-                "simulator_lag_p99_ms",
-                self.simulator_lag_p99_ms,
-                MAX_SIMULATOR_LAG_MS,
-            ),
+            ("violations", self.violation_counts.values().sum::<u64>() as f64, 0.0),
+            ("simulator_lag_p99_ms", self.simulator_lag_p99_ms, MAX_SIMULATOR_LAG_MS),
             ("live_ack_p99_ms", self.live_ack_p99_ms, MAX_LIVE_ACK_MS),
-            (
-                "query_p99_ms",
-                self.query_p99_ms.unwrap_or(0.0),
-                MAX_QUERY_MS,
-            ),
+            ("query_p99_ms", self.query_p99_ms.unwrap_or(0.0), MAX_QUERY_MS),
         ];
         limits
             .iter()
@@ -343,33 +268,18 @@ impl Report {
             ("query_p99_ms", self.query_p99_ms, 0),
             ("storm_drain_seconds", self.storm_drain_seconds, 1),
             ("stored_bytes_per_event", self.stored_bytes_per_event, 1),
-            (
-                "node_peak_rss_bytes",
-                Some(self.node_peak_rss_bytes as f64),
-                0,
-            ),
+            ("node_peak_rss_bytes", Some(self.node_peak_rss_bytes as f64), 0),
             ("simulator_lag_p99_ms", Some(self.simulator_lag_p99_ms), 1),
             ("simulator_cores", self.simulator_cores, 1),
             ("events_saved", Some(self.events_saved as f64), 0),
-            (
-                "violations",
-                Some(self.violation_counts.values().sum::<u64>() as f64),
-                0,
-            ),
+            ("violations", Some(self.violation_counts.values().sum::<u64>() as f64), 0),
         ];
-        let mut words = vec![format!(
-            "{}: audit {}",
-            self.scenario,
-            if self.passed { "passed" } else { "FAILED" }
-        )];
-        words.extend(figures.iter().filter_map(|(name, value, precision)| {
-            Some(format!("{name}={:.precision$}", (*value)?))
-        }));
+        let mut words = vec![format!("{}: audit {}", self.scenario, if self.passed { "passed" } else { "FAILED" })];
+        words.extend(
+            figures.iter().filter_map(|(name, value, precision)| Some(format!("{name}={:.precision$}", (*value)?))),
+        );
         if !self.disqualifications.is_empty() {
-            words.push(format!(
-                "disqualified_by={}",
-                self.disqualifications.join(",")
-            ));
+            words.push(format!("disqualified_by={}", self.disqualifications.join(",")));
         }
         words.join(" ")
     }
@@ -378,8 +288,7 @@ impl Report {
 fn create_site_reports(plan: &Plan, measured: &Measurements, load: &LoadResult) -> Vec<SiteReport> {
     let create_report = |(index, site): (usize, &SitePlan)| {
         let totals = measured.sites.get(&index).copied().unwrap_or_default();
-        let spare_capacity =
-            compute_spare_capacity(plan, site, &totals, to_seconds(load.load_end_ns));
+        let spare_capacity = compute_spare_capacity(plan, site, &totals, to_seconds(load.load_end_ns));
         SiteReport {
             name: site.name.clone(),
             robots: site.robot_indexes.len(),
@@ -389,34 +298,22 @@ fn create_site_reports(plan: &Plan, measured: &Measurements, load: &LoadResult) 
             link_mbit_s: SiteLinks::new(site, plan.scenario.run.scale)
                 .get_bytes_per_second()
                 .map(|bytes| bytes * 8.0 / 1e6),
-            link_floor_seconds: spare_capacity
-                .and_then(|capacity| divide(totals.backlog_bytes as f64, capacity)),
+            link_floor_seconds: spare_capacity.and_then(|capacity| divide(totals.backlog_bytes as f64, capacity)),
         }
     };
     plan.sites.iter().enumerate().map(create_report).collect()
 }
 
-fn create_incident_reports(
-    plan: &Plan,
-    measured: &Measurements,
-    load: &LoadResult,
-) -> Vec<IncidentReport> {
+fn create_incident_reports(plan: &Plan, measured: &Measurements, load: &LoadResult) -> Vec<IncidentReport> {
     let mut reports = Vec::new();
     for incident in &plan.scenario.incidents {
         let site_index = plan.robots[plan.groups[&incident.group][0]].site_index;
         let totals = measured.sites.get(&site_index).copied().unwrap_or_default();
         let (complete_seconds, events) = measured.incidents.get(&incident.name).copied().unzip();
         let compute_floor = |event_count: u64| {
-            let bytes_per_event = divide(
-                totals.backlog_bytes as f64,
-                totals.backlog_event_count as f64,
-            )?;
-            let capacity = compute_spare_capacity(
-                plan,
-                &plan.sites[site_index],
-                &totals,
-                to_seconds(load.load_end_ns),
-            )?;
+            let bytes_per_event = divide(totals.backlog_bytes as f64, totals.backlog_event_count as f64)?;
+            let capacity =
+                compute_spare_capacity(plan, &plan.sites[site_index], &totals, to_seconds(load.load_end_ns))?;
             divide(event_count as f64 * bytes_per_event, capacity)
         };
         reports.push(IncidentReport {

@@ -27,47 +27,25 @@ impl SiteLinks {
     /// Creates the links of `site`, with `capacity_factor` times their stated bandwidth.
     pub fn new(site: &SitePlan, capacity_factor: f64) -> Self {
         let create_link = |spec: &SharedLinkSpec, factor: f64| {
-            Arc::new(Bottleneck::new(
-                spec.bandwidth_mbit_s * factor,
-                spec.queue_ms,
-            ))
+            Arc::new(Bottleneck::new(spec.bandwidth_mbit_s * factor, spec.queue_ms))
         };
         // Fewer robots get fewer access points rather than slower ones.
         let create_access_points = |spec: &SharedLinkSpec| {
             let exact_count = spec.count.unwrap_or(1) as f64 * capacity_factor;
-            let count = exact_count
-                .round()
-                .clamp(1.0, site.robot_indexes.len().max(1) as f64);
-            (0..count as usize)
-                .map(|_| create_link(spec, exact_count / count))
-                .collect()
+            let count = exact_count.round().clamp(1.0, site.robot_indexes.len().max(1) as f64);
+            (0..count as usize).map(|_| create_link(spec, exact_count / count)).collect()
         };
         Self {
-            uplink: site
-                .spec
-                .uplink
-                .as_ref()
-                .map(|spec| create_link(spec, capacity_factor)),
-            access_points: site
-                .spec
-                .access_points
-                .as_ref()
-                .map(create_access_points)
-                .unwrap_or_default(),
+            uplink: site.spec.uplink.as_ref().map(|spec| create_link(spec, capacity_factor)),
+            access_points: site.spec.access_points.as_ref().map(create_access_points).unwrap_or_default(),
         }
     }
 
     /// Returns the site's total upstream capacity, if it is capped.
     pub fn get_bytes_per_second(&self) -> Option<f64> {
-        let radio_capacity = self
-            .access_points
-            .iter()
-            .map(|link| link.get_bytes_per_second())
-            .reduce(|sum, capacity| sum + capacity);
-        radio_capacity
-            .into_iter()
-            .chain(self.uplink.as_ref().map(|link| link.get_bytes_per_second()))
-            .reduce(f64::min)
+        let radio_capacity =
+            self.access_points.iter().map(|link| link.get_bytes_per_second()).reduce(|sum, capacity| sum + capacity);
+        radio_capacity.into_iter().chain(self.uplink.as_ref().map(|link| link.get_bytes_per_second())).reduce(f64::min)
     }
 }
 
@@ -101,23 +79,13 @@ pub struct World {
 
 impl World {
     /// Creates the state of a run whose history ends at the true time `history_end_ns`.
-    pub fn new(
-        plan: Plan,
-        options: &SimOptions,
-        clock: TrueClock,
-        trust_root: TrustRoot,
-        history_end_ns: i64,
-    ) -> Self {
+    pub fn new(plan: Plan, options: &SimOptions, clock: TrueClock, trust_root: TrustRoot, history_end_ns: i64) -> Self {
         let partition = options.partition;
         let capacity_factor = plan.scenario.run.scale / partition.count as f64;
         Self {
             truth: FleetTruth::new(plan.robots.len()),
             board: TokenBoard::new(&plan),
-            site_links: plan
-                .sites
-                .iter()
-                .map(|site| SiteLinks::new(site, capacity_factor))
-                .collect(),
+            site_links: plan.sites.iter().map(|site| SiteLinks::new(site, capacity_factor)).collect(),
             live_start_ns: OnceLock::new(),
             has_pending_faults: AtomicBool::new(false),
             is_coordinated: options.coordinator.is_some(),
@@ -134,16 +102,12 @@ impl World {
     /// start of the warm-up, which is when the history is generated.
     pub fn get_true_time_ns(&self, run_time_ns: i64) -> i64 {
         let live_start_ns = self.live_start_ns.get().filter(|_| run_time_ns >= 0);
-        live_start_ns
-            .unwrap_or(&self.history_end_ns)
-            .saturating_add(run_time_ns)
+        live_start_ns.unwrap_or(&self.history_end_ns).saturating_add(run_time_ns)
     }
 
     /// Returns the present run time, which is negative until the warm-up starts.
     pub fn get_run_time_ns(&self) -> i64 {
-        self.live_start_ns
-            .get()
-            .map_or(-1, |start_ns| self.clock.get_time_ns() - start_ns)
+        self.live_start_ns.get().map_or(-1, |start_ns| self.clock.get_time_ns() - start_ns)
     }
 
     /// Returns whether the cluster is known to have a robot, so that a query can name it.
@@ -154,8 +118,6 @@ impl World {
 
     /// Waits until `run_time_ns`.
     pub async fn sleep_until(&self, run_time_ns: i64) {
-        self.clock
-            .sleep_until(self.get_true_time_ns(run_time_ns))
-            .await;
+        self.clock.sleep_until(self.get_true_time_ns(run_time_ns)).await;
     }
 }

@@ -15,11 +15,7 @@ pub(crate) struct ClockMonitor {
 
 impl ClockMonitor {
     /// Takes the next examined record, and returns an anomaly of its boot that is new.
-    pub(crate) fn observe(
-        &mut self,
-        summary: &Summary,
-        policy: &ClockPolicy,
-    ) -> Option<AnomalyCause> {
+    pub(crate) fn observe(&mut self, summary: &Summary, policy: &ClockPolicy) -> Option<AnomalyCause> {
         let (sequences, boot) = (summary.range.sequences, summary.last.boot);
         let is_one_boot = summary.first.boot == boot;
         let starts_boot = sequences.first == 0 || summary.flags.intersects(SummaryFlags::BOOT);
@@ -33,16 +29,11 @@ impl ClockMonitor {
         }
 
         let reference = self.reference.replace(summary.clone());
-        let reference = reference
-            .filter(|it| it.last.boot == boot && it.range.sequences.last < sequences.first);
+        let reference = reference.filter(|it| it.last.boot == boot && it.range.sequences.last < sequences.first);
         // A wall clock decides nothing unless its boot has ended without an anchor.
-        let is_relevant = |cause: &AnomalyCause| {
-            *cause != AnomalyCause::WallClock || (is_unanchored && ends_boot)
-        };
-        let mut anomalies =
-            find_clock_anomalies(reference.iter().chain([summary]), policy).into_iter();
-        let (_, cause) = anomalies
-            .find(|(anomalous_boot, cause)| *anomalous_boot == boot && is_relevant(cause))?;
+        let is_relevant = |cause: &AnomalyCause| *cause != AnomalyCause::WallClock || (is_unanchored && ends_boot);
+        let mut anomalies = find_clock_anomalies(reference.iter().chain([summary]), policy).into_iter();
+        let (_, cause) = anomalies.find(|(anomalous_boot, cause)| *anomalous_boot == boot && is_relevant(cause))?;
         (self.reported_boot.replace(boot) != Some(boot)).then_some(cause)
     }
 }

@@ -77,13 +77,8 @@ impl Arrival {
     fn can_decide(&self, bounds: Bounds) -> bool {
         let ranges = self.held.get_ranges();
         let index = ranges.partition_point(|held| held.last < bounds.sequences.first);
-        ranges
-            .get(index)
-            .is_some_and(|held| held.first <= bounds.sequences.last)
-            || (bounds.min_boot < self.head_boot
-                && ranges
-                    .last()
-                    .is_some_and(|head| head.last < bounds.sequences.last))
+        ranges.get(index).is_some_and(|held| held.first <= bounds.sequences.last)
+            || (bounds.min_boot < self.head_boot && ranges.last().is_some_and(|head| head.last < bounds.sequences.last))
     }
 }
 
@@ -95,18 +90,12 @@ struct Bounds {
 }
 
 impl Bounds {
-    const EMPTY: Self = Self {
-        sequences: SequenceRange::new(u64::MAX, 0),
-        min_boot: u32::MAX,
-    };
+    const EMPTY: Self = Self { sequences: SequenceRange::new(u64::MAX, 0), min_boot: u32::MAX };
 
     fn including(self, row: &Row) -> Self {
         let SequenceRange { first, last } = self.sequences;
         Self {
-            sequences: SequenceRange::new(
-                first.min(row.target_sequence),
-                last.max(row.target_sequence),
-            ),
+            sequences: SequenceRange::new(first.min(row.target_sequence), last.max(row.target_sequence)),
             min_boot: self.min_boot.min(row.target_boot),
         }
     }
@@ -147,11 +136,7 @@ pub(crate) struct PendingCitations {
 }
 
 impl PendingCitations {
-    pub(crate) fn new(
-        file_system: Arc<dyn FileSystem>,
-        directory: PathBuf,
-        max_buffered_rows: usize,
-    ) -> Self {
+    pub(crate) fn new(file_system: Arc<dyn FileSystem>, directory: PathBuf, max_buffered_rows: usize) -> Self {
         Self {
             file_system,
             directory,
@@ -178,11 +163,7 @@ impl PendingCitations {
     }
 
     pub(crate) fn insert_rows(&mut self, target: Target, rows: &[Row]) {
-        self.queues
-            .entry(target)
-            .or_default()
-            .rows
-            .extend_from_slice(rows);
+        self.queues.entry(target).or_default().rows.extend_from_slice(rows);
         self.buffered_row_count += rows.len();
     }
 
@@ -201,10 +182,7 @@ impl PendingCitations {
         if queue.checked != *arrival {
             let mut chunks = Vec::new();
             let mut row_count = 0;
-            for chunk in queue
-                .chunks
-                .extract_if(.., |chunk| arrival.can_decide(chunk.bounds))
-            {
+            for chunk in queue.chunks.extract_if(.., |chunk| arrival.can_decide(chunk.bounds)) {
                 row_count += chunk.row_count as usize;
                 chunks.push(chunk);
                 if row_count >= limit {
@@ -213,21 +191,12 @@ impl PendingCitations {
                 }
             }
             queue.checked_count = 0;
-            queue.checked = if has_more {
-                Arrival::default()
-            } else {
-                arrival.clone()
-            };
-            chunks
-                .into_iter()
-                .try_for_each(|chunk| self.load_chunk(target, &chunk))?;
+            queue.checked = if has_more { Arrival::default() } else { arrival.clone() };
+            chunks.into_iter().try_for_each(|chunk| self.load_chunk(target, &chunk))?;
         }
         let queue = self.queues.entry(target).or_default();
         let is_decidable = |row: &mut Row| arrival.can_decide(Bounds::EMPTY.including(row));
-        let rows: Vec<Row> = queue
-            .rows
-            .extract_if(queue.checked_count.., is_decidable)
-            .collect();
+        let rows: Vec<Row> = queue.rows.extract_if(queue.checked_count.., is_decidable).collect();
         queue.checked_count = queue.rows.len();
         queue.rows.shrink_to(queue.rows.len() * 2);
         self.buffered_row_count -= rows.len();
@@ -238,30 +207,16 @@ impl PendingCitations {
     }
 
     /// Moves the rows of `source` to the targets that `classify` gives them now.
-    pub(crate) fn reclassify_rows(
-        &mut self,
-        source: Target,
-        classify: impl Fn(&Row) -> Target,
-    ) -> io::Result<()> {
-        let mut chunks = self
-            .queues
-            .get_mut(&source)
-            .map(|queue| std::mem::take(&mut queue.chunks))
-            .unwrap_or_default();
+    pub(crate) fn reclassify_rows(&mut self, source: Target, classify: impl Fn(&Row) -> Target) -> io::Result<()> {
+        let mut chunks =
+            self.queues.get_mut(&source).map(|queue| std::mem::take(&mut queue.chunks)).unwrap_or_default();
         loop {
             let rows = self.queues.get_mut(&source).map(|queue| {
                 queue.checked_count = 0;
-                queue
-                    .rows
-                    .extract_if(.., |row| classify(row) != source)
-                    .collect::<Vec<_>>()
+                queue.rows.extract_if(.., |row| classify(row) != source).collect::<Vec<_>>()
             });
             for row in rows.into_iter().flatten() {
-                self.queues
-                    .entry(classify(&row))
-                    .or_default()
-                    .rows
-                    .push(row);
+                self.queues.entry(classify(&row)).or_default().rows.push(row);
             }
             self.spill_if_full()?;
             match chunks.pop() {
@@ -273,13 +228,9 @@ impl PendingCitations {
 
     /// Moves a chunk, which the caller has removed from its queue, to the buffer of `target`.
     fn load_chunk(&mut self, target: Target, chunk: &Chunk) -> io::Result<()> {
-        let file = self
-            .files
-            .get_mut(&chunk.file_id)
-            .expect("a file outlives its chunks");
+        let file = self.files.get_mut(&chunk.file_id).expect("a file outlives its chunks");
         let mut bytes = vec![0; chunk.row_count as usize * ROW_BYTES];
-        file.file
-            .read_exact_at(&mut bytes, u64::from(chunk.first_row) * ROW_BYTES as u64)?;
+        file.file.read_exact_at(&mut bytes, u64::from(chunk.first_row) * ROW_BYTES as u64)?;
         if cbb_format::codec::compute_checksum(&bytes) != chunk.checksum {
             return Err(io::Error::new(
                 io::ErrorKind::InvalidData,
@@ -298,21 +249,16 @@ impl PendingCitations {
 
     /// Frees one file that is mostly resolved, by buffering its remaining rows again.
     pub(crate) fn compact_one_file(&mut self) -> io::Result<()> {
-        let is_sparse =
-            |file: &SpillFile| file.pending_row_count * COMPACTION_RATIO < file.row_count;
+        let is_sparse = |file: &SpillFile| file.pending_row_count * COMPACTION_RATIO < file.row_count;
         let Some((&file_id, _)) = self.files.iter().find(|(_, file)| is_sparse(file)) else {
             return Ok(());
         };
         let mut chunks = Vec::new();
         for (target, queue) in &mut self.queues {
-            let extracted = queue
-                .chunks
-                .extract_if(.., |chunk| chunk.file_id == file_id);
+            let extracted = queue.chunks.extract_if(.., |chunk| chunk.file_id == file_id);
             chunks.extend(extracted.map(|chunk| (*target, chunk)));
         }
-        chunks
-            .into_iter()
-            .try_for_each(|(target, chunk)| self.load_chunk(target, &chunk))
+        chunks.into_iter().try_for_each(|(target, chunk)| self.load_chunk(target, &chunk))
     }
 
     /// Writes the largest buffers to a new file if the buffers exceed their limit.
@@ -341,27 +287,16 @@ impl PendingCitations {
             file.write_all_at(&bytes, first_row * ROW_BYTES as u64)?;
 
             let rows = std::mem::take(&mut queue.rows);
-            let parts = rows
-                .chunks(MAX_CHUNK_ROWS)
-                .zip(bytes.chunks(MAX_CHUNK_ROWS * ROW_BYTES));
-            queue
-                .chunks
-                .extend(parts.enumerate().map(|(index, (rows, bytes))| Chunk {
-                    bounds: rows.iter().fold(Bounds::EMPTY, Bounds::including),
-                    file_id,
-                    first_row: first_row as u32 + (index * MAX_CHUNK_ROWS) as u32,
-                    row_count: rows.len() as u32,
-                    checksum: cbb_format::codec::compute_checksum(bytes),
-                }));
-            let row_count = first_row + rows.len() as u64;
-            self.files.insert(
+            let parts = rows.chunks(MAX_CHUNK_ROWS).zip(bytes.chunks(MAX_CHUNK_ROWS * ROW_BYTES));
+            queue.chunks.extend(parts.enumerate().map(|(index, (rows, bytes))| Chunk {
+                bounds: rows.iter().fold(Bounds::EMPTY, Bounds::including),
                 file_id,
-                SpillFile {
-                    file: file.clone(),
-                    row_count,
-                    pending_row_count: row_count,
-                },
-            );
+                first_row: first_row as u32 + (index * MAX_CHUNK_ROWS) as u32,
+                row_count: rows.len() as u32,
+                checksum: cbb_format::codec::compute_checksum(bytes),
+            }));
+            let row_count = first_row + rows.len() as u64;
+            self.files.insert(file_id, SpillFile { file: file.clone(), row_count, pending_row_count: row_count });
             self.buffered_row_count -= rows.len();
         }
         Ok(())
@@ -383,26 +318,11 @@ mod tests {
     }
 
     fn create_row(chain_prefix: u64, target_sequence: u64) -> Row {
-        Row {
-            chain_prefix,
-            target_sequence,
-            source_sequence: 7,
-            source_index: 3,
-            target_boot: 1,
-            token_digest: 9,
-        }
+        Row { chain_prefix, target_sequence, source_sequence: 7, source_index: 3, target_boot: 1, token_digest: 9 }
     }
 
-    fn take_all(
-        pending: &mut PendingCitations,
-        target: Target,
-        held: (u64, u64),
-        head_boot: u32,
-    ) -> Vec<Row> {
-        let arrival = Arrival {
-            held: vec![SequenceRange::new(held.0, held.1)].into(),
-            head_boot,
-        };
+    fn take_all(pending: &mut PendingCitations, target: Target, held: (u64, u64), head_boot: u32) -> Vec<Row> {
+        let arrival = Arrival { held: vec![SequenceRange::new(held.0, held.1)].into(), head_boot };
         let mut all_rows = Vec::new();
         loop {
             let (rows, has_more) = pending.take_decidable_rows(target, &arrival, 500).unwrap();
@@ -428,32 +348,13 @@ mod tests {
         }
         assert_eq!(pending.count_rows(), 30_000);
         for chain in 0..3 {
-            let list_rows = |sequences: std::ops::Range<u64>| {
-                sequences
-                    .map(|it| create_row(chain, it))
-                    .collect::<Vec<_>>()
-            };
-            assert_eq!(
-                take_all(&mut pending, Target::Chain(chain), (0, 3999), 1),
-                list_rows(0..4000)
-            );
-            assert_eq!(
-                take_all(&mut pending, Target::Chain(chain), (0, 3999), 1),
-                []
-            );
-            assert_eq!(
-                take_all(&mut pending, Target::Chain(chain), (0, 20_000), 1),
-                list_rows(4000..10_000)
-            );
+            let list_rows =
+                |sequences: std::ops::Range<u64>| sequences.map(|it| create_row(chain, it)).collect::<Vec<_>>();
+            assert_eq!(take_all(&mut pending, Target::Chain(chain), (0, 3999), 1), list_rows(0..4000));
+            assert_eq!(take_all(&mut pending, Target::Chain(chain), (0, 3999), 1), []);
+            assert_eq!(take_all(&mut pending, Target::Chain(chain), (0, 20_000), 1), list_rows(4000..10_000));
         }
-        assert_eq!(
-            (
-                pending.count_rows(),
-                pending.files.len(),
-                pending.queues.len()
-            ),
-            (0, 0, 0)
-        );
+        assert_eq!((pending.count_rows(), pending.files.len(), pending.queues.len()), (0, 0, 0));
     }
 
     #[test]
@@ -462,10 +363,7 @@ mod tests {
         pending.insert_rows(Target::Chain(1), &[create_row(1, 50)]);
         assert_eq!(take_all(&mut pending, Target::Chain(1), (0, 10), 1), []);
         assert_eq!(take_all(&mut pending, Target::Chain(1), (60, 70), 2), []);
-        assert_eq!(
-            take_all(&mut pending, Target::Chain(1), (0, 12), 2),
-            [create_row(1, 50)]
-        );
+        assert_eq!(take_all(&mut pending, Target::Chain(1), (0, 12), 2), [create_row(1, 50)]);
     }
 
     #[test]
@@ -476,19 +374,10 @@ mod tests {
             pending.spill_if_full().unwrap();
         }
         let classify = |row: &Row| {
-            if row.chain_prefix == 1 {
-                Target::Chain(1)
-            } else {
-                Target::Unregistered(0)
-            }
+            if row.chain_prefix == 1 { Target::Chain(1) } else { Target::Unregistered(0) }
         };
-        pending
-            .reclassify_rows(Target::Unregistered(0), classify)
-            .unwrap();
-        assert_eq!(
-            take_all(&mut pending, Target::Chain(1), (0, 9999), 1).len(),
-            2500
-        );
+        pending.reclassify_rows(Target::Unregistered(0), classify).unwrap();
+        assert_eq!(take_all(&mut pending, Target::Chain(1), (0, 9999), 1).len(), 2500);
         assert_eq!(pending.count_rows(), 2500);
     }
 }

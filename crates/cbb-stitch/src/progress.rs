@@ -38,10 +38,7 @@ pub(crate) struct Source {
 
 impl Source {
     pub(crate) fn add_pending(&mut self, sequence: u64) {
-        *self
-            .pending_counts
-            .entry(sequence / BUCKET_ENTRIES)
-            .or_default() += 1;
+        *self.pending_counts.entry(sequence / BUCKET_ENTRIES).or_default() += 1;
     }
 
     pub(crate) fn remove_pending(&mut self, sequence: u64) {
@@ -56,11 +53,8 @@ impl Source {
     }
 
     fn get_settled(&self) -> SequenceSet {
-        let get_range = |bucket: &u64| {
-            SequenceRange::new(bucket * BUCKET_ENTRIES, (bucket + 1) * BUCKET_ENTRIES - 1)
-        };
-        self.examined
-            .subtract(&self.pending_counts.keys().map(get_range).collect())
+        let get_range = |bucket: &u64| SequenceRange::new(bucket * BUCKET_ENTRIES, (bucket + 1) * BUCKET_ENTRIES - 1);
+        self.examined.subtract(&self.pending_counts.keys().map(get_range).collect())
     }
 }
 
@@ -90,9 +84,7 @@ impl Progress {
     }
 
     pub(crate) fn get(&self, stream: &StreamKey) -> Option<&Source> {
-        self.indexes
-            .get(stream)
-            .map(|index| &self.sources[*index as usize])
+        self.indexes.get(stream).map(|index| &self.sources[*index as usize])
     }
 
     pub(crate) fn create_checkpoint(&self) -> Checkpoint {
@@ -105,18 +97,10 @@ impl Progress {
     }
 
     pub(crate) fn merge_checkpoint(&mut self, checkpoint: Checkpoint) {
-        for StreamCheckpoint {
-            stream,
-            settled,
-            head_boot,
-        } in checkpoint
-        {
+        for StreamCheckpoint { stream, settled, head_boot } in checkpoint {
             let index = self.get_index(stream) as usize;
             let source = &mut self.sources[index];
-            settled
-                .get_ranges()
-                .iter()
-                .for_each(|range| source.examined.insert(*range));
+            settled.get_ranges().iter().for_each(|range| source.examined.insert(*range));
             source.head_boot = source.head_boot.max(head_boot);
         }
     }
@@ -138,19 +122,11 @@ mod tests {
 
     #[test]
     fn omits_entries_with_pending_citations_from_checkpoint() {
-        let stream = StreamKey {
-            robot: RobotId(1),
-            chain: ChainId([1; 32]),
-            class: StreamClass::Sealed,
-        };
+        let stream = StreamKey { robot: RobotId(1), chain: ChainId([1; 32]), class: StreamClass::Sealed };
         let mut progress = Progress::default();
         let index = progress.get_index(stream) as usize;
-        progress.sources[index]
-            .examined
-            .insert(SequenceRange::new(0, 99_999));
-        [20_000, 20_001]
-            .into_iter()
-            .for_each(|sequence| progress.sources[index].add_pending(sequence));
+        progress.sources[index].examined.insert(SequenceRange::new(0, 99_999));
+        [20_000, 20_001].into_iter().for_each(|sequence| progress.sources[index].add_pending(sequence));
         progress.sources[index].remove_pending(20_000);
         let settled = &progress.create_checkpoint()[0].settled;
         assert!(!settled.covers(SequenceRange::new(20_001, 20_001)));

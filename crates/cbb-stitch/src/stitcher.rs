@@ -40,11 +40,7 @@ pub struct StitcherOptions {
 impl StitcherOptions {
     /// Returns the default settings.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self {
-            directory: directory.into(),
-            max_buffered_citations: 1 << 20,
-            max_cached_digests: 8 << 20,
-        }
+        Self { directory: directory.into(), max_buffered_citations: 1 << 20, max_cached_digests: 8 << 20 }
     }
 }
 
@@ -134,50 +130,36 @@ impl Stitcher {
         let shards = shared.list_stewarded_shards(&state);
         let (_, mut streams) = shared.store.list_changed_streams(0);
         streams.retain(|status| is_stitched(&state, &shards, &status.key));
-        let unexamined_count: u64 = streams
-            .iter()
-            .map(|status| shared.find_unexamined(status).get_count())
-            .sum();
+        let unexamined_count: u64 = streams.iter().map(|status| shared.find_unexamined(status).get_count()).sum();
         StitcherStatus {
             resolved_count: counters.resolved_count.load(Ordering::Relaxed),
             mismatch_count: counters.mismatch_count.load(Ordering::Relaxed),
             lost_tail_count: counters.lost_tail_count.load(Ordering::Relaxed),
             pending_count: counters.pending_count.load(Ordering::Relaxed),
             spilled_count: counters.spilled_count.load(Ordering::Relaxed),
-            unstitched_entry_count: unexamined_count
-                + counters.round_entry_count.load(Ordering::Relaxed),
+            unstitched_entry_count: unexamined_count + counters.round_entry_count.load(Ordering::Relaxed),
         }
     }
 }
 
 fn register_handlers(shared: &Arc<Shared>) {
     let this = shared.clone();
-    shared
-        .mesh
-        .register(move |_, request: ListArrivals| std::future::ready(this.list_arrivals(&request)));
+    shared.mesh.register(move |_, request: ListArrivals| std::future::ready(this.list_arrivals(&request)));
     let this = shared.clone();
     shared.mesh.register(move |_, request: CompareDigests| {
         let this = this.clone();
         async move { this.compare_digests(request).await }
     });
     let this = shared.clone();
-    shared
-        .mesh
-        .register(move |_, InspectTarget { stream, token }| {
-            let this = this.clone();
-            async move {
-                this.inspect_target(stream, token)
-                    .await
-                    .map_err(|error| error.to_string())
-            }
-        });
+    shared.mesh.register(move |_, InspectTarget { stream, token }| {
+        let this = this.clone();
+        async move { this.inspect_target(stream, token).await.map_err(|error| error.to_string()) }
+    });
     let this = shared.clone();
-    shared
-        .mesh
-        .register(move |caller, ExchangeCheckpoints(checkpoint)| {
-            this.progress.lock().merge_checkpoint(checkpoint);
-            std::future::ready(this.create_checkpoint_for(caller))
-        });
+    shared.mesh.register(move |caller, ExchangeCheckpoints(checkpoint)| {
+        this.progress.lock().merge_checkpoint(checkpoint);
+        std::future::ready(this.create_checkpoint_for(caller))
+    });
 }
 
 /// Whether `stream` holds authenticated entries of a robot in one of the sorted `shards`.
@@ -190,24 +172,14 @@ pub(crate) fn is_stitched(state: &ControlState, shards: &[ShardId], stream: &Str
 impl Shared {
     /// Returns, in ascending order, the shards that this node is the steward of.
     pub(crate) fn list_stewarded_shards(&self, state: &ControlState) -> Vec<ShardId> {
-        let shards = state
-            .shards
-            .iter_node(self.mesh.get_node_id())
-            .map(|shard| shard.id);
-        shards
-            .filter(|shard| self.replica.is_steward(*shard))
-            .collect()
+        let shards = state.shards.iter_node(self.mesh.get_node_id()).map(|shard| shard.id);
+        shards.filter(|shard| self.replica.is_steward(*shard)).collect()
     }
 
     pub(crate) fn find_unexamined(&self, status: &StreamStatus) -> SequenceSet {
-        let mut sequences: SequenceSet =
-            status.ranges.iter().map(|range| range.sequences).collect();
+        let mut sequences: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
         if let Some(source) = self.progress.lock().get(&status.key) {
-            source
-                .examined
-                .get_ranges()
-                .iter()
-                .for_each(|range| sequences.remove(*range));
+            source.examined.get_ranges().iter().for_each(|range| sequences.remove(*range));
         }
         sequences
     }
@@ -215,32 +187,20 @@ impl Shared {
     fn create_checkpoint_for(&self, node: NodeId) -> Checkpoint {
         let state = self.control.get_state();
         let mut checkpoint = self.progress.lock().create_checkpoint();
-        checkpoint.retain(|row| {
-            state
-                .get_robot_shard(row.stream.robot)
-                .is_some_and(|shard| shard.replicas.contains(&node))
-        });
+        checkpoint
+            .retain(|row| state.get_robot_shard(row.stream.robot).is_some_and(|shard| shard.replicas.contains(&node)));
         checkpoint
     }
 
     /// Exchanges checkpoints with the other live replicas of `shards`.
     pub(crate) async fn exchange_checkpoints(&self, shards: &[ShardId]) {
         let state = self.control.get_state();
-        let nodes: std::collections::BTreeSet<NodeId> = shards
-            .iter()
-            .filter_map(|id| state.shards.get(*id))
-            .flat_map(|shard| shard.list_nodes())
-            .collect();
-        let peers = nodes
-            .into_iter()
-            .filter(|node| *node != self.mesh.get_node_id() && self.control.is_node_live(*node));
-        let calls = peers.map(|node| {
-            self.mesh.call(
-                node,
-                &ExchangeCheckpoints(self.create_checkpoint_for(node)),
-                EXCHANGE_TIMEOUT,
-            )
-        });
+        let nodes: std::collections::BTreeSet<NodeId> =
+            shards.iter().filter_map(|id| state.shards.get(*id)).flat_map(|shard| shard.list_nodes()).collect();
+        let peers =
+            nodes.into_iter().filter(|node| *node != self.mesh.get_node_id() && self.control.is_node_live(*node));
+        let calls = peers
+            .map(|node| self.mesh.call(node, &ExchangeCheckpoints(self.create_checkpoint_for(node)), EXCHANGE_TIMEOUT));
         for checkpoint in futures::future::join_all(calls).await.into_iter().flatten() {
             self.progress.lock().merge_checkpoint(checkpoint);
         }
@@ -248,18 +208,12 @@ impl Shared {
 
     /// Merges the saved checkpoint. One that is missing or damaged only causes repeated work.
     pub(crate) async fn load_checkpoint(&self) {
-        let (file_system, directory) = (
-            self.platform.file_system.clone(),
-            self.options.directory.clone(),
-        );
+        let (file_system, directory) = (self.platform.file_system.clone(), self.options.directory.clone());
         let read = move || {
             file_system.create_directories(&directory).ok()?;
-            let bytes = file_system
-                .read_file(&directory.join(CHECKPOINT_FILE_NAME))
-                .ok()?;
+            let bytes = file_system.read_file(&directory.join(CHECKPOINT_FILE_NAME)).ok()?;
             let (body, checksum) = bytes.split_last_chunk()?;
-            (compute_checksum(body).to_le_bytes() == *checksum)
-                .then(|| postcard::from_bytes(body).ok())?
+            (compute_checksum(body).to_le_bytes() == *checksum).then(|| postcard::from_bytes(body).ok())?
         };
         if let Some(checkpoint) = self.platform.run_blocking(WorkClass::Disk, read).await {
             self.progress.lock().merge_checkpoint(checkpoint);
@@ -268,13 +222,10 @@ impl Shared {
 
     pub(crate) async fn save_checkpoint(&self) {
         let checkpoint = self.progress.lock().create_checkpoint();
-        let (file_system, path) = (
-            self.platform.file_system.clone(),
-            self.options.directory.join(CHECKPOINT_FILE_NAME),
-        );
+        let (file_system, path) =
+            (self.platform.file_system.clone(), self.options.directory.join(CHECKPOINT_FILE_NAME));
         let write = move || {
-            let mut bytes =
-                postcard::to_stdvec(&checkpoint).expect("serialization to a Vec cannot fail");
+            let mut bytes = postcard::to_stdvec(&checkpoint).expect("serialization to a Vec cannot fail");
             bytes.extend(compute_checksum(&bytes).to_le_bytes());
             file_system.replace_file(&path, &bytes)
         };

@@ -1,8 +1,6 @@
 //! The cited robot's side: compares cited digests and tokens with the stored entries.
 
-use cbb_format::{
-    DecodedSegment, RecordMetadata, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Token,
-};
+use cbb_format::{DecodedSegment, RecordMetadata, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Token};
 use cbb_platform::WorkClass;
 
 use crate::StitchError;
@@ -17,26 +15,16 @@ const COALESCED_GAP_ENTRIES: u64 = 1024;
 
 /// Whether `record` stands for entries that retention has deleted.
 pub(crate) fn is_tombstone(record: &RecordMetadata) -> bool {
-    record
-        .summary
-        .flags
-        .intersects(cbb_format::SummaryFlags::EXPIRED)
+    record.summary.flags.intersects(cbb_format::SummaryFlags::EXPIRED)
 }
 
 impl Shared {
     pub(crate) fn list_arrivals(&self, request: &ListArrivals) -> Vec<Arrival> {
         let progress = self.progress.lock();
         let get_arrival = |stream| {
-            progress.get(stream).map(|source| Arrival {
-                held: source.examined.clone(),
-                head_boot: source.head_boot,
-            })
+            progress.get(stream).map(|source| Arrival { held: source.examined.clone(), head_boot: source.head_boot })
         };
-        request
-            .0
-            .iter()
-            .map(|stream| get_arrival(stream).unwrap_or_default())
-            .collect()
+        request.0.iter().map(|stream| get_arrival(stream).unwrap_or_default()).collect()
     }
 
     pub(crate) async fn compare_digests(&self, request: CompareDigests) -> Vec<Comparison> {
@@ -52,17 +40,13 @@ impl Shared {
                     }
                 }
             }
-            let misses: Vec<usize> = (0..cited.len())
-                .filter(|index| comparisons[*index] != Comparison::Equal)
-                .collect();
-            let is_near = |left: &usize, right: &usize| {
-                cited[*right].0.saturating_sub(cited[*left].0) <= COALESCED_GAP_ENTRIES
-            };
+            let misses: Vec<usize> =
+                (0..cited.len()).filter(|index| comparisons[*index] != Comparison::Equal).collect();
+            let is_near =
+                |left: &usize, right: &usize| cited[*right].0.saturating_sub(cited[*left].0) <= COALESCED_GAP_ENTRIES;
             for group in misses.chunk_by(is_near) {
                 let indexes = group[0]..=group[group.len() - 1];
-                let result = self
-                    .compare_with_store(&stream, &cited[indexes.clone()], &mut comparisons[indexes])
-                    .await;
+                let result = self.compare_with_store(&stream, &cited[indexes.clone()], &mut comparisons[indexes]).await;
                 if let Err(error) = result {
                     tracing::debug!(robot = %stream.robot, %error, "cannot read cited entries");
                 }
@@ -80,21 +64,16 @@ impl Shared {
     ) -> Result<(), StitchError> {
         let mut next_sequence = Some(cited[0].0);
         while let Some(first) = next_sequence {
-            let (records, next) = self
-                .read_digests(stream, SequenceRange::new(first, cited[cited.len() - 1].0))
-                .await?;
+            let (records, next) =
+                self.read_digests(stream, SequenceRange::new(first, cited[cited.len() - 1].0)).await?;
             for record in records {
                 let sequences = record.summary.range.sequences;
                 let start = cited.partition_point(|(sequence, _)| *sequence < sequences.first);
-                let inside = cited[start..]
-                    .iter()
-                    .take_while(|(sequence, _)| *sequence <= sequences.last);
+                let inside = cited[start..].iter().take_while(|(sequence, _)| *sequence <= sequences.last);
                 for ((sequence, digest), comparison) in inside.zip(&mut comparisons[start..]) {
                     // An expired entry can no longer contradict a citation.
                     if is_tombstone(&record)
-                        || record
-                            .get_token_digests()
-                            .get((sequence - sequences.first) as usize)
+                        || record.get_token_digests().get((sequence - sequences.first) as usize)
                             == Some(&digest.to_le_bytes())
                     {
                         *comparison = Comparison::Equal;
@@ -104,9 +83,7 @@ impl Shared {
             next_sequence = next;
             tokio::task::consume_budget().await;
         }
-        let unequal = comparisons
-            .iter_mut()
-            .filter(|comparison| **comparison == Comparison::Unknown);
+        let unequal = comparisons.iter_mut().filter(|comparison| **comparison == Comparison::Unknown);
         unequal.for_each(|comparison| *comparison = Comparison::Different);
         Ok(())
     }
@@ -118,21 +95,11 @@ impl Shared {
         stream: &StreamKey,
         sequences: SequenceRange,
     ) -> Result<(Vec<RecordMetadata>, Option<u64>), StitchError> {
-        let page = self
-            .store
-            .read_metadata(stream, sequences, METADATA_PAGE_BYTES)
-            .await?;
-        if page
-            .records
-            .iter()
-            .all(|record| is_tombstone(record) || !record.get_token_digests().is_empty())
-        {
+        let page = self.store.read_metadata(stream, sequences, METADATA_PAGE_BYTES).await?;
+        if page.records.iter().all(|record| is_tombstone(record) || !record.get_token_digests().is_empty()) {
             return Ok((page.records, page.next_sequence));
         }
-        let page = self
-            .store
-            .read_records(stream, sequences, 16 * METADATA_PAGE_BYTES)
-            .await?;
+        let page = self.store.read_records(stream, sequences, 16 * METADATA_PAGE_BYTES).await?;
         let secret = self.digest_secret;
         let rehash = move || {
             let mut decoded = DecodedSegment::default();
@@ -142,22 +109,11 @@ impl Shared {
                 }
                 let segment = Segment::parse(record.segment)?;
                 decoded.decode(&segment)?;
-                Ok(
-                    StoredRecord::new(record.metadata.summary, &segment, &decoded, Some(secret))
-                        .metadata,
-                )
+                Ok(StoredRecord::new(record.metadata.summary, &segment, &decoded, Some(secret)).metadata)
             };
-            page.records
-                .into_iter()
-                .map(rehash_record)
-                .collect::<Result<Vec<_>, StitchError>>()
+            page.records.into_iter().map(rehash_record).collect::<Result<Vec<_>, StitchError>>()
         };
-        Ok((
-            self.platform
-                .run_blocking(WorkClass::Background, rehash)
-                .await?,
-            page.next_sequence,
-        ))
+        Ok((self.platform.run_blocking(WorkClass::Background, rehash).await?, page.next_sequence))
     }
 
     /// Returns the verified segments of all branches that hold `sequences`.
@@ -166,66 +122,38 @@ impl Shared {
         stream: &StreamKey,
         sequences: SequenceRange,
     ) -> Result<Vec<(Segment, DecodedSegment)>, StitchError> {
-        let page = self
-            .store
-            .read_records(stream, sequences, usize::MAX)
-            .await?;
+        let page = self.store.read_records(stream, sequences, usize::MAX).await?;
         let decode = |record: StoredRecord| {
-            let (segment, mut decoded) =
-                (Segment::parse(record.segment)?, DecodedSegment::default());
+            let (segment, mut decoded) = (Segment::parse(record.segment)?, DecodedSegment::default());
             decoded.decode(&segment)?;
             Ok((segment, decoded))
         };
         self.platform
             .run_blocking(WorkClass::Background, move || {
-                page.records
-                    .into_iter()
-                    .filter(|record| !record.is_tombstone())
-                    .map(decode)
-                    .collect()
+                page.records.into_iter().filter(|record| !record.is_tombstone()).map(decode).collect()
             })
             .await
     }
 
-    pub(crate) async fn inspect_target(
-        &self,
-        stream: StreamKey,
-        token: Token,
-    ) -> Result<Inspection, StitchError> {
+    pub(crate) async fn inspect_target(&self, stream: StreamKey, token: Token) -> Result<Inspection, StitchError> {
         let mut contradiction = None;
-        for (segment, decoded) in self
-            .decode_segments(&stream, SequenceRange::new(token.sequence, token.sequence))
-            .await?
+        for (segment, decoded) in
+            self.decode_segments(&stream, SequenceRange::new(token.sequence, token.sequence)).await?
         {
             let held = decoded.get_token((token.sequence - segment.sequences.first) as usize);
             if held == token {
                 return Ok(Inspection::Resolved);
             }
-            contradiction = Some(
-                segment
-                    .get_final_seal()
-                    .filter(|_| held.hash != token.hash)
-                    .cloned(),
-            );
+            contradiction = Some(segment.get_final_seal().filter(|_| held.hash != token.hash).cloned());
         }
         let has_later_boot = move |summary: &Summary| summary.last.boot > token.boot;
-        let block = self
-            .store
-            .find_first_block(
-                &stream,
-                SequenceRange::new(0, token.sequence),
-                has_later_boot,
-            )
-            .await?;
+        let block = self.store.find_first_block(&stream, SequenceRange::new(0, token.sequence), has_later_boot).await?;
         let segments = match block {
             Some(block) => self.decode_segments(&stream, block.range.sequences).await?,
             None => Vec::new(),
         };
         for (segment, decoded) in segments {
-            let Some(entry) = decoded
-                .iter_entries()
-                .find(|entry| entry.header.boot > token.boot)
-            else {
+            let Some(entry) = decoded.iter_entries().find(|entry| entry.header.boot > token.boot) else {
                 continue;
             };
             let boot_sequence = entry.header.sequence;
@@ -237,9 +165,8 @@ impl Shared {
             }
             break;
         }
-        let seal = contradiction.ok_or_else(|| {
-            StitchError::Unavailable(format!("sequence {} is not held here", token.sequence))
-        })?;
+        let seal = contradiction
+            .ok_or_else(|| StitchError::Unavailable(format!("sequence {} is not held here", token.sequence)))?;
         Ok(Inspection::Contradicted { seal })
     }
 }

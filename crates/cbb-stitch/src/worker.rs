@@ -8,8 +8,7 @@ use std::time::Duration;
 
 use cbb_causality::ClockPolicy;
 use cbb_format::{
-    ChainId, Finding, FindingKind, NodeId, RecordMetadata, SequenceRange, ShardId, StreamClass,
-    StreamKey,
+    ChainId, Finding, FindingKind, NodeId, RecordMetadata, SequenceRange, ShardId, StreamClass, StreamKey,
 };
 use cbb_platform::WorkClass;
 use cbb_registry::{ControlState, DEFAULT_CLOCK_ERROR_BOUND_NS};
@@ -76,27 +75,17 @@ pub(crate) async fn run_worker(shared: Arc<Shared>) {
 /// Returns the registered chain whose id starts with `prefix`.
 fn find_stream(state: &ControlState, prefix: u64) -> Option<StreamKey> {
     let (chain, robot) = state.robots.find_chain_by_prefix(prefix.to_be_bytes())?;
-    Some(StreamKey {
-        robot,
-        chain,
-        class: StreamClass::Sealed,
-    })
+    Some(StreamKey { robot, chain, class: StreamClass::Sealed })
 }
 
 fn classify_prefix(state: &ControlState, prefix: u64) -> Target {
-    find_stream(state, prefix).map_or(Target::Unregistered(prefix.to_be_bytes()[0]), |_| {
-        Target::Chain(prefix)
-    })
+    find_stream(state, prefix).map_or(Target::Unregistered(prefix.to_be_bytes()[0]), |_| Target::Chain(prefix))
 }
 
 impl Worker {
     fn new(shared: Arc<Shared>) -> Self {
         let (file_system, options) = (shared.platform.file_system.clone(), &shared.options);
-        let pending = PendingCitations::new(
-            file_system,
-            options.directory.clone(),
-            options.max_buffered_citations,
-        );
+        let pending = PendingCitations::new(file_system, options.directory.clone(), options.max_buffered_citations);
         Self {
             shared,
             pending: Arc::new(Mutex::new(pending)),
@@ -135,20 +124,10 @@ impl Worker {
         let has_more = self.examine_streams(&state).await?;
         self.check_citations(&state).await?;
         let pending = self.pending.lock();
-        shared
-            .counters
-            .pending_count
-            .store(pending.count_rows(), Ordering::Relaxed);
-        shared
-            .counters
-            .spilled_count
-            .store(pending.count_spilled_rows(), Ordering::Relaxed);
-        shared
-            .counters
-            .round_entry_count
-            .store(0, Ordering::Relaxed);
-        let interval = (ROUND_INTERVAL_PER_STREAM * stream_count)
-            .clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
+        shared.counters.pending_count.store(pending.count_rows(), Ordering::Relaxed);
+        shared.counters.spilled_count.store(pending.count_spilled_rows(), Ordering::Relaxed);
+        shared.counters.round_entry_count.store(0, Ordering::Relaxed);
+        let interval = (ROUND_INTERVAL_PER_STREAM * stream_count).clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
         Ok(if has_more { Duration::ZERO } else { interval })
     }
 
@@ -163,10 +142,7 @@ impl Worker {
             let output = operation(&mut pending)?;
             pending.spill_if_full().map(|()| output)
         };
-        self.shared
-            .platform
-            .run_blocking(WorkClass::Background, job)
-            .await
+        self.shared.platform.run_blocking(WorkClass::Background, job).await
     }
 
     /// Updates `changed_streams`, and returns the control state that it used.
@@ -181,17 +157,11 @@ impl Worker {
         if self.shared.store.get_version() != self.store_version {
             let (version, streams) = self.shared.store.list_changed_streams(self.store_version);
             // A peer can replicate a robot's records before this node's registry has the robot.
-            if streams
-                .iter()
-                .all(|status| state.robots.get(status.key.robot).is_some())
-            {
+            if streams.iter().all(|status| state.robots.get(status.key.robot).is_some()) {
                 self.store_version = version;
             }
-            let streams = streams
-                .into_iter()
-                .filter(|status| is_stitched(&state, &self.shards, &status.key));
-            self.changed_streams
-                .extend(streams.map(|status| (status.key, status)));
+            let streams = streams.into_iter().filter(|status| is_stitched(&state, &self.shards, &status.key));
+            self.changed_streams.extend(streams.map(|status| (status.key, status)));
         }
         state
     }
@@ -205,9 +175,7 @@ impl Worker {
             let result = shared.examine_stream(state, &status, &mut rows).await;
             (status, rows, result)
         };
-        let mut results = futures::stream::iter(streams.into_values())
-            .map(examine)
-            .buffered(MAX_CONCURRENT_READS);
+        let mut results = futures::stream::iter(streams.into_values()).map(examine).buffered(MAX_CONCURRENT_READS);
         let (mut batch, mut has_more) = (Vec::new(), false);
         while let Some((status, rows, result)) = results.next().await {
             batch.extend(rows);
@@ -244,9 +212,7 @@ impl Worker {
 
     /// Moves citations of chains that have been registered since to those chains.
     async fn reclassify_unregistered(&mut self, state: &Arc<ControlState>) -> io::Result<()> {
-        if std::mem::replace(&mut self.registry_version, state.registry_version)
-            == state.registry_version
-        {
+        if std::mem::replace(&mut self.registry_version, state.registry_version) == state.registry_version {
             return Ok(());
         }
         let targets = self.pending.lock().list_targets();
@@ -256,16 +222,11 @@ impl Worker {
             };
             let mut start = ChainId([0; 32]);
             start.0[0] = byte;
-            let chain_count = state
-                .robots
-                .iter_chains_from(start)
-                .take_while(|(chain, _)| chain.0[0] == byte)
-                .count();
+            let chain_count = state.robots.iter_chains_from(start).take_while(|(chain, _)| chain.0[0] == byte).count();
             if self.chain_counts.insert(byte, chain_count) != Some(chain_count) {
                 let state = state.clone();
                 let classify = move |row: &Row| classify_prefix(&state, row.chain_prefix);
-                self.update_pending(move |pending| pending.reclassify_rows(target, classify))
-                    .await?;
+                self.update_pending(move |pending| pending.reclassify_rows(target, classify)).await?;
             }
         }
         Ok(())
@@ -284,17 +245,9 @@ impl Worker {
             if let Some(stream) = find_stream(state, prefix)
                 && let Some(shard) = state.get_robot_shard(stream.robot)
             {
-                let find_steward = || {
-                    shard
-                        .replicas
-                        .into_iter()
-                        .find(|node| self.shared.control.is_node_live(*node))
-                };
+                let find_steward = || shard.replicas.into_iter().find(|node| self.shared.control.is_node_live(*node));
                 if let Some(steward) = *stewards.entry(shard.id).or_insert_with(find_steward) {
-                    targets_by_steward
-                        .entry(steward)
-                        .or_default()
-                        .push((target, stream));
+                    targets_by_steward.entry(steward).or_default().push((target, stream));
                 }
             }
         }
@@ -302,47 +255,26 @@ impl Worker {
             self.check_with_steward(steward, targets).await?;
         }
         if self.pending.lock().count_spilled_rows() > 0 {
-            self.update_pending(PendingCitations::compact_one_file)
-                .await?;
+            self.update_pending(PendingCitations::compact_one_file).await?;
         }
         Ok(())
     }
 
-    async fn check_with_steward(
-        &mut self,
-        node: NodeId,
-        targets: Vec<(Target, StreamKey)>,
-    ) -> io::Result<()> {
+    async fn check_with_steward(&mut self, node: NodeId, targets: Vec<(Target, StreamKey)>) -> io::Result<()> {
         let request = ListArrivals(targets.iter().map(|(_, stream)| *stream).collect());
         // A short timeout, so that a paused node does not delay the findings about others.
-        let Ok(arrivals) = self
-            .shared
-            .mesh
-            .call(node, &request, MAX_ROUND_INTERVAL)
-            .await
-        else {
+        let Ok(arrivals) = self.shared.mesh.call(node, &request, MAX_ROUND_INTERVAL).await else {
             return Ok(());
         };
-        let create = |((target, stream), arrival)| Candidate {
-            target,
-            stream,
-            arrival,
-        };
-        let mut candidates: Vec<Candidate> =
-            targets.into_iter().zip(arrivals).map(create).collect();
+        let create = |((target, stream), arrival)| Candidate { target, stream, arrival };
+        let mut candidates: Vec<Candidate> = targets.into_iter().zip(arrivals).map(create).collect();
         while !candidates.is_empty() {
             let runs;
-            (runs, candidates) = self
-                .update_pending(move |pending| take_runs(pending, candidates))
-                .await?;
+            (runs, candidates) = self.update_pending(move |pending| take_runs(pending, candidates)).await?;
             let undecided = self.check_runs(node, runs).await;
-            let targets: BTreeSet<Target> = undecided
-                .iter()
-                .map(|row| Target::Chain(row.chain_prefix))
-                .collect();
+            let targets: BTreeSet<Target> = undecided.iter().map(|row| Target::Chain(row.chain_prefix)).collect();
             candidates.retain(|candidate| !targets.contains(&candidate.target));
-            self.queue_rows(&self.shared.control.get_state(), undecided)
-                .await?;
+            self.queue_rows(&self.shared.control.get_state(), undecided).await?;
         }
         Ok(())
     }
@@ -353,27 +285,11 @@ impl Worker {
             return Vec::new();
         }
         let shared = &self.shared;
-        let list_digests = |rows: &[Row]| {
-            rows.iter()
-                .map(|row| (row.target_sequence, row.token_digest))
-                .collect()
-        };
-        let request = CompareDigests(
-            runs.iter()
-                .map(|(stream, rows)| (*stream, list_digests(rows)))
-                .collect(),
-        );
-        let comparisons = shared
-            .mesh
-            .call(node, &request, CALL_TIMEOUT)
-            .await
-            .unwrap_or_default();
-        let comparisons = comparisons
-            .into_iter()
-            .chain(std::iter::repeat(Comparison::Unknown));
-        let rows = runs
-            .iter()
-            .flat_map(|(stream, rows)| rows.iter().map(move |row| (stream, row)));
+        let list_digests = |rows: &[Row]| rows.iter().map(|row| (row.target_sequence, row.token_digest)).collect();
+        let request = CompareDigests(runs.iter().map(|(stream, rows)| (*stream, list_digests(rows))).collect());
+        let comparisons = shared.mesh.call(node, &request, CALL_TIMEOUT).await.unwrap_or_default();
+        let comparisons = comparisons.into_iter().chain(std::iter::repeat(Comparison::Unknown));
+        let rows = runs.iter().flat_map(|(stream, rows)| rows.iter().map(move |row| (stream, row)));
         let (mut undecided, mut exceptions, mut resolved_count) = (Vec::new(), Vec::new(), 0);
         {
             let mut progress = shared.progress.lock();
@@ -386,9 +302,7 @@ impl Worker {
                     continue;
                 }
                 let exception_count = self.exception_counts.entry(row.source_index).or_default();
-                if comparison == Comparison::Different
-                    && *exception_count < MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND
-                {
+                if comparison == Comparison::Different && *exception_count < MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND {
                     *exception_count += 1;
                     exceptions.push((*row, source.stream, *target));
                 } else {
@@ -396,24 +310,14 @@ impl Worker {
                 }
             }
         }
-        shared
-            .counters
-            .resolved_count
-            .fetch_add(resolved_count, Ordering::Relaxed);
+        shared.counters.resolved_count.fetch_add(resolved_count, Ordering::Relaxed);
 
-        let report = |(row, source, target)| async move {
-            (
-                row,
-                shared.report_exception(row, source, target, node).await,
-            )
-        };
-        let mut reports = futures::stream::iter(exceptions)
-            .map(report)
-            .buffered(MAX_CONCURRENT_EXCEPTIONS);
+        let report =
+            |(row, source, target)| async move { (row, shared.report_exception(row, source, target, node).await) };
+        let mut reports = futures::stream::iter(exceptions).map(report).buffered(MAX_CONCURRENT_EXCEPTIONS);
         while let Some((row, result)) = reports.next().await {
             match result {
-                Ok(()) => shared.progress.lock().sources[row.source_index as usize]
-                    .remove_pending(row.source_sequence),
+                Ok(()) => shared.progress.lock().sources[row.source_index as usize].remove_pending(row.source_sequence),
                 Err(error) => {
                     tracing::debug!(%node, %error, "cannot classify a citation");
                     undecided.push(row);
@@ -427,16 +331,12 @@ impl Worker {
 type Runs = Vec<(StreamKey, Vec<Row>)>;
 
 /// Takes about one batch of decidable citations, and returns the candidates that may have more.
-fn take_runs(
-    pending: &mut PendingCitations,
-    mut candidates: Vec<Candidate>,
-) -> io::Result<(Runs, Vec<Candidate>)> {
+fn take_runs(pending: &mut PendingCitations, mut candidates: Vec<Candidate>) -> io::Result<(Runs, Vec<Candidate>)> {
     let (mut runs, mut row_count) = (Vec::new(), 0);
     while row_count < BATCH_ROWS
         && let Some(candidate) = candidates.pop()
     {
-        let (mut rows, has_more) =
-            pending.take_decidable_rows(candidate.target, &candidate.arrival, BATCH_ROWS)?;
+        let (mut rows, has_more) = pending.take_decidable_rows(candidate.target, &candidate.arrival, BATCH_ROWS)?;
         rows.sort_unstable_by_key(|row| row.target_sequence);
         row_count += rows.len();
         if !rows.is_empty() {
@@ -461,13 +361,8 @@ impl Shared {
     ) -> Result<bool, StitchError> {
         let robot = state.robots.get(status.key.robot);
         let site = robot.and_then(|robot| state.sites.get(robot.get_site()?));
-        let error_bound_ns = site.map_or(DEFAULT_CLOCK_ERROR_BOUND_NS, |site| {
-            site.clock_error_bound_ns
-        });
-        let policy = ClockPolicy::new(
-            error_bound_ns,
-            robot.map_or(i64::MIN, |robot| robot.enrolled_at),
-        );
+        let error_bound_ns = site.map_or(DEFAULT_CLOCK_ERROR_BOUND_NS, |site| site.clock_error_bound_ns);
+        let policy = ClockPolicy::new(error_bound_ns, robot.map_or(i64::MIN, |robot| robot.enrolled_at));
         let mut entry_count = 0;
         for &range in self.find_unexamined(status).get_ranges().iter().rev() {
             let mut next_sequence = Some(range.first);
@@ -476,15 +371,12 @@ impl Shared {
                     return Ok(false);
                 }
                 let mut records;
-                (records, next_sequence) = self
-                    .read_digests(&status.key, SequenceRange::new(first, range.last))
-                    .await?;
+                (records, next_sequence) =
+                    self.read_digests(&status.key, SequenceRange::new(first, range.last)).await?;
                 records.retain(|record| !crate::target::is_tombstone(record));
-                let sequences =
-                    SequenceRange::new(first, next_sequence.map_or(range.last, |next| next - 1));
+                let sequences = SequenceRange::new(first, next_sequence.map_or(range.last, |next| next - 1));
                 entry_count += sequences.get_count();
-                for finding in self.examine_records(status.key, sequences, &records, &policy, rows)
-                {
+                for finding in self.examine_records(status.key, sequences, &records, &policy, rows) {
                     self.report_new_finding(state, finding).await?;
                 }
                 tokio::task::consume_budget().await;
@@ -502,9 +394,7 @@ impl Shared {
         policy: &ClockPolicy,
         rows: &mut Vec<Row>,
     ) -> Vec<Finding> {
-        self.counters
-            .round_entry_count
-            .fetch_add(sequences.get_count(), Ordering::Relaxed);
+        self.counters.round_entry_count.fetch_add(sequences.get_count(), Ordering::Relaxed);
         let mut progress = self.progress.lock();
         progress.revision += 1;
         let source_index = progress.get_index(stream);
@@ -528,23 +418,13 @@ impl Shared {
                     });
                 }
             }
-            source
-                .digests
-                .insert(first_sequence, record.get_token_digests(), cache_capacity);
+            source.digests.insert(first_sequence, record.get_token_digests(), cache_capacity);
             source.head_boot = source.head_boot.max(summary.last.boot);
-            summary
-                .range
-                .sequences
-                .intersect(&sequences)
-                .into_iter()
-                .for_each(|range| source.examined.insert(range));
+            summary.range.sequences.intersect(&sequences).into_iter().for_each(|range| source.examined.insert(range));
             if let Some(cause) = source.clock.observe(summary, policy) {
                 let boot = summary.last.boot;
-                let detail = format!(
-                    "boot {boot}, seen at sequence {}: {}",
-                    summary.range.sequences.last,
-                    cause.describe()
-                );
+                let detail =
+                    format!("boot {boot}, seen at sequence {}: {}", summary.range.sequences.last, cause.describe());
                 findings.push(Finding {
                     discriminator: boot.into(),
                     ..self.create_finding(FindingKind::ClockAnomaly, stream, detail)

@@ -15,8 +15,7 @@ impl Store {
         sequences: SequenceRange,
         time: Timestamp,
     ) -> Result<Option<Summary>, StoreError> {
-        self.find_anchor_block(stream, sequences, Order::Ascending, time)
-            .await
+        self.find_anchor_block(stream, sequences, Order::Ascending, time).await
     }
 
     /// Returns the last block in `sequences` with an anchor.
@@ -25,8 +24,7 @@ impl Store {
         stream: &StreamKey,
         sequences: SequenceRange,
     ) -> Result<Option<Summary>, StoreError> {
-        self.find_anchor_block(stream, sequences, Order::Descending, Timestamp::MIN)
-            .await
+        self.find_anchor_block(stream, sequences, Order::Descending, Timestamp::MIN).await
     }
 
     async fn find_anchor_block(

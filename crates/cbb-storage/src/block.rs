@@ -37,10 +37,7 @@ impl Block {
             layer,
             metadata_length: metadata.len(),
             length: record.get_length(),
-            records: smallvec![RecordBytes {
-                metadata,
-                segment: record.segment
-            }],
+            records: smallvec![RecordBytes { metadata, segment: record.segment }],
             summary: record.metadata.summary,
         }
     }
@@ -59,9 +56,7 @@ impl Block {
     pub fn can_append(&self, next: &Self) -> bool {
         self.summary.range.is_continued_by(&next.summary.range)
             && (self.summary.stream, self.layer) == (next.summary.stream, next.layer)
-            && ![self, next]
-                .iter()
-                .any(|block| block.summary.flags.intersects(SummaryFlags::EXPIRED))
+            && ![self, next].iter().any(|block| block.summary.flags.intersects(SummaryFlags::EXPIRED))
             && self.records.len() + next.records.len() <= MAX_BLOCK_RECORDS
             && self.length + next.length <= MAX_BLOCK_BYTES
     }
@@ -71,8 +66,7 @@ impl Block {
         self.summary.merge(&next.summary);
         self.metadata_length += next.metadata_length;
         self.length += next.length;
-        self.records
-            .reserve_exact(MAX_BLOCK_RECORDS.saturating_sub(self.records.len()));
+        self.records.reserve_exact(MAX_BLOCK_RECORDS.saturating_sub(self.records.len()));
         self.records.append(&mut next.records);
     }
 
@@ -116,14 +110,10 @@ pub(crate) fn parse_metadata(bytes: &Bytes) -> Result<Vec<RecordMetadata>, Forma
     while offset < bytes.len() || rows.is_empty() {
         let row = RecordMetadata::parse(&bytes.slice(offset..))?;
         let is_linked = rows.last().is_none_or(|previous| {
-            previous.summary.stream == row.summary.stream
-                && previous.summary.range.is_continued_by(&row.summary.range)
+            previous.summary.stream == row.summary.stream && previous.summary.range.is_continued_by(&row.summary.range)
         });
         if !is_linked {
-            return Err(FormatError::malformed(
-                "block",
-                "its records are not consecutive",
-            ));
+            return Err(FormatError::malformed("block", "its records are not consecutive"));
         }
         offset += row.get_bytes().len();
         rows.push(row);
@@ -132,10 +122,7 @@ pub(crate) fn parse_metadata(bytes: &Bytes) -> Result<Vec<RecordMetadata>, Forma
 }
 
 /// Parses and checks a whole block.
-pub(crate) fn parse_records(
-    bytes: &Bytes,
-    metadata_length: usize,
-) -> Result<Vec<StoredRecord>, FormatError> {
+pub(crate) fn parse_records(bytes: &Bytes, metadata_length: usize) -> Result<Vec<StoredRecord>, FormatError> {
     let mut segments = bytes.clone();
     let rows = parse_metadata(&segments.split_to(metadata_length.min(bytes.len())))?;
     rows.into_iter()

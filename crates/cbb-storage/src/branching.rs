@@ -6,9 +6,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cbb_format::{
-    ChainRange, DecodedSegment, Hash, Segment, SequenceRange, StoredRecord, StreamKey,
-};
+use cbb_format::{ChainRange, DecodedSegment, Hash, Segment, SequenceRange, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
 
 use crate::StoreError;
@@ -91,9 +89,7 @@ pub(crate) fn choose_branch(
                 .map(Some)
                 .or_else(|| hashes.held.get(&(branch, sequence)).copied())
                 .ok_or(MissingHash::Held(branch, sequence))?;
-            agrees &= record_hash
-                .zip(held_hash)
-                .is_none_or(|(left, right)| left == right);
+            agrees &= record_hash.zip(held_hash).is_none_or(|(left, right)| left == right);
         }
         match touching {
             _ if !agrees => conflict = conflict.or(Some(branch)),
@@ -110,41 +106,27 @@ pub(crate) fn choose_branch(
         (None, Some(branch)) => (branch, false),
         (None, None) => (unrelated.unwrap_or(next_branch), true),
     };
-    Ok(Decision {
-        branch,
-        is_duplicate: covering.is_some(),
-        conflict: conflict.filter(|_| starts_range),
-    })
+    Ok(Decision { branch, is_duplicate: covering.is_some(), conflict: conflict.filter(|_| starts_range) })
 }
 
 /// Returns the hashes that `record` implies: its predecessor's and those of its entries. A
 /// tombstone has no signature, so it implies none.
-pub(crate) async fn compute_hashes(
-    shared: &Shared,
-    record: &StoredRecord,
-) -> Result<BTreeMap<u64, Hash>, StoreError> {
+pub(crate) async fn compute_hashes(shared: &Shared, record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
     if record.is_tombstone() {
         return Ok(BTreeMap::new());
     }
     let (bytes, range) = (record.segment.clone(), record.get_summary().range);
     let compute = move || {
         let mut decoded = DecodedSegment::default();
-        Segment::parse(bytes)
-            .and_then(|segment| decoded.decode(&segment))
-            .map_err(|error| StoreError::Corrupt {
-                reason: format!("the segment with sequences {}: {error}", range.sequences),
-            })?;
+        Segment::parse(bytes).and_then(|segment| decoded.decode(&segment)).map_err(|error| StoreError::Corrupt {
+            reason: format!("the segment with sequences {}: {error}", range.sequences),
+        })?;
         let first = range.sequences.first;
-        let previous = first
-            .checked_sub(1)
-            .map(|sequence| (sequence, range.previous_hash));
+        let previous = first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
         let entries = (first..).zip(decoded.get_hashes().iter().copied());
         Ok(previous.into_iter().chain(entries).collect())
     };
-    shared
-        .platform
-        .run_blocking(WorkClass::Repair, compute)
-        .await
+    shared.platform.run_blocking(WorkClass::Repair, compute).await
 }
 
 /// Returns the hash of the entry at `sequence` on `branch` if it is durable. The inner value is
@@ -159,45 +141,25 @@ pub(crate) async fn read_held_hash(
     let find_end_hash = move |search: &mut Search<'_>| {
         search.reads_extents = false;
         let nodes = search.collect(sequences, |node| node.matches_branch(Some(branch)))?;
-        Ok(nodes
-            .iter()
-            .find_map(|node| get_end_hash(&node.get_summary().range, sequence)))
+        Ok(nodes.iter().find_map(|node| get_end_hash(&node.get_summary().range, sequence)))
     };
     if let Some(hash) = shared.search(stream, find_end_hash).await? {
         return Ok(Some(Some(hash)));
     }
-    let rows = shared
-        .read_metadata(stream, Some(branch), sequences, usize::MAX)
-        .await?;
-    if let Some(hash) = rows
-        .records
-        .iter()
-        .find_map(|row| get_end_hash(&row.summary.range, sequence))
-    {
+    let rows = shared.read_metadata(stream, Some(branch), sequences, usize::MAX).await?;
+    if let Some(hash) = rows.records.iter().find_map(|row| get_end_hash(&row.summary.range, sequence)) {
         return Ok(Some(Some(hash)));
     }
-    let page = shared
-        .read_records(stream, Some(branch), sequences, usize::MAX)
-        .await?;
-    match page
-        .records
-        .iter()
-        .min_by_key(|record| record.is_tombstone())
-    {
-        Some(record) => Ok(Some(
-            compute_hashes(shared, record).await?.remove(&sequence),
-        )),
+    let page = shared.read_records(stream, Some(branch), sequences, usize::MAX).await?;
+    match page.records.iter().min_by_key(|record| record.is_tombstone()) {
+        Some(record) => Ok(Some(compute_hashes(shared, record).await?.remove(&sequence))),
         None => Ok(None),
     }
 }
 
 impl Shared {
     /// Returns `None` if the entry has expired, or if retention has deleted the extent's object.
-    async fn read_extent_hash(
-        &self,
-        extent: &Entry,
-        sequence: u64,
-    ) -> Result<Option<Hash>, StoreError> {
+    async fn read_extent_hash(&self, extent: &Entry, sequence: u64) -> Result<Option<Hash>, StoreError> {
         if let Some(hash) = get_end_hash(&extent.summary.range, sequence) {
             return Ok(Some(hash));
         }
@@ -238,38 +200,23 @@ impl Shared {
             (MissingHash::Record(sequence), Candidate::Record(record)) => {
                 let computed = compute_hashes(self, record).await?;
                 hashes.record.insert(sequence, None);
-                (hashes.record).extend(
-                    computed
-                        .into_iter()
-                        .map(|(sequence, hash)| (sequence, Some(hash))),
-                );
+                (hashes.record).extend(computed.into_iter().map(|(sequence, hash)| (sequence, Some(hash))));
             }
             (MissingHash::Record(sequence), Candidate::Extent { entry, .. }) => {
-                hashes
-                    .record
-                    .insert(sequence, self.read_extent_hash(entry, sequence).await?);
+                hashes.record.insert(sequence, self.read_extent_hash(entry, sequence).await?);
             }
             (MissingHash::Held(branch, sequence), Candidate::Record(record)) => {
-                let hash = self
-                    .read_accepted_hash(&record.get_summary().stream, branch, sequence)
-                    .await?;
-                hashes
-                    .held
-                    .extend(hash.map(|hash| ((branch, sequence), hash)));
+                let hash = self.read_accepted_hash(&record.get_summary().stream, branch, sequence).await?;
+                hashes.held.extend(hash.map(|hash| ((branch, sequence), hash)));
             }
             (MissingHash::Held(branch, sequence), Candidate::Extent { entry, earlier }) => {
                 let pending = earlier.iter().rfind(|other| {
-                    other
-                        .get_layer()
-                        .is_some_and(|layer| layer.branch == branch)
+                    other.get_layer().is_some_and(|layer| layer.branch == branch)
                         && other.get_sequences().contains(sequence)
                 });
                 let hash = match pending {
                     Some(other) => self.read_extent_hash(other, sequence).await?,
-                    None => self
-                        .read_accepted_hash(&entry.summary.stream, branch, sequence)
-                        .await?
-                        .flatten(),
+                    None => self.read_accepted_hash(&entry.summary.stream, branch, sequence).await?.flatten(),
                 };
                 hashes.held.insert((branch, sequence), hash);
             }
@@ -320,20 +267,14 @@ pub(crate) async fn find_conflict(
     let mut next_sequence = Some(first.saturating_sub(1));
     while let Some(first) = next_sequence {
         let sequences = SequenceRange::new(first, last + 1);
-        let page =
-            (shared.read_records(&summary.stream, Some(branch), sequences, PAGE_BYTES)).await?;
+        let page = (shared.read_records(&summary.stream, Some(branch), sequences, PAGE_BYTES)).await?;
         for held in page.records {
-            let differs = |(sequence, hash): &(u64, Hash)| {
-                (inserted_hashes.get(sequence)).is_some_and(|other| other != hash)
-            };
+            let differs =
+                |(sequence, hash): &(u64, Hash)| (inserted_hashes.get(sequence)).is_some_and(|other| other != hash);
             let held_hashes = compute_hashes(shared, &held).await?;
             if let Some((sequence, _)) = held_hashes.into_iter().find(differs) {
                 let inserted = inserted.clone();
-                return Ok(Some(Fork {
-                    sequence,
-                    held,
-                    inserted,
-                }));
+                return Ok(Some(Fork { sequence, held, inserted }));
             }
         }
         next_sequence = page.next_sequence;
@@ -342,17 +283,11 @@ pub(crate) async fn find_conflict(
 }
 
 /// Finds two durable records of `stream` that contradict each other.
-pub(crate) async fn find_fork(
-    shared: &Arc<Shared>,
-    stream: &StreamKey,
-) -> Result<Option<Fork>, StoreError> {
+pub(crate) async fn find_fork(shared: &Arc<Shared>, stream: &StreamKey) -> Result<Option<Fork>, StoreError> {
     let ranges = (shared.state.lock().streams.get(stream)).map(|stream| stream.durable.clone());
     let ranges = ranges.unwrap_or_default();
     for (layer, range) in ranges.iter() {
-        let earlier_layers = ranges
-            .get_layers()
-            .iter()
-            .filter(|(other, _)| *other < layer);
+        let earlier_layers = ranges.get_layers().iter().filter(|(other, _)| *other < layer);
         for (other_layer, list) in earlier_layers {
             for other in list.get_touching(range.sequences) {
                 // The first common entry names the divergence best; the last always shows one.
@@ -360,12 +295,9 @@ pub(crate) async fn find_fork(
                 for sequence in [other.sequences.first, other.sequences.last] {
                     let sequence = sequence.clamp(first, last);
                     let sequences = SequenceRange::new(sequence, sequence);
-                    let page = shared
-                        .read_records(stream, Some(layer.branch), sequences, 1)
-                        .await?;
+                    let page = shared.read_records(stream, Some(layer.branch), sequences, 1).await?;
                     if let Some(record) = page.records.first()
-                        && let Some(fork) =
-                            find_conflict(shared, other_layer.branch, record).await?
+                        && let Some(fork) = find_conflict(shared, other_layer.branch, record).await?
                     {
                         return Ok(Some(fork));
                     }

@@ -27,13 +27,7 @@ fn allocate_chunk(capacity: usize) -> BytesMut {
     align_start(&mut chunk);
     // SAFETY: `chunk` owns these bytes, and this advice changes neither their contents nor their
     // validity. A kernel that refuses it keeps small pages.
-    let _ = unsafe {
-        madvise(
-            chunk.as_mut_ptr().cast(),
-            CHUNK_BYTES,
-            Advice::LinuxHugepage,
-        )
-    };
+    let _ = unsafe { madvise(chunk.as_mut_ptr().cast(), CHUNK_BYTES, Advice::LinuxHugepage) };
     chunk
 }
 
@@ -53,8 +47,7 @@ impl BufferPool {
         }
         if self.current.capacity() < length {
             let chunk = self.take_free_chunk();
-            self.retired
-                .push_back(std::mem::replace(&mut self.current, chunk));
+            self.retired.push_back(std::mem::replace(&mut self.current, chunk));
         }
         let remainder = self.current.split_off(length);
         std::mem::replace(&mut self.current, remainder)
@@ -63,9 +56,7 @@ impl BufferPool {
     fn take_free_chunk(&mut self) -> BytesMut {
         let capacity = CHUNK_BYTES + DIRECT_IO_ALIGNMENT;
         let index = (self.retired.iter_mut()).position(|chunk| chunk.try_reclaim(capacity));
-        let mut chunk = index
-            .and_then(|index| self.retired.remove(index))
-            .unwrap_or_else(|| allocate_chunk(capacity));
+        let mut chunk = index.and_then(|index| self.retired.remove(index)).unwrap_or_else(|| allocate_chunk(capacity));
         align_start(&mut chunk);
         chunk
     }

@@ -20,14 +20,7 @@ struct Contents<K, V> {
 
 impl<K: Copy + Eq + Hash, V: Clone> FifoCache<K, V> {
     pub fn new(capacity: usize) -> Self {
-        Self {
-            capacity,
-            contents: Mutex::new(Contents {
-                values: HashMap::new(),
-                order: VecDeque::new(),
-                weight: 0,
-            }),
-        }
+        Self { capacity, contents: Mutex::new(Contents { values: HashMap::new(), order: VecDeque::new(), weight: 0 }) }
     }
 
     pub fn get(&self, key: &K) -> Option<V> {

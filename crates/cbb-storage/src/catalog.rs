@@ -59,8 +59,7 @@ impl Manifest {
 
     pub fn read(directory: &Directory) -> Result<Self, ReadError> {
         let path = Self::get_path(directory);
-        let contents = (directory.file_system.read_file(&path))
-            .map_err(|error| ReadError::from_io(&path, error))?;
+        let contents = (directory.file_system.read_file(&path)).map_err(|error| ReadError::from_io(&path, error))?;
         let mut bytes = contents.as_slice();
         let checksum = bytes.try_get_u32_le().map_err(ReadError::damaged)?;
         verify_checksum("manifest", bytes, checksum).map_err(ReadError::damaged)?;
@@ -78,14 +77,12 @@ impl Manifest {
     pub fn write(&self, directory: &Directory) -> Result<(), StoreError> {
         let mut bytes = vec![0; 4];
         bytes.put_u32_le(FORMAT_VERSION);
-        let mut bytes =
-            postcard::to_extend(self, bytes).expect("serialization to a Vec cannot fail");
+        let mut bytes = postcard::to_extend(self, bytes).expect("serialization to a Vec cannot fail");
         let checksum = compute_checksum(&bytes[4..]);
         bytes[..4].copy_from_slice(&checksum.to_le_bytes());
         directory.sync()?;
         let path = Self::get_path(directory);
-        (directory.file_system.replace_file(&path, &bytes))
-            .map_err(|error| StoreError::from_write(&path, error))
+        (directory.file_system.replace_file(&path, &bytes)).map_err(|error| StoreError::from_write(&path, error))
     }
 
     /// Whether `entry` points to something that has been neither removed nor found damaged.
@@ -94,26 +91,18 @@ impl Manifest {
             return true;
         };
         self.files.contains_key(&file)
-            && (self.removed_robots.get(&entry.summary.stream.robot))
-                .is_none_or(|last| file > *last)
-            && (entry.target == Target::Page
-                || !self
-                    .damaged_blocks
-                    .contains(&(location.file, location.offset)))
+            && (self.removed_robots.get(&entry.summary.stream.robot)).is_none_or(|last| file > *last)
+            && (entry.target == Target::Page || !self.damaged_blocks.contains(&(location.file, location.offset)))
     }
 
     /// Whether higher generations cover the range of `summary` in `layer`.
     pub fn supersedes(&self, summary: &Summary, layer: Layer) -> bool {
-        (self.streams.get(&summary.stream))
-            .is_some_and(|ranges| ranges.supersedes(layer, summary.range.sequences))
+        (self.streams.get(&summary.stream)).is_some_and(|ranges| ranges.supersedes(layer, summary.range.sequences))
     }
 
     /// Whether `entry` is present and no higher generation covers it.
     pub fn is_needed(&self, entry: &Entry) -> bool {
-        self.is_present(entry)
-            && !entry
-                .get_layer()
-                .is_some_and(|layer| self.supersedes(&entry.summary, layer))
+        self.is_present(entry) && !entry.get_layer().is_some_and(|layer| self.supersedes(&entry.summary, layer))
     }
 
     /// Counts the block or extent of `entry` as garbage in its file.
@@ -141,10 +130,7 @@ impl Catalog {
         let record = FileRecord {
             index_bytes: index.length,
             data_bytes,
-            block_bytes: entries
-                .iter()
-                .map(|entry| u64::from(entry.location.length))
-                .sum(),
+            block_bytes: entries.iter().map(|entry| u64::from(entry.location.length)).sum(),
             ..FileRecord::default()
         };
         manifest.files.insert(index.id, record);
@@ -166,11 +152,7 @@ impl Catalog {
             self.roots.remove(child);
             (self.manifest.files.entry(*child)).and_modify(|file| file.parent = Some(index.id));
         }
-        let record = FileRecord {
-            level: index.level,
-            index_bytes: index.length,
-            ..FileRecord::default()
-        };
+        let record = FileRecord { level: index.level, index_bytes: index.length, ..FileRecord::default() };
         self.manifest.files.insert(index.id, record);
         self.roots.insert(index.id, index.roots);
     }
@@ -199,8 +181,7 @@ impl Catalog {
         while let Some(id) = next {
             self.roots.remove(&id);
             next = files.remove(&id).and_then(|file| file.parent);
-            (files.values_mut().filter(|file| file.parent == Some(id)))
-                .for_each(|file| file.parent = None);
+            (files.values_mut().filter(|file| file.parent == Some(id))).for_each(|file| file.parent = None);
         }
         self.rebuild_count += 1;
     }

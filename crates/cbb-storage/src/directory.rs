@@ -16,9 +16,7 @@ use crate::{StoreConfig, StoreError};
 const MAX_OPEN_FILES: usize = 256;
 
 /// Increases with each file. A log, the data file flushed from it and their index share one id.
-#[derive(
-    Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
-)]
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub(crate) struct FileId(pub u64);
 
 impl FileId {
@@ -67,8 +65,7 @@ pub(crate) struct WritableFile {
 impl WritableFile {
     pub fn write(&self, bytes: &[u8], offset: u64) -> Result<(), StoreError> {
         self.written_bytes.add(bytes.len() as u64);
-        (self.file.write_all_at(bytes, offset))
-            .map_err(|error| StoreError::from_write(&self.path, error))
+        (self.file.write_all_at(bytes, offset)).map_err(|error| StoreError::from_write(&self.path, error))
     }
 
     pub fn sync(&self) -> Result<(), StoreError> {
@@ -99,8 +96,7 @@ impl Directory {
     }
 
     pub fn get_path(&self, id: FileId, kind: FileKind) -> PathBuf {
-        self.path
-            .join(format!("{:016x}.{}", id.0, kind.get_extension()))
+        self.path.join(format!("{:016x}.{}", id.0, kind.get_extension()))
     }
 
     /// Indexes use the page cache, because their reads are small and repeated.
@@ -110,12 +106,11 @@ impl Directory {
 
     /// Returns the logs, data files and indexes in ascending order.
     pub fn list_files(&self) -> Result<Vec<(FileId, FileKind)>, StoreError> {
-        let names = (self.file_system.list_directory(&self.path))
-            .map_err(|error| StoreError::from_io(&self.path, error))?;
+        let names =
+            (self.file_system.list_directory(&self.path)).map_err(|error| StoreError::from_io(&self.path, error))?;
         let parse_name = |name: &String| {
             let (stem, extension) = name.split_once('.')?;
-            let kind =
-                (FileKind::ALL.into_iter()).find(|kind| kind.get_extension() == extension)?;
+            let kind = (FileKind::ALL.into_iter()).find(|kind| kind.get_extension() == extension)?;
             Some((FileId(u64::from_str_radix(stem, 16).ok()?), kind))
         };
         let mut files: Vec<_> = names.iter().filter_map(parse_name).collect();
@@ -130,20 +125,13 @@ impl Directory {
             true => OpenMode::WriteDirect,
             false => OpenMode::Write,
         };
-        let file = (self.file_system.open(&path, mode))
-            .map_err(|error| StoreError::from_write(&path, error))?;
-        Ok(WritableFile {
-            id,
-            path,
-            file,
-            written_bytes: self.written_bytes.clone(),
-        })
+        let file = (self.file_system.open(&path, mode)).map_err(|error| StoreError::from_write(&path, error))?;
+        Ok(WritableFile { id, path, file, written_bytes: self.written_bytes.clone() })
     }
 
     /// Makes creations, renames and removals durable.
     pub fn sync(&self) -> Result<(), StoreError> {
-        (self.file_system.sync_directory(&self.path))
-            .map_err(|error| StoreError::from_sync(&self.path, error))
+        (self.file_system.sync_directory(&self.path)).map_err(|error| StoreError::from_sync(&self.path, error))
     }
 
     /// Removes a file if it exists. After a failure, the next start removes it.
@@ -200,9 +188,7 @@ impl Directory {
         };
         buffer.resize(length, 0);
         self.read_bytes.add(length as u64);
-        self.access_file(location.file, kind, |file| {
-            file.read_exact_at(&mut buffer, location.offset - start as u64)
-        })?;
+        self.access_file(location.file, kind, |file| file.read_exact_at(&mut buffer, location.offset - start as u64))?;
         Ok(buffer.freeze().slice(start..end))
     }
 }

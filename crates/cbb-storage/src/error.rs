@@ -27,11 +27,7 @@ pub enum StoreError {
     #[error("the archive is unavailable: {reason}")]
     Archive { reason: String },
     #[error("{path} has storage format version {actual}; this release supports only {supported}")]
-    UnsupportedVersion {
-        path: String,
-        actual: u32,
-        supported: u32,
-    },
+    UnsupportedVersion { path: String, actual: u32, supported: u32 },
     #[error("cannot access {path}: {reason}")]
     Io { path: String, reason: String },
 }
@@ -53,10 +49,7 @@ impl StoreError {
     }
 
     pub(crate) fn from_io(path: &Path, error: io::Error) -> Self {
-        Self::Io {
-            path: path.display().to_string(),
-            reason: error.to_string(),
-        }
+        Self::Io { path: path.display().to_string(), reason: error.to_string() }
     }
 }
 

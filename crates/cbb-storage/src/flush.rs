@@ -86,8 +86,7 @@ impl<'a> TableWriter<'a> {
             self.write_frame()?;
         }
         self.file.sync()?;
-        self.shared
-            .index_entries(self.file.id, self.length, self.entries)
+        self.shared.index_entries(self.file.id, self.length, self.entries)
     }
 }
 
@@ -119,22 +118,13 @@ impl<'a> CatalogUpdate<'a> {
         loop {
             let mut levels: BTreeMap<u32, Vec<FileId>> = BTreeMap::new();
             for id in self.catalog.roots.keys() {
-                (levels
-                    .entry(self.catalog.manifest.files[id].level)
-                    .or_default())
-                .push(*id);
+                (levels.entry(self.catalog.manifest.files[id].level).or_default()).push(*id);
             }
-            let Some((level, mut children)) = levels
-                .into_iter()
-                .find(|(_, ids)| ids.len() >= MERGE_FANOUT)
-            else {
+            let Some((level, mut children)) = levels.into_iter().find(|(_, ids)| ids.len() >= MERGE_FANOUT) else {
                 return Ok(());
             };
             children.truncate(MERGE_FANOUT);
-            let pages: Vec<_> = children
-                .iter()
-                .map(|id| self.catalog.roots[id].clone())
-                .collect();
+            let pages: Vec<_> = children.iter().map(|id| self.catalog.roots[id].clone()).collect();
             let id = self.shared.allocate_file_id(&mut self.shared.state.lock());
             let write = move |shared: &Shared| {
                 let entries = pages.iter().flat_map(|page| page.iter());
@@ -150,10 +140,7 @@ impl<'a> CatalogUpdate<'a> {
     pub async fn commit(mut self) -> Result<(), StoreError> {
         let catalog = self.finish_catalog();
         let (written, previous) = (catalog.clone(), self.shared.get_catalog());
-        (self
-            .shared
-            .try_write(move |shared| written.manifest.write(&shared.directory)))
-        .await?;
+        (self.shared.try_write(move |shared| written.manifest.write(&shared.directory))).await?;
         self.publish_catalog(catalog.clone());
         let remove_files = move |shared: &Shared| {
             let files = &catalog.manifest.files;
@@ -205,8 +192,7 @@ impl<'a> CatalogUpdate<'a> {
         }
         state.version += u64::from(!self.changed_streams.is_empty());
         for key in &self.changed_streams {
-            (state.streams.get_or_create(key))
-                .reload_ranges(&state.catalog.manifest, state.version);
+            (state.streams.get_or_create(key)).reload_ranges(&state.catalog.manifest, state.version);
         }
         drop(guard);
         self.shared.changes.send_replace(());
@@ -215,17 +201,8 @@ impl<'a> CatalogUpdate<'a> {
 
 impl Shared {
     /// Writes the index of a data file. It blocks.
-    pub fn index_entries(
-        &self,
-        id: FileId,
-        data_bytes: u64,
-        entries: Vec<Entry>,
-    ) -> Result<Table, StoreError> {
-        Ok(Table {
-            index: write_index(&self.directory, id, 0, entries.iter())?,
-            data_bytes,
-            entries,
-        })
+    pub fn index_entries(&self, id: FileId, data_bytes: u64, entries: Vec<Entry>) -> Result<Table, StoreError> {
+        Ok(Table { index: write_index(&self.directory, id, 0, entries.iter())?, data_bytes, entries })
     }
 
     /// Indexes the closed log `id`, after writing its blocks to a data file if they are in memory.
@@ -246,9 +223,7 @@ impl Shared {
             Node::Stored(..) => None,
         });
         let mut writer = TableWriter::create(self, id)?;
-        blocks
-            .clone()
-            .try_for_each(|block| writer.push(block.clone()))?;
+        blocks.clone().try_for_each(|block| writer.push(block.clone()))?;
         let table = writer.finish()?;
         for (block, entry) in blocks.zip(&table.entries) {
             self.cache_metadata(entry.location, block.encode_metadata());
@@ -265,9 +240,7 @@ impl Shared {
             state.flush_through = state.last_file_id;
             state.last_file_id
         };
-        self.lane_wakeups
-            .iter()
-            .for_each(|wakeup| wakeup.notify_one());
+        self.lane_wakeups.iter().for_each(|wakeup| wakeup.notify_one());
         (self.wait_until(|state| state.open_logs.range(..=last_id).next().is_none())).await?;
         Ok(last_id)
     }
@@ -277,13 +250,9 @@ impl Shared {
 pub(crate) async fn index_log(shared: Arc<Shared>, id: FileId) {
     let kind = shared.state.lock().open_logs[&id].kind;
     let attempt = || async {
-        let table = shared
-            .try_write(move |shared| shared.write_table(id))
-            .await?;
+        let table = shared.try_write(move |shared| shared.write_table(id)).await?;
         let mut update = CatalogUpdate::begin(&shared).await;
-        update
-            .catalog
-            .add_table(table.index, table.data_bytes, &table.entries);
+        update.catalog.add_table(table.index, table.data_bytes, &table.entries);
         update.indexed_log = Some(id);
         update.merge_indexes().await?;
         update.commit().await

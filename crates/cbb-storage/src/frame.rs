@@ -56,18 +56,11 @@ pub(crate) fn encode_frame<'a>(
         .map(|block| {
             let offset = offset + output.len() as u64;
             block.write(&mut output);
-            Location {
-                file,
-                offset,
-                length: block.length as u32,
-            }
+            Location { file, offset, length: block.length as u32 }
         })
         .collect();
     output.resize(length, 0);
-    Frame {
-        bytes: output.freeze(),
-        locations,
-    }
+    Frame { bytes: output.freeze(), locations }
 }
 
 /// An intact block that a scan found.
@@ -103,16 +96,12 @@ impl Scanner<'_> {
         if offset + length > self.file_length {
             return Ok(None);
         }
-        let is_buffered = offset >= self.buffer_offset
-            && offset + length <= self.buffer_offset + self.buffer.len() as u64;
+        let is_buffered =
+            offset >= self.buffer_offset && offset + length <= self.buffer_offset + self.buffer.len() as u64;
         if !is_buffered {
             let read = |length: u64| {
                 let (file, length) = (self.id, length as u32);
-                let location = Location {
-                    file,
-                    offset,
-                    length,
-                };
+                let location = Location { file, offset, length };
                 self.directory.read(self.kind, location)
             };
             let large_length = length.max(SCAN_READ_BYTES).min(self.file_length - offset);
@@ -170,22 +159,13 @@ pub(crate) fn scan_file(
         result.corruption = result.corruption.or(defect.take());
         offset += (HEADER_LENGTH + descriptors.len()) as u64;
         while descriptors.has_remaining() {
-            let layer = Layer {
-                branch: descriptors.get_u32_le(),
-                generation: descriptors.get_u32_le(),
-            };
+            let layer = Layer { branch: descriptors.get_u32_le(), generation: descriptors.get_u32_le() };
             let (metadata_length, length) = (descriptors.get_u32_le(), descriptors.get_u32_le());
             let bytes = scanner.read(offset, length.into())?.unwrap_or_default();
             match parse_records(&bytes, metadata_length as usize) {
-                Ok(records) => visit_block(ScannedBlock {
-                    layer,
-                    location: Location {
-                        file: id,
-                        offset,
-                        length,
-                    },
-                    records,
-                }),
+                Ok(records) => {
+                    visit_block(ScannedBlock { layer, location: Location { file: id, offset, length }, records })
+                }
                 Err(error) => {
                     defect.get_or_insert_with(|| format!("block at offset={offset}: {error}"));
                 }

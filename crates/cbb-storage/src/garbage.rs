@@ -20,13 +20,7 @@ impl Shared {
     pub async fn remove_robot(self: Arc<Self>, robot: RobotId) -> Result<(), StoreError> {
         let _rewrite_lock = self.rewrite_lock.lock().await;
         let last_id = self.flush().await?;
-        let keys: Vec<StreamKey> = (self
-            .state
-            .lock()
-            .streams
-            .iter_robot(robot)
-            .map(|stream| stream.key))
-        .collect();
+        let keys: Vec<StreamKey> = (self.state.lock().streams.iter_robot(robot).map(|stream| stream.key)).collect();
         loop {
             let searched_catalog = self.get_catalog();
             let mut nodes = Vec::new();
@@ -40,16 +34,13 @@ impl Shared {
             let mut update = CatalogUpdate::begin(&self).await;
             let manifest = &mut update.catalog.manifest;
             let get_ranges = |streams: &std::collections::BTreeMap<_, _>| {
-                keys.iter()
-                    .map(|key| streams.get(key).cloned())
-                    .collect::<Vec<_>>()
+                keys.iter().map(|key| streams.get(key).cloned()).collect::<Vec<_>>()
             };
             if get_ranges(&manifest.streams) != get_ranges(&searched_catalog.manifest.streams) {
                 continue;
             }
             manifest.removed_robots.insert(robot, last_id);
-            keys.iter()
-                .for_each(|key| drop(manifest.streams.remove(key)));
+            keys.iter().for_each(|key| drop(manifest.streams.remove(key)));
             for entry in nodes.iter().filter_map(Node::get_entry) {
                 match entry.get_layer() {
                     // It was inserted during this call.
@@ -89,26 +80,16 @@ impl Shared {
     async fn rewrite_file(self: &Arc<Self>, id: FileId) -> Result<(), StoreError> {
         let _rewrite_lock = self.rewrite_lock.lock().await;
         let catalog = self.get_catalog();
-        let entries = match self
-            .run_read(move |shared| read_all_entries(&shared.directory, id))
-            .await
-        {
+        let entries = match self.run_read(move |shared| read_all_entries(&shared.directory, id)).await {
             Ok(entries) => entries,
             Err(error) => {
                 let reason = error.into_reason()?;
-                return self
-                    .repair_index(id, catalog.rebuild_count, reason)
-                    .await
-                    .map(drop);
+                return self.repair_index(id, catalog.rebuild_count, reason).await.map(drop);
             }
         };
-        let (needed, garbage): (Vec<_>, Vec<_>) = entries
-            .into_iter()
-            .partition(|entry| catalog.manifest.is_needed(entry));
-        let (needed, new_id) = (
-            Page::from(needed),
-            self.allocate_file_id(&mut self.state.lock()),
-        );
+        let (needed, garbage): (Vec<_>, Vec<_>) =
+            entries.into_iter().partition(|entry| catalog.manifest.is_needed(entry));
+        let (needed, new_id) = (Page::from(needed), self.allocate_file_id(&mut self.state.lock()));
         let copy_blocks = move |shared: &Self| {
             if needed.is_empty() {
                 return Ok(Ok(None));
@@ -135,20 +116,11 @@ impl Shared {
             Ok(Ok(table)) => {
                 let mut update = CatalogUpdate::begin(self).await;
                 // Damage to a higher generation may have made a block needed again.
-                if !garbage
-                    .iter()
-                    .any(|entry| update.catalog.manifest.is_needed(entry))
-                {
+                if !garbage.iter().any(|entry| update.catalog.manifest.is_needed(entry)) {
                     update.catalog.remove_table(id);
                     if let Some(table) = table {
-                        update
-                            .catalog
-                            .add_table(table.index, table.data_bytes, &table.entries);
-                        update.changed_streams = table
-                            .entries
-                            .iter()
-                            .map(|entry| entry.summary.stream)
-                            .collect();
+                        update.catalog.add_table(table.index, table.data_bytes, &table.entries);
+                        update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();
                     }
                     update.merge_indexes().await?;
                     return update.commit().await;
@@ -174,18 +146,13 @@ pub(crate) async fn run_monitor(shared: Arc<Shared>) {
             let shared = shared.clone();
             move || shared.read_available_bytes()
         };
-        if let Ok(bytes) = shared
-            .platform
-            .run_blocking(cbb_platform::WorkClass::Disk, job)
-            .await
-        {
+        if let Ok(bytes) = shared.platform.run_blocking(cbb_platform::WorkClass::Disk, job).await {
             shared.state.lock().stats.available_bytes = bytes;
         }
         let has_unlisted_log = {
             let state = shared.state.lock();
             let listed = &state.catalog.manifest.open_logs;
-            (state.open_logs.iter())
-                .any(|(id, log)| log.is_created && listed.get(id) != Some(&true))
+            (state.open_logs.iter()).any(|(id, log)| log.is_created && listed.get(id) != Some(&true))
         };
         if has_unlisted_log {
             // A full disk is retried in the next round, and a failed disk has been reported.
@@ -198,11 +165,7 @@ pub(crate) async fn run_monitor(shared: Arc<Shared>) {
 pub(crate) async fn run_garbage_collector(shared: Arc<Shared>) {
     while shared.state.lock().failure.is_none() {
         tokio::time::sleep(MAINTENANCE_INTERVAL * 5).await;
-        if let Err(error) = shared
-            .clone()
-            .collect_garbage(BACKGROUND_GARBAGE_PERCENT)
-            .await
-        {
+        if let Err(error) = shared.clone().collect_garbage(BACKGROUND_GARBAGE_PERCENT).await {
             tracing::warn!(%error, "cannot collect garbage");
         }
     }

@@ -115,19 +115,12 @@ impl Shared {
             Priority::Bulk => self.config.max_pending_bulk_bytes,
         };
         if pending_bytes >= limit {
-            return Err(StoreError::Overloaded {
-                pending_bytes,
-                limit,
-            });
+            return Err(StoreError::Overloaded { pending_bytes, limit });
         }
         Ok(())
     }
 
-    fn submit(
-        self: &Arc<Self>,
-        records: Vec<StoredRecord>,
-        priority: Priority,
-    ) -> Result<Submission, StoreError> {
+    fn submit(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> Result<Submission, StoreError> {
         let mut outcomes = vec![InsertOutcome::Stored; records.len()];
         let (mut tickets, mut deferred) = (Tickets::default(), Vec::new());
         let no_hashes = InteriorHashes::default();
@@ -138,23 +131,16 @@ impl Shared {
         for (index, record) in records.into_iter().enumerate() {
             let summary = record.get_summary();
             let slot = state.streams.get_or_create_slot(&summary.stream);
-            match choose_branch(
-                &state.streams.slots[slot].accepted,
-                &summary.range,
-                &no_hashes,
-            ) {
+            match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &no_hashes) {
                 Ok(decision) if decision.conflict.is_none() => {
-                    outcomes[index] =
-                        state.apply_decision(slot, record, decision, lane, &mut tickets);
+                    outcomes[index] = state.apply_decision(slot, record, decision, lane, &mut tickets);
                 }
                 _ => deferred.push((index, record)),
             }
         }
         let needs_wakeup = was_idle || state.lanes[lane].is_due();
         let deferred = (!deferred.is_empty()).then(|| {
-            let lengths = deferred
-                .iter()
-                .map(|(_, record)| record.get_length() as u64);
+            let lengths = deferred.iter().map(|(_, record)| record.get_length() as u64);
             let insert = DeferredInsert {
                 shared: self.clone(),
                 number: state.last_deferred_insert + 1,
@@ -170,11 +156,7 @@ impl Shared {
         if needs_wakeup {
             self.lane_wakeups[lane].notify_one();
         }
-        Ok(Submission {
-            outcomes,
-            tickets,
-            deferred,
-        })
+        Ok(Submission { outcomes, tickets, deferred })
     }
 
     pub fn insert(
@@ -183,8 +165,8 @@ impl Shared {
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
         let submission = self.submit(records, priority).map(|submission| {
-            let deferred = (submission.deferred)
-                .map(|(insert, records)| self.run_detached(insert_deferred(insert, records)));
+            let deferred =
+                (submission.deferred).map(|(insert, records)| self.run_detached(insert_deferred(insert, records)));
             (submission.outcomes, submission.tickets, deferred)
         });
         let shared = self.clone();
@@ -200,16 +182,13 @@ impl Shared {
         }
     }
 
-    pub fn barrier(
-        self: &Arc<Self>,
-    ) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
+    pub fn barrier(self: &Arc<Self>) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
         let state = self.state.lock();
         let (tickets, last_deferred) = (state.get_all_tickets(), state.last_deferred_insert);
         let shared = self.clone();
         async move {
             shared.wait_for_tickets(tickets).await?;
-            let is_done =
-                |state: &State| (state.deferred_inserts.range(..=last_deferred).next()).is_none();
+            let is_done = |state: &State| (state.deferred_inserts.range(..=last_deferred).next()).is_none();
             shared.wait_until(is_done).await?;
             // A deferred insert that failed may have left its record in a stalled queue.
             shared.state.lock().check_progress()
@@ -248,19 +227,14 @@ impl Shared {
             self.lane_wakeups[lane].notify_one();
             (outcome, decision.conflict)
         };
-        let (outcome, conflict) = self
-            .decide_branch(Candidate::Record(&record), queue)
-            .await?;
+        let (outcome, conflict) = self.decide_branch(Candidate::Record(&record), queue).await?;
         let Some(branch) = conflict else {
             return Ok((outcome, tickets));
         };
         self.wait_for_queued_records().await?;
         self.state.lock().stats.fork_records += 1;
         let fork = find_conflict(self, branch, &record).await?;
-        Ok((
-            fork.map(Box::new).map_or(outcome, InsertOutcome::Fork),
-            tickets,
-        ))
+        Ok((fork.map(Box::new).map_or(outcome, InsertOutcome::Fork), tickets))
     }
 }
 
@@ -269,21 +243,13 @@ async fn insert_deferred(
     records: Vec<(usize, StoredRecord)>,
 ) -> Result<Vec<(usize, InsertOutcome)>, StoreError> {
     let (shared, priority) = (&insert.shared, insert.priority);
-    let results: Vec<_> =
-        stream::iter(records)
-            .map(|(index, record)| async move {
-                (index, shared.compare_and_queue(record, priority).await)
-            })
-            .buffered(MAX_CONCURRENT_COMPARISONS)
-            .collect()
-            .await;
-    for (_, tickets) in results
-        .iter()
-        .filter_map(|(_, result)| result.as_ref().ok())
-    {
+    let results: Vec<_> = stream::iter(records)
+        .map(|(index, record)| async move { (index, shared.compare_and_queue(record, priority).await) })
+        .buffered(MAX_CONCURRENT_COMPARISONS)
+        .collect()
+        .await;
+    for (_, tickets) in results.iter().filter_map(|(_, result)| result.as_ref().ok()) {
         shared.wait_for_tickets(*tickets).await?;
     }
-    (results.into_iter())
-        .map(|(index, result)| Ok((index, result?.0)))
-        .collect()
+    (results.into_iter()).map(|(index, result)| Ok((index, result?.0))).collect()
 }

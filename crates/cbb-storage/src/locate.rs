@@ -16,17 +16,11 @@ const MAX_CONCURRENT_RETRIES: usize = 64;
 
 /// Returns, for each branch, the blocks from the last one with an anchor that was received before
 /// `from`, to the first one with a beacon after `to`. Without such a block, that side is open.
-fn locate_window(
-    search: &Search<'_>,
-    (from, to): (Timestamp, Timestamp),
-) -> Result<Vec<Summary>, Interrupt> {
+fn locate_window(search: &Search<'_>, (from, to): (Timestamp, Timestamp)) -> Result<Vec<Summary>, Interrupt> {
     let mut summaries = Vec::new();
     for branch in search.snapshot.branches.iter().copied().map(Some) {
-        let is_before = |node: &Node| {
-            node.get_times().earliest_anchor_receipt < from && node.matches_branch(branch)
-        };
-        let is_after =
-            |node: &Node| node.get_times().latest_beacon > to && node.matches_branch(branch);
+        let is_before = |node: &Node| node.get_times().earliest_anchor_receipt < from && node.matches_branch(branch);
+        let is_after = |node: &Node| node.get_times().latest_beacon > to && node.matches_branch(branch);
         let mut sequences = SequenceRange::ALL;
         if let Some(node) = search.find(sequences, Order::Descending, is_before)? {
             sequences.first = node.get_sequences().first;
@@ -48,19 +42,13 @@ fn locate_window(
 /// Returns the seal of `sequence` if a block ends with it.
 fn find_final_seal(search: &Search<'_>, sequence: u64) -> Result<Option<Seal>, Interrupt> {
     let nodes = search.collect(SequenceRange::new(sequence, sequence), |_| true)?;
-    let mut ending_nodes = nodes
-        .iter()
-        .filter(|node| node.get_sequences().last == sequence);
+    let mut ending_nodes = nodes.iter().filter(|node| node.get_sequences().last == sequence);
     Ok(ending_nodes.find_map(|node| {
         let bytes = match node {
             Node::Stored(page, index) => page[*index].final_seal.clone(),
             Node::Memory(block) => block.encode_final_seal(),
         };
-        Seal::read(
-            search.snapshot.stream.chain,
-            &mut Reader::new("seal", &bytes),
-        )
-        .ok()
+        Seal::read(search.snapshot.stream.chain, &mut Reader::new("seal", &bytes)).ok()
     }))
 }
 
@@ -76,29 +64,20 @@ impl Shared {
             self.run_read(move |shared| {
                 let search_stream = |(stream, argument): (StreamKey, A)| {
                     let snapshot = shared.state.lock().take_snapshot(&stream);
-                    operation(&Search::new(shared, &snapshot, true), argument)
-                        .map_err(|_| (stream, argument))
+                    operation(&Search::new(shared, &snapshot, true), argument).map_err(|_| (stream, argument))
                 };
                 chunk.into_iter().map(search_stream).collect::<Vec<_>>()
             })
         };
-        let results = stream::iter(chunks)
-            .map(search_chunk)
-            .buffered(MAX_CONCURRENT_JOBS);
+        let results = stream::iter(chunks).map(search_chunk).buffered(MAX_CONCURRENT_JOBS);
         let results: Vec<Result<T, (StreamKey, A)>> = results.concat().await;
         let finish = |result: Result<T, (StreamKey, A)>| async move {
             match result {
                 Ok(value) => Ok(value),
-                Err((stream, argument)) => {
-                    (self.search(&stream, move |search| operation(search, argument))).await
-                }
+                Err((stream, argument)) => (self.search(&stream, move |search| operation(search, argument))).await,
             }
         };
-        stream::iter(results)
-            .map(finish)
-            .buffered(MAX_CONCURRENT_RETRIES)
-            .try_collect()
-            .await
+        stream::iter(results).map(finish).buffered(MAX_CONCURRENT_RETRIES).try_collect().await
     }
 
     pub async fn locate(
@@ -107,10 +86,7 @@ impl Shared {
         from: Timestamp,
         to: Timestamp,
     ) -> Result<Vec<Vec<Summary>>, StoreError> {
-        let requests: Vec<_> = streams
-            .into_iter()
-            .map(|stream| (stream, (from, to)))
-            .collect();
+        let requests: Vec<_> = streams.into_iter().map(|stream| (stream, (from, to))).collect();
         self.search_all(&requests, locate_window).await
     }
 
@@ -124,9 +100,7 @@ impl Shared {
                 return Ok(seal);
             }
             let sequences = SequenceRange::new(sequence, sequence);
-            let page = self
-                .read_records(&stream, None, sequences, usize::MAX)
-                .await?;
+            let page = self.read_records(&stream, None, sequences, usize::MAX).await?;
             Ok((page.records.into_iter())
                 .filter_map(|record| Segment::parse(record.segment).ok())
                 .flat_map(|segment| segment.seals)

@@ -58,8 +58,7 @@ impl LaneQueue {
     #[inline]
     pub fn push(&mut self, slot: usize, layer: Layer, record: StoredRecord) {
         if (self.batches.back()).is_none_or(|batch| batch.byte_count >= TARGET_FRAME_BYTES) {
-            self.batches
-                .push_back(std::mem::take(&mut self.spare_batch));
+            self.batches.push_back(std::mem::take(&mut self.spare_batch));
         }
         let batch = self.batches.back_mut().expect("a batch was just added");
         let (summary, length) = (record.get_summary(), record.get_length());
@@ -85,11 +84,7 @@ pub(crate) fn choose_lane(lanes: &[LaneQueue; LANE_COUNT], priority: Priority) -
     let first_bytes = lanes[1].queued_bytes;
     match priority {
         Priority::Live => LIVE_LANE,
-        Priority::Bulk
-            if first_bytes >= TARGET_FRAME_BYTES && lanes[2].queued_bytes < first_bytes =>
-        {
-            2
-        }
+        Priority::Bulk if first_bytes >= TARGET_FRAME_BYTES && lanes[2].queued_bytes < first_bytes => 2,
         Priority::Bulk => 1,
     }
 }
@@ -115,11 +110,7 @@ pub(crate) async fn run_log_writer(shared: Arc<Shared>, lane: usize) {
     let mut writer = LogWriter {
         shared,
         lane,
-        kind: if lane == LIVE_LANE {
-            FileKind::Log
-        } else {
-            FileKind::Data
-        },
+        kind: if lane == LIVE_LANE { FileKind::Log } else { FileKind::Data },
         log: None,
         pool: Arc::default(),
         next_commit: Instant::now(),
@@ -141,14 +132,10 @@ impl LogWriter {
         let (now, config) = (Instant::now(), &self.shared.config);
         let (max_length, interval) = match self.lane {
             LIVE_LANE => (config.memtable_bytes, config.commit_interval),
-            _ => (
-                config.bulk_file_bytes,
-                config.commit_interval * BULK_INTERVAL_FACTOR,
-            ),
+            _ => (config.bulk_file_bytes, config.commit_interval * BULK_INTERVAL_FACTOR),
         };
-        let is_finished = |log: &mut CurrentLog| {
-            log.length >= max_length || now >= log.deadline || log.file.id <= flush_through
-        };
+        let is_finished =
+            |log: &mut CurrentLog| log.length >= max_length || now >= log.deadline || log.file.id <= flush_through;
         if let Some(log) = self.log.take_if(is_finished) {
             (self.shared.tasks).spawn(index_log(self.shared.clone(), log.file.id));
         }
@@ -181,11 +168,7 @@ impl LogWriter {
 
     async fn create_log(&self) -> Result<CurrentLog, StoreError> {
         let (shared, kind) = (&self.shared, self.kind);
-        let mut log = OpenLog {
-            kind,
-            is_created: false,
-            length: 0,
-        };
+        let mut log = OpenLog { kind, is_created: false, length: 0 };
         let (id, spare) = {
             let mut state = shared.state.lock();
             let id = shared.allocate_file_id(&mut state);
@@ -206,11 +189,7 @@ impl LogWriter {
         let file = shared.retry_while_full(|| shared.try_write(create)).await?;
         log.is_created = true;
         shared.state.lock().open_logs.insert(id, log);
-        Ok(CurrentLog {
-            file: Arc::new(file),
-            length: 0,
-            deadline: Instant::now() + shared.config.max_log_age,
-        })
+        Ok(CurrentLog { file: Arc::new(file), length: 0, deadline: Instant::now() + shared.config.max_log_age })
     }
 
     async fn commit_batch(&mut self) -> Result<(), StoreError> {
@@ -249,13 +228,7 @@ impl LogWriter {
 impl Batch {
     /// Joins consecutive records, so that a run of small ones needs one index entry.
     fn join_blocks(&mut self) {
-        self.blocks.sort_by_cached_key(|block| {
-            (
-                block.summary.stream,
-                block.layer,
-                block.summary.range.sequences,
-            )
-        });
+        self.blocks.sort_by_cached_key(|block| (block.summary.stream, block.layer, block.summary.range.sequences));
         self.blocks.dedup_by(|next, block| block.try_append(next));
     }
 
@@ -288,14 +261,10 @@ impl Batch {
             state.stats.inserted_entries += range.sequences.get_count();
         }
         for entry in bulk_entries {
-            (state.streams.get_or_create(&entry.summary.stream))
-                .add_bulk_block(entry, state.version);
+            (state.streams.get_or_create(&entry.summary.stream)).add_bulk_block(entry, state.version);
         }
         let length = offset + frame.bytes.len() as u64;
-        state
-            .open_logs
-            .entry(log)
-            .and_modify(|log| log.length = length);
+        state.open_logs.entry(log).and_modify(|log| log.length = length);
         state.pending_bytes[lane.min(1)] -= self.byte_count as u64;
         state.stats.inserted_records += self.ranges.len() as u64;
         state.stats.inserted_bytes += self.byte_count as u64;
@@ -303,9 +272,6 @@ impl Batch {
         drop(guard);
         self.blocks.clear();
         self.ranges.clear();
-        shared.state.lock().lanes[lane].spare_batch = Self {
-            byte_count: 0,
-            ..self
-        };
+        shared.state.lock().lanes[lane].spare_batch = Self { byte_count: 0, ..self };
     }
 }

@@ -19,10 +19,7 @@ pub(crate) struct Layer {
 impl Layer {
     /// Returns the layer of records as they were inserted.
     pub fn original(branch: Branch) -> Self {
-        Self {
-            branch,
-            generation: 0,
-        }
+        Self { branch, generation: 0 }
     }
 }
 
@@ -44,9 +41,7 @@ impl RangeList {
 
     /// Returns the range that includes all of `sequences`.
     pub fn find_covering(&self, sequences: SequenceRange) -> Option<&ChainRange> {
-        self.get_touching(sequences)
-            .iter()
-            .find(|held| held.sequences.intersect(&sequences) == Some(sequences))
+        self.get_touching(sequences).iter().find(|held| held.sequences.intersect(&sequences) == Some(sequences))
     }
 
     pub fn insert(&mut self, mut range: ChainRange) {
@@ -56,8 +51,7 @@ impl RangeList {
         }
         let (first, last) = (&self.0[touching.start], &self.0[touching.end - 1]);
         if first.sequences.first < range.sequences.first {
-            (range.sequences.first, range.previous_hash) =
-                (first.sequences.first, first.previous_hash);
+            (range.sequences.first, range.previous_hash) = (first.sequences.first, first.previous_hash);
         }
         if last.sequences.last > range.sequences.last {
             (range.sequences.last, range.last_hash) = (last.sequences.last, last.last_hash);
@@ -107,9 +101,7 @@ impl StreamRanges {
     }
 
     pub fn iter(&self) -> impl Iterator<Item = (Layer, &ChainRange)> {
-        self.0
-            .iter()
-            .flat_map(|(layer, list)| list.0.iter().map(|range| (*layer, range)))
+        self.0.iter().flat_map(|(layer, list)| list.0.iter().map(|range| (*layer, range)))
     }
 
     pub fn insert(&mut self, layer: Layer, range: ChainRange) {
@@ -148,13 +140,7 @@ impl StreamRanges {
     /// Whether higher generations cover `sequences` of `layer`.
     pub fn supersedes(&self, layer: Layer, sequences: SequenceRange) -> bool {
         let generation = layer.generation + 1;
-        self.covers(
-            Layer {
-                generation,
-                ..layer
-            },
-            sequences,
-        )
+        self.covers(Layer { generation, ..layer }, sequences)
     }
 
     /// Returns the ranges of all layers in ascending order, joined where one continues another.

@@ -84,9 +84,7 @@ fn get_metadata_length(node: &Node) -> usize {
     match node {
         Node::Memory(block) => block.metadata_length,
         Node::Stored(page, index) => match page[*index].target {
-            Target::Block {
-                metadata_length, ..
-            } => metadata_length as usize,
+            Target::Block { metadata_length, .. } => metadata_length as usize,
             _ => 0,
         },
     }
@@ -110,28 +108,13 @@ pub(crate) fn decode_block<T: RecordPart>(node: &Node, bytes: &Bytes) -> Result<
 }
 
 /// Returns `rows` if they start and end as `expected` does.
-pub(crate) fn check_block_ends<T: RecordPart>(
-    expected: &Summary,
-    rows: Vec<T>,
-) -> Result<Vec<T>, ReadError> {
+pub(crate) fn check_block_ends<T: RecordPart>(expected: &Summary, rows: Vec<T>) -> Result<Vec<T>, ReadError> {
     let ends = rows.first().zip(rows.last()).map(|(first, last)| {
         let (first, last) = (first.summary(), last.summary());
-        (
-            first.stream,
-            first.range.previous_hash,
-            last.range.last_hash,
-        )
+        (first.stream, first.range.previous_hash, last.range.last_hash)
     });
-    if ends
-        != Some((
-            expected.stream,
-            expected.range.previous_hash,
-            expected.range.last_hash,
-        ))
-    {
-        return Err(ReadError::damaged(
-            "the block holds other records than its index names",
-        ));
+    if ends != Some((expected.stream, expected.range.previous_hash, expected.range.last_hash)) {
+        return Err(ReadError::damaged("the block holds other records than its index names"));
     }
     Ok(rows)
 }
@@ -147,9 +130,7 @@ impl Shared {
                 block.write(&mut bytes);
                 Some(bytes.freeze())
             }
-            Node::Stored(page, index) if T::IS_METADATA => {
-                self.metadata_cache.get(&page[*index].location)
-            }
+            Node::Stored(page, index) if T::IS_METADATA => self.metadata_cache.get(&page[*index].location),
             Node::Stored(..) => None,
         }
     }
@@ -159,14 +140,9 @@ impl Shared {
         if let Some(bytes) = self.get_cached_bytes::<T>(node) {
             return decode_block(node, &bytes);
         }
-        let location = node
-            .get_entry()
-            .expect("memtable blocks are cached")
-            .location;
+        let location = node.get_entry().expect("memtable blocks are cached").location;
         let length = get_read_length::<T>(node) as u32;
-        let bytes = self
-            .directory
-            .read(FileKind::Data, Location { length, ..location })?;
+        let bytes = self.directory.read(FileKind::Data, Location { length, ..location })?;
         let rows = decode_block(node, &bytes)?;
         if T::IS_METADATA {
             self.cache_metadata(location, Bytes::copy_from_slice(&bytes));
@@ -174,34 +150,23 @@ impl Shared {
         Ok(rows)
     }
 
-    async fn read_blocks<T: RecordPart>(
-        self: &Arc<Self>,
-        nodes: &[Node],
-    ) -> Vec<Result<Vec<T>, ReadError>> {
+    async fn read_blocks<T: RecordPart>(self: &Arc<Self>, nodes: &[Node]) -> Vec<Result<Vec<T>, ReadError>> {
         if nodes.iter().map(get_read_length::<T>).sum::<usize>() <= MAX_INLINE_BYTES {
             let decode = |node| Some(decode_block(node, &self.get_cached_bytes::<T>(node)?));
             if let Some(results) = nodes.iter().map(decode).collect() {
                 return results;
             }
         }
-        let jobs = nodes
-            .chunks(nodes.len().div_ceil(MAX_JOBS_PER_READ).max(4))
-            .map(|chunk| {
-                let chunk = chunk.to_vec();
-                self.run_read(move |shared| {
-                    (chunk.iter().map(|node| shared.read_block(node))).collect::<Vec<_>>()
-                })
-            });
+        let jobs = nodes.chunks(nodes.len().div_ceil(MAX_JOBS_PER_READ).max(4)).map(|chunk| {
+            let chunk = chunk.to_vec();
+            self.run_read(move |shared| (chunk.iter().map(|node| shared.read_block(node))).collect::<Vec<_>>())
+        });
         join_all(jobs).await.into_iter().flatten().collect()
     }
 
     /// Runs `operation` on a snapshot of `stream`: at once if the pages that it needs are cached,
     /// otherwise as a blocking job. A damaged index is rebuilt on the way.
-    pub async fn search<T, F>(
-        self: &Arc<Self>,
-        stream: &StreamKey,
-        operation: F,
-    ) -> Result<T, StoreError>
+    pub async fn search<T, F>(self: &Arc<Self>, stream: &StreamKey, operation: F) -> Result<T, StoreError>
     where
         T: Send + 'static,
         F: Fn(&mut Search<'_>) -> Result<T, Interrupt> + Send + Sync + 'static,
@@ -225,8 +190,7 @@ impl Shared {
                 Ok(result) => return Ok(result),
                 Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
                 Err(Interrupt::Unreadable(id, error)) => {
-                    self.repair_index(id, rebuild_count, error.into_reason()?)
-                        .await?;
+                    self.repair_index(id, rebuild_count, error.into_reason()?).await?;
                     attempt_count += 1;
                 }
                 Err(Interrupt::MissingPages(parents)) => {
@@ -263,10 +227,7 @@ impl Shared {
     }
 
     /// Returns the records of cold blocks, or nothing if an extent was replaced meanwhile.
-    async fn read_cold_blocks<T: RecordPart>(
-        self: &Arc<Self>,
-        nodes: Vec<Node>,
-    ) -> Result<Option<Vec<T>>, StoreError> {
+    async fn read_cold_blocks<T: RecordPart>(self: &Arc<Self>, nodes: Vec<Node>) -> Result<Option<Vec<T>>, StoreError> {
         let read = |node: Node| async move {
             let entry = node.get_entry().expect("a cold block has an entry");
             match self.read_cold_block(entry).await {
@@ -274,9 +235,7 @@ impl Shared {
                 Err(error) => Err(Box::new((entry.clone(), error))),
             }
         };
-        let reads = stream::iter(nodes)
-            .map(read)
-            .buffered(MAX_CONCURRENT_COLD_READS);
+        let reads = stream::iter(nodes).map(read).buffered(MAX_CONCURRENT_COLD_READS);
         match reads.try_concat().await {
             Ok(records) => Ok(Some(records)),
             Err(failure) => match self.handle_cold_failure(&failure.0, failure.1).await? {
@@ -293,12 +252,10 @@ impl Shared {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage<T>, StoreError> {
-        let select =
-            move |search: &mut Search<'_>| select_blocks::<T>(search, branch, sequences, max_bytes);
+        let select = move |search: &mut Search<'_>| select_blocks::<T>(search, branch, sequences, max_bytes);
         for _ in 0..MAX_ATTEMPTS {
             let (nodes, next_sequence) = self.search(stream, select).await?;
-            let is_cold =
-                |node: &Node| node.get_entry().is_some_and(|entry| entry.object.is_some());
+            let is_cold = |node: &Node| node.get_entry().is_some_and(|entry| entry.object.is_some());
             let (cold_nodes, nodes): (Vec<Node>, Vec<Node>) = nodes.into_iter().partition(is_cold);
             let Some(mut records) = self.read_cold_blocks::<T>(cold_nodes).await? else {
                 continue;
@@ -317,21 +274,12 @@ impl Shared {
             if failures.is_empty() {
                 let last = next_sequence.map_or(sequences.last, |next| next - 1);
                 let sequences = SequenceRange::new(sequences.first, last);
-                records.retain(|row| {
-                    row.summary()
-                        .range
-                        .sequences
-                        .intersect(&sequences)
-                        .is_some()
-                });
+                records.retain(|row| row.summary().range.sequences.intersect(&sequences).is_some());
                 if !records.is_sorted_by_key(|row| row.summary().range) {
                     records.sort_by_cached_key(|row| row.summary().range);
                 }
                 records.dedup_by_key(|row| row.summary().range);
-                return Ok(RecordPage {
-                    records,
-                    next_sequence,
-                });
+                return Ok(RecordPage { records, next_sequence });
             }
             if let Some(report) = self.discard_blocks(failures).await?.pop() {
                 return Err(report.into());

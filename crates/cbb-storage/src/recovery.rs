@@ -23,11 +23,7 @@ pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(), StoreError> {
     for id in complete_tables {
         adopt_table(shared, id).await?;
     }
-    try_join_all(
-        logs.iter()
-            .map(|&id| shared.try_write(move |shared| shared.replay_log(id))),
-    )
-    .await?;
+    try_join_all(logs.iter().map(|&id| shared.try_write(move |shared| shared.replay_log(id)))).await?;
     {
         let mut guard = shared.state.lock();
         let state = &mut *guard;
@@ -35,8 +31,7 @@ pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(), StoreError> {
         for key in state.catalog.manifest.streams.keys() {
             state.streams.get_or_create_slot(key);
         }
-        (state.streams.slots.iter_mut())
-            .for_each(|stream| stream.reload_ranges(&state.catalog.manifest, 1));
+        (state.streams.slots.iter_mut()).for_each(|stream| stream.reload_ranges(&state.catalog.manifest, 1));
     }
     // This records the format version and any repair. A full disk must not prevent reading.
     match CatalogUpdate::begin(shared).await.commit().await {
@@ -61,9 +56,7 @@ async fn adopt_table(shared: &Arc<Shared>, id: FileId) -> Result<(), StoreError>
         Err(error) => error,
     })?;
     let mut update = CatalogUpdate::begin(shared).await;
-    update
-        .catalog
-        .add_table(table.index, table.data_bytes, &table.entries);
+    update.catalog.add_table(table.index, table.data_bytes, &table.entries);
     match update.merge_indexes().await {
         Ok(()) | Err(StoreError::DiskFull { .. }) => {}
         Err(error) => return Err(error),
@@ -74,12 +67,7 @@ async fn adopt_table(shared: &Arc<Shared>, id: FileId) -> Result<(), StoreError>
 
 impl Shared {
     fn report_file(&self, kind: DamageKind, path: std::path::PathBuf, reason: String) {
-        self.report_damage(DamageReport {
-            kind,
-            path: path.display().to_string(),
-            reason,
-            ranges: Vec::new(),
-        });
+        self.report_damage(DamageReport { kind, path: path.display().to_string(), reason, ranges: Vec::new() });
     }
 
     /// Loads and repairs the catalog, and removes garbage. Returns the files that the manifest does
@@ -118,14 +106,7 @@ impl Shared {
                 &[FileKind::Data]
             };
             if let [kind] = *kept_kinds {
-                open_logs.insert(
-                    id,
-                    OpenLog {
-                        kind,
-                        is_created: true,
-                        length: 0,
-                    },
-                );
+                open_logs.insert(id, OpenLog { kind, is_created: true, length: 0 });
             }
             for kind in FileKind::ALL {
                 if exists(kind) && !kept_kinds.contains(&kind) {
@@ -133,25 +114,16 @@ impl Shared {
                 }
             }
         }
-        for (id, _) in
-            (manifest.open_logs.iter()).filter(|(id, exists)| **exists && !ids.contains(id))
-        {
+        for (id, _) in (manifest.open_logs.iter()).filter(|(id, exists)| **exists && !ids.contains(id)) {
             let path = directory.get_path(*id, FileKind::Log);
-            self.report_file(
-                DamageKind::MissingFile,
-                path,
-                "the log or bulk file is missing".into(),
-            );
+            self.report_file(DamageKind::MissingFile, path, "the log or bulk file is missing".into());
         }
-        let last_file_id = manifest
-            .last_file_id
-            .max(ids.last().copied().unwrap_or_default());
+        let last_file_id = manifest.last_file_id.max(ids.last().copied().unwrap_or_default());
         let catalog = self.repair_missing_files(manifest, &files)?;
         let available_bytes = self.read_available_bytes()?;
         let mut state = self.state.lock();
         state.stats.available_bytes = available_bytes;
-        (state.last_file_id, state.scrub_position) =
-            (last_file_id, catalog.manifest.scrub_position);
+        (state.last_file_id, state.scrub_position) = (last_file_id, catalog.manifest.scrub_position);
         (state.catalog, state.open_logs) = (Arc::new(catalog), open_logs);
         Ok((state.open_logs.keys().copied().collect(), complete_tables))
     }
@@ -162,13 +134,7 @@ impl Shared {
         files: &BTreeSet<(FileId, FileKind)>,
     ) -> Result<Catalog, StoreError> {
         let listed_files = manifest.files.clone();
-        let mut repair = Repair::new(
-            self,
-            Catalog {
-                manifest,
-                ..Catalog::default()
-            },
-        );
+        let mut repair = Repair::new(self, Catalog { manifest, ..Catalog::default() });
         for (id, file) in listed_files {
             if !files.contains(&(id, FileKind::Index)) {
                 repair.rebuild_index(id, "the file is missing".into())?;
@@ -177,17 +143,13 @@ impl Shared {
             }
         }
         repair.finish()?;
-        repair
-            .reports
-            .into_iter()
-            .for_each(|report| self.report_damage(report));
+        repair.reports.into_iter().for_each(|report| self.report_damage(report));
         Ok(repair.catalog)
     }
 
     pub fn read_available_bytes(&self) -> Result<u64, StoreError> {
         let path = &self.directory.path;
-        (self.directory.file_system.get_available_bytes(path))
-            .map_err(|error| StoreError::from_io(path, error))
+        (self.directory.file_system.get_available_bytes(path)).map_err(|error| StoreError::from_io(path, error))
     }
 
     /// Adds the intact blocks of a log to the streams.
@@ -201,19 +163,14 @@ impl Shared {
             _ => self.scan_entries(id).map(|(entries, result)| {
                 let streams = &mut self.state.lock().streams;
                 for entry in entries {
-                    streams
-                        .get_or_create(&entry.summary.stream)
-                        .add_bulk_block(entry, 1);
+                    streams.get_or_create(&entry.summary.stream).add_bulk_block(entry, 1);
                 }
                 result
             }),
         };
         let result = match result {
             Ok(result) => result,
-            Err(error) => ScanResult {
-                length: 0,
-                corruption: Some(error.into_reason()?),
-            },
+            Err(error) => ScanResult { length: 0, corruption: Some(error.into_reason()?) },
         };
         self.directory.close_file(id, kind);
         if let Some(reason) = result.corruption {
@@ -226,10 +183,6 @@ impl Shared {
     fn replay_block(&self, scanned: ScannedBlock) {
         let mut block = Block::from_records(scanned.layer, scanned.records);
         let streams = &mut self.state.lock().streams;
-        (streams.get_or_create(&block.summary.stream)).add_live_block(
-            scanned.location.file,
-            &mut block,
-            1,
-        );
+        (streams.get_or_create(&block.summary.stream)).add_live_block(scanned.location.file, &mut block, 1);
     }
 }

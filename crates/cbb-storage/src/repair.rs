@@ -19,13 +19,7 @@ use crate::{DamageKind, DamageReport, StoreError};
 type SuspectRange = (StreamKey, Branch, ChainRange);
 
 fn list_suspect_ranges(entries: &[Entry]) -> impl Iterator<Item = SuspectRange> {
-    (entries.iter()).filter_map(|entry| {
-        Some((
-            entry.summary.stream,
-            entry.get_layer()?.branch,
-            entry.summary.range,
-        ))
-    })
+    (entries.iter()).filter_map(|entry| Some((entry.summary.stream, entry.get_layer()?.branch, entry.summary.range)))
 }
 
 /// Edits a catalog to account for damage. All methods block.
@@ -38,44 +32,23 @@ pub(crate) struct Repair<'a> {
 
 impl<'a> Repair<'a> {
     pub fn new(shared: &'a Shared, catalog: Catalog) -> Self {
-        Self {
-            shared,
-            catalog,
-            suspect_ranges: Vec::new(),
-            reports: Vec::new(),
-        }
+        Self { shared, catalog, suspect_ranges: Vec::new(), reports: Vec::new() }
     }
 
     fn report(&mut self, kind: DamageKind, id: FileId, reason: String, entries: &[Entry]) {
-        let file_kind = if kind == DamageKind::Index {
-            FileKind::Index
-        } else {
-            FileKind::Data
-        };
+        let file_kind = if kind == DamageKind::Index { FileKind::Index } else { FileKind::Data };
         self.reports.push(DamageReport {
             kind,
-            path: self
-                .shared
-                .directory
-                .get_path(id, file_kind)
-                .display()
-                .to_string(),
+            path: self.shared.directory.get_path(id, file_kind).display().to_string(),
             reason,
-            ranges: (entries
-                .iter()
-                .map(|entry| (entry.summary.stream, entry.get_sequences())))
-            .collect(),
+            ranges: (entries.iter().map(|entry| (entry.summary.stream, entry.get_sequences()))).collect(),
         });
     }
 
     fn suspect_all_ranges(&mut self) {
         let streams = self.catalog.manifest.streams.iter();
         self.suspect_ranges = streams
-            .flat_map(|(key, ranges)| {
-                ranges
-                    .iter()
-                    .map(|(layer, range)| (*key, layer.branch, *range))
-            })
+            .flat_map(|(key, ranges)| ranges.iter().map(|(layer, range)| (*key, layer.branch, *range)))
             .collect();
     }
 
@@ -92,8 +65,7 @@ impl<'a> Repair<'a> {
         match self.shared.scan_entries(id) {
             Ok((entries, _)) => {
                 let table = self.shared.index_entries(id, file.data_bytes, entries)?;
-                self.catalog
-                    .add_table(table.index, table.data_bytes, &table.entries);
+                self.catalog.add_table(table.index, table.data_bytes, &table.entries);
                 if self.catalog.manifest.files[&id].block_bytes != file.block_bytes {
                     let reason = "blocks are unreadable, and so is their index";
                     self.report(DamageKind::Block, id, reason.into(), &[]);
@@ -118,12 +90,7 @@ impl<'a> Repair<'a> {
             Ok(entries) => entries,
             Err(error) => return self.rebuild_index(id, error.into_reason()?),
         };
-        self.report(
-            DamageKind::MissingFile,
-            id,
-            "the file is missing".into(),
-            &entries,
-        );
+        self.report(DamageKind::MissingFile, id, "the file is missing".into(), &entries);
         self.catalog.remove_table(id);
         self.suspect_ranges.extend(list_suspect_ranges(&entries));
         Ok(())
@@ -137,14 +104,8 @@ impl<'a> Repair<'a> {
         if matches!(error, ReadError::Missing) {
             return self.discard_file(location.file);
         }
-        let reason = format!(
-            "block at offset={}: {}",
-            location.offset,
-            error.into_reason()?
-        );
-        manifest
-            .damaged_blocks
-            .insert((location.file, location.offset));
+        let reason = format!("block at offset={}: {}", location.offset, error.into_reason()?);
+        manifest.damaged_blocks.insert((location.file, location.offset));
         manifest.count_garbage(&entry);
         let entries = [entry];
         self.report(DamageKind::Block, location.file, reason, &entries);
@@ -158,13 +119,9 @@ impl<'a> Repair<'a> {
     /// Reads the roots of each index that has no parent.
     fn load_roots(&mut self) -> Result<(), StoreError> {
         loop {
-            let Catalog {
-                manifest, roots, ..
-            } = &mut self.catalog;
+            let Catalog { manifest, roots, .. } = &mut self.catalog;
             let mut files = manifest.files.iter();
-            let Some((&id, _)) =
-                files.find(|(id, file)| file.parent.is_none() && !roots.contains_key(id))
-            else {
+            let Some((&id, _)) = files.find(|(id, file)| file.parent.is_none() && !roots.contains_key(id)) else {
                 return Ok(());
             };
             match read_index(&self.shared.directory, id) {
@@ -192,13 +149,8 @@ impl<'a> Repair<'a> {
             (search.includes_obsolete, search.reads_extents) = (true, false);
             let ranges = streams.entry(*stream).or_default();
             ranges.remove(*branch, range);
-            for node in
-                search.collect(range.sequences, |node| node.matches_branch(Some(*branch)))?
-            {
-                ranges.insert(
-                    node.get_layer().expect("a block has a layer"),
-                    node.get_summary().range,
-                );
+            for node in search.collect(range.sequences, |node| node.matches_branch(Some(*branch)))? {
+                ranges.insert(node.get_layer().expect("a block has a layer"), node.get_summary().range);
             }
         }
         streams.retain(|_, ranges| !ranges.is_empty());
@@ -213,15 +165,9 @@ impl<'a> Repair<'a> {
             self.load_roots()?;
             match self.recompute_ranges() {
                 Ok(()) => {
-                    return Ok(self
-                        .suspect_ranges
-                        .iter()
-                        .map(|suspect| suspect.0)
-                        .collect());
+                    return Ok(self.suspect_ranges.iter().map(|suspect| suspect.0).collect());
                 }
-                Err(Interrupt::Unreadable(id, error)) => {
-                    self.rebuild_index(id, error.into_reason()?)?
-                }
+                Err(Interrupt::Unreadable(id, error)) => self.rebuild_index(id, error.into_reason()?)?,
                 Err(_) => unreachable!("the search may block, and reads no extent"),
             }
         }
@@ -265,9 +211,7 @@ impl Shared {
             if !reports.is_empty() {
                 update.commit_damage().await;
             }
-            reports
-                .iter()
-                .for_each(|report| shared.report_damage(report.clone()));
+            reports.iter().for_each(|report| shared.report_damage(report.clone()));
             Ok(reports)
         })
         .await
@@ -280,12 +224,10 @@ impl Shared {
         rebuild_count: u64,
         reason: String,
     ) -> Result<Vec<DamageReport>, StoreError> {
-        self.run_repair(
-            move |repair| match repair.catalog.rebuild_count == rebuild_count {
-                true => repair.rebuild_index(id, reason),
-                false => Ok(()),
-            },
-        )
+        self.run_repair(move |repair| match repair.catalog.rebuild_count == rebuild_count {
+            true => repair.rebuild_index(id, reason),
+            false => Ok(()),
+        })
         .await
     }
 
@@ -296,10 +238,7 @@ impl Shared {
         failures: Vec<(Entry, ReadError)>,
     ) -> Result<Vec<DamageReport>, StoreError> {
         let is_unindexed = |id: &FileId| self.state.lock().open_logs.contains_key(id);
-        if failures
-            .iter()
-            .any(|(entry, _)| is_unindexed(&entry.location.file))
-        {
+        if failures.iter().any(|(entry, _)| is_unindexed(&entry.location.file)) {
             self.flush().await?;
         }
         self.run_repair(move |repair| {

@@ -35,9 +35,7 @@ fn verify_hashes(records: &[StoredRecord]) -> Result<(), ReadError> {
         (Segment::parse(record.segment.clone()).and_then(|segment| decoded.decode(&segment)))
             .map_err(ReadError::damaged)?;
         if decoded.get_range() != record.get_summary().range {
-            return Err(ReadError::damaged(
-                "a segment's hashes differ from its summary",
-            ));
+            return Err(ReadError::damaged("a segment's hashes differ from its summary"));
         }
     }
     Ok(())
@@ -45,26 +43,15 @@ fn verify_hashes(records: &[StoredRecord]) -> Result<(), ReadError> {
 
 impl Shared {
     /// Checks the blocks `page[start..end]`, which ascend in one file, with one read. It blocks.
-    fn check_blocks(
-        &self,
-        page: &Page,
-        start: usize,
-        end: usize,
-        checks_hashes: bool,
-    ) -> Vec<(Entry, ReadError)> {
+    fn check_blocks(&self, page: &Page, start: usize, end: usize, checks_hashes: bool) -> Vec<(Entry, ReadError)> {
         let (first, last) = (page[start].location, page[end - 1].location);
         let length = (last.offset - first.offset) as u32 + last.length;
-        let span = self
-            .directory
-            .read(FileKind::Data, Location { length, ..first });
+        let span = self.directory.read(FileKind::Data, Location { length, ..first });
         let check_block = |index: usize| {
             let (node, location) = (Node::Stored(page.clone(), index), page[index].location);
             let offset = (location.offset - first.offset) as usize;
             let result = match &span {
-                Ok(span) => decode_block(
-                    &node,
-                    &span.slice(offset..offset + location.length as usize),
-                ),
+                Ok(span) => decode_block(&node, &span.slice(offset..offset + location.length as usize)),
                 Err(_) => self.read_block::<StoredRecord>(&node),
             };
             let result = result.and_then(|records| match checks_hashes {
@@ -92,9 +79,7 @@ impl Shared {
             Ok(entries) => entries,
             // Rebuilding the index checks the data file as well.
             Err(error) => {
-                return self
-                    .repair_index(id, catalog.rebuild_count, error.into_reason()?)
-                    .await;
+                return self.repair_index(id, catalog.rebuild_count, error.into_reason()?).await;
             }
         };
         entries.retain(|entry| {
@@ -107,17 +92,11 @@ impl Shared {
         while start < page.len() {
             let end_offset = page[start].location.offset + READ_BYTES;
             let end = page.partition_point(|entry| entry.location.offset < end_offset);
-            let lengths = page[start..end]
-                .iter()
-                .map(|entry| u64::from(entry.location.length));
+            let lengths = page[start..end].iter().map(|entry| u64::from(entry.location.length));
             let (byte_count, page) = (lengths.sum::<u64>(), page.clone());
             let shared = self.clone();
             let check = move || shared.check_blocks(&page, start, end, bytes_per_second.is_none());
-            failures.extend(
-                self.platform
-                    .run_blocking(WorkClass::Background, check)
-                    .await,
-            );
+            failures.extend(self.platform.run_blocking(WorkClass::Background, check).await);
             self.state.lock().stats.scrubbed_bytes += byte_count;
             if let Some(rate) = bytes_per_second {
                 tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64)).await;
@@ -145,9 +124,7 @@ impl Shared {
         };
         report_progress(&progress);
         let scrub = |(id, byte_count)| async move { (self.scrub_file(id, None).await, byte_count) };
-        let mut results = stream::iter(files)
-            .map(scrub)
-            .buffered(MAX_CONCURRENT_FILES);
+        let mut results = stream::iter(files).map(scrub).buffered(MAX_CONCURRENT_FILES);
         while let Some((damage, byte_count)) = results.next().await {
             progress.damage.extend(damage?);
             progress.checked_bytes += byte_count;
@@ -163,13 +140,7 @@ pub(crate) async fn run_scrubber(shared: Arc<Shared>) {
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
         let position = shared.state.lock().scrub_position;
-        let ids: Vec<FileId> = shared
-            .get_catalog()
-            .manifest
-            .files
-            .keys()
-            .copied()
-            .collect();
+        let ids: Vec<FileId> = shared.get_catalog().manifest.files.keys().copied().collect();
         for id in ids.into_iter().filter(|id| *id > position) {
             if let Err(error) = shared.scrub_file(id, rate).await {
                 tracing::warn!(%error, "cannot scrub a file");

@@ -196,10 +196,7 @@ impl Shared {
     }
 
     /// Waits until `condition` holds, also while the disk is full.
-    pub async fn retry_while_stalled(
-        &self,
-        condition: impl Fn(&State) -> bool,
-    ) -> Result<(), StoreError> {
+    pub async fn retry_while_stalled(&self, condition: impl Fn(&State) -> bool) -> Result<(), StoreError> {
         loop {
             match self.wait_until(&condition).await {
                 Err(StoreError::DiskFull { .. }) => {
@@ -211,10 +208,7 @@ impl Shared {
     }
 
     /// Runs a blocking job that reads.
-    pub async fn run_read<T: Send + 'static>(
-        self: &Arc<Self>,
-        job: impl FnOnce(&Self) -> T + Send + 'static,
-    ) -> T {
+    pub async fn run_read<T: Send + 'static>(self: &Arc<Self>, job: impl FnOnce(&Self) -> T + Send + 'static) -> T {
         let permit = self.read_permits.clone().acquire_owned().await;
         let shared = self.clone();
         let job = move || (job(&shared), drop(permit)).0;
@@ -230,9 +224,7 @@ impl Shared {
             return Err(failure.clone());
         }
         let shared = self.clone();
-        let result = (self.platform)
-            .run_blocking(WorkClass::Disk, move || job(&shared))
-            .await;
+        let result = (self.platform).run_blocking(WorkClass::Disk, move || job(&shared)).await;
         if let Err(error @ StoreError::DiskFailed { .. }) = &result {
             self.fail(error.clone());
         }
@@ -266,10 +258,7 @@ impl Shared {
     }
 
     /// Starts `operation` as a task, so that it completes even if the returned future is dropped.
-    pub fn run_detached<T, F>(
-        &self,
-        operation: F,
-    ) -> impl Future<Output = Result<T, StoreError>> + Send + use<T, F>
+    pub fn run_detached<T, F>(&self, operation: F) -> impl Future<Output = Result<T, StoreError>> + Send + use<T, F>
     where
         T: Send + 'static,
         F: Future<Output = Result<T, StoreError>> + Send + 'static,

@@ -3,8 +3,7 @@
 use std::sync::Arc;
 
 use cbb_format::{
-    ChainRange, Hash, RecordMetadata, RobotId, Seal, SequenceRange, StoredRecord, StreamKey,
-    Summary, Timestamp,
+    ChainRange, Hash, RecordMetadata, RobotId, Seal, SequenceRange, StoredRecord, StreamKey, Summary, Timestamp,
 };
 use cbb_platform::Platform;
 use tokio::sync::mpsc;
@@ -18,8 +17,8 @@ use crate::scrub::run_scrubber;
 use crate::shared::{Shared, State};
 use crate::streams::Stream;
 use crate::{
-    DamageReport, DiskHealth, Fork, InsertOutcome, Priority, RecordPage, ScrubProgress,
-    StoreConfig, StoreError, StoreStats, StreamStatus,
+    DamageReport, DiskHealth, Fork, InsertOutcome, Priority, RecordPage, ScrubProgress, StoreConfig, StoreError,
+    StoreStats, StreamStatus,
 };
 
 /// A node's grow-only set of verified records. Clones share one store, which stops when the last
@@ -43,10 +42,7 @@ impl Drop for Owner {
 impl std::fmt::Debug for Store {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         let directory = &self.shared.config.directory;
-        formatter
-            .debug_struct("Store")
-            .field("directory", directory)
-            .finish()
+        formatter.debug_struct("Store").field("directory", directory).finish()
     }
 }
 
@@ -99,24 +95,17 @@ impl Store {
 
     /// Drops the records of `robot` that were inserted before this call.
     pub async fn remove_robot(&self, robot: RobotId) -> Result<(), StoreError> {
-        self.shared
-            .run_detached(self.shared.clone().remove_robot(robot))
-            .await
+        self.shared.run_detached(self.shared.clone().remove_robot(robot)).await
     }
 
     /// Frees the space of all removed, replaced and damaged blocks now. The background collector
     /// waits until most of a file is garbage.
     pub async fn collect_garbage(&self) -> Result<(), StoreError> {
-        self.shared
-            .run_detached(self.shared.clone().collect_garbage(0))
-            .await
+        self.shared.run_detached(self.shared.clone().collect_garbage(0)).await
     }
 
     /// Rereads every file at full speed, recomputes every hash, and handles damage as a read would.
-    pub async fn scrub(
-        &self,
-        report_progress: impl FnMut(&ScrubProgress) + Send,
-    ) -> Result<ScrubProgress, StoreError> {
+    pub async fn scrub(&self, report_progress: impl FnMut(&ScrubProgress) + Send) -> Result<ScrubProgress, StoreError> {
         self.shared.scrub(report_progress).await
     }
 
@@ -149,31 +138,20 @@ impl Store {
     /// Returns the store's version when a range of `robot` last changed, or 0.
     pub fn get_robot_version(&self, robot: RobotId) -> u64 {
         let state = self.shared.state.lock();
-        (state
-            .streams
-            .iter_robot(robot)
-            .map(Stream::get_version)
-            .max())
-        .unwrap_or(0)
+        (state.streams.iter_robot(robot).map(Stream::get_version).max()).unwrap_or(0)
     }
 
     /// Returns the current version, and the streams that changed after `since_version`. A stream
     /// that has lost all its records has no ranges.
     pub fn list_changed_streams(&self, since_version: u64) -> (u64, Vec<StreamStatus>) {
         let state = self.shared.state.lock();
-        let changed =
-            (state.streams.slots.iter()).filter(|stream| stream.get_version() > since_version);
+        let changed = (state.streams.slots.iter()).filter(|stream| stream.get_version() > since_version);
         (state.version, changed.map(Stream::get_status).collect())
     }
 
     /// Whether the entry of `stream` at `sequence` has `hash` on some branch. An expired entry
     /// has every hash.
-    pub async fn contains(
-        &self,
-        stream: &StreamKey,
-        sequence: u64,
-        hash: &Hash,
-    ) -> Result<bool, StoreError> {
+    pub async fn contains(&self, stream: &StreamKey, sequence: u64, hash: &Hash) -> Result<bool, StoreError> {
         let ranges: Vec<(u32, ChainRange)> = (self.shared.state.lock().streams.get(stream).iter())
             .flat_map(|stream| stream.durable.iter())
             .filter(|(_, range)| range.sequences.contains(sequence))
@@ -199,9 +177,7 @@ impl Store {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
-        self.shared
-            .read_records(stream, None, sequences, max_bytes)
-            .await
+        self.shared.read_records(stream, None, sequences, max_bytes).await
     }
 
     /// Like [`Store::read_records`], without reading the segments. Recent metadata is in memory.
@@ -211,9 +187,7 @@ impl Store {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage<RecordMetadata>, StoreError> {
-        self.shared
-            .read_metadata(stream, None, sequences, max_bytes)
-            .await
+        self.shared.read_metadata(stream, None, sequences, max_bytes).await
     }
 
     /// Returns the summary of each record that overlaps `sequences`.
@@ -238,10 +212,7 @@ impl Store {
     ) -> Result<Vec<Summary>, StoreError> {
         let collect = move |search: &mut Search<'_>| {
             let nodes = search.collect(sequences, |node| predicate(node.get_summary()))?;
-            Ok(nodes
-                .iter()
-                .map(|node| node.get_summary().clone())
-                .collect())
+            Ok(nodes.iter().map(|node| node.get_summary().clone()).collect())
         };
         self.shared.search(stream, collect).await
     }
@@ -253,8 +224,7 @@ impl Store {
         sequences: SequenceRange,
         predicate: impl Fn(&Summary) -> bool + Send + Sync + 'static,
     ) -> Result<Option<Summary>, StoreError> {
-        self.find_block(stream, sequences, Order::Ascending, predicate)
-            .await
+        self.find_block(stream, sequences, Order::Ascending, predicate).await
     }
 
     /// Returns the block of [`Store::find_blocks`] that ends last.
@@ -264,8 +234,7 @@ impl Store {
         sequences: SequenceRange,
         predicate: impl Fn(&Summary) -> bool + Send + Sync + 'static,
     ) -> Result<Option<Summary>, StoreError> {
-        self.find_block(stream, sequences, Order::Descending, predicate)
-            .await
+        self.find_block(stream, sequences, Order::Descending, predicate).await
     }
 
     async fn find_block(
@@ -296,10 +265,7 @@ impl Store {
 
     /// Returns the seal at each stream and sequence number of `requests`, if one is stored. The seal
     /// that ends a block comes from the index; any other costs a read of its block.
-    pub async fn read_seals(
-        &self,
-        requests: Vec<(StreamKey, u64)>,
-    ) -> Result<Vec<Option<Seal>>, StoreError> {
+    pub async fn read_seals(&self, requests: Vec<(StreamKey, u64)>) -> Result<Vec<Option<Seal>>, StoreError> {
         self.shared.read_seals(requests).await
     }
 

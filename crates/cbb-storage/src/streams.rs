@@ -71,9 +71,7 @@ impl Stream {
             Some((_, Node::Memory(block))) if block.can_append(new_block) => {
                 Arc::make_mut(block).append(new_block);
             }
-            _ => self
-                .recent
-                .push((log, Node::Memory(Arc::new(new_block.clone())))),
+            _ => self.recent.push((log, Node::Memory(Arc::new(new_block.clone())))),
         }
     }
 
@@ -89,8 +87,7 @@ impl Stream {
     pub fn reload_ranges(&mut self, manifest: &Manifest, version: u64) {
         let mut durable = StreamRanges::default();
         let indexed = (manifest.streams.get(&self.key).into_iter()).flat_map(StreamRanges::iter);
-        let recent = (self.recent.iter())
-            .filter_map(|(_, node)| Some((node.get_layer()?, &node.get_summary().range)));
+        let recent = (self.recent.iter()).filter_map(|(_, node)| Some((node.get_layer()?, &node.get_summary().range)));
         for (layer, range) in indexed.chain(recent) {
             durable.insert(Layer::original(layer.branch), *range);
         }
@@ -159,17 +156,13 @@ impl Streams {
     }
 
     pub fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Stream> {
-        (self.slots_by_robot.get(&robot).into_iter().flatten())
-            .map(|slot| &self.slots[*slot as usize])
+        (self.slots_by_robot.get(&robot).into_iter().flatten()).map(|slot| &self.slots[*slot as usize])
     }
 
     /// Returns the robots that have a durable record, in ascending order.
     pub fn list_robots(&self) -> Vec<RobotId> {
         (self.slots_by_robot.keys().copied())
-            .filter(|robot| {
-                self.iter_robot(*robot)
-                    .any(|stream| !stream.durable.is_empty())
-            })
+            .filter(|robot| self.iter_robot(*robot).any(|stream| !stream.durable.is_empty()))
             .collect()
     }
 }

@@ -4,10 +4,9 @@ use std::sync::Arc;
 
 use cbb_format::system::{Anchor, Genesis, SystemEvent};
 use cbb_format::{
-    Beacon, ChainId, ChainRange, Citation, Compression, DecodedSegment, Entry, EntryFlags, FleetId,
-    Hash, Header, Name, NodeId, Payload, RobotId, SaltSeed, SealBody, Segment, SegmentBuilder,
-    SequenceRange, SigningKey, StoredRecord, StreamClass, StreamKey, Summary, TimeInterval,
-    Timestamp,
+    Beacon, ChainId, ChainRange, Citation, Compression, DecodedSegment, Entry, EntryFlags, FleetId, Hash, Header, Name,
+    NodeId, Payload, RobotId, SaltSeed, SealBody, Segment, SegmentBuilder, SequenceRange, SigningKey, StoredRecord,
+    StreamClass, StreamKey, Summary, TimeInterval, Timestamp,
 };
 use cbb_platform::{InlineExecutor, MemoryFileSystem, Platform, TokioClock};
 
@@ -45,10 +44,7 @@ impl TestEntry {
             source: "",
             subjects: &[],
             citations: &self.citations,
-            payload: Payload::Seeded {
-                seed: SaltSeed::derive(&[7; 32], self.header.sequence),
-                bytes: &self.payload,
-            },
+            payload: Payload::Seeded { seed: SaltSeed::derive(&[7; 32], self.header.sequence), bytes: &self.payload },
         }
     }
 }
@@ -78,11 +74,7 @@ impl TestChain {
             predecessor: None,
         });
         let mut chain = Self {
-            stream: StreamKey {
-                robot: RobotId(robot),
-                chain: ChainId::default(),
-                class: StreamClass::Sealed,
-            },
+            stream: StreamKey { robot: RobotId(robot), chain: ChainId::default(), class: StreamClass::Sealed },
             entries: Vec::new(),
             time: START_TIME,
             interval: 10_000_000,
@@ -124,9 +116,7 @@ impl TestChain {
             citations,
             hash: Hash::ZERO,
         };
-        entry.hash = entry
-            .as_entry()
-            .compute_hash(&self.get_previous_hash(sequence));
+        entry.hash = entry.as_entry().compute_hash(&self.get_previous_hash(sequence));
         self.entries.push(entry);
         self.time += self.interval;
         sequence
@@ -207,10 +197,7 @@ impl TestChain {
             hash: head.hash,
             boot: 0,
             monotonic_time: head.header.monotonic_time,
-            time_estimate: Some(TimeInterval {
-                earliest: time,
-                latest: time,
-            }),
+            time_estimate: Some(TimeInterval { earliest: time, latest: time }),
             zone: ZONE.into(),
             zone_since_sequence: 0,
             zone_since_monotonic_time: 0,
@@ -235,16 +222,10 @@ impl TestChain {
 }
 
 /// Reads all of `stream` in small pages.
-pub async fn read_stream(
-    store: &Store,
-    stream: &StreamKey,
-) -> Result<Vec<StoredRecord>, crate::StoreError> {
+pub async fn read_stream(store: &Store, stream: &StreamKey) -> Result<Vec<StoredRecord>, crate::StoreError> {
     let (mut records, mut next_sequence) = (Vec::new(), Some(0));
     while let Some(first) = next_sequence {
-        let sequences = SequenceRange {
-            first,
-            ..SequenceRange::ALL
-        };
+        let sequences = SequenceRange { first, ..SequenceRange::ALL };
         let page = store.read_records(stream, sequences, 20_000).await?;
         let is_new = |record: &StoredRecord| record.get_summary().range.sequences.first >= first;
         records.extend(page.records.into_iter().filter(is_new));

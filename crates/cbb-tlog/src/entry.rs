@@ -116,9 +116,7 @@ impl LogEntry {
             ]
             .concat(),
             Self::Finding { description } => [&[FINDING_TAG], description.as_bytes()].concat(),
-            Self::RegistryChange { description } => {
-                [&[REGISTRY_TAG], description.as_bytes()].concat()
-            }
+            Self::RegistryChange { description } => [&[REGISTRY_TAG], description.as_bytes()].concat(),
         }
     }
 

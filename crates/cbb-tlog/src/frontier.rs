@@ -5,9 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::Hash;
-use crate::merkle::{
-    compute_root, fold_subtrees, get_left_size, hash_children, split_into_perfect_subtrees,
-};
+use crate::merkle::{compute_root, fold_subtrees, get_left_size, hash_children, split_into_perfect_subtrees};
 
 /// The hashes of the maximal perfect subtrees of a tree, one for each set bit of its size.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -51,13 +49,9 @@ impl Extension {
     pub fn compute_frontier(&self) -> Frontier {
         let size = self.get_indexes().end;
         let hashes = split_into_perfect_subtrees(0..size).map(|subtree| {
-            self.hash_node(subtree)
-                .expect("the subtree is in the old frontier or ends among the leaves")
+            self.hash_node(subtree).expect("the subtree is in the old frontier or ends among the leaves")
         });
-        Frontier {
-            size,
-            hashes: hashes.collect(),
-        }
+        Frontier { size, hashes: hashes.collect() }
     }
 
     /// Returns the hash of the tree node over `leaves`, if it is in the starting frontier or ends
@@ -68,21 +62,14 @@ impl Extension {
             None
         } else if leaves.start >= appended.start {
             Some(compute_root(
-                &self.leaf_hashes[(leaves.start - appended.start) as usize
-                    ..(leaves.end - appended.start) as usize],
+                &self.leaf_hashes[(leaves.start - appended.start) as usize..(leaves.end - appended.start) as usize],
             ))
         } else if leaves.end <= appended.start {
-            let mut subtrees =
-                split_into_perfect_subtrees(0..appended.start).zip(&self.start.hashes);
-            subtrees
-                .find(|(subtree, _)| *subtree == leaves)
-                .map(|(_, hash)| *hash)
+            let mut subtrees = split_into_perfect_subtrees(0..appended.start).zip(&self.start.hashes);
+            subtrees.find(|(subtree, _)| *subtree == leaves).map(|(_, hash)| *hash)
         } else {
             let middle = leaves.start + get_left_size(leaves.end - leaves.start);
-            Some(hash_children(
-                &self.hash_node(leaves.start..middle)?,
-                &self.hash_node(middle..leaves.end)?,
-            ))
+            Some(hash_children(&self.hash_node(leaves.start..middle)?, &self.hash_node(middle..leaves.end)?))
         }
     }
 }

@@ -23,9 +23,7 @@ pub use merkle::Hash;
 pub use note::{KeyKind, Note, NoteError, NoteSignature, NoteSigner, VerifierKey};
 pub use policy::{LogPolicy, PolicyError, VerifiedCheckpoint, WitnessTime};
 pub use proofs::{
-    Attestation, CheckpointProofs, LeafProof, LogProofs, LoggedRange, LoggedRoster, ProofError,
-    RosterProof, ShardProof, TimestampLink, TimestampedCheckpoint, VerifiedLog,
+    Attestation, CheckpointProofs, LeafProof, LogProofs, LoggedRange, LoggedRoster, ProofError, RosterProof,
+    ShardProof, TimestampLink, TimestampedCheckpoint, VerifiedLog,
 };
-pub use timestamp::{
-    TimestampAuthority, TimestampError, build_timestamp_request, extract_timestamp_token,
-};
+pub use timestamp::{TimestampAuthority, TimestampError, build_timestamp_request, extract_timestamp_token};

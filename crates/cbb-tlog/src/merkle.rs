@@ -17,11 +17,7 @@ pub enum MerkleError {
     #[error("proof has {actual} hashes, expected {expected}")]
     WrongLength { expected: usize, actual: usize },
     /// The proof leads to another root.
-    #[error(
-        "proof leads to root {}, expected {}",
-        hex::encode(actual),
-        hex::encode(expected)
-    )]
+    #[error("proof leads to root {}, expected {}", hex::encode(actual), hex::encode(expected))]
     WrongRoot { expected: Hash, actual: Hash },
 }
 
@@ -41,8 +37,7 @@ pub fn compute_root(leaf_hashes: &[Hash]) -> Hash {
         [] => sha256(&[]).0,
         [leaf_hash] => *leaf_hash,
         _ => {
-            let (left, right) =
-                leaf_hashes.split_at(get_left_size(leaf_hashes.len() as u64) as usize);
+            let (left, right) = leaf_hashes.split_at(get_left_size(leaf_hashes.len() as u64) as usize);
             hash_children(&compute_root(left), &compute_root(right))
         }
     }
@@ -50,10 +45,7 @@ pub fn compute_root(leaf_hashes: &[Hash]) -> Hash {
 
 /// Returns the root over adjacent perfect subtrees of decreasing size, given from left to right.
 pub fn fold_subtrees(subtree_hashes: impl DoubleEndedIterator<Item = Hash>) -> Hash {
-    subtree_hashes
-        .rev()
-        .reduce(|right, left| hash_children(&left, &right))
-        .unwrap_or_else(|| compute_root(&[]))
+    subtree_hashes.rev().reduce(|right, left| hash_children(&left, &right)).unwrap_or_else(|| compute_root(&[]))
 }
 
 /// Splits the leaf range of a tree node into perfect subtrees, from left to right.
@@ -73,11 +65,7 @@ pub(crate) fn get_left_size(size: u64) -> u64 {
 
 /// Descends from the root towards the leaf `index` until `is_final` accepts a node. Returns that
 /// node and the siblings on the way, from the bottom to the top.
-fn descend(
-    index: u64,
-    tree_size: u64,
-    is_final: impl Fn(&Range<u64>) -> bool,
-) -> (Range<u64>, Vec<Range<u64>>) {
+fn descend(index: u64, tree_size: u64, is_final: impl Fn(&Range<u64>) -> bool) -> (Range<u64>, Vec<Range<u64>>) {
     let mut node = 0..tree_size;
     let mut siblings = Vec::new();
     while !is_final(&node) {
@@ -97,25 +85,16 @@ fn descend(
 /// Returns the leaf ranges of the nodes whose hashes form the inclusion proof of leaf `index`.
 pub fn list_inclusion_nodes(index: u64, tree_size: u64) -> Result<Vec<Range<u64>>, MerkleError> {
     if index >= tree_size {
-        return Err(MerkleError::OutOfRange {
-            position: index,
-            tree_size,
-        });
+        return Err(MerkleError::OutOfRange { position: index, tree_size });
     }
     Ok(descend(index, tree_size, |node| node.end - node.start == 1).1)
 }
 
 /// Returns the leaf ranges of the nodes whose hashes prove that the tree of `new_size` leaves
 /// extends the tree of `old_size` leaves.
-pub fn list_consistency_nodes(
-    old_size: u64,
-    new_size: u64,
-) -> Result<Vec<Range<u64>>, MerkleError> {
+pub fn list_consistency_nodes(old_size: u64, new_size: u64) -> Result<Vec<Range<u64>>, MerkleError> {
     if old_size > new_size {
-        return Err(MerkleError::OutOfRange {
-            position: old_size,
-            tree_size: new_size,
-        });
+        return Err(MerkleError::OutOfRange { position: old_size, tree_size: new_size });
     }
     if old_size == 0 {
         return Ok(Vec::new());
@@ -138,16 +117,9 @@ pub fn verify_inclusion(
 ) -> Result<(), MerkleError> {
     let nodes = list_inclusion_nodes(index, tree_size)?;
     check_length(nodes.len(), proof.len())?;
-    let computed_root = nodes
-        .iter()
-        .zip(proof)
-        .fold(*leaf_hash, |hash, (node, sibling)| {
-            if node.start > index {
-                hash_children(&hash, sibling)
-            } else {
-                hash_children(sibling, &hash)
-            }
-        });
+    let computed_root = nodes.iter().zip(proof).fold(*leaf_hash, |hash, (node, sibling)| {
+        if node.start > index { hash_children(&hash, sibling) } else { hash_children(sibling, &hash) }
+    });
     check_root(root, &computed_root)
 }
 
@@ -163,16 +135,10 @@ pub fn verify_consistency(
     check_length(nodes.len(), proof.len())?;
     if old_size == 0 {
         check_root(&compute_root(&[]), old_root)?;
-        return if new_size == 0 {
-            check_root(new_root, old_root)
-        } else {
-            Ok(())
-        };
+        return if new_size == 0 { check_root(new_root, old_root) } else { Ok(()) };
     }
     let mut steps = nodes.iter().zip(proof).peekable();
-    let first_hash = steps
-        .next_if(|(node, _)| node.end == old_size)
-        .map_or(*old_root, |(_, hash)| *hash);
+    let first_hash = steps.next_if(|(node, _)| node.end == old_size).map_or(*old_root, |(_, hash)| *hash);
     let (mut old_hash, mut new_hash) = (first_hash, first_hash);
     for (node, sibling) in steps {
         if node.start < old_size {
@@ -187,22 +153,11 @@ pub fn verify_consistency(
 }
 
 fn check_length(expected: usize, actual: usize) -> Result<(), MerkleError> {
-    if expected == actual {
-        Ok(())
-    } else {
-        Err(MerkleError::WrongLength { expected, actual })
-    }
+    if expected == actual { Ok(()) } else { Err(MerkleError::WrongLength { expected, actual }) }
 }
 
 fn check_root(expected: &Hash, actual: &Hash) -> Result<(), MerkleError> {
-    if expected == actual {
-        Ok(())
-    } else {
-        Err(MerkleError::WrongRoot {
-            expected: *expected,
-            actual: *actual,
-        })
-    }
+    if expected == actual { Ok(()) } else { Err(MerkleError::WrongRoot { expected: *expected, actual: *actual }) }
 }
 
 /// A whole tree in memory, from which proofs are read without rehashing the leaves.
@@ -216,16 +171,9 @@ impl MerkleTree {
     /// Builds the tree over `leaf_hashes`.
     pub fn new(leaf_hashes: Vec<Hash>) -> Self {
         let levels = std::iter::successors(Some(leaf_hashes), |level| {
-            (level.len() > 1).then(|| {
-                level
-                    .chunks_exact(2)
-                    .map(|pair| hash_children(&pair[0], &pair[1]))
-                    .collect()
-            })
+            (level.len() > 1).then(|| level.chunks_exact(2).map(|pair| hash_children(&pair[0], &pair[1])).collect())
         });
-        Self {
-            levels: levels.collect(),
-        }
+        Self { levels: levels.collect() }
     }
 
     /// Returns the number of leaves.
@@ -240,18 +188,12 @@ impl MerkleTree {
 
     /// Returns the inclusion proof of leaf `index`.
     pub fn prove_inclusion(&self, index: u64) -> Result<Vec<Hash>, MerkleError> {
-        Ok(list_inclusion_nodes(index, self.get_size())?
-            .into_iter()
-            .map(|node| self.hash_node(node))
-            .collect())
+        Ok(list_inclusion_nodes(index, self.get_size())?.into_iter().map(|node| self.hash_node(node)).collect())
     }
 
     /// Returns the proof that this tree extends its first `old_size` leaves.
     pub fn prove_consistency(&self, old_size: u64) -> Result<Vec<Hash>, MerkleError> {
-        Ok(list_consistency_nodes(old_size, self.get_size())?
-            .into_iter()
-            .map(|node| self.hash_node(node))
-            .collect())
+        Ok(list_consistency_nodes(old_size, self.get_size())?.into_iter().map(|node| self.hash_node(node)).collect())
     }
 
     fn hash_node(&self, leaves: Range<u64>) -> Hash {

@@ -60,11 +60,7 @@ impl VerifierKey {
                 reason: "the name must be non-empty, without spaces, control characters or '+'",
             });
         }
-        Ok(Self {
-            name: name.to_owned(),
-            kind,
-            public_key,
-        })
+        Ok(Self { name: name.to_owned(), kind, public_key })
     }
 
     /// Returns the key's name. For a log key this is the log's origin.
@@ -84,12 +80,7 @@ impl VerifierKey {
 
     /// Returns the identifier that starts each of this key's signatures.
     pub fn compute_key_id(&self) -> [u8; 4] {
-        let digest = sha256(&[
-            self.name.as_bytes(),
-            &[b'\n', self.kind as u8],
-            &self.public_key,
-        ])
-        .0;
+        let digest = sha256(&[self.name.as_bytes(), &[b'\n', self.kind as u8], &self.public_key]).0;
         [digest[0], digest[1], digest[2], digest[3]]
     }
 
@@ -99,17 +90,12 @@ impl VerifierKey {
             KeyKind::Log => (0, signature),
             KeyKind::Witness => {
                 let (timestamp, signature) = signature.split_first_chunk()?;
-                (
-                    i64::try_from(u64::from_be_bytes(*timestamp)).ok()?,
-                    signature,
-                )
+                (i64::try_from(u64::from_be_bytes(*timestamp)).ok()?, signature)
             }
         };
         let message = build_message(self.kind, text, timestamp_s as u64);
         let signature = Signature(signature.try_into().ok()?);
-        PublicKey(self.public_key)
-            .verify(message.as_bytes(), &signature)
-            .then_some(timestamp_s)
+        PublicKey(self.public_key).verify(message.as_bytes(), &signature).then_some(timestamp_s)
     }
 }
 
@@ -122,20 +108,13 @@ fn build_message(kind: KeyKind, text: &str, timestamp_s: u64) -> String {
 
 fn is_valid_key_name(name: &str) -> bool {
     !name.is_empty()
-        && !name.contains(|character: char| {
-            character.is_whitespace() || character.is_control() || character == '+'
-        })
+        && !name.contains(|character: char| character.is_whitespace() || character.is_control() || character == '+')
 }
 
 impl fmt::Display for VerifierKey {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         let key = BASE64_STANDARD.encode([&[self.kind as u8][..], &self.public_key].concat());
-        write!(
-            formatter,
-            "{}+{}+{key}",
-            self.name,
-            hex::encode(self.compute_key_id())
-        )
+        write!(formatter, "{}+{}+{key}", self.name, hex::encode(self.compute_key_id()))
     }
 }
 
@@ -143,34 +122,23 @@ impl FromStr for VerifierKey {
     type Err = NoteError;
 
     fn from_str(text: &str) -> Result<Self, NoteError> {
-        let build_error = |reason| NoteError::MalformedKey {
-            key: text.to_owned(),
-            reason,
-        };
+        let build_error = |reason| NoteError::MalformedKey { key: text.to_owned(), reason };
         let [name, key_id, encoded_key] = text.trim().splitn(3, '+').collect::<Vec<_>>()[..] else {
             return Err(build_error("expected name+key_id+key"));
         };
-        let key_bytes = BASE64_STANDARD
-            .decode(encoded_key)
-            .map_err(|_| build_error("the key is not base64"))?;
+        let key_bytes = BASE64_STANDARD.decode(encoded_key).map_err(|_| build_error("the key is not base64"))?;
         let (kind, public_key) = match key_bytes.split_first() {
             Some((0x01, public_key)) => (KeyKind::Log, public_key),
             Some((0x04, public_key)) => (KeyKind::Witness, public_key),
             _ => return Err(build_error("the signature type is neither 0x01 nor 0x04")),
         };
-        let public_key = public_key
-            .try_into()
-            .map_err(|_| build_error("the public key is not 32 bytes long"))?;
+        let public_key = public_key.try_into().map_err(|_| build_error("the public key is not 32 bytes long"))?;
         if PublicKey(public_key).is_weak() {
-            return Err(build_error(
-                "anybody can forge signatures for this public key",
-            ));
+            return Err(build_error("anybody can forge signatures for this public key"));
         }
         let key = Self::new(name, kind, public_key)?;
         if hex::encode(key.compute_key_id()) != key_id {
-            return Err(build_error(
-                "the key id does not match the name and the key",
-            ));
+            return Err(build_error("the key id does not match the name and the key"));
         }
         Ok(key)
     }
@@ -201,10 +169,7 @@ impl NoteSigner {
     pub fn new(name: &str, kind: KeyKind, seed: &[u8; 32]) -> Result<Self, NoteError> {
         let signing_key = SigningKey::from_seed(*seed);
         let public_key = signing_key.get_public_key().0;
-        Ok(Self {
-            verifier_key: VerifierKey::new(name, kind, public_key)?,
-            signing_key,
-        })
+        Ok(Self { verifier_key: VerifierKey::new(name, kind, public_key)?, signing_key })
     }
 
     /// Returns the public half.
@@ -219,16 +184,8 @@ impl NoteSigner {
             KeyKind::Log => Vec::new(),
             KeyKind::Witness => timestamp_s.to_be_bytes().to_vec(),
         };
-        signature.extend(
-            self.signing_key
-                .sign(build_message(key.kind, text, timestamp_s).as_bytes())
-                .0,
-        );
-        NoteSignature {
-            key_name: key.name.clone(),
-            key_id: key.compute_key_id(),
-            signature,
-        }
+        signature.extend(self.signing_key.sign(build_message(key.kind, text, timestamp_s).as_bytes()).0);
+        NoteSignature { key_name: key.name.clone(), key_id: key.compute_key_id(), signature }
     }
 }
 
@@ -243,13 +200,11 @@ pub struct NoteSignature {
 impl NoteSignature {
     /// Parses one or more newline-terminated signature lines.
     pub fn parse_lines(lines: &str) -> Result<Vec<Self>, NoteError> {
-        let lines = lines.strip_suffix('\n').ok_or_else(|| {
-            NoteError::MalformedNote("no newline-terminated signature line".into())
-        })?;
+        let lines = lines
+            .strip_suffix('\n')
+            .ok_or_else(|| NoteError::MalformedNote("no newline-terminated signature line".into()))?;
         if lines.split('\n').count() > MAX_SIGNATURE_COUNT {
-            return Err(NoteError::MalformedNote(format!(
-                "more than {MAX_SIGNATURE_COUNT} signatures"
-            )));
+            return Err(NoteError::MalformedNote(format!("more than {MAX_SIGNATURE_COUNT} signatures")));
         }
         let parse_line = |line: &str| {
             let (key_name, encoded) = line.strip_prefix("— ")?.split_once(' ')?;
@@ -265,9 +220,8 @@ impl NoteSignature {
             .split('\n')
             .enumerate()
             .map(|(index, line)| {
-                parse_line(line).ok_or_else(|| {
-                    NoteError::MalformedNote(format!("signature line {} is invalid", index + 1))
-                })
+                parse_line(line)
+                    .ok_or_else(|| NoteError::MalformedNote(format!("signature line {} is invalid", index + 1)))
             })
             .collect()
     }
@@ -304,9 +258,7 @@ impl Note {
             .filter(|line| line.names_key(key))
             .map(|line| key.verify_signature(&self.text, &line.signature))
             .collect();
-        let timestamps = timestamps.ok_or_else(|| NoteError::InvalidSignature {
-            key_name: key.name.clone(),
-        })?;
+        let timestamps = timestamps.ok_or_else(|| NoteError::InvalidSignature { key_name: key.name.clone() })?;
         Ok(timestamps.into_iter().min())
     }
 }
@@ -316,19 +268,13 @@ impl FromStr for Note {
 
     fn from_str(note: &str) -> Result<Self, NoteError> {
         if note.len() > MAX_NOTE_BYTES {
-            return Err(NoteError::MalformedNote(format!(
-                "{} bytes exceed the limit of {MAX_NOTE_BYTES}",
-                note.len()
-            )));
+            return Err(NoteError::MalformedNote(format!("{} bytes exceed the limit of {MAX_NOTE_BYTES}", note.len())));
         }
         if let Some(offset) = note.bytes().position(|byte| byte < 0x20 && byte != b'\n') {
-            return Err(NoteError::MalformedNote(format!(
-                "control character at offset {offset}"
-            )));
+            return Err(NoteError::MalformedNote(format!("control character at offset {offset}")));
         }
-        let separator = note.rfind("\n\n").ok_or_else(|| {
-            NoteError::MalformedNote("no empty line before the signatures".into())
-        })?;
+        let separator =
+            note.rfind("\n\n").ok_or_else(|| NoteError::MalformedNote("no empty line before the signatures".into()))?;
         Ok(Self {
             text: note[..=separator].to_owned(),
             signatures: NoteSignature::parse_lines(&note[separator + 2..])?,
@@ -339,8 +285,6 @@ impl FromStr for Note {
 impl fmt::Display for Note {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "{}", self.text)?;
-        self.signatures
-            .iter()
-            .try_for_each(|line| line.fmt(formatter))
+        self.signatures.iter().try_for_each(|line| line.fmt(formatter))
     }
 }

@@ -62,18 +62,14 @@ impl LogPolicy {
         }
         for (index, key) in self.witnesses.iter().enumerate() {
             if key.kind() != KeyKind::Witness {
-                return fail(format!(
-                    "witness key {key} does not have signature type 0x04"
-                ));
+                return fail(format!("witness key {key} does not have signature type 0x04"));
             }
             // A cosignature does not bind the witness's name, so one key under two names is one witness.
             if self.witnesses[..index]
                 .iter()
                 .any(|other| other.public_key() == key.public_key() || other.name() == key.name())
             {
-                return fail(format!(
-                    "the name or the key of witness {key} is listed twice"
-                ));
+                return fail(format!("the name or the key of witness {key} is listed twice"));
             }
         }
         if self.witness_threshold > self.witnesses.len() {
@@ -92,40 +88,22 @@ impl LogPolicy {
         self.validate()?;
         let checkpoint: Checkpoint = note.text.parse()?;
         let mut is_signed = false;
-        for key in self
-            .log_keys
-            .iter()
-            .filter(|key| key.name() == checkpoint.origin)
-        {
+        for key in self.log_keys.iter().filter(|key| key.name() == checkpoint.origin) {
             is_signed |= note.verify_key(key)?.is_some();
         }
         if !is_signed {
-            return Err(PolicyError::UntrustedLog {
-                origin: checkpoint.origin,
-                size: checkpoint.size,
-            });
+            return Err(PolicyError::UntrustedLog { origin: checkpoint.origin, size: checkpoint.size });
         }
         let mut cosignatures = Vec::new();
         for key in &self.witnesses {
-            cosignatures.extend(note.verify_key(key)?.map(|time_s| WitnessTime {
-                witness: key.name().to_owned(),
-                time_s,
-            }));
+            cosignatures
+                .extend(note.verify_key(key)?.map(|time_s| WitnessTime { witness: key.name().to_owned(), time_s }));
         }
         cosignatures.sort_by_key(|cosignature| cosignature.time_s);
         // Timestamps are truncated to seconds, so the bound is the start of the next second.
         let witnessed_before_ns = cosignatures
             .get(self.witness_threshold.saturating_sub(1))
-            .map(|cosignature| {
-                cosignature
-                    .time_s
-                    .saturating_add(1)
-                    .saturating_mul(1_000_000_000)
-            });
-        Ok(VerifiedCheckpoint {
-            checkpoint,
-            cosignatures,
-            witnessed_before_ns,
-        })
+            .map(|cosignature| cosignature.time_s.saturating_add(1).saturating_mul(1_000_000_000));
+        Ok(VerifiedCheckpoint { checkpoint, cosignatures, witnessed_before_ns })
     }
 }

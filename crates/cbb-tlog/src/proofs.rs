@@ -6,8 +6,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::merkle::{MerkleError, MerkleTree, verify_consistency, verify_inclusion};
 use crate::{
-    Checkpoint, Hash, LogEntry, LogPolicy, NoteSigner, PolicyError, RangeLeaf, RosterCommitment,
-    ShardRoot, WitnessTime, hash_roster,
+    Checkpoint, Hash, LogEntry, LogPolicy, NoteSigner, PolicyError, RangeLeaf, RosterCommitment, ShardRoot,
+    WitnessTime, hash_roster,
 };
 
 /// Why the log proofs of a bundle are invalid.
@@ -21,32 +21,16 @@ pub enum ProofError {
     Checkpoint(#[from] PolicyError),
     /// A shard root is not in its checkpoint.
     #[error("root of shard {shard} is not entry {log_index} of the log: {source}")]
-    ShardRootNotIncluded {
-        shard: u32,
-        log_index: u64,
-        source: MerkleError,
-    },
+    ShardRootNotIncluded { shard: u32, log_index: u64, source: MerkleError },
     /// A timestamped checkpoint does not extend the checkpoint that links to it.
     #[error("timestamp {index} does not cover the checkpoint of size {size}: {source}")]
-    TimestampNotConsistent {
-        index: usize,
-        size: u64,
-        source: MerkleError,
-    },
+    TimestampNotConsistent { index: usize, size: u64, source: MerkleError },
     /// A roster is not in its checkpoint.
     #[error("roster of site {site} is not entry {log_index} of the log: {source}")]
-    RosterNotIncluded {
-        site: u32,
-        log_index: u64,
-        source: MerkleError,
-    },
+    RosterNotIncluded { site: u32, log_index: u64, source: MerkleError },
     /// A range is not in its shard tree.
     #[error("range {}..={} of chain {} is not in the tree of shard {shard}: {source}", leaf.first_sequence, leaf.last_sequence, hex::encode(leaf.chain))]
-    RangeNotIncluded {
-        leaf: Box<RangeLeaf>,
-        shard: u32,
-        source: MerkleError,
-    },
+    RangeNotIncluded { leaf: Box<RangeLeaf>, shard: u32, source: MerkleError },
 }
 
 /// A range and its inclusion proof in a shard tree.
@@ -92,20 +76,9 @@ pub struct RosterProof {
 
 impl RosterProof {
     fn compute_leaf_hash(&self) -> Hash {
-        let Self {
-            site,
-            registry_version,
-            time_ns,
-            ..
-        } = *self;
+        let Self { site, registry_version, time_ns, .. } = *self;
         let digest = hash_roster(&self.roster);
-        LogEntry::Roster(RosterCommitment {
-            site,
-            registry_version,
-            time_ns,
-            digest,
-        })
-        .compute_leaf_hash()
+        LogEntry::Roster(RosterCommitment { site, registry_version, time_ns, digest }).compute_leaf_hash()
     }
 }
 
@@ -204,23 +177,15 @@ impl LogProofs {
     pub fn decode(bytes: &[u8]) -> Result<Self, ProofError> {
         match postcard::take_from_bytes(bytes) {
             Ok((proofs, [])) => Ok(proofs),
-            Ok((_, rest)) => Err(ProofError::Malformed(format!(
-                "{} trailing bytes",
-                rest.len()
-            ))),
+            Ok((_, rest)) => Err(ProofError::Malformed(format!("{} trailing bytes", rest.len()))),
             Err(error) => Err(ProofError::Malformed(error.to_string())),
         }
     }
 
     /// Returns the leaves without verifying them.
     pub fn iter_leaves(&self) -> impl Iterator<Item = &RangeLeaf> {
-        let shards = self
-            .checkpoints
-            .iter()
-            .flat_map(|checkpoint| &checkpoint.shards);
-        shards
-            .flat_map(|shard| &shard.leaves)
-            .map(|proof| &proof.leaf)
+        let shards = self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.shards);
+        shards.flat_map(|shard| &shard.leaves).map(|proof| &proof.leaf)
     }
 
     /// Verifies every signature and Merkle proof. A timestamp that no trusted authority made is ignored.
@@ -229,19 +194,11 @@ impl LogProofs {
         let verify_timestamp = |timestamp: &TimestampedCheckpoint| {
             let authorities = policy.timestamp_authorities.iter();
             let time_ns = authorities
-                .filter_map(|authority| {
-                    authority
-                        .verify_token(&timestamp.token, timestamp.text.as_bytes())
-                        .ok()
-                })
+                .filter_map(|authority| authority.verify_token(&timestamp.token, timestamp.text.as_bytes()).ok())
                 .min();
             Ok((timestamp.text.parse().map_err(PolicyError::Note)?, time_ns))
         };
-        let timestamps: Vec<_> = self
-            .timestamps
-            .iter()
-            .map(verify_timestamp)
-            .collect::<Result<_, ProofError>>()?;
+        let timestamps: Vec<_> = self.timestamps.iter().map(verify_timestamp).collect::<Result<_, ProofError>>()?;
         for proofs in &self.checkpoints {
             proofs.verify_into(policy, &timestamps, &mut log)?;
         }
@@ -259,12 +216,7 @@ impl LogProofs {
     ) -> Self {
         let time_ns = time_s as i64 * 1_000_000_000;
         let tree = MerkleTree::new(leaves.iter().map(RangeLeaf::compute_leaf_hash).collect());
-        let shard_root = ShardRoot {
-            shard: 0,
-            time_ns,
-            leaf_count: tree.get_size(),
-            root: tree.get_root(),
-        };
+        let shard_root = ShardRoot { shard: 0, time_ns, leaf_count: tree.get_size(), root: tree.get_root() };
         let shard_hash = LogEntry::ShardRoot(shard_root).compute_leaf_hash();
         let rosters = Vec::from_iter(roster.map(|(site, roster)| RosterProof {
             site,
@@ -277,37 +229,16 @@ impl LogProofs {
         let path: Vec<Hash> = rosters.iter().map(RosterProof::compute_leaf_hash).collect();
         let log = MerkleTree::new([&[shard_hash], &path[..]].concat());
         let origin = log_signer.verifier_key().name().to_owned();
-        let mut note = Checkpoint {
-            origin,
-            size: log.get_size(),
-            root: log.get_root(),
-        }
-        .sign_note([log_signer]);
-        note.signatures.extend(
-            witnesses
-                .iter()
-                .map(|witness| witness.sign_text(&note.text, time_s)),
-        );
+        let mut note = Checkpoint { origin, size: log.get_size(), root: log.get_root() }.sign_note([log_signer]);
+        note.signatures.extend(witnesses.iter().map(|witness| witness.sign_text(&note.text, time_s)));
         let leaves = (0..).zip(leaves).map(|(leaf_index, leaf)| LeafProof {
             leaf: *leaf,
             leaf_index,
-            path: tree
-                .prove_inclusion(leaf_index)
-                .expect("leaf_index is below the tree size"),
+            path: tree.prove_inclusion(leaf_index).expect("leaf_index is below the tree size"),
         });
-        let shards = vec![ShardProof {
-            shard_root,
-            log_index: 0,
-            path,
-            leaves: leaves.collect(),
-        }];
+        let shards = vec![ShardProof { shard_root, log_index: 0, path, leaves: leaves.collect() }];
         Self {
-            checkpoints: vec![CheckpointProofs {
-                note: note.to_string(),
-                timestamp: None,
-                shards,
-                rosters,
-            }],
+            checkpoints: vec![CheckpointProofs { note: note.to_string(), timestamp: None, shards, rosters }],
             timestamps: Vec::new(),
         }
     }
@@ -324,16 +255,11 @@ impl CheckpointProofs {
         let Checkpoint { size, root, .. } = verified.checkpoint;
         let mut timestamped_before_ns = None;
         if let Some(TimestampLink { index, path }) = &self.timestamp {
-            let (later, time_ns) = timestamps.get(*index).ok_or_else(|| {
-                ProofError::Malformed(format!("timestamp {index} does not exist"))
-            })?;
-            verify_consistency(size, &root, later.size, &later.root, path).map_err(|source| {
-                ProofError::TimestampNotConsistent {
-                    index: *index,
-                    size,
-                    source,
-                }
-            })?;
+            let (later, time_ns) = timestamps
+                .get(*index)
+                .ok_or_else(|| ProofError::Malformed(format!("timestamp {index} does not exist")))?;
+            verify_consistency(size, &root, later.size, &later.root, path)
+                .map_err(|source| ProofError::TimestampNotConsistent { index: *index, size, source })?;
             timestamped_before_ns = *time_ns;
         }
         let attestation = Arc::new(Attestation {
@@ -342,44 +268,13 @@ impl CheckpointProofs {
             witnessed_before_ns: verified.witnessed_before_ns,
             timestamped_before_ns,
         });
-        for ShardProof {
-            shard_root,
-            log_index,
-            path,
-            leaves,
-        } in &self.shards
-        {
+        for ShardProof { shard_root, log_index, path, leaves } in &self.shards {
             let shard = shard_root.shard;
-            verify_inclusion(
-                &LogEntry::ShardRoot(*shard_root).compute_leaf_hash(),
-                *log_index,
-                size,
-                path,
-                &root,
-            )
-            .map_err(|source| ProofError::ShardRootNotIncluded {
-                shard,
-                log_index: *log_index,
-                source,
-            })?;
-            for LeafProof {
-                leaf,
-                leaf_index,
-                path,
-            } in leaves
-            {
-                verify_inclusion(
-                    &leaf.compute_leaf_hash(),
-                    *leaf_index,
-                    shard_root.leaf_count,
-                    path,
-                    &shard_root.root,
-                )
-                .map_err(|source| ProofError::RangeNotIncluded {
-                    leaf: Box::new(*leaf),
-                    shard,
-                    source,
-                })?;
+            verify_inclusion(&LogEntry::ShardRoot(*shard_root).compute_leaf_hash(), *log_index, size, path, &root)
+                .map_err(|source| ProofError::ShardRootNotIncluded { shard, log_index: *log_index, source })?;
+            for LeafProof { leaf, leaf_index, path } in leaves {
+                verify_inclusion(&leaf.compute_leaf_hash(), *leaf_index, shard_root.leaf_count, path, &shard_root.root)
+                    .map_err(|source| ProofError::RangeNotIncluded { leaf: Box::new(*leaf), shard, source })?;
                 log.ranges.push(LoggedRange {
                     leaf: *leaf,
                     logged_at_ns: shard_root.time_ns,
@@ -388,22 +283,10 @@ impl CheckpointProofs {
             }
         }
         for proof in &self.rosters {
-            verify_inclusion(
-                &proof.compute_leaf_hash(),
-                proof.log_index,
-                size,
-                &proof.path,
-                &root,
-            )
-            .map_err(|source| ProofError::RosterNotIncluded {
-                site: proof.site,
-                log_index: proof.log_index,
-                source,
-            })?;
-            log.rosters.push(LoggedRoster {
-                proof: proof.clone(),
-                attestation: attestation.clone(),
-            });
+            verify_inclusion(&proof.compute_leaf_hash(), proof.log_index, size, &proof.path, &root).map_err(
+                |source| ProofError::RosterNotIncluded { site: proof.site, log_index: proof.log_index, source },
+            )?;
+            log.rosters.push(LoggedRoster { proof: proof.clone(), attestation: attestation.clone() });
         }
         Ok(())
     }

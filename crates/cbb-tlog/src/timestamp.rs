@@ -36,32 +36,22 @@ impl TryFrom<String> for TimestampAuthority {
     type Error = TimestampError;
 
     fn try_from(text: String) -> Result<Self, TimestampError> {
-        let bytes = BASE64_STANDARD
-            .decode(text)
-            .map_err(|_| TimestampError::Invalid("the certificate is not base64"))?;
+        let bytes =
+            BASE64_STANDARD.decode(text).map_err(|_| TimestampError::Invalid("the certificate is not base64"))?;
         Ok(Self(Box::new(Certificate::from_der(&bytes)?)))
     }
 }
 
 impl From<TimestampAuthority> for String {
     fn from(authority: TimestampAuthority) -> Self {
-        BASE64_STANDARD.encode(
-            authority
-                .0
-                .to_der()
-                .expect("a decoded certificate can be encoded"),
-        )
+        BASE64_STANDARD.encode(authority.0.to_der().expect("a decoded certificate can be encoded"))
     }
 }
 
 fn build_imprint(message: &[u8]) -> MessageImprint {
     MessageImprint {
-        hash_algorithm: AlgorithmIdentifier {
-            oid: rfc5912::ID_SHA_256,
-            parameters: Some(Any::null()),
-        },
-        hashed_message: OctetString::new(cbb_crypto::sha256(&[message]).0)
-            .expect("32 bytes fit an octet string"),
+        hash_algorithm: AlgorithmIdentifier { oid: rfc5912::ID_SHA_256, parameters: Some(Any::null()) },
+        hashed_message: OctetString::new(cbb_crypto::sha256(&[message]).0).expect("32 bytes fit an octet string"),
     }
 }
 
@@ -82,9 +72,7 @@ pub fn build_timestamp_request(message: &[u8]) -> Vec<u8> {
 /// Returns the DER token of a `TimeStampResp`, without verifying it.
 pub fn extract_timestamp_token(response: &[u8]) -> Result<Vec<u8>, TimestampError> {
     let token = TimeStampResp::from_der(response)?.time_stamp_token;
-    Ok(token
-        .ok_or(TimestampError::Invalid("the authority refused the request"))?
-        .to_der()?)
+    Ok(token.ok_or(TimestampError::Invalid("the authority refused the request"))?.to_der()?)
 }
 
 impl TimestampAuthority {
@@ -108,14 +96,10 @@ impl TimestampAuthority {
     pub fn verify_token(&self, token: &[u8], message: &[u8]) -> Result<i64, TimestampError> {
         let signed_data: SignedData = ContentInfo::from_der(token)?.content.decode_as()?;
         let content = signed_data.encap_content_info;
-        let (TST_INFO, Some(content), [signer]) = (
-            content.econtent_type,
-            content.econtent,
-            signed_data.signer_infos.0.as_slice(),
-        ) else {
-            return Err(TimestampError::Invalid(
-                "the token is not a TSTInfo with one signer",
-            ));
+        let (TST_INFO, Some(content), [signer]) =
+            (content.econtent_type, content.econtent, signed_data.signer_infos.0.as_slice())
+        else {
+            return Err(TimestampError::Invalid("the token is not a TSTInfo with one signer"));
         };
         self.verify_signer(signer, content.value())?;
         let (imprint, time_ns) = parse_statement(content.value())?;
@@ -130,11 +114,8 @@ impl TimestampAuthority {
     /// Verifies the signature of RFC 5652, section 5.4: over attributes that hold the content's digest.
     fn verify_signer(&self, signer: &SignerInfo, content: &[u8]) -> Result<(), TimestampError> {
         let key = &self.0.tbs_certificate.subject_public_key_info;
-        let curve = key
-            .algorithm
-            .parameters
-            .as_ref()
-            .and_then(|parameters| parameters.decode_as::<ObjectIdentifier>().ok());
+        let curve =
+            key.algorithm.parameters.as_ref().and_then(|parameters| parameters.decode_as::<ObjectIdentifier>().ok());
         let (digest_algorithm, [rsa, p256, p384]): (_, [&dyn signature::VerificationAlgorithm; 3]) =
             match signer.digest_alg.oid {
                 rfc5912::ID_SHA_256 => (
@@ -162,9 +143,7 @@ impl TimestampAuthority {
                     ],
                 ),
                 _ => {
-                    return Err(TimestampError::Invalid(
-                        "the digest is not SHA-256, SHA-384 or SHA-512",
-                    ));
+                    return Err(TimestampError::Invalid("the digest is not SHA-256, SHA-384 or SHA-512"));
                 }
             };
         let algorithm = match (key.algorithm.oid, curve) {
@@ -172,28 +151,20 @@ impl TimestampAuthority {
             (rfc5912::ID_EC_PUBLIC_KEY, Some(rfc5912::SECP_256_R_1)) => p256,
             (rfc5912::ID_EC_PUBLIC_KEY, Some(rfc5912::SECP_384_R_1)) => p384,
             _ => {
-                return Err(TimestampError::Invalid(
-                    "the authority's key is not RSA, P-256 or P-384",
-                ));
+                return Err(TimestampError::Invalid("the authority's key is not RSA, P-256 or P-384"));
             }
         };
-        let attributes = signer.signed_attrs.as_ref().ok_or(TimestampError::Invalid(
-            "the token has no signed attributes",
-        ))?;
+        let attributes =
+            signer.signed_attrs.as_ref().ok_or(TimestampError::Invalid("the token has no signed attributes"))?;
         let has_attribute = |oid, expected: &[u8]| {
-            attributes.iter().any(|attribute| {
-                attribute.oid == oid && attribute.values.iter().map(Any::value).eq([expected])
-            })
+            attributes
+                .iter()
+                .any(|attribute| attribute.oid == oid && attribute.values.iter().map(Any::value).eq([expected]))
         };
         if !has_attribute(rfc5911::ID_CONTENT_TYPE, TST_INFO.as_bytes())
-            || !has_attribute(
-                rfc5911::ID_MESSAGE_DIGEST,
-                digest::digest(digest_algorithm, content).as_ref(),
-            )
+            || !has_attribute(rfc5911::ID_MESSAGE_DIGEST, digest::digest(digest_algorithm, content).as_ref())
         {
-            return Err(TimestampError::Invalid(
-                "the signed attributes do not describe the content",
-            ));
+            return Err(TimestampError::Invalid("the signed attributes do not describe the content"));
         }
         signature::UnparsedPublicKey::new(algorithm, key.subject_public_key.raw_bytes())
             .verify(&attributes.to_der()?, signer.signature.as_bytes())
@@ -210,27 +181,15 @@ fn parse_statement(content: &[u8]) -> Result<(MessageImprint, i64), TimestampErr
     let (imprint, _serial_number, time): (MessageImprint, Int, Any) =
         (reader.decode()?, reader.decode()?, reader.decode()?);
     let accuracy: Option<Accuracy> = reader.decode()?;
-    let whole_seconds = time
-        .value()
-        .first_chunk::<14>()
-        .filter(|_| time.tag() == Tag::GeneralizedTime && time.value().ends_with(b"Z"));
-    let whole_seconds = whole_seconds.ok_or(TimestampError::Invalid(
-        "the time is not a GeneralizedTime in UTC",
-    ))?;
+    let whole_seconds =
+        time.value().first_chunk::<14>().filter(|_| time.tag() == Tag::GeneralizedTime && time.value().ends_with(b"Z"));
+    let whole_seconds = whole_seconds.ok_or(TimestampError::Invalid("the time is not a GeneralizedTime in UTC"))?;
     let time: der::asn1::GeneralizedTime =
         Any::new(Tag::GeneralizedTime, [&whole_seconds[..], b"Z"].concat())?.decode_as()?;
     // Round up: one second for the dropped fraction, and one for an accuracy's milliseconds and microseconds.
     let accuracy_s = accuracy.map_or(0, |accuracy| {
-        accuracy
-            .seconds
-            .unwrap_or(0)
-            .saturating_add(u64::from(accuracy.millis.or(accuracy.micros).is_some()))
+        accuracy.seconds.unwrap_or(0).saturating_add(u64::from(accuracy.millis.or(accuracy.micros).is_some()))
     });
     let time_s = (time.to_unix_duration().as_secs() + 1).saturating_add(accuracy_s);
-    Ok((
-        imprint,
-        i64::try_from(time_s)
-            .unwrap_or(i64::MAX)
-            .saturating_mul(NANOSECONDS_PER_SECOND),
-    ))
+    Ok((imprint, i64::try_from(time_s).unwrap_or(i64::MAX).saturating_mul(NANOSECONDS_PER_SECOND)))
 }

@@ -43,53 +43,27 @@ pub enum Refusal {
     Rewritten { size: u64 },
     /// Status 422.
     #[error("size {size} is not shown to extend the cosigned size {cosigned_size}: {source}")]
-    Inconsistent {
-        size: u64,
-        cosigned_size: u64,
-        source: MerkleError,
-    },
+    Inconsistent { size: u64, cosigned_size: u64, source: MerkleError },
 }
 
 impl AddCheckpoint {
     /// Decides whether `checkpoint`, the verified content of `self.note`, extends the latest one
     /// that the witness cosigned for that origin.
-    pub fn check_extension(
-        &self,
-        checkpoint: &Checkpoint,
-        cosigned: Option<&Checkpoint>,
-    ) -> Result<(), Refusal> {
-        let (cosigned_size, cosigned_root) = cosigned.map_or_else(
-            || (0, compute_root(&[])),
-            |cosigned| (cosigned.size, cosigned.root),
-        );
+    pub fn check_extension(&self, checkpoint: &Checkpoint, cosigned: Option<&Checkpoint>) -> Result<(), Refusal> {
+        let (cosigned_size, cosigned_root) =
+            cosigned.map_or_else(|| (0, compute_root(&[])), |cosigned| (cosigned.size, cosigned.root));
         let (old_size, size) = (self.old_size, checkpoint.size);
         if old_size > size {
             Err(Refusal::OldSizeTooLarge { old_size, size })
         } else if size < cosigned_size {
-            Err(Refusal::RolledBack {
-                size,
-                cosigned_size,
-            })
+            Err(Refusal::RolledBack { size, cosigned_size })
         } else if cosigned.is_some() && size == cosigned_size && checkpoint.root != cosigned_root {
             Err(Refusal::Rewritten { size })
         } else if old_size != cosigned_size {
-            Err(Refusal::WrongOldSize {
-                old_size,
-                cosigned_size,
-            })
+            Err(Refusal::WrongOldSize { old_size, cosigned_size })
         } else {
-            verify_consistency(
-                old_size,
-                &cosigned_root,
-                size,
-                &checkpoint.root,
-                &self.proof,
-            )
-            .map_err(|source| Refusal::Inconsistent {
-                size,
-                cosigned_size,
-                source,
-            })
+            verify_consistency(old_size, &cosigned_root, size, &checkpoint.root, &self.proof)
+                .map_err(|source| Refusal::Inconsistent { size, cosigned_size, source })
         }
     }
 }
@@ -99,32 +73,23 @@ impl FromStr for AddCheckpoint {
 
     fn from_str(body: &str) -> Result<Self, NoteError> {
         let build_error = |reason: &str| NoteError::MalformedRequest(reason.to_owned());
-        let (header, note) = body
-            .split_once("\n\n")
-            .ok_or_else(|| build_error("no empty line before the checkpoint"))?;
+        let (header, note) =
+            body.split_once("\n\n").ok_or_else(|| build_error("no empty line before the checkpoint"))?;
         let mut lines = header.split('\n');
-        let old_size = lines
-            .next()
-            .and_then(|line| parse_size(line.strip_prefix("old ")?));
+        let old_size = lines.next().and_then(|line| parse_size(line.strip_prefix("old ")?));
         let old_size = old_size.ok_or_else(|| build_error("line 1 is not \"old SIZE\""))?;
         let proof: Option<Vec<Hash>> = lines.map(parse_hash).collect();
         let proof = proof
             .filter(|proof| proof.len() <= MAX_PROOF_LINES)
             .ok_or_else(|| build_error("the proof is not at most 63 base64 hashes"))?;
-        Ok(Self {
-            old_size,
-            proof,
-            note: note.parse()?,
-        })
+        Ok(Self { old_size, proof, note: note.parse()? })
     }
 }
 
 impl fmt::Display for AddCheckpoint {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
         writeln!(formatter, "old {}", self.old_size)?;
-        self.proof
-            .iter()
-            .try_for_each(|hash| writeln!(formatter, "{}", BASE64_STANDARD.encode(hash)))?;
+        self.proof.iter().try_for_each(|hash| writeln!(formatter, "{}", BASE64_STANDARD.encode(hash)))?;
         write!(formatter, "\n{}", self.note)
     }
 }

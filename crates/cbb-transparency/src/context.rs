@@ -50,29 +50,18 @@ pub(crate) struct Context {
 
 impl Context {
     /// Serves `R` with `handler`.
-    pub fn register<R: Rpc, F>(
-        self: &Arc<Self>,
-        handler: impl Fn(Arc<Self>, R) -> F + Send + Sync + 'static,
-    ) where
+    pub fn register<R: Rpc, F>(self: &Arc<Self>, handler: impl Fn(Arc<Self>, R) -> F + Send + Sync + 'static)
+    where
         F: Future<Output = R::Response> + Send + 'static,
     {
         let context = self.clone();
-        self.mesh
-            .register(move |_, request| handler(context.clone(), request));
+        self.mesh.register(move |_, request| handler(context.clone(), request));
     }
 
     /// Returns a lower bound on the present time: the confirmed one, or else the last round's.
     pub fn get_time(&self) -> i64 {
-        let round_time = self
-            .control
-            .get_state()
-            .transparency
-            .rounds
-            .get_latest()
-            .map_or(0, |round| round.time_ns);
-        self.replica
-            .get_time_interval()
-            .map_or(round_time, |interval| interval.earliest.max(round_time))
+        let round_time = self.control.get_state().transparency.rounds.get_latest().map_or(0, |round| round.time_ns);
+        self.replica.get_time_interval().map_or(round_time, |interval| interval.earliest.max(round_time))
     }
 }
 

@@ -10,10 +10,7 @@ use cbb_tlog::merkle::MerkleError;
 pub enum LogError {
     /// No replica returned a record, and at least one did not answer. A retry may succeed.
     #[error("log record {}:{} of shard {} is unavailable: {cause}", address.chain, address.sequence, address.shard)]
-    Unavailable {
-        address: RecordAddress,
-        cause: String,
-    },
+    Unavailable { address: RecordAddress, cause: String },
     /// Every replica answered that it lacks a record.
     #[error("no replica of shard {} has log record {}:{}", address.shard, address.chain, address.sequence)]
     Lost { address: RecordAddress },

@@ -21,13 +21,7 @@ pub(crate) fn sign_frontier(state: &ControlState, frontier: &Frontier) -> Note {
         size: frontier.get_size(),
         root: frontier.compute_root(),
     };
-    checkpoint.sign_note(
-        &settings
-            .keys
-            .iter()
-            .filter_map(|key| key.get_signer())
-            .collect::<Vec<_>>(),
-    )
+    checkpoint.sign_note(&settings.keys.iter().filter_map(|key| key.get_signer()).collect::<Vec<_>>())
 }
 
 /// Returns the signed checkpoint of the head in `state`.
@@ -45,11 +39,7 @@ pub(crate) struct LogReader<'a> {
 
 impl<'a> LogReader<'a> {
     pub fn new(context: &'a Context, state: Arc<ControlState>) -> Self {
-        Self {
-            context,
-            state,
-            rounds: BTreeMap::new(),
-        }
+        Self { context, state, rounds: BTreeMap::new() }
     }
 
     /// Returns the first round whose link satisfies the monotone `predicate`.
@@ -57,25 +47,13 @@ impl<'a> LogReader<'a> {
         &mut self,
         predicate: impl Fn(&RecordLink) -> bool,
     ) -> Result<Option<Arc<Record<Round>>>, LogError> {
-        let found = self
-            .context
-            .find_first_record::<Round>(&self.state.transparency.rounds, predicate)
-            .await?;
-        Ok(found.map(|(link, round)| {
-            self.rounds
-                .entry(link.log_position)
-                .or_insert(round)
-                .clone()
-        }))
+        let found = self.context.find_first_record::<Round>(&self.state.transparency.rounds, predicate).await?;
+        Ok(found.map(|(link, round)| self.rounds.entry(link.log_position).or_insert(round).clone()))
     }
 
     /// Returns the round that holds entry `index`.
     pub async fn read_round(&mut self, index: u64) -> Result<Arc<Record<Round>>, LogError> {
-        let known = self
-            .rounds
-            .range(index + 1..)
-            .next()
-            .filter(|(_, round)| round.start.get_size() <= index);
+        let known = self.rounds.range(index + 1..).next().filter(|(_, round)| round.start.get_size() <= index);
         if let Some((_, round)) = known {
             return Ok(round.clone());
         }
@@ -97,37 +75,22 @@ impl<'a> LogReader<'a> {
 
     /// Returns the inclusion proof of entry `index` in the checkpoint of `size`.
     pub async fn prove_inclusion(&mut self, index: u64, size: u64) -> Result<Vec<Hash>, LogError> {
-        self.hash_nodes(list_inclusion_nodes(index, size)?, index)
-            .await
+        self.hash_nodes(list_inclusion_nodes(index, size)?, index).await
     }
 
     /// Returns the proof that the checkpoint of `new_size` extends that of `old_size`.
-    pub async fn prove_consistency(
-        &mut self,
-        old_size: u64,
-        new_size: u64,
-    ) -> Result<Vec<Hash>, LogError> {
-        self.hash_nodes(
-            list_consistency_nodes(old_size, new_size)?,
-            old_size.saturating_sub(1),
-        )
-        .await
+    pub async fn prove_consistency(&mut self, old_size: u64, new_size: u64) -> Result<Vec<Hash>, LogError> {
+        self.hash_nodes(list_consistency_nodes(old_size, new_size)?, old_size.saturating_sub(1)).await
     }
 
     /// Hashes the nodes of a proof about entry `index`. Those to its left are in the frontier of its
     /// round; any other is computed from the round in which it ends.
-    async fn hash_nodes(
-        &mut self,
-        nodes: Vec<Range<u64>>,
-        index: u64,
-    ) -> Result<Vec<Hash>, LogError> {
+    async fn hash_nodes(&mut self, nodes: Vec<Range<u64>>, index: u64) -> Result<Vec<Hash>, LogError> {
         let mut hashes = Vec::with_capacity(nodes.len());
         for node in nodes {
             let round = self.read_round(index.max(node.end - 1)).await?;
             let hash = round.get_extension().hash_node(node.clone());
-            hashes.push(hash.ok_or_else(|| {
-                LogError::Corrupt(format!("no round yields the tree node over {node:?}"))
-            })?);
+            hashes.push(hash.ok_or_else(|| LogError::Corrupt(format!("no round yields the tree node over {node:?}")))?);
         }
         Ok(hashes)
     }

@@ -62,19 +62,16 @@ impl ShardRanges {
     /// Returns how many of the entries `tree` and its predecessors hold. An entry that is saved in
     /// several classes counts in each. The count never decreases along a shard's history.
     fn count_logged(&self, tree: &ShardTree) -> u64 {
-        let rows = self.0.iter().flat_map(|(&(robot, chain), sequences)| {
-            tree.iter_chain(robot, chain)
-                .map(move |row| (sequences, row))
-        });
-        rows.map(|(sequences, row)| sequences.intersect(&row.logged).get_count())
-            .sum()
+        let rows = self
+            .0
+            .iter()
+            .flat_map(|(&(robot, chain), sequences)| tree.iter_chain(robot, chain).map(move |row| (sequences, row)));
+        rows.map(|(sequences, row)| sequences.intersect(&row.logged).get_count()).sum()
     }
 
     fn is_fully_logged(&self, tree: &ShardTree) -> bool {
         self.0.iter().all(|(&(robot, chain), sequences)| {
-            tree.iter_chain(robot, chain)
-                .fold(sequences.clone(), |rest, row| rest.subtract(&row.logged))
-                .is_empty()
+            tree.iter_chain(robot, chain).fold(sequences.clone(), |rest, row| rest.subtract(&row.logged)).is_empty()
         })
     }
 
@@ -82,19 +79,9 @@ impl ShardRanges {
         let mut proofs = Vec::new();
         for (leaf_index, (robot, leaf)) in (0..).zip(tree.iter_leaves()) {
             let leaf_sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
-            let ranges = self
-                .0
-                .get(&(robot, ChainId(leaf.chain)))
-                .map_or(&[][..], SequenceSet::get_ranges);
-            if ranges
-                .iter()
-                .any(|range| range.intersect(&leaf_sequences).is_some())
-            {
-                proofs.push(LeafProof {
-                    leaf,
-                    leaf_index,
-                    path: tree.get_tree().prove_inclusion(leaf_index)?,
-                });
+            let ranges = self.0.get(&(robot, ChainId(leaf.chain))).map_or(&[][..], SequenceSet::get_ranges);
+            if ranges.iter().any(|range| range.intersect(&leaf_sequences).is_some()) {
+                proofs.push(LeafProof { leaf, leaf_index, path: tree.get_tree().prove_inclusion(leaf_index)? });
             }
         }
         Ok(proofs)
@@ -124,26 +111,16 @@ impl Context {
         let searches = group_by_shard(&state, &request.ranges)
             .into_iter()
             .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges));
-        let shards: Vec<ShardProof> = stream::iter(Vec::from_iter(searches))
-            .buffered(MAX_CONCURRENT_SHARDS)
-            .try_concat()
-            .await?;
-        let roster =
-            skip_lost(find_roster(&mut LogReader::new(self, state), request).await)?.flatten();
+        let shards: Vec<ShardProof> =
+            stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_concat().await?;
+        let roster = skip_lost(find_roster(&mut LogReader::new(self, state), request).await)?.flatten();
 
-        let last_index = shards
-            .iter()
-            .map(|proof| proof.log_index)
-            .chain(roster.iter().map(|proof| proof.log_index))
-            .max();
+        let last_index =
+            shards.iter().map(|proof| proof.log_index).chain(roster.iter().map(|proof| proof.log_index)).max();
         let is_witnessed = |state: &Arc<ControlState>| {
             let log = &state.transparency;
             log.settings.witnesses.is_empty()
-                || last_index
-                    < Some(
-                        log.get_attestations(AttestationKind::Cosignatures)
-                            .get_log_position(),
-                    )
+                || last_index < Some(log.get_attestations(AttestationKind::Cosignatures).get_log_position())
         };
         let _ = timeout_at(deadline, self.control.subscribe().wait_for(is_witnessed)).await;
 
@@ -153,23 +130,13 @@ impl Context {
             satisfies_policy: BTreeMap::new(),
         };
         for proof in shards {
-            for (size, path) in
-                skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default()
-            {
-                assembler.get_checkpoint(size).shards.push(ShardProof {
-                    path,
-                    ..proof.clone()
-                });
+            for (size, path) in skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default() {
+                assembler.get_checkpoint(size).shards.push(ShardProof { path, ..proof.clone() });
             }
         }
         if let Some(proof) = roster {
-            for (size, path) in
-                skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default()
-            {
-                assembler.get_checkpoint(size).rosters.push(RosterProof {
-                    path,
-                    ..proof.clone()
-                });
+            for (size, path) in skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default() {
+                assembler.get_checkpoint(size).rosters.push(RosterProof { path, ..proof.clone() });
             }
         }
         assembler.finish().await
@@ -188,16 +155,9 @@ impl Context {
             let log = &state.transparency;
             let lacks_roster = has_window_ended
                 && state.shards.iter().len() > 0
-                && log
-                    .roster_round
-                    .is_none_or(|round| round.time_ns < request.window_end_ns);
+                && log.roster_round.is_none_or(|round| round.time_ns < request.window_end_ns);
             if lacks_roster && let Some(leader) = self.control.get_status().leader {
-                let _ = timeout_at(
-                    deadline,
-                    self.mesh
-                        .call(leader, &RequestRosters, ROSTER_REQUEST_TIMEOUT),
-                )
-                .await;
+                let _ = timeout_at(deadline, self.mesh.call(leader, &RequestRosters, ROSTER_REQUEST_TIMEOUT)).await;
             }
             let mut is_logged = !lacks_roster;
             for (shard, ranges) in group_by_shard(&state, &request.ranges) {
@@ -209,13 +169,8 @@ impl Context {
                     _ => false,
                 };
             }
-            let next_round = states
-                .wait_for(|next| next.transparency.rounds.get_latest() != log.rounds.get_latest());
-            if is_logged
-                || !timeout_at(deadline, next_round)
-                    .await
-                    .is_ok_and(|result| result.is_ok())
-            {
+            let next_round = states.wait_for(|next| next.transparency.rounds.get_latest() != log.rounds.get_latest());
+            if is_logged || !timeout_at(deadline, next_round).await.is_ok_and(|result| result.is_ok()) {
                 return Ok(state.clone());
             }
         }
@@ -230,20 +185,10 @@ impl Context {
     ) -> Result<Vec<ShardProof>, LogError> {
         let mut trees: Vec<(RecordLink, Arc<Record<ShardTree>>)> = Vec::new();
         // Each search is a list of links, the number of the tree before them, and that tree's count.
-        let mut searches = vec![(
-            state.transparency.get_trees(shard).get_links().to_vec(),
-            0,
-            0,
-        )];
+        let mut searches = vec![(state.transparency.get_trees(shard).get_links().to_vec(), 0, 0)];
         while let Some((links, floor_number, floor_count)) = searches.pop() {
             let mut newer: Option<(RecordLink, Arc<Record<ShardTree>>, u64)> = None;
-            for link in links
-                .into_iter()
-                .rev()
-                .take_while(|link| link.number > floor_number)
-                .map(Some)
-                .chain([None])
-            {
+            for link in links.into_iter().rev().take_while(|link| link.number > floor_number).map(Some).chain([None]) {
                 let current = match link {
                     Some(link) => {
                         let tree = skip_lost(self.read_record::<ShardTree>(link.address).await)?;
@@ -251,13 +196,9 @@ impl Context {
                     }
                     None => None,
                 };
-                let (number, count) = current
-                    .as_ref()
-                    .map_or((floor_number, floor_count), |(link, _, count)| {
-                        (link.number, *count)
-                    });
-                if let Some((newer_link, newer_tree, newer_count)) =
-                    std::mem::replace(&mut newer, current)
+                let (number, count) =
+                    current.as_ref().map_or((floor_number, floor_count), |(link, _, count)| (link.number, *count));
+                if let Some((newer_link, newer_tree, newer_count)) = std::mem::replace(&mut newer, current)
                     && newer_count > count
                 {
                     // The count rises after `number`: in the newer tree, or in one that it links to.
@@ -285,22 +226,16 @@ impl Context {
             }
             Ok(proofs)
         };
-        self.platform
-            .run_blocking(WorkClass::Query, prove_trees)
-            .await
+        self.platform.run_blocking(WorkClass::Query, prove_trees).await
     }
 }
 
 /// Returns the roster of the request's site, still without its path in the log.
-async fn find_roster(
-    reader: &mut LogReader<'_>,
-    request: &ProofRequest,
-) -> Result<Option<RosterProof>, LogError> {
+async fn find_roster(reader: &mut LogReader<'_>, request: &ProofRequest) -> Result<Option<RosterProof>, LogError> {
     let Some(latest) = reader.state.transparency.roster_round else {
         return Ok(None);
     };
-    let is_late_enough =
-        |link: &RecordLink| link.time_ns >= request.window_end_ns || link.number >= latest.number;
+    let is_late_enough = |link: &RecordLink| link.time_ns >= request.window_end_ns || link.number >= latest.number;
     let Some(first_round) = reader.find_round(is_late_enough).await? else {
         return Ok(None);
     };
@@ -319,36 +254,20 @@ async fn find_roster(
     open_roster(reader.context, &latest_round, request.site).await
 }
 
-async fn open_roster(
-    context: &Context,
-    round: &Round,
-    SiteId(site): SiteId,
-) -> Result<Option<RosterProof>, LogError> {
-    let commitment =
-        (round.start.get_size()..)
-            .zip(&round.entries)
-            .find_map(|(log_index, entry)| match entry {
-                LogEntry::Roster(commitment) if commitment.site == site => {
-                    Some((log_index, *commitment))
-                }
-                _ => None,
-            });
+async fn open_roster(context: &Context, round: &Round, SiteId(site): SiteId) -> Result<Option<RosterProof>, LogError> {
+    let commitment = (round.start.get_size()..).zip(&round.entries).find_map(|(log_index, entry)| match entry {
+        LogEntry::Roster(commitment) if commitment.site == site => Some((log_index, *commitment)),
+        _ => None,
+    });
     let Some((log_index, commitment)) = commitment else {
         return Ok(None);
     };
     let mut source = round.rosters.get(&site).cloned();
     if let Some(RosterSource::Round(address)) = source {
-        source = context
-            .read_record::<Round>(address)
-            .await?
-            .rosters
-            .get(&site)
-            .cloned();
+        source = context.read_record::<Round>(address).await?.rosters.get(&site).cloned();
     }
     let Some(RosterSource::Inline(roster)) = source else {
-        return Err(LogError::Corrupt(format!(
-            "entry {log_index} has no roster bytes"
-        )));
+        return Err(LogError::Corrupt(format!("entry {log_index} has no roster bytes")));
     };
     Ok(Some(RosterProof {
         site,
@@ -370,50 +289,31 @@ struct Assembler<'a> {
 
 impl Assembler<'_> {
     fn get_checkpoint(&mut self, size: u64) -> &mut CheckpointProofs {
-        self.checkpoints
-            .get_mut(&size)
-            .expect("prove_entry adds each size that it returns")
+        self.checkpoints.get_mut(&size).expect("prove_entry adds each size that it returns")
     }
 
     /// Returns the checkpoint sizes and inclusion proofs for entry `index`. That is the first
     /// witnessed checkpoint, which shows the earliest time; and the latest one too, if the witnesses
     /// have changed since. An entry that is not witnessed is proven in the head of its own round.
-    async fn prove_entry(
-        &mut self,
-        index: u64,
-    ) -> Result<Vec<(u64, Vec<cbb_tlog::Hash>)>, LogError> {
+    async fn prove_entry(&mut self, index: u64) -> Result<Vec<(u64, Vec<cbb_tlog::Hash>)>, LogError> {
         let (context, state) = (self.reader.context, self.reader.state.clone());
-        let history = state
-            .transparency
-            .get_attestations(AttestationKind::Cosignatures);
+        let history = state.transparency.get_attestations(AttestationKind::Cosignatures);
         let mut sizes = Vec::new();
-        if let Some((first, attested)) = context
-            .find_first_record::<AttestedCheckpoint>(history, |link| link.log_position > index)
-            .await?
+        if let Some((first, attested)) =
+            context.find_first_record::<AttestedCheckpoint>(history, |link| link.log_position > index).await?
         {
             sizes.push(self.add_checkpoint(first.log_position, || attested.note.clone()));
-            let is_sufficient = *self
-                .satisfies_policy
-                .entry(first.log_position)
-                .or_insert_with(|| {
-                    count_cosigners(&state, &attested.note)
-                        >= state.transparency.settings.witness_threshold
-                });
-            if let Some(latest) = history
-                .get_latest()
-                .filter(|latest| !is_sufficient && *latest != first)
-            {
-                let attested = context
-                    .read_record::<AttestedCheckpoint>(latest.address)
-                    .await?;
+            let is_sufficient = *self.satisfies_policy.entry(first.log_position).or_insert_with(|| {
+                count_cosigners(&state, &attested.note) >= state.transparency.settings.witness_threshold
+            });
+            if let Some(latest) = history.get_latest().filter(|latest| !is_sufficient && *latest != first) {
+                let attested = context.read_record::<AttestedCheckpoint>(latest.address).await?;
                 sizes.push(self.add_checkpoint(latest.log_position, || attested.note.clone()));
             }
         } else {
             let round = self.reader.read_round(index).await?;
             let frontier = round.get_extension().compute_frontier();
-            sizes.push(self.add_checkpoint(frontier.get_size(), || {
-                sign_frontier(&state, &frontier).to_string()
-            }));
+            sizes.push(self.add_checkpoint(frontier.get_size(), || sign_frontier(&state, &frontier).to_string()));
         }
         let mut proofs = Vec::new();
         for size in sizes {
@@ -423,57 +323,36 @@ impl Assembler<'_> {
     }
 
     fn add_checkpoint(&mut self, size: u64, get_note: impl FnOnce() -> String) -> u64 {
-        self.checkpoints
-            .entry(size)
-            .or_insert_with(|| CheckpointProofs {
-                note: get_note(),
-                timestamp: None,
-                shards: Vec::new(),
-                rosters: Vec::new(),
-            });
+        self.checkpoints.entry(size).or_insert_with(|| CheckpointProofs {
+            note: get_note(),
+            timestamp: None,
+            shards: Vec::new(),
+            rosters: Vec::new(),
+        });
         size
     }
 
     /// Links each checkpoint to the first timestamped one that extends it.
     async fn finish(mut self) -> Result<LogProofs, LogError> {
-        let history = self
-            .reader
-            .state
-            .transparency
-            .get_attestations(AttestationKind::Timestamp)
-            .clone();
+        let history = self.reader.state.transparency.get_attestations(AttestationKind::Timestamp).clone();
         let (mut proofs, mut timestamped_size) = (LogProofs::default(), 0);
         for (size, mut checkpoint) in self.checkpoints {
             if timestamped_size < size
                 && let Some((link, attested)) = self
                     .reader
                     .context
-                    .find_first_record::<AttestedCheckpoint>(&history, |link| {
-                        link.log_position >= size
-                    })
+                    .find_first_record::<AttestedCheckpoint>(&history, |link| link.log_position >= size)
                     .await?
             {
                 let note: Note = attested.note.parse().map_err(|error| {
-                    LogError::Corrupt(format!(
-                        "timestamped checkpoint {}: {error}",
-                        link.log_position
-                    ))
+                    LogError::Corrupt(format!("timestamped checkpoint {}: {error}", link.log_position))
                 })?;
-                proofs.timestamps.push(TimestampedCheckpoint {
-                    text: note.text,
-                    token: attested.token.clone(),
-                });
+                proofs.timestamps.push(TimestampedCheckpoint { text: note.text, token: attested.token.clone() });
                 timestamped_size = link.log_position;
             }
             if timestamped_size >= size {
-                let path = self
-                    .reader
-                    .prove_consistency(size, timestamped_size)
-                    .await?;
-                checkpoint.timestamp = Some(TimestampLink {
-                    index: proofs.timestamps.len() - 1,
-                    path,
-                });
+                let path = self.reader.prove_consistency(size, timestamped_size).await?;
+                checkpoint.timestamp = Some(TimestampLink { index: proofs.timestamps.len() - 1, path });
             }
             proofs.checkpoints.push(checkpoint);
         }
@@ -483,12 +362,7 @@ impl Assembler<'_> {
 
 /// Returns how many of the present witnesses have a line in `note`. They were verified on receipt.
 fn count_cosigners(state: &ControlState, note: &str) -> usize {
-    let signatures = note
-        .parse::<Note>()
-        .map(|note| note.signatures)
-        .unwrap_or_default();
+    let signatures = note.parse::<Note>().map(|note| note.signatures).unwrap_or_default();
     let witnesses = state.transparency.settings.witnesses.iter();
-    witnesses
-        .filter(|witness| signatures.iter().any(|line| line.names_key(&witness.key)))
-        .count()
+    witnesses.filter(|witness| signatures.iter().any(|line| line.names_key(&witness.key))).count()
 }

@@ -8,9 +8,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{
-    DecodedSegment, RobotId, Segment, SequenceRange, ShardId, StreamClass, StreamKey,
-};
+use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, ShardId, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{MeshLane, Rpc};
 use cbb_registry::{History, RecordAddress, RecordLink};
@@ -83,24 +81,12 @@ impl Rpc for ReadSegment {
 
 pub(crate) fn start(context: &Arc<Context>) {
     context.register(|context, ReadSegment { robot, address }| async move {
-        let stream = StreamKey {
-            robot,
-            chain: address.chain,
-            class: StreamClass::Sealed,
-        };
+        let stream = StreamKey { robot, chain: address.chain, class: StreamClass::Sealed };
         let page = context
             .store
-            .read_records(
-                &stream,
-                SequenceRange::new(address.sequence, address.sequence),
-                usize::MAX,
-            )
+            .read_records(&stream, SequenceRange::new(address.sequence, address.sequence), usize::MAX)
             .await;
-        Ok(page
-            .map_err(|error| error.to_string())?
-            .records
-            .pop()
-            .map(|record| record.segment))
+        Ok(page.map_err(|error| error.to_string())?.records.pop().map(|record| record.segment))
     });
 }
 
@@ -111,12 +97,10 @@ fn decode_record<T: RecordBody>(
 ) -> Result<(Record<T>, u64), Box<dyn std::error::Error + Send + Sync>> {
     let mut decoded = DecodedSegment::default();
     decoded.decode_unverified(&Segment::parse(bytes)?)?;
-    let entry = decoded.iter_entries().find(|entry| {
-        entry.header.sequence == address.sequence && entry.event_type == T::EVENT_TYPE
-    });
-    let payload = entry
-        .and_then(|entry| entry.payload.get_bytes())
-        .ok_or("the entry has another type")?;
+    let entry = decoded
+        .iter_entries()
+        .find(|entry| entry.header.sequence == address.sequence && entry.event_type == T::EVENT_TYPE);
+    let payload = entry.and_then(|entry| entry.payload.get_bytes()).ok_or("the entry has another type")?;
     Ok((postcard::from_bytes(payload)?, payload.len() as u64))
 }
 
@@ -129,27 +113,12 @@ impl Context {
         history: &History,
         body: T,
     ) -> Result<RecordAddress, LogError> {
-        let record = Record {
-            history: history.clone(),
-            body,
-        };
+        let record = Record { history: history.clone(), body };
         let payload = postcard::to_stdvec(&record).expect("serialization to a Vec cannot fail");
-        let token = self
-            .replica
-            .save_recorder_entry(shard, T::EVENT_TYPE, &payload)
-            .await?;
-        let address = RecordAddress {
-            shard,
-            chain: token.chain,
-            sequence: token.sequence,
-        };
-        self.stats
-            .record_bytes
-            .fetch_add(payload.len() as u64, Ordering::Relaxed);
-        self.cache
-            .0
-            .lock()
-            .insert(address, (Arc::new(record), payload.len() as u64));
+        let token = self.replica.save_recorder_entry(shard, T::EVENT_TYPE, &payload).await?;
+        let address = RecordAddress { shard, chain: token.chain, sequence: token.sequence };
+        self.stats.record_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
+        self.cache.0.lock().insert(address, (Arc::new(record), payload.len() as u64));
         Ok(address)
     }
 
@@ -157,71 +126,34 @@ impl Context {
     /// each failure. There is none until a robot is enrolled.
     pub fn choose_log_shard(&self, failure_count: usize) -> Option<ShardId> {
         let state = self.control.get_state();
-        let shards = state
-            .shards
-            .iter_node(self.mesh.get_node_id())
-            .chain(state.shards.iter());
-        shards
-            .map(|shard| shard.id)
-            .nth(failure_count % state.shards.iter().len().max(1))
+        let shards = state.shards.iter_node(self.mesh.get_node_id()).chain(state.shards.iter());
+        shards.map(|shard| shard.id).nth(failure_count % state.shards.iter().len().max(1))
     }
 
     /// Reads a record from the cache, or from the first replica that has it.
-    pub async fn read_record<T: RecordBody>(
-        &self,
-        address: RecordAddress,
-    ) -> Result<Arc<Record<T>>, LogError> {
-        let cached = self
-            .cache
-            .0
-            .lock()
-            .get(&address)
-            .map(|(record, _)| record.clone());
+    pub async fn read_record<T: RecordBody>(&self, address: RecordAddress) -> Result<Arc<Record<T>>, LogError> {
+        let cached = self.cache.0.lock().get(&address).map(|(record, _)| record.clone());
         if let Some(Ok(record)) = cached.map(Arc::downcast) {
             return Ok(record);
         }
         let bytes = self.fetch_segment(address).await?;
-        let decoded = self
-            .platform
-            .run_blocking(WorkClass::Query, move || decode_record::<T>(bytes, address))
-            .await;
-        let (record, encoded_length) = decoded.map_err(|error| {
-            LogError::Corrupt(format!("{} at {address:?}: {error}", T::EVENT_TYPE))
-        })?;
+        let decoded = self.platform.run_blocking(WorkClass::Query, move || decode_record::<T>(bytes, address)).await;
+        let (record, encoded_length) =
+            decoded.map_err(|error| LogError::Corrupt(format!("{} at {address:?}: {error}", T::EVENT_TYPE)))?;
         let record = Arc::new(record);
-        self.cache
-            .0
-            .lock()
-            .insert(address, (record.clone(), encoded_length));
+        self.cache.0.lock().insert(address, (record.clone(), encoded_length));
         Ok(record)
     }
 
     async fn fetch_segment(&self, address: RecordAddress) -> Result<Bytes, LogError> {
         let state = self.control.get_state();
-        let shard = state
-            .shards
-            .get(address.shard)
-            .ok_or(LogError::Lost { address })?;
+        let shard = state.shards.get(address.shard).ok_or(LogError::Lost { address })?;
         let mut nodes = Vec::from_iter(shard.list_nodes());
-        nodes.sort_by_key(|&node| {
-            (
-                node != self.mesh.get_node_id(),
-                !self.control.is_node_live(node),
-            )
-        });
+        nodes.sort_by_key(|&node| (node != self.mesh.get_node_id(), !self.control.is_node_live(node)));
         let mut error = LogError::Lost { address };
         for node in nodes {
-            let response = self
-                .mesh
-                .call(
-                    node,
-                    &ReadSegment {
-                        robot: shard.recorder_robot,
-                        address,
-                    },
-                    READ_TIMEOUT,
-                )
-                .await;
+            let response =
+                self.mesh.call(node, &ReadSegment { robot: shard.recorder_robot, address }, READ_TIMEOUT).await;
             match response.map_err(|error| error.to_string()).flatten() {
                 Ok(Some(bytes)) => return Ok(bytes),
                 Ok(None) => {}

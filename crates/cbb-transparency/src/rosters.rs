@@ -49,10 +49,7 @@ impl RosterLogger {
     /// Whether the next round should have rosters. An idle log ends with one and then stops growing.
     pub fn is_due(&self, log: &Transparency, has_entries: bool) -> bool {
         let is_active = has_entries || log.roster_round != log.rounds.get_latest();
-        is_active
-            && self
-                .logged_at
-                .is_none_or(|time| time.elapsed() >= ROSTER_INTERVAL)
+        is_active && self.logged_at.is_none_or(|time| time.elapsed() >= ROSTER_INTERVAL)
     }
 
     /// Appends a commitment for each site to `entries`, and returns the sources of their bytes.
@@ -90,9 +87,7 @@ impl RosterLogger {
     /// Notes that the result of the last [`Self::append_rosters`] is saved at `address`.
     pub fn note_saved_round(&mut self, address: RecordAddress) {
         for site in self.inlined_sites.drain(..) {
-            self.sites
-                .entry(site)
-                .and_modify(|roster| roster.source = RosterSource::Round(address));
+            self.sites.entry(site).and_modify(|roster| roster.source = RosterSource::Round(address));
         }
     }
 
@@ -103,29 +98,12 @@ impl RosterLogger {
         }
         let state = state.clone();
         let encode_rosters = move || {
-            let rosters = state
-                .sites
-                .iter()
-                .map(|site| (site.id.0, Roster::from_registry(&state, site).encode()));
+            let rosters = state.sites.iter().map(|site| (site.id.0, Roster::from_registry(&state, site).encode()));
             Vec::from_iter(rosters.map(|(site, bytes)| (site, hash_roster(&bytes), bytes)))
         };
-        for (site, digest, bytes) in context
-            .platform
-            .run_blocking(WorkClass::Repair, encode_rosters)
-            .await
-        {
-            if self
-                .sites
-                .get(&site)
-                .is_none_or(|roster| roster.digest != digest)
-            {
-                self.sites.insert(
-                    site,
-                    SiteRoster {
-                        digest,
-                        source: RosterSource::Inline(bytes.into()),
-                    },
-                );
+        for (site, digest, bytes) in context.platform.run_blocking(WorkClass::Repair, encode_rosters).await {
+            if self.sites.get(&site).is_none_or(|roster| roster.digest != digest) {
+                self.sites.insert(site, SiteRoster { digest, source: RosterSource::Inline(bytes.into()) });
             }
         }
         self.inputs = inputs;

@@ -10,10 +10,7 @@ use std::time::Duration;
 
 use cbb_format::ShardId;
 use cbb_protocol::{MeshLane, Rpc};
-use cbb_registry::{
-    Command, FindingRecord, LogAdvance, PendingChange, RecordAddress, RecordLink,
-    TransparencyCommand,
-};
+use cbb_registry::{Command, FindingRecord, LogAdvance, PendingChange, RecordAddress, RecordLink, TransparencyCommand};
 use cbb_tlog::{Extension, Frontier, LogEntry, ShardRoot};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -49,13 +46,7 @@ impl Round {
     /// Returns the tree nodes that this round completes.
     pub fn get_extension(&self) -> &Extension {
         self.extension.get_or_init(|| {
-            Extension::new(
-                self.start.clone(),
-                self.entries
-                    .iter()
-                    .map(LogEntry::compute_leaf_hash)
-                    .collect(),
-            )
+            Extension::new(self.start.clone(), self.entries.iter().map(LogEntry::compute_leaf_hash).collect())
         })
     }
 }
@@ -93,15 +84,9 @@ pub(crate) struct Inbox {
 
 pub(crate) fn start(context: &Arc<Context>) {
     context.register(|context, submission: Submission| async move {
-        context
-            .inbox
-            .lock()
-            .submissions
-            .insert(submission.address.shard, submission);
+        context.inbox.lock().submissions.insert(submission.address.shard, submission);
     });
-    context.register(|context, RequestRosters| async move {
-        context.inbox.lock().are_rosters_requested = true
-    });
+    context.register(|context, RequestRosters| async move { context.inbox.lock().are_rosters_requested = true });
     let context_of_task = context.clone();
     context.tasks.spawn(async move {
         let context = context_of_task;
@@ -120,75 +105,40 @@ pub(crate) fn start(context: &Arc<Context>) {
     });
 }
 
-async fn append_round(
-    context: &Context,
-    shard: ShardId,
-    roster_logger: &mut RosterLogger,
-) -> Result<(), LogError> {
-    let Inbox {
-        submissions,
-        are_rosters_requested,
-    } = std::mem::take(&mut *context.inbox.lock());
+async fn append_round(context: &Context, shard: ShardId, roster_logger: &mut RosterLogger) -> Result<(), LogError> {
+    let Inbox { submissions, are_rosters_requested } = std::mem::take(&mut *context.inbox.lock());
     let (time_ns, state) = (context.get_time(), context.control.get_state());
     let log = &state.transparency;
-    let is_successor = |submission: &Submission| {
-        log.get_trees(submission.address.shard).get_latest() == submission.previous
-    };
+    let is_successor =
+        |submission: &Submission| log.get_trees(submission.address.shard).get_latest() == submission.previous;
     let submissions: Vec<Submission> = submissions.into_values().filter(is_successor).collect();
     let findings = take_descriptions(
         (log.logged_finding_count..)
             .map_while(|index| state.findings.get_by_index(index))
             .map(|record| describe_finding(record)),
     );
-    let changes = take_descriptions(
-        log.pending_changes
-            .iter()
-            .map(|change| describe_change(change.0, &change.1)),
-    );
+    let changes = take_descriptions(log.pending_changes.iter().map(|change| describe_change(change.0, &change.1)));
     let (finding_count, change_count) = (findings.len(), changes.len());
 
-    let mut entries: Vec<LogEntry> = submissions
-        .iter()
-        .map(|submission| LogEntry::ShardRoot(submission.root))
-        .collect();
-    entries.extend(
-        findings
-            .into_iter()
-            .map(|description| LogEntry::Finding { description }),
-    );
-    entries.extend(
-        changes
-            .into_iter()
-            .map(|description| LogEntry::RegistryChange { description }),
-    );
+    let mut entries: Vec<LogEntry> =
+        submissions.iter().map(|submission| LogEntry::ShardRoot(submission.root)).collect();
+    entries.extend(findings.into_iter().map(|description| LogEntry::Finding { description }));
+    entries.extend(changes.into_iter().map(|description| LogEntry::RegistryChange { description }));
     let mut rosters = BTreeMap::new();
     if roster_logger.is_due(log, !entries.is_empty()) || are_rosters_requested {
-        rosters = roster_logger
-            .append_rosters(context, &state, time_ns, &mut entries)
-            .await;
+        rosters = roster_logger.append_rosters(context, &state, time_ns, &mut entries).await;
     }
     if entries.is_empty() {
         return Ok(());
     }
 
-    let round = Round {
-        start: Frontier::clone(&log.frontier),
-        entries,
-        rosters,
-        extension: OnceLock::new(),
-    };
-    let (frontier, has_rosters) = (
-        round.get_extension().compute_frontier(),
-        !round.rosters.is_empty(),
-    );
+    let round = Round { start: Frontier::clone(&log.frontier), entries, rosters, extension: OnceLock::new() };
+    let (frontier, has_rosters) = (round.get_extension().compute_frontier(), !round.rosters.is_empty());
     let address = context.save_record(shard, &log.rounds, round).await?;
     if has_rosters {
         roster_logger.note_saved_round(address);
     }
-    let trees = submissions
-        .iter()
-        .map(|submission| submission.address)
-        .collect();
+    let trees = submissions.iter().map(|submission| submission.address).collect();
     let advance = LogAdvance {
         expected_size: log.frontier.get_size(),
         frontier,
@@ -199,10 +149,7 @@ async fn append_round(
         change_count,
         has_rosters,
     };
-    context
-        .control
-        .propose(Command::Transparency(TransparencyCommand::Advance(advance)))
-        .await?;
+    context.control.propose(Command::Transparency(TransparencyCommand::Advance(advance))).await?;
     context.stats.round_count.fetch_add(1, Ordering::Relaxed);
     Ok(())
 }
@@ -240,7 +187,6 @@ fn describe_change(version: u64, change: &PendingChange) -> String {
     };
     match description.to_string() {
         text if text.len() <= MAX_CHANGE_BYTES => text,
-        text => json!({"version": version, "sha256": cbb_crypto::sha256(&[text.as_bytes()])})
-            .to_string(),
+        text => json!({"version": version, "sha256": cbb_crypto::sha256(&[text.as_bytes()])}).to_string(),
     }
 }

@@ -2,9 +2,7 @@
 
 use std::sync::OnceLock;
 
-use cbb_format::{
-    ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary,
-};
+use cbb_format::{ChainId, NameHash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Summary};
 use cbb_tlog::merkle::MerkleTree;
 use cbb_tlog::{Hash, RangeLeaf, ShardRoot};
 use serde::{Deserialize, Serialize};
@@ -52,69 +50,44 @@ impl RecordBody for ShardTree {
 
 impl ShardTree {
     pub fn new(shard: ShardId, time_ns: i64, streams: Vec<StreamLeaves>) -> Self {
-        Self {
-            shard,
-            time_ns,
-            streams,
-            tree: OnceLock::new(),
-        }
+        Self { shard, time_ns, streams, tree: OnceLock::new() }
     }
 
     /// Returns the leaves in the tree's order, each with its robot.
     pub fn iter_leaves(&self) -> impl Iterator<Item = (RobotId, RangeLeaf)> {
-        self.streams
-            .iter()
-            .flat_map(|StreamLeaves { stream, leaves, .. }| {
-                leaves.iter().map(|leaf| {
-                    let leaf = RangeLeaf {
-                        chain: stream.chain.0,
-                        first_sequence: leaf.sequences.first,
-                        last_sequence: leaf.sequences.last,
-                        last_hash: leaf.last_hash,
-                        seal_digest: leaf.seal_digest,
-                        class: stream.class as u8,
-                        first_received_ns: leaf.first_received_ns,
-                        last_received_ns: leaf.last_received_ns,
-                    };
-                    (stream.robot, leaf)
-                })
+        self.streams.iter().flat_map(|StreamLeaves { stream, leaves, .. }| {
+            leaves.iter().map(|leaf| {
+                let leaf = RangeLeaf {
+                    chain: stream.chain.0,
+                    first_sequence: leaf.sequences.first,
+                    last_sequence: leaf.sequences.last,
+                    last_hash: leaf.last_hash,
+                    seal_digest: leaf.seal_digest,
+                    class: stream.class as u8,
+                    first_received_ns: leaf.first_received_ns,
+                    last_received_ns: leaf.last_received_ns,
+                };
+                (stream.robot, leaf)
             })
+        })
     }
 
     /// Returns the Merkle tree, which is built on first use.
     pub fn get_tree(&self) -> &MerkleTree {
-        self.tree.get_or_init(|| {
-            MerkleTree::new(
-                self.iter_leaves()
-                    .map(|(_, leaf)| leaf.compute_leaf_hash())
-                    .collect(),
-            )
-        })
+        self.tree
+            .get_or_init(|| MerkleTree::new(self.iter_leaves().map(|(_, leaf)| leaf.compute_leaf_hash()).collect()))
     }
 
     /// Returns the log entry of this tree.
     pub fn get_root(&self) -> ShardRoot {
         let tree = self.get_tree();
-        ShardRoot {
-            shard: self.shard.0,
-            time_ns: self.time_ns,
-            leaf_count: tree.get_size(),
-            root: tree.get_root(),
-        }
+        ShardRoot { shard: self.shard.0, time_ns: self.time_ns, leaf_count: tree.get_size(), root: tree.get_root() }
     }
 
     /// Returns the streams of `chain`, one for each class.
-    pub fn iter_chain(
-        &self,
-        robot: RobotId,
-        chain: ChainId,
-    ) -> impl Iterator<Item = &StreamLeaves> {
-        let start = self
-            .streams
-            .partition_point(|row| (row.stream.robot, row.stream.chain) < (robot, chain));
-        self.streams[start..]
-            .iter()
-            .take_while(move |row| (row.stream.robot, row.stream.chain) == (robot, chain))
+    pub fn iter_chain(&self, robot: RobotId, chain: ChainId) -> impl Iterator<Item = &StreamLeaves> {
+        let start = self.streams.partition_point(|row| (row.stream.robot, row.stream.chain) < (robot, chain));
+        self.streams[start..].iter().take_while(move |row| (row.stream.robot, row.stream.chain) == (robot, chain))
     }
 }
 
@@ -128,11 +101,7 @@ pub(crate) fn merge_segments(summaries: &[Summary]) -> Vec<StreamLeaf> {
             last.range.is_continued_by(&summary.range)
                 && summary.zones[..] == [NameHash::new(&last.last_zone)]
                 && summary.last.boot == first.first.boot
-                && summary
-                    .last
-                    .monotonic_time
-                    .saturating_sub(first.first.monotonic_time)
-                    <= MAX_LEAF_SPAN_NS
+                && summary.last.monotonic_time.saturating_sub(first.first.monotonic_time) <= MAX_LEAF_SPAN_NS
         });
         let mut leaf = StreamLeaf {
             sequences: summary.range.sequences,

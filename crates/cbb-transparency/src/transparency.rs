@@ -15,9 +15,7 @@ use crate::attestation::AttestedCheckpoint;
 use crate::context::Context;
 use crate::error::skip_lost;
 use crate::log_reader::LogReader;
-use crate::{
-    HttpClient, LogError, ProofRequest, Stats, attestation, records, sequencer, tree_builder,
-};
+use crate::{HttpClient, LogError, ProofRequest, Stats, attestation, records, sequencer, tree_builder};
 
 /// A node's part in the transparency log. Clones share it.
 #[derive(Clone)]
@@ -49,9 +47,7 @@ impl Transparency {
         records::start(&context);
         sequencer::start(&context);
         attestation::start(&context);
-        context
-            .tasks
-            .spawn(tree_builder::supervise_shards(context.clone()));
+        context.tasks.spawn(tree_builder::supervise_shards(context.clone()));
         Self(context)
     }
 
@@ -66,31 +62,16 @@ impl Transparency {
     }
 
     /// Returns the latest checkpoint of `state` that enough witnesses have cosigned, as a signed note.
-    pub async fn read_witnessed_checkpoint(
-        &self,
-        state: &ControlState,
-    ) -> Result<Option<String>, LogError> {
-        let Some(latest) = state
-            .transparency
-            .get_attestations(AttestationKind::Cosignatures)
-            .get_latest()
-        else {
+    pub async fn read_witnessed_checkpoint(&self, state: &ControlState) -> Result<Option<String>, LogError> {
+        let Some(latest) = state.transparency.get_attestations(AttestationKind::Cosignatures).get_latest() else {
             return Ok(None);
         };
-        let record = skip_lost(
-            self.0
-                .read_record::<AttestedCheckpoint>(latest.address)
-                .await,
-        )?;
+        let record = skip_lost(self.0.read_record::<AttestedCheckpoint>(latest.address).await)?;
         Ok(record.map(|record| record.note.clone()))
     }
 
     /// Returns the entries from `indexes` that the log of `state` has.
-    pub async fn read_entries(
-        &self,
-        state: Arc<ControlState>,
-        indexes: Range<u64>,
-    ) -> Result<Vec<LogEntry>, LogError> {
+    pub async fn read_entries(&self, state: Arc<ControlState>, indexes: Range<u64>) -> Result<Vec<LogEntry>, LogError> {
         LogReader::new(&self.0, state).read_entries(indexes).await
     }
 

@@ -35,21 +35,12 @@ pub(crate) async fn supervise_shards(context: Arc<Context>) {
     let mut timer = create_timer(RESUBMISSION_INTERVAL);
     loop {
         timer.tick().await;
-        for shard in context
-            .control
-            .get_state()
-            .shards
-            .iter_node(context.mesh.get_node_id())
-        {
+        for shard in context.control.get_state().shards.iter_node(context.mesh.get_node_id()) {
             if context.replica.is_steward(shard.id)
                 && let Entry::Vacant(entry) = context.unlogged_counts.lock().entry(shard.id)
             {
                 entry.insert(0);
-                let builder = TreeBuilder {
-                    context: context.clone(),
-                    shard: shard.id,
-                    fork_heads: BTreeSet::new(),
-                };
+                let builder = TreeBuilder { context: context.clone(), shard: shard.id, fork_heads: BTreeSet::new() };
                 context.tasks.spawn(builder.run());
             }
         }
@@ -93,19 +84,11 @@ impl TreeBuilder {
         let state = context.control.get_state();
         let history = state.transparency.get_trees(self.shard);
         let mut streams = self.load_logged_ranges(&state, &history).await?;
-        let robots = state
-            .robots
-            .iter_shard(self.shard)
-            .filter(|robot| !robot.is_recorder);
+        let robots = state.robots.iter_shard(self.shard).filter(|robot| !robot.is_recorder);
         let statuses = robots.flat_map(|robot| context.store.list_streams(robot.id));
-        let work: Vec<_> = statuses
-            .filter_map(|status| self.find_unlogged_ranges(status, &streams))
-            .collect();
+        let work: Vec<_> = statuses.filter_map(|status| self.find_unlogged_ranges(status, &streams)).collect();
         let unlogged_count = work.iter().map(|(_, ranges)| ranges.get_count()).sum();
-        context
-            .unlogged_counts
-            .lock()
-            .insert(self.shard, unlogged_count);
+        context.unlogged_counts.lock().insert(self.shard, unlogged_count);
         let mut results = stream::iter(work)
             .map(|(status, ranges)| read_leaves(&context, status, ranges))
             .buffered(MAX_CONCURRENT_READS);
@@ -113,16 +96,12 @@ impl TreeBuilder {
         let (mut leaf_count, mut has_more, mut fork_heads) = (0, false, Vec::new());
         while let Some(result) = results.next().await {
             // A damaged stream waits for its repair without delaying the others.
-            let Ok(progress) = result.inspect_err(
-                |error| tracing::warn!(%error, "cannot read a stream for its shard tree"),
-            ) else {
+            let Ok(progress) =
+                result.inspect_err(|error| tracing::warn!(%error, "cannot read a stream for its shard tree"))
+            else {
                 continue;
             };
-            let StreamProgress {
-                status,
-                leaves,
-                is_complete,
-            } = progress;
+            let StreamProgress { status, leaves, is_complete } = progress;
             if status.is_forked && is_complete {
                 fork_heads.extend(status.ranges);
             }
@@ -131,9 +110,7 @@ impl TreeBuilder {
                 logged: SequenceSet::default(),
                 leaves: Vec::new(),
             });
-            leaves
-                .iter()
-                .for_each(|leaf| row.logged.insert(leaf.sequences));
+            leaves.iter().for_each(|leaf| row.logged.insert(leaf.sequences));
             leaf_count += leaves.len();
             row.leaves = leaves;
             has_more |= !is_complete || leaf_count >= MAX_TREE_LEAVES;
@@ -144,38 +121,17 @@ impl TreeBuilder {
         if leaf_count == 0 {
             return Ok(false);
         }
-        let tree = ShardTree::new(
-            self.shard,
-            context.get_time(),
-            streams.into_values().collect(),
-        );
+        let tree = ShardTree::new(self.shard, context.get_time(), streams.into_values().collect());
         // A storm starves the background class for longer than a checkpoint may take.
-        let (root, tree) = context
-            .platform
-            .run_blocking(WorkClass::Repair, move || (tree.get_root(), tree))
-            .await;
+        let (root, tree) = context.platform.run_blocking(WorkClass::Repair, move || (tree.get_root(), tree)).await;
         let address = context.save_record(self.shard, &history, tree).await?;
-        if self
-            .commit_tree(Submission {
-                previous: history.get_latest(),
-                address,
-                root,
-            })
-            .await
-        {
+        if self.commit_tree(Submission { previous: history.get_latest(), address, root }).await {
             context.stats.tree_count.fetch_add(1, Ordering::Relaxed);
-            context
-                .stats
-                .leaf_count
-                .fetch_add(leaf_count as u64, Ordering::Relaxed);
+            context.stats.leaf_count.fetch_add(leaf_count as u64, Ordering::Relaxed);
             if !has_more {
                 context.unlogged_counts.lock().insert(self.shard, 0);
             }
-            self.fork_heads.retain(|head| {
-                fork_heads
-                    .iter()
-                    .all(|newer| newer.previous_hash != head.previous_hash)
-            });
+            self.fork_heads.retain(|head| fork_heads.iter().all(|newer| newer.previous_hash != head.previous_hash));
             self.fork_heads.extend(fork_heads);
         }
         Ok(has_more)
@@ -197,28 +153,12 @@ impl TreeBuilder {
             }
             result => result?,
         };
-        let is_in_shard = |row: &&StreamLeaves| {
-            state
-                .robots
-                .get(row.stream.robot)
-                .is_some_and(|robot| robot.shard == self.shard)
-        };
+        let is_in_shard =
+            |row: &&StreamLeaves| state.robots.get(row.stream.robot).is_some_and(|robot| robot.shard == self.shard);
         let copy_row = |row: &StreamLeaves| {
-            (
-                row.stream,
-                StreamLeaves {
-                    stream: row.stream,
-                    logged: row.logged.clone(),
-                    leaves: Vec::new(),
-                },
-            )
+            (row.stream, StreamLeaves { stream: row.stream, logged: row.logged.clone(), leaves: Vec::new() })
         };
-        Ok(tree
-            .streams
-            .iter()
-            .filter(is_in_shard)
-            .map(copy_row)
-            .collect())
+        Ok(tree.streams.iter().filter(is_in_shard).map(copy_row).collect())
     }
 
     fn find_unlogged_ranges(
@@ -227,18 +167,9 @@ impl TreeBuilder {
         streams: &BTreeMap<StreamKey, StreamLeaves>,
     ) -> Option<(StreamStatus, SequenceSet)> {
         let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
-        let mut unlogged = streams
-            .get(&status.key)
-            .map_or_else(|| held.clone(), |row| held.subtract(&row.logged));
-        for range in status
-            .ranges
-            .iter()
-            .filter(|range| status.is_forked && !self.fork_heads.contains(range))
-        {
-            unlogged.insert(SequenceRange::new(
-                range.sequences.last,
-                range.sequences.last,
-            ));
+        let mut unlogged = streams.get(&status.key).map_or_else(|| held.clone(), |row| held.subtract(&row.logged));
+        for range in status.ranges.iter().filter(|range| status.is_forked && !self.fork_heads.contains(range)) {
+            unlogged.insert(SequenceRange::new(range.sequences.last, range.sequences.last));
         }
         (!unlogged.is_empty()).then_some((status, unlogged))
     }
@@ -247,20 +178,15 @@ impl TreeBuilder {
     async fn commit_tree(&self, submission: Submission) -> bool {
         let Context { control, mesh, .. } = &*self.context;
         let mut states = control.subscribe();
-        let get_latest =
-            |state: &ControlState| state.transparency.get_trees(self.shard).get_latest();
+        let get_latest = |state: &ControlState| state.transparency.get_trees(self.shard).get_latest();
         loop {
             if let Some(leader) = control.get_status().leader {
                 // The control state tells the outcome, and a lost request is repeated.
                 let _ = mesh.call(leader, &submission, RESUBMISSION_INTERVAL).await;
             }
             let change = states.wait_for(|state| get_latest(state) != submission.previous);
-            if tokio::time::timeout(RESUBMISSION_INTERVAL, change)
-                .await
-                .is_ok()
-            {
-                return get_latest(&control.get_state())
-                    .is_some_and(|latest| latest.address == submission.address);
+            if tokio::time::timeout(RESUBMISSION_INTERVAL, change).await.is_ok() {
+                return get_latest(&control.get_state()).is_some_and(|latest| latest.address == submission.address);
             }
         }
     }
@@ -272,32 +198,20 @@ async fn read_leaves(
     status: StreamStatus,
     unlogged: SequenceSet,
 ) -> Result<StreamProgress, StoreError> {
-    let (mut summaries, mut remaining_bytes, mut is_complete) =
-        (Vec::new(), MAX_METADATA_BYTES_PER_STREAM, true);
+    let (mut summaries, mut remaining_bytes, mut is_complete) = (Vec::new(), MAX_METADATA_BYTES_PER_STREAM, true);
     for &sequences in unlogged.get_ranges() {
         if remaining_bytes == 0 {
             is_complete = false;
             break;
         }
-        let page = context
-            .store
-            .read_metadata(&status.key, sequences, remaining_bytes)
-            .await?;
-        remaining_bytes = remaining_bytes.saturating_sub(
-            page.records
-                .iter()
-                .map(|record| record.get_bytes().len())
-                .sum(),
-        );
+        let page = context.store.read_metadata(&status.key, sequences, remaining_bytes).await?;
+        remaining_bytes =
+            remaining_bytes.saturating_sub(page.records.iter().map(|record| record.get_bytes().len()).sum());
         is_complete &= page.next_sequence.is_none();
         summaries.extend(page.records.into_iter().map(|record| record.summary));
     }
     let leaves = bind_seals(context, &status, merge_segments(&summaries)).await?;
-    Ok(StreamProgress {
-        status,
-        leaves,
-        is_complete,
-    })
+    Ok(StreamProgress { status, leaves, is_complete })
 }
 
 /// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a stay ends inside one of
@@ -308,11 +222,7 @@ async fn bind_seals(
     mut leaves: Vec<StreamLeaf>,
 ) -> Result<Vec<StreamLeaf>, StoreError> {
     // Each request is the index of a leaf, and the sequence of its last seal or of an earlier one.
-    let mut requests: Vec<(usize, u64)> = leaves
-        .iter()
-        .map(|leaf| leaf.sequences.last)
-        .enumerate()
-        .collect();
+    let mut requests: Vec<(usize, u64)> = leaves.iter().map(|leaf| leaf.sequences.last).enumerate().collect();
     for _ in 0..MAX_STAYS_PER_LEAF {
         if requests.is_empty() {
             break;
@@ -324,11 +234,7 @@ async fn bind_seals(
             if sequence < leaves[index].sequences.last {
                 let sequences = SequenceRange::new(leaves[index].sequences.first, sequence);
                 leaves[index].sequences.first = sequence + 1;
-                leaves.push(StreamLeaf {
-                    sequences,
-                    last_hash: seal.body.hash.0,
-                    ..leaves[index]
-                });
+                leaves.push(StreamLeaf { sequences, last_hash: seal.body.hash.0, ..leaves[index] });
                 index = leaves.len() - 1;
             }
             // In a forked stream the seal may be the other branch's.

@@ -37,10 +37,7 @@ pub enum DirectoryError {
 }
 
 fn describe_failure<E: Into<io::Error>>(path: &Path) -> impl FnOnce(E) -> DirectoryError {
-    move |cause| DirectoryError::File {
-        path: path.to_owned(),
-        cause: cause.into(),
-    }
+    move |cause| DirectoryError::File { path: path.to_owned(), cause: cause.into() }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -99,23 +96,13 @@ impl WitnessDirectory {
             Err(DirectoryError::NotInitialized(_)) => {}
             result => return result,
         }
-        let key = KeyFile {
-            name: name.to_owned(),
-            seed: Platform::system().generate_random(),
-        };
+        let key = KeyFile { name: name.to_owned(), seed: Platform::system().generate_random() };
         NoteSigner::new(name, KeyKind::Witness, &key.seed)?;
         let write_files = || {
             for subdirectory in [CHECKPOINT_DIRECTORY, REPORT_DIRECTORY] {
-                DirBuilder::new()
-                    .recursive(true)
-                    .mode(0o700)
-                    .create(path.join(subdirectory))?;
+                DirBuilder::new().recursive(true).mode(0o700).create(path.join(subdirectory))?;
             }
-            let mut file = OpenOptions::new()
-                .write(true)
-                .create_new(true)
-                .mode(0o600)
-                .open(path.join(KEY_FILE))?;
+            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path.join(KEY_FILE))?;
             file.write_all(&serde_json::to_vec(&key)?)?;
             file.sync_all()?;
             File::open(path)?.sync_all()
@@ -127,8 +114,7 @@ impl WitnessDirectory {
     /// Opens a directory that [`Self::create`] has made.
     pub fn open(path: &Path) -> Result<Self, DirectoryError> {
         let key_path = path.join(KEY_FILE);
-        let bytes = read_optional_file(&key_path)?
-            .ok_or_else(|| DirectoryError::NotInitialized(path.to_owned()))?;
+        let bytes = read_optional_file(&key_path)?.ok_or_else(|| DirectoryError::NotInitialized(path.to_owned()))?;
         // The parser's message could quote the secret.
         let key: KeyFile = serde_json::from_str(&bytes)
             .map_err(|_| io::Error::other("the key file is damaged"))
@@ -148,15 +134,12 @@ impl WitnessDirectory {
     /// Excludes other processes for as long as the returned file is open.
     pub(crate) fn lock(&self) -> Result<File, DirectoryError> {
         let file = File::open(&self.path).map_err(describe_failure(&self.path))?;
-        file.try_lock()
-            .map_err(|_| DirectoryError::Locked(self.path.clone()))?;
+        file.try_lock().map_err(|_| DirectoryError::Locked(self.path.clone()))?;
         Ok(file)
     }
 
     fn get_checkpoint_path(&self, origin: &str) -> PathBuf {
-        self.path
-            .join(CHECKPOINT_DIRECTORY)
-            .join(sha256(&[origin.as_bytes()]).to_string())
+        self.path.join(CHECKPOINT_DIRECTORY).join(sha256(&[origin.as_bytes()]).to_string())
     }
 
     /// Returns the latest cosigned checkpoint of `origin`, after checking the witness's own signature.
@@ -167,9 +150,7 @@ impl WitnessDirectory {
                 .parse::<Note>()
                 .ok()
                 .filter(|note| matches!(note.verify_key(self.signer.verifier_key()), Ok(Some(_))));
-            note.ok_or_else(|| {
-                describe_failure(&path)(io::Error::other("the checkpoint is damaged"))
-            })
+            note.ok_or_else(|| describe_failure(&path)(io::Error::other("the checkpoint is damaged")))
         };
         read_optional_file(&path)?.map(parse_note).transpose()
     }
@@ -177,54 +158,29 @@ impl WitnessDirectory {
     /// Durably replaces the latest cosigned checkpoint of `origin`.
     pub(crate) fn write_checkpoint(&self, origin: &str, note: &Note) -> Result<(), DirectoryError> {
         let path = self.get_checkpoint_path(origin);
-        self.platform
-            .file_system
-            .replace_file(&path, note.to_string().as_bytes())
-            .map_err(describe_failure(&path))
+        self.platform.file_system.replace_file(&path, note.to_string().as_bytes()).map_err(describe_failure(&path))
     }
 
     fn list_report_names(&self) -> Result<Vec<String>, DirectoryError> {
         let path = self.path.join(REPORT_DIRECTORY);
-        let names = self
-            .platform
-            .file_system
-            .list_directory(&path)
-            .map_err(describe_failure(&path))?;
-        Ok(names
-            .into_iter()
-            .filter(|name| name.ends_with(".json"))
-            .collect())
+        let names = self.platform.file_system.list_directory(&path).map_err(describe_failure(&path))?;
+        Ok(names.into_iter().filter(|name| name.ends_with(".json")).collect())
     }
 
     /// Stores `report`, unless one of its kind exists for `checkpoint_text` or the limit is reached.
-    pub(crate) fn write_report(
-        &self,
-        report: &Report,
-        checkpoint_text: &str,
-    ) -> Result<(), DirectoryError> {
+    pub(crate) fn write_report(&self, report: &Report, checkpoint_text: &str) -> Result<(), DirectoryError> {
         let prefix = format!("{:?}-", report.kind);
         let name = format!("{prefix}{}.json", sha256(&[checkpoint_text.as_bytes()]));
         let names = self.list_report_names()?;
         if names.contains(&name)
-            || names
-                .iter()
-                .filter(|name| name.starts_with(&prefix))
-                .count()
-                >= MAX_REPORTS_PER_KIND
+            || names.iter().filter(|name| name.starts_with(&prefix)).count() >= MAX_REPORTS_PER_KIND
         {
             return Ok(());
         }
-        tracing::error!(
-            origin = report.origin,
-            detail = report.detail,
-            "refused a checkpoint"
-        );
+        tracing::error!(origin = report.origin, detail = report.detail, "refused a checkpoint");
         let path = self.path.join(REPORT_DIRECTORY).join(name);
         let bytes = serde_json::to_vec_pretty(report).map_err(describe_failure(&path))?;
-        self.platform
-            .file_system
-            .replace_file(&path, &bytes)
-            .map_err(describe_failure(&path))
+        self.platform.file_system.replace_file(&path, &bytes).map_err(describe_failure(&path))
     }
 
     /// Returns the reports, oldest first.

@@ -44,19 +44,11 @@ pub async fn serve_witness(listener: TcpListener, witness: Witness) {
         while connections.try_join_next().is_some() {}
         if connections.len() < MAX_CONNECTIONS {
             let mut builder = hyper::server::conn::http1::Builder::new();
-            builder
-                .timer(TokioTimer::new())
-                .header_read_timeout(IDLE_TIMEOUT);
-            let connection = builder.serve_connection(
-                TokioIo::new(stream),
-                TowerToHyperService::new(router.clone()),
-            );
+            builder.timer(TokioTimer::new()).header_read_timeout(IDLE_TIMEOUT);
+            let connection = builder.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
             connections.spawn(async move {
                 let mut connection = std::pin::pin!(connection);
-                if tokio::time::timeout(CONNECTION_LIFETIME, &mut connection)
-                    .await
-                    .is_err()
-                {
+                if tokio::time::timeout(CONNECTION_LIFETIME, &mut connection).await.is_err() {
                     connection.as_mut().graceful_shutdown();
                     let _ = tokio::time::timeout(IDLE_TIMEOUT, connection).await;
                 }
@@ -76,24 +68,16 @@ async fn add_checkpoint(State(witness): State<Arc<Witness>>, body: String) -> Re
 impl IntoResponse for AddCheckpointError {
     fn into_response(self) -> Response {
         let status = match &self {
-            Self::Malformed(_) | Self::Refused(Refusal::OldSizeTooLarge { .. }) => {
-                StatusCode::BAD_REQUEST
-            }
+            Self::Malformed(_) | Self::Refused(Refusal::OldSizeTooLarge { .. }) => StatusCode::BAD_REQUEST,
             Self::UnknownOrigin(_) => StatusCode::NOT_FOUND,
             Self::Untrusted(_) => StatusCode::FORBIDDEN,
             Self::Refused(Refusal::Inconsistent { .. }) => StatusCode::UNPROCESSABLE_ENTITY,
             Self::Refused(
                 Refusal::WrongOldSize { cosigned_size, .. }
                 | Refusal::RolledBack { cosigned_size, .. }
-                | Refusal::Rewritten {
-                    size: cosigned_size,
-                },
+                | Refusal::Rewritten { size: cosigned_size },
             ) => {
-                return (
-                    StatusCode::CONFLICT,
-                    [(CONTENT_TYPE, SIZE_CONTENT_TYPE)],
-                    format!("{cosigned_size}\n"),
-                )
+                return (StatusCode::CONFLICT, [(CONTENT_TYPE, SIZE_CONTENT_TYPE)], format!("{cosigned_size}\n"))
                     .into_response();
             }
             Self::Directory(error) => {

@@ -36,19 +36,9 @@ pub struct Witness {
 
 impl Witness {
     /// Witnesses the logs of `log_keys`, whose names are their origins.
-    pub fn new(
-        directory: WitnessDirectory,
-        log_keys: Vec<VerifierKey>,
-    ) -> Result<Self, DirectoryError> {
+    pub fn new(directory: WitnessDirectory, log_keys: Vec<VerifierKey>) -> Result<Self, DirectoryError> {
         let directory_lock = Mutex::new(directory.lock()?);
-        Ok(Self {
-            directory,
-            logs: LogPolicy {
-                log_keys,
-                ..LogPolicy::default()
-            },
-            directory_lock,
-        })
+        Ok(Self { directory, logs: LogPolicy { log_keys, ..LogPolicy::default() }, directory_lock })
     }
 
     /// Handles the body of an `add-checkpoint` request. It blocks until the new state is durable.
@@ -60,31 +50,15 @@ impl Witness {
         }
         let checkpoint = self.logs.verify_checkpoint(&request.note)?.checkpoint;
         // Only verified lines are stored, so a caller cannot damage the state or fill the disk.
-        let find_line = |key| {
-            request
-                .note
-                .signatures
-                .iter()
-                .find(|line| line.names_key(key))
-                .cloned()
-        };
-        request.note.signatures = self
-            .logs
-            .log_keys
-            .iter()
-            .filter(|key| key.name() == origin)
-            .filter_map(find_line)
-            .collect();
+        let find_line = |key| request.note.signatures.iter().find(|line| line.names_key(key)).cloned();
+        request.note.signatures =
+            self.logs.log_keys.iter().filter(|key| key.name() == origin).filter_map(find_line).collect();
 
         let _guard = self.directory_lock.lock();
         let cosigned_note = self.directory.read_checkpoint(&origin)?;
-        let cosigned = cosigned_note
-            .as_ref()
-            .map(|note| note.text.parse())
-            .transpose()?;
-        let time =
-            jiff::Timestamp::from_nanosecond(self.directory.platform.clock.get_wall_time().into())
-                .expect("every i64 of nanoseconds is in range");
+        let cosigned = cosigned_note.as_ref().map(|note| note.text.parse()).transpose()?;
+        let time = jiff::Timestamp::from_nanosecond(self.directory.platform.clock.get_wall_time().into())
+            .expect("every i64 of nanoseconds is in range");
         if let Err(refusal) = request.check_extension(&checkpoint, cosigned.as_ref()) {
             let kind = match refusal {
                 Refusal::OldSizeTooLarge { .. } | Refusal::WrongOldSize { .. } => {
@@ -106,10 +80,7 @@ impl Witness {
             self.directory.write_report(&report, &request.note.text)?;
             return Err(refusal.into());
         }
-        let cosignature = self
-            .directory
-            .get_signer()
-            .sign_text(&request.note.text, time.as_second().max(0) as u64);
+        let cosignature = self.directory.get_signer().sign_text(&request.note.text, time.as_second().max(0) as u64);
         request.note.signatures.push(cosignature.clone());
         self.directory.write_checkpoint(&origin, &request.note)?;
         Ok(cosignature)

@@ -27,28 +27,14 @@ impl Destination {
         let Some(path) = path.filter(|path| *path != "-") else {
             return Ok(Self::Stdout);
         };
-        let destination = if path
-            .symlink_metadata()
-            .is_ok_and(|metadata| !metadata.is_file())
-        {
+        let destination = if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
             File::create(path).map(|file| Self::Direct(file, path.into()))
         } else {
-            let directory = path
-                .parent()
-                .filter(|parent| *parent != "")
-                .unwrap_or(".".as_ref());
-            let file = tempfile::Builder::new()
-                .prefix(".cbb-partial-")
-                .tempfile_in(directory);
+            let directory = path.parent().filter(|parent| *parent != "").unwrap_or(".".as_ref());
+            let file = tempfile::Builder::new().prefix(".cbb-partial-").tempfile_in(directory);
             file.map(|file| Self::Staged(file, path.into()))
         };
-        destination.map_err(|error| {
-            BadInput::new(format!(
-                "cannot create {}: {}",
-                path.display(),
-                error.kind()
-            ))
-        })
+        destination.map_err(|error| BadInput::new(format!("cannot create {}: {}", path.display(), error.kind())))
     }
 
     /// Returns the path of a regular file.

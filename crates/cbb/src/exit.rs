@@ -56,8 +56,7 @@ pub fn report_result(result: CommandResult) -> ExitCode {
 /// Matches only an error without context: a failed write to a file or a socket has context.
 fn is_broken_pipe(error: &anyhow::Error) -> bool {
     error.chain().len() == 1
-        && (error.downcast_ref::<std::io::Error>())
-            .is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
+        && (error.downcast_ref::<std::io::Error>()).is_some_and(|error| error.kind() == std::io::ErrorKind::BrokenPipe)
 }
 
 fn classify_error(error: &anyhow::Error) -> ExitStatus {
@@ -70,9 +69,5 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
                 || cause.is::<NodeConfigError>()
                 || matches!(code, Some(InvalidInput | NotFound | Conflict | TooLarge))
         });
-    if is_bad_input {
-        ExitStatus::BadInput
-    } else {
-        ExitStatus::Failure
-    }
+    if is_bad_input { ExitStatus::BadInput } else { ExitStatus::Failure }
 }

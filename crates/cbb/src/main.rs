@@ -39,13 +39,7 @@ Set CBB_LOG=debug for diagnostics on stderr.";
 #[command(name = "cbb", version, after_help = HELP_FOOTER)]
 struct Arguments {
     /// The cluster's client.toml
-    #[arg(
-        long,
-        global = true,
-        env = "CBB_CONFIG",
-        value_name = "FILE",
-        display_order = 900
-    )]
+    #[arg(long, global = true, env = "CBB_CONFIG", value_name = "FILE", display_order = 900)]
     config: Option<PathBuf>,
     #[command(subcommand)]
     command: Command,

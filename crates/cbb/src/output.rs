@@ -17,8 +17,7 @@ pub enum ListFormat {
 /// recorded text cannot move the cursor or reorder a line in a terminal.
 pub fn escape_control_characters(text: &str) -> Cow<'_, str> {
     let needs_escape = |character: char| {
-        character.is_control()
-            || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
+        character.is_control() || matches!(character, '\u{202a}'..='\u{202e}' | '\u{2066}'..='\u{2069}')
     };
     if !text.contains(needs_escape) {
         return text.into();
@@ -40,12 +39,8 @@ pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
 }
 
 /// Prints `rows` in aligned columns under `headings`, with control characters escaped.
-pub fn print_table<const N: usize>(
-    headings: [&str; N],
-    rows: impl IntoIterator<Item = [String; N]>,
-) -> io::Result<()> {
-    let escape_row =
-        |row: [String; N]| row.map(|cell| escape_control_characters(&cell).into_owned());
+pub fn print_table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> io::Result<()> {
+    let escape_row = |row: [String; N]| row.map(|cell| escape_control_characters(&cell).into_owned());
     let mut lines = vec![headings.map(str::to_owned)];
     lines.extend(rows.into_iter().map(escape_row));
     let widths: [usize; N] = std::array::from_fn(|column| {
@@ -54,23 +49,15 @@ pub fn print_table<const N: usize>(
     });
     let mut stdout = io::BufWriter::new(io::stdout().lock());
     for line in &lines {
-        let cells = line
-            .iter()
-            .zip(widths)
-            .map(|(cell, width)| format!("{cell:width$}"));
-        writeln!(
-            stdout,
-            "{}",
-            cells.collect::<Vec<_>>().join("  ").trim_end()
-        )?;
+        let cells = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        writeln!(stdout, "{}", cells.collect::<Vec<_>>().join("  ").trim_end())?;
     }
     stdout.flush()
 }
 
 /// Returns `text` as one word of a POSIX shell command.
 pub fn quote_for_shell(text: &str) -> Cow<'_, str> {
-    let is_plain =
-        |character: char| character.is_ascii_alphanumeric() || "/._-:,+@".contains(character);
+    let is_plain = |character: char| character.is_ascii_alphanumeric() || "/._-:,+@".contains(character);
     if !text.is_empty() && text.chars().all(is_plain) {
         return text.into();
     }
@@ -79,8 +66,7 @@ pub fn quote_for_shell(text: &str) -> Cow<'_, str> {
 
 /// Drops the fraction of a second from an RFC 3339 time in UTC, for tables.
 pub fn shorten_time(time: &str) -> String {
-    time.split_once('.')
-        .map_or(time.to_owned(), |(seconds, _)| format!("{seconds}Z"))
+    time.split_once('.').map_or(time.to_owned(), |(seconds, _)| format!("{seconds}Z"))
 }
 
 /// Prints one line. Unlike `println!`, it returns an error when stdout is closed.

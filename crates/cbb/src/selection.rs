@@ -44,23 +44,15 @@ impl SelectionArguments {
     }
 
     /// Returns the request, taking from `defaults` whatever was not given.
-    pub fn to_request_with_defaults(
-        &self,
-        defaults: Option<&SelectionRequest>,
-    ) -> Result<SelectionRequest, BadInput> {
+    pub fn to_request_with_defaults(&self, defaults: Option<&SelectionRequest>) -> Result<SelectionRequest, BadInput> {
         let require = |option: &str, value: &Option<String>, default: Option<&String>| {
             let value = value.as_ref().or(default).cloned();
             value.ok_or_else(|| {
-                BadInput::new(format!(
-                    "{option} is missing: a selection needs --site SITE --from TIME --to TIME"
-                ))
+                BadInput::new(format!("{option} is missing: a selection needs --site SITE --from TIME --to TIME"))
             })
         };
         let choose_list = |given: &Vec<String>, default: Option<&Vec<String>>| {
-            default
-                .filter(|_| given.is_empty())
-                .unwrap_or(given)
-                .clone()
+            default.filter(|_| given.is_empty()).unwrap_or(given).clone()
         };
         Ok(SelectionRequest {
             site: require("--site", &self.site, defaults.map(|it| &it.site))?,

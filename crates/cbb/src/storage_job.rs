@@ -19,17 +19,10 @@ pub fn sum_counter(status: &JobStatus, get_counter: fn(&NodeJobStatus) -> u64) -
 }
 
 /// Runs `kind` until it has ended on every node that answers.
-pub async fn run_job(
-    client: &Client,
-    kind: JobKind,
-    message: &'static str,
-) -> anyhow::Result<JobStatus> {
+pub async fn run_job(client: &Client, kind: JobKind, message: &'static str) -> anyhow::Result<JobStatus> {
     let progress = start_spinner(message);
     if kind == JobKind::Scrub {
-        set_progress_template(
-            &progress,
-            "{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left",
-        );
+        set_progress_template(&progress, "{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left");
     }
     // JSON numbers are exact up to 2^53 only.
     let id = cbb_platform::Platform::system().generate_random::<u64>() >> 11;
@@ -47,18 +40,12 @@ pub async fn run_job(
         progress.set_length(sum_counter(&status, |node| node.total_bytes));
         progress.set_position(sum_counter(&status, |node| node.checked_bytes));
         tokio::time::sleep(POLL_INTERVAL).await;
-        status = client
-            .fetch_json(&Request::get(JOBS_PATH).with_parameter("id", Some(id)))
-            .await?;
+        status = client.fetch_json(&Request::get(JOBS_PATH).with_parameter("id", Some(id))).await?;
     }
 }
 
 /// Runs `kind`, which rewrites records, and then has every node free its replaced copies.
-pub async fn run_rewrite(
-    client: &Client,
-    kind: JobKind,
-    message: &'static str,
-) -> anyhow::Result<JobStatus> {
+pub async fn run_rewrite(client: &Client, kind: JobKind, message: &'static str) -> anyhow::Result<JobStatus> {
     let mut status = run_job(client, kind, message).await?;
     let release = run_job(client, JobKind::ReleaseCopies, "Freeing disk space").await?;
     for (node, other) in status.nodes.iter_mut().zip(release.nodes) {
@@ -72,10 +59,7 @@ pub fn report_errors(status: &JobStatus) -> ExitStatus {
     let mut exit_status = ExitStatus::Success;
     for node in &status.nodes {
         if let Some(error) = &node.error {
-            eprintln!(
-                "error: {}",
-                escape_control_characters(&format!("node {}: {error}", node.node))
-            );
+            eprintln!("error: {}", escape_control_characters(&format!("node {}: {error}", node.node)));
             exit_status = ExitStatus::Failure;
         }
     }

@@ -22,9 +22,7 @@ pub enum MapError {
     #[error("invalid message: {0}")]
     Json(#[from] serde_json::Error),
     /// The broker carries more vehicles or topics than the bridge tracks.
-    #[error(
-        "too many vehicles or topics: vehicle_limit={MAX_VEHICLE_COUNT}, topic_limit={MAX_TOPICS_PER_VEHICLE}"
-    )]
+    #[error("too many vehicles or topics: vehicle_limit={MAX_VEHICLE_COUNT}, topic_limit={MAX_TOPICS_PER_VEHICLE}")]
     Limit,
 }
 
@@ -88,11 +86,7 @@ impl Vehicle {
     /// Matches `key` when a state first reports it. If the order was sent several times by then,
     /// or not yet, the bridge cannot know which message the vehicle received and cites none.
     fn match_order(&mut self, key: &OrderKey) -> Option<Token> {
-        if self
-            .reported_order
-            .as_ref()
-            .is_none_or(|(reported, _)| reported != key)
-        {
+        if self.reported_order.as_ref().is_none_or(|(reported, _)| reported != key) {
             let mut candidates = self.orders.iter().filter(|(order, _)| order == key);
             let token = match (candidates.next(), candidates.next()) {
                 (Some((_, token)), None) => *token,
@@ -125,25 +119,15 @@ impl MessageMapper {
     ) -> Result<(), MapError> {
         let levels: Vec<&str> = topic.split('/').collect();
         let (subjects, name) = match levels[..] {
-            [_, _, manufacturer, serial_number, name] => (
-                vec![Name::from(format!("{manufacturer}/{serial_number}"))],
-                name,
-            ),
+            [_, _, manufacturer, serial_number, name] => {
+                (vec![Name::from(format!("{manufacturer}/{serial_number}"))], name)
+            }
             _ => (Vec::new(), ""),
         };
-        let message = Event {
-            payload,
-            subjects: &subjects,
-            source: Some(topic),
-            observed: true,
-            ..Event::default()
-        };
+        let message = Event { payload, subjects: &subjects, source: Some(topic), observed: true, ..Event::default() };
         let result = self.map_valid_message(name, &message, record);
         if result.is_err() {
-            record(&Event {
-                event_type: "vda5050.invalid",
-                ..message
-            });
+            record(&Event { event_type: "vda5050.invalid", ..message });
         }
         result
     }
@@ -156,27 +140,18 @@ impl MessageMapper {
         record: &mut RecordFunction<'_>,
     ) -> Result<(), MapError> {
         let vehicle_name = message.subjects.first().ok_or(MapError::Topic)?;
-        let json = message
-            .payload
-            .strip_prefix(b"\xEF\xBB\xBF")
-            .unwrap_or(message.payload);
+        let json = message.payload.strip_prefix(b"\xEF\xBB\xBF").unwrap_or(message.payload);
         let document: Value = serde_json::from_slice(json)?;
         let header = Header::deserialize(&document)?;
         let position = Location::deserialize(&document)?.mobile_robot_position;
-        let order = (name == "order")
-            .then(|| OrderKey::deserialize(&document))
-            .transpose()?;
-        let state = (name == "state")
-            .then(|| State::deserialize(&document))
-            .transpose()?;
+        let order = (name == "order").then(|| OrderKey::deserialize(&document)).transpose()?;
+        let state = (name == "state").then(|| State::deserialize(&document)).transpose()?;
 
         if self.vehicles.len() >= MAX_VEHICLE_COUNT && !self.vehicles.contains_key(vehicle_name) {
             return Err(MapError::Limit);
         }
         let vehicle = self.vehicles.entry(vehicle_name.clone()).or_default();
-        if vehicle.header_ids.len() >= MAX_TOPICS_PER_VEHICLE
-            && !vehicle.header_ids.contains_key(name)
-        {
+        if vehicle.header_ids.len() >= MAX_TOPICS_PER_VEHICLE && !vehicle.header_ids.contains_key(name) {
             return Err(MapError::Limit);
         }
         // The broker sends `connection` as a last will, with an outdated `headerId`.
@@ -186,23 +161,16 @@ impl MessageMapper {
             record_header_id_jump(name, previous_id, header.header_id, message, record);
         }
 
-        let order_token = state
-            .as_ref()
-            .and_then(|state| vehicle.match_order(&state.order));
+        let order_token = state.as_ref().and_then(|state| vehicle.match_order(&state.order));
         let message = Event {
             event_type: &format!("vda5050.{name}"),
             pose: position
                 .filter(|position| position.localized)
-                .and_then(|position| {
-                    Pose::from_metres(position.x, position.y, position.theta).ok()
-                }),
+                .and_then(|position| Pose::from_metres(position.x, position.y, position.theta).ok()),
             ..*message
         };
         let citation = order_token.map(Citation::from);
-        let token = record(&Event {
-            citations: citation.as_slice(),
-            ..message
-        });
+        let token = record(&Event { citations: citation.as_slice(), ..message });
         if let Some(order) = order {
             if vehicle.orders.len() == MAX_ORDERS_PER_VEHICLE {
                 // Copies leave together, or the last copy would look unambiguous.
@@ -213,15 +181,7 @@ impl MessageMapper {
         }
         if let Some(state) = state {
             let citation = token.map(Citation::from);
-            record_state_changes(
-                vehicle,
-                state,
-                &Event {
-                    citations: citation.as_slice(),
-                    ..message
-                },
-                record,
-            );
+            record_state_changes(vehicle, state, &Event { citations: citation.as_slice(), ..message }, record);
         }
         Ok(())
     }
@@ -241,31 +201,16 @@ fn record_header_id_jump(
             json!({"topic": name, "firstHeaderId": previous_id + 1, "lastHeaderId": header_id - 1, "count": distance - 1}),
         ),
         None if previous_id == u32::MAX && header_id == 0 => return,
-        None => (
-            "vda5050.header_reset",
-            json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}),
-        ),
+        None => {
+            ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
+        }
     };
-    record(&Event {
-        event_type,
-        payload: details.to_string().as_bytes(),
-        ..*message
-    });
+    record(&Event { event_type, payload: details.to_string().as_bytes(), ..*message });
 }
 
-fn record_state_changes(
-    vehicle: &mut Vehicle,
-    state: State,
-    template: &Event<'_>,
-    record: &mut RecordFunction<'_>,
-) {
+fn record_state_changes(vehicle: &mut Vehicle, state: State, template: &Event<'_>, record: &mut RecordFunction<'_>) {
     let mut record_change = |event_type, payload: &str, urgent| {
-        record(&Event {
-            event_type,
-            payload: payload.as_bytes(),
-            urgent,
-            ..*template
-        });
+        record(&Event { event_type, payload: payload.as_bytes(), urgent, ..*template });
     };
     let mut errors = BTreeSet::new();
     for error in &state.errors {
@@ -280,13 +225,8 @@ fn record_state_changes(
     }
     let safety_state = state.safety_state;
     if vehicle.safety_state.as_ref() != Some(&safety_state) {
-        let is_stopped =
-            safety_state.field_violation || safety_state.active_emergency_stop != "NONE";
-        record_change(
-            "vda5050.safety",
-            &json!(safety_state).to_string(),
-            is_stopped,
-        );
+        let is_stopped = safety_state.field_violation || safety_state.active_emergency_stop != "NONE";
+        record_change("vda5050.safety", &json!(safety_state).to_string(), is_stopped);
         vehicle.safety_state = Some(safety_state);
     }
 }
@@ -300,36 +240,21 @@ mod tests {
         let mut mapper = MessageMapper::default();
         let mut events = Vec::new();
         for (name, message) in messages {
-            let _ = mapper.map_message(
-                &format!("uagv/v2/acme/7/{name}"),
-                message.to_string().as_bytes(),
-                &mut |event| {
+            let _ =
+                mapper.map_message(&format!("uagv/v2/acme/7/{name}"), message.to_string().as_bytes(), &mut |event| {
                     assert!(event.observed);
                     assert_eq!(event.subjects, ["acme/7"]);
-                    let cited = event
-                        .citations
-                        .iter()
-                        .map(|citation| citation.token.sequence);
-                    events.push((
-                        event.event_type["vda5050.".len()..].to_owned(),
-                        cited.collect(),
-                    ));
-                    let header = cbb_format::Header {
-                        sequence: events.len() as u64 - 1,
-                        ..Default::default()
-                    };
+                    let cited = event.citations.iter().map(|citation| citation.token.sequence);
+                    events.push((event.event_type["vda5050.".len()..].to_owned(), cited.collect()));
+                    let header = cbb_format::Header { sequence: events.len() as u64 - 1, ..Default::default() };
                     Some(Token::new(Default::default(), &header, Default::default()))
-                },
-            );
+                });
         }
         events
     }
 
     fn create_order(header_id: u32) -> (&'static str, Value) {
-        (
-            "order",
-            json!({"headerId": header_id, "orderId": "a", "orderUpdateId": 0}),
-        )
+        ("order", json!({"headerId": header_id, "orderId": "a", "orderUpdateId": 0}))
     }
 
     fn create_state(header_id: u32) -> (&'static str, Value) {
@@ -342,12 +267,7 @@ mod tests {
 
     #[test]
     fn keeps_citing_the_matched_order_after_it_is_sent_again() {
-        let events = map_messages(&[
-            create_order(0),
-            create_state(0),
-            create_order(1),
-            create_state(1),
-        ]);
+        let events = map_messages(&[create_order(0), create_state(0), create_order(1), create_state(1)]);
         assert_eq!(events[1], ("state".into(), vec![0]));
         assert_eq!(events[4], ("state".into(), vec![0]));
     }
@@ -366,26 +286,8 @@ mod tests {
 
     #[test]
     fn distinguishes_dropped_messages_from_resets_and_invalid_messages() {
-        let events = map_messages(&[
-            create_order(1),
-            create_order(5),
-            create_order(0),
-            ("state", json!([])),
-        ]);
-        let types: Vec<_> = events
-            .iter()
-            .map(|(event_type, _)| event_type.as_str())
-            .collect();
-        assert_eq!(
-            types,
-            [
-                "order",
-                "dropped",
-                "order",
-                "header_reset",
-                "order",
-                "invalid"
-            ]
-        );
+        let events = map_messages(&[create_order(1), create_order(5), create_order(0), ("state", json!([]))]);
+        let types: Vec<_> = events.iter().map(|(event_type, _)| event_type.as_str()).collect();
+        assert_eq!(types, ["order", "dropped", "order", "header_reset", "order", "invalid"]);
     }
 }

@@ -3,9 +3,7 @@
 use std::time::Duration;
 
 use cbb_client::Event;
-use rumqttc::{
-    AsyncClient, MqttOptions, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport,
-};
+use rumqttc::{AsyncClient, MqttOptions, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport};
 use serde_json::json;
 
 use super::MessageMapper;
@@ -37,23 +35,15 @@ pub struct BridgeOptions {
 /// Each connection and disconnection is recorded as `vda5050.broker`.
 pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentError {
     let mut mqtt_options = MqttOptions::new(&options.client_id, &options.host, options.port);
-    mqtt_options
-        .set_keep_alive(KEEP_ALIVE_INTERVAL)
-        .set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
+    mqtt_options.set_keep_alive(KEEP_ALIVE_INTERVAL).set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
     if let Some((user_name, password)) = options.credentials {
         mqtt_options.set_credentials(user_name, password);
     }
     if let Some(ca) = options.ca_certificates {
-        mqtt_options.set_transport(Transport::Tls(TlsConfiguration::Simple {
-            ca,
-            alpn: None,
-            client_auth: None,
-        }));
+        mqtt_options.set_transport(Transport::Tls(TlsConfiguration::Simple { ca, alpn: None, client_auth: None }));
     }
     let filters: Vec<_> = (options.interfaces.iter())
-        .map(|interface| {
-            rumqttc::SubscribeFilter::new(format!("{interface}/+/+/+/+"), QoS::AtLeastOnce)
-        })
+        .map(|interface| rumqttc::SubscribeFilter::new(format!("{interface}/+/+/+/+"), QoS::AtLeastOnce))
         .collect();
     let (client, mut event_loop) = AsyncClient::new(mqtt_options, 16);
     let mut mapper = MessageMapper::default();
@@ -70,35 +60,22 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
     loop {
         let broker_state = match event_loop.poll().await {
             Ok(rumqttc::Event::Incoming(Packet::Publish(message))) => {
-                if let Err(error) =
-                    mapper.map_message(&message.topic, &message.payload, &mut record)
-                {
+                if let Err(error) = mapper.map_message(&message.topic, &message.payload, &mut record) {
                     tracing::warn!(topic = ?message.topic, %error, "recorded a message as vda5050.invalid");
                 }
                 continue;
             }
-            Ok(rumqttc::Event::Incoming(Packet::ConnAck(_))) => match client
-                .try_subscribe_many(filters.clone())
-            {
+            Ok(rumqttc::Event::Incoming(Packet::ConnAck(_))) => match client.try_subscribe_many(filters.clone()) {
                 Ok(()) => continue,
                 Err(error) => {
                     return AgentError::Refused(format!("cannot subscribe to {filters:?}: {error}"));
                 }
             },
             Ok(rumqttc::Event::Incoming(Packet::SubAck(response))) => {
-                if response
-                    .return_codes
-                    .contains(&SubscribeReasonCode::Failure)
-                {
-                    return AgentError::Refused(format!(
-                        "the broker refused the subscription {filters:?}"
-                    ));
+                if response.return_codes.contains(&SubscribeReasonCode::Failure) {
+                    return AgentError::Refused(format!("the broker refused the subscription {filters:?}"));
                 }
-                tracing::info!(
-                    host = options.host,
-                    port = options.port,
-                    "subscribed to the broker"
-                );
+                tracing::info!(host = options.host, port = options.port, "subscribed to the broker");
                 is_subscribed = true;
                 json!({"connected": true})
             }

@@ -13,9 +13,8 @@ use bytes::{Buf, BufMut, Bytes};
 use cbb_format::codec::{Reader, WriteExt, compute_checksum, verify_checksum};
 use cbb_format::limits::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES};
 use cbb_format::{
-    BoundingBox, Compression, DecodedSegment, Entry, FormatError, KeyId, Payload, Seal, SealBody,
-    Segment, SegmentBuilder, Signature, StoredRecord, StreamKey, Summary, SummaryFlags,
-    TimeInterval,
+    BoundingBox, Compression, DecodedSegment, Entry, FormatError, KeyId, Payload, Seal, SealBody, Segment,
+    SegmentBuilder, Signature, StoredRecord, StreamKey, Summary, SummaryFlags, TimeInterval,
 };
 use cbb_storage::cold::ColdBlock;
 use serde::{Deserialize, Serialize};
@@ -74,12 +73,8 @@ pub struct BlockCodec {
 fn write_compressed(raw: &[u8], level: i32, output: &mut Vec<u8>) {
     thread_local!(static COMPRESSOR: std::cell::RefCell<zstd::bulk::Compressor<'static>> = Default::default());
     let compressed = COMPRESSOR.with_borrow_mut(|compressor| {
-        compressor
-            .set_compression_level(level)
-            .expect("zstd clamps the level");
-        compressor
-            .compress(raw)
-            .expect("the buffer has the worst-case capacity")
+        compressor.set_compression_level(level).expect("zstd clamps the level");
+        compressor.compress(raw).expect("the buffer has the worst-case capacity")
     });
     output.put_varint(raw.len() as u64);
     output.put_varint(compressed.len() as u64);
@@ -89,8 +84,7 @@ fn write_compressed(raw: &[u8], level: i32, output: &mut Vec<u8>) {
 fn read_compressed(reader: &mut Reader<'_>) -> Result<Vec<u8>, FormatError> {
     let raw_length = reader.read_count(FIELD, MAX_SEGMENT_BYTES)?;
     let length = reader.read_count(FIELD, usize::MAX)?;
-    zstd::bulk::decompress(reader.read_bytes(length)?, raw_length)
-        .map_err(|error| FormatError::malformed(FIELD, error))
+    zstd::bulk::decompress(reader.read_bytes(length)?, raw_length).map_err(|error| FormatError::malformed(FIELD, error))
 }
 
 fn replace_payload_bytes<'a>(mut entry: Entry<'a>, new_bytes: &'a [u8]) -> Entry<'a> {
@@ -112,16 +106,9 @@ impl RecordRow {
         let (summary, sequences) = (record.get_summary(), segment.sequences);
         let entries = decoded.iter_entries();
         let anchors = entries.filter(|entry| entry.event_type == cbb_format::system::ANCHOR);
-        let is_valid = |entry: Entry<'_>| {
-            summary
-                .anchors
-                .iter()
-                .any(|anchor| anchor.sequence == entry.header.sequence)
-        };
+        let is_valid = |entry: Entry<'_>| summary.anchors.iter().any(|anchor| anchor.sequence == entry.header.sequence);
         let create_row = |Seal { body, key_id, .. }: &Seal| {
-            let hlc = decoded
-                .get_header((body.sequence - sequences.first) as usize)
-                .hlc;
+            let hlc = decoded.get_header((body.sequence - sequences.first) as usize).hlc;
             SealRow {
                 later_count: (sequences.last - body.sequence) as u32,
                 key_id: *key_id,
@@ -129,10 +116,7 @@ impl RecordRow {
                 zone_since_monotonic_time: body.zone_since_monotonic_time,
                 bounds: body.bounds,
                 time_estimate: body.time_estimate.map(|TimeInterval { earliest, latest }| {
-                    (
-                        earliest.wrapping_sub_unsigned(hlc),
-                        latest.wrapping_sub(earliest),
-                    )
+                    (earliest.wrapping_sub_unsigned(hlc), latest.wrapping_sub(earliest))
                 }),
             }
         };
@@ -149,10 +133,8 @@ impl RecordRow {
 
 impl SealRow {
     fn restore(&self, decoded: &DecodedSegment, signature: Signature) -> Result<Seal, FormatError> {
-        let index = (decoded
-            .get_entry_count()
-            .checked_sub(self.later_count as usize + 1))
-        .ok_or_else(|| FormatError::malformed(FIELD, "a seal is outside its record"))?;
+        let index = (decoded.get_entry_count().checked_sub(self.later_count as usize + 1))
+            .ok_or_else(|| FormatError::malformed(FIELD, "a seal is outside its record"))?;
         let Entry { header, zone, .. } = decoded.get_entry(index);
         let body = SealBody {
             chain: decoded.get_chain(),
@@ -162,33 +144,21 @@ impl SealRow {
             monotonic_time: header.monotonic_time,
             time_estimate: self.time_estimate.map(|(start, width)| {
                 let earliest = start.wrapping_add_unsigned(header.hlc);
-                TimeInterval {
-                    earliest,
-                    latest: earliest.wrapping_add(width),
-                }
+                TimeInterval { earliest, latest: earliest.wrapping_add(width) }
             }),
             zone: zone.into(),
             zone_since_sequence: self.zone_since_sequence,
             zone_since_monotonic_time: self.zone_since_monotonic_time,
             bounds: self.bounds,
         };
-        Ok(Seal {
-            body,
-            key_id: self.key_id,
-            signature,
-        })
+        Ok(Seal { body, key_id: self.key_id, signature })
     }
 }
 
 impl BlockCodec {
     /// Returns the default settings.
     pub fn new(digest_secret: u64) -> Self {
-        Self {
-            digest_secret,
-            level: 3,
-            block_bytes: 512 << 10,
-            transposes: true,
-        }
+        Self { digest_secret, level: 3, block_bytes: 512 << 10, transposes: true }
     }
 
     /// Encodes `records`, which are of one branch and in ascending order. Each block has been
@@ -208,10 +178,7 @@ impl BlockCodec {
                     && byte_count <= self.block_bytes
                     && entry_count <= MAX_SEGMENT_ENTRIES
             };
-            match groups
-                .last_mut()
-                .filter(|group| group.last().is_some_and(can_follow))
-            {
+            match groups.last_mut().filter(|group| group.last().is_some_and(can_follow)) {
                 Some(group) => group.push(record),
                 None => {
                     (byte_count, entry_count) = (length, count);
@@ -219,33 +186,25 @@ impl BlockCodec {
                 }
             }
         }
-        groups
-            .into_iter()
-            .map(|group| self.encode_block(group))
-            .collect()
+        groups.into_iter().map(|group| self.encode_block(group)).collect()
     }
 
     fn encode_block(&self, records: Vec<StoredRecord>) -> ColdBlock {
         let is_equivalent = |(original, copy): (&StoredRecord, &StoredRecord)| {
-            let parse_seals =
-                |record: &StoredRecord| Segment::parse(record.segment.clone()).map(|it| it.seals);
+            let parse_seals = |record: &StoredRecord| Segment::parse(record.segment.clone()).map(|it| it.seals);
             original.get_summary() == copy.get_summary()
                 && original.metadata.get_token_digests() == copy.metadata.get_token_digests()
                 && parse_seals(original) == parse_seals(copy)
         };
         let is_reproduced = |body: &Vec<u8>| {
-            (self.decode_columns(body, usize::MAX)).is_ok_and(|copies| {
-                copies.len() == records.len() && records.iter().zip(&copies).all(is_equivalent)
-            })
+            (self.decode_columns(body, usize::MAX))
+                .is_ok_and(|copies| copies.len() == records.len() && records.iter().zip(&copies).all(is_equivalent))
         };
         let bytes = match self.encode_columns(&records).ok().filter(is_reproduced) {
             Some(body) => finish_block(KIND_COLUMNAR, &body),
             None => {
-                let parts: Vec<&[u8]> = records
-                    .iter()
-                    .flat_map(StoredRecord::get_parts)
-                    .map(|part| &part[..])
-                    .collect();
+                let parts: Vec<&[u8]> =
+                    records.iter().flat_map(StoredRecord::get_parts).map(|part| &part[..]).collect();
                 finish_block(KIND_VERBATIM, &parts.concat())
             }
         };
@@ -254,13 +213,8 @@ impl BlockCodec {
 
     fn encode_columns(&self, records: &[StoredRecord]) -> Result<Vec<u8>, FormatError> {
         let Summary { stream, range, .. } = *records[0].get_summary();
-        let mut headers =
-            SegmentBuilder::new(stream.chain, range.sequences.first, range.previous_hash);
-        let mut layout = Layout {
-            stream,
-            records: Vec::new(),
-            payload_lengths: Vec::new(),
-        };
+        let mut headers = SegmentBuilder::new(stream.chain, range.sequences.first, range.previous_hash);
+        let mut layout = Layout { stream, records: Vec::new(), payload_lengths: Vec::new() };
         let (mut signatures, mut payloads) = (Vec::new(), Vec::with_capacity(self.block_bytes));
         let (mut decoded, mut types) = (DecodedSegment::default(), payloads::TypeColumn::default());
         for record in records {
@@ -273,14 +227,11 @@ impl BlockCodec {
                 types.push(entry.event_type);
                 headers.push_entry(&replace_payload_bytes(entry, &[]));
             }
-            layout
-                .records
-                .push(RecordRow::new(record, &segment, &decoded));
+            layout.records.push(RecordRow::new(record, &segment, &decoded));
             signatures.extend(segment.seals.iter().flat_map(|seal| seal.signature.0));
         }
         let mut body = Vec::new();
-        let layout_bytes =
-            postcard::to_stdvec(&layout).expect("serialization to a Vec cannot fail");
+        let layout_bytes = postcard::to_stdvec(&layout).expect("serialization to a Vec cannot fail");
         write_compressed(&layout_bytes, self.level, &mut body);
         write_compressed(&headers.finish(Compression::None), self.level, &mut body);
         body.extend_from_slice(&signatures);
@@ -297,19 +248,13 @@ impl BlockCodec {
         match body.try_get_u8().map_err(describe_truncation)? {
             KIND_VERBATIM => StoredRecord::parse_all(&body),
             KIND_COLUMNAR => self.decode_columns(&body, MIN_RECOMPRESSED_BYTES),
-            actual => Err(FormatError::UnsupportedVersion {
-                field: "cold block kind",
-                actual,
-                supported: KIND_COLUMNAR,
-            }),
+            actual => {
+                Err(FormatError::UnsupportedVersion { field: "cold block kind", actual, supported: KIND_COLUMNAR })
+            }
         }
     }
 
-    fn decode_columns(
-        &self,
-        body: &[u8],
-        min_recompressed_bytes: usize,
-    ) -> Result<Vec<StoredRecord>, FormatError> {
+    fn decode_columns(&self, body: &[u8], min_recompressed_bytes: usize) -> Result<Vec<StoredRecord>, FormatError> {
         let mut reader = Reader::new(FIELD, body);
         let layout: Layout = postcard::from_bytes(&read_compressed(&mut reader)?)
             .map_err(|error| FormatError::malformed(FIELD, error))?;
@@ -317,35 +262,23 @@ impl BlockCodec {
         let (mut headers, mut types) = (DecodedSegment::default(), payloads::TypeColumn::default());
         headers.decode_headers(&header_segment)?;
         if headers.get_entry_count() != layout.payload_lengths.len() {
-            return Err(FormatError::malformed(
-                FIELD,
-                "it has another number of payloads than headers",
-            ));
+            return Err(FormatError::malformed(FIELD, "it has another number of payloads than headers"));
         }
-        headers
-            .iter_entries()
-            .for_each(|entry| types.push(entry.event_type));
+        headers.iter_entries().for_each(|entry| types.push(entry.event_type));
         let seal_count: usize = layout.records.iter().map(|row| row.seals.len()).sum();
-        let mut signatures = Reader::new(
-            FIELD,
-            reader.read_bytes(seal_count * size_of::<Signature>())?,
-        );
+        let mut signatures = Reader::new(FIELD, reader.read_bytes(seal_count * size_of::<Signature>())?);
         let payloads = payloads::read_payloads(&mut reader, &types, &layout.payload_lengths)?;
         reader.finish()?;
 
         let mut payloads = Reader::new(FIELD, &payloads);
         let mut entries = headers.iter_entries().zip(&layout.payload_lengths);
         let (mut builder, mut decoded) = (SegmentBuilder::default(), DecodedSegment::default());
-        let (mut first, mut previous_hash) =
-            (header_segment.sequences.first, header_segment.previous_hash);
+        let (mut first, mut previous_hash) = (header_segment.sequences.first, header_segment.previous_hash);
         let mut records = Vec::with_capacity(layout.records.len());
         for row in &layout.records {
             builder.reset(layout.stream.chain, first, previous_hash);
             for (entry, length) in entries.by_ref().take(row.entry_count as usize) {
-                builder.push_entry(&replace_payload_bytes(
-                    entry,
-                    payloads.read_bytes(*length as usize)?,
-                ));
+                builder.push_entry(&replace_payload_bytes(entry, payloads.read_bytes(*length as usize)?));
             }
             // A seal contains the hash of its entry, so the entries are hashed without the seals.
             decoded.decode(&Segment::parse(builder.finish(Compression::None))?)?;
@@ -361,17 +294,11 @@ impl BlockCodec {
             let received_at = row.receipt_delay.wrapping_add_unsigned(last_hlc);
             let mut valid_anchors = row.valid_anchors.iter();
             let is_valid = |_: &_| valid_anchors.next() == Some(&true);
-            let mut summary =
-                Summary::extract(layout.stream, &segment, &decoded, received_at, is_valid);
+            let mut summary = Summary::extract(layout.stream, &segment, &decoded, received_at, is_valid);
             summary.flags = row.flags;
             (first, previous_hash) = (summary.range.sequences.last + 1, summary.range.last_hash);
             let digest_secret = row.has_digests.then_some(self.digest_secret);
-            records.push(StoredRecord::new(
-                summary,
-                &segment,
-                &decoded,
-                digest_secret,
-            ));
+            records.push(StoredRecord::new(summary, &segment, &decoded, digest_secret));
         }
         Ok(records)
     }

@@ -59,8 +59,7 @@ fn list_spans(types: &TypeColumn, lengths: &[u32]) -> Vec<(u32, usize, usize)> {
 impl Group {
     /// Removes this group's payloads from `spans`, and returns their offsets.
     fn take_offsets(&self, spans: &mut Vec<(u32, usize, usize)>) -> Vec<usize> {
-        let is_member =
-            |span: &mut (u32, usize, usize)| (span.0, span.2) == (self.type_number, self.width);
+        let is_member = |span: &mut (u32, usize, usize)| (span.0, span.2) == (self.type_number, self.width);
         spans.extract_if(.., is_member).map(|span| span.1).collect()
     }
 
@@ -95,33 +94,20 @@ fn choose_group(payloads: &[u8], spans: &[(u32, usize, usize)]) -> Option<Group>
     let mut lengths: Vec<usize> = spans.iter().map(|span| span.2).collect();
     // A length that at least half of the payloads have is the median.
     let width = *lengths.select_nth_unstable(spans.len() / 2).1;
-    let offsets: Vec<usize> = spans
-        .iter()
-        .filter(|span| span.2 == width)
-        .map(|span| span.1)
-        .collect();
+    let offsets: Vec<usize> = spans.iter().filter(|span| span.2 == width).map(|span| span.1).collect();
     if width == 0 || offsets.len() < MIN_TRANSPOSED_ROWS.max(spans.len() / 2) {
         return None;
     }
-    let sample = &offsets[..offsets
-        .len()
-        .min((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS))];
+    let sample = &offsets[..offsets.len().min((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS))];
     let measure = |bytes: &[u8]| {
         let mut output = Vec::new();
         write_compressed(bytes, SAMPLE_LEVEL, &mut output);
         output.len()
     };
-    let rows: Vec<&[u8]> = sample
-        .iter()
-        .map(|offset| &payloads[*offset..][..width])
-        .collect();
+    let rows: Vec<&[u8]> = sample.iter().map(|offset| &payloads[*offset..][..width]).collect();
     let plain_length = measure(&rows.concat());
     let candidates = [false, true].map(|has_differences| {
-        let group = Group {
-            type_number: spans[0].0,
-            width,
-            has_differences,
-        };
+        let group = Group { type_number: spans[0].0, width, has_differences };
         (measure(&group.transpose(payloads, sample)), group)
     });
     let (length, group) = candidates.into_iter().min_by_key(|(length, _)| *length)?;
@@ -149,10 +135,7 @@ pub(super) fn write_payloads(
         let columns = group.transpose(payloads, &group.take_offsets(&mut spans));
         write_compressed(&columns, codec.level, output);
     }
-    let rest: Vec<&[u8]> = spans
-        .iter()
-        .map(|(_, offset, length)| &payloads[*offset..][..*length])
-        .collect();
+    let rest: Vec<&[u8]> = spans.iter().map(|(_, offset, length)| &payloads[*offset..][..*length]).collect();
     write_compressed(&rest.concat(), codec.level, output);
 }
 
@@ -163,11 +146,7 @@ pub(super) fn read_payloads(
     lengths: &[u32],
 ) -> Result<Vec<u8>, FormatError> {
     let total_length = lengths.iter().map(|length| *length as usize).sum();
-    FormatError::check_limit(
-        "payload bytes of a cold block",
-        total_length,
-        MAX_SEGMENT_BYTES,
-    )?;
+    FormatError::check_limit("payload bytes of a cold block", total_length, MAX_SEGMENT_BYTES)?;
     let (mut payloads, mut spans) = (vec![0; total_length], list_spans(types, lengths));
     for _ in 0..reader.read_count(FIELD, types.numbers.len())? {
         let group = Group {
@@ -177,10 +156,7 @@ pub(super) fn read_payloads(
         };
         let (offsets, columns) = (group.take_offsets(&mut spans), read_compressed(reader)?);
         if columns.len() != offsets.len() * group.width {
-            return Err(FormatError::malformed(
-                FIELD,
-                "a payload group has the wrong length",
-            ));
+            return Err(FormatError::malformed(FIELD, "a payload group has the wrong length"));
         }
         group.restore(&columns, &offsets, &mut payloads);
     }

@@ -1,17 +1,12 @@
 use cbb_causality::{
-    ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, Interval, Reason, TimeBasis, Window,
-    find_missing_spans,
+    ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, Interval, Reason, TimeBasis, Window, find_missing_spans,
 };
 use rand::Rng;
 
 use crate::check_seeds;
 
-const AVAILABLE: ChainStatus = ChainStatus {
-    started_at: i64::MIN,
-    superseded_at: None,
-    is_available: true,
-    defects: Vec::new(),
-};
+const AVAILABLE: ChainStatus =
+    ChainStatus { started_at: i64::MIN, superseded_at: None, is_available: true, defects: Vec::new() };
 
 fn create_time(time: i64, error: i64) -> EntryTime {
     EntryTime {
@@ -34,14 +29,7 @@ fn names_every_missing_event_and_covers_exactly_the_unbroken_chains() {
         let entry_count = random.random_range(1..40);
         for sequence in 0..entry_count {
             let time = sequence as i64 * 10;
-            let (mut kind, mut is_clean) = (
-                if sequence == 0 {
-                    EntryKind::Genesis
-                } else {
-                    EntryKind::Ordinary
-                },
-                true,
-            );
+            let (mut kind, mut is_clean) = (if sequence == 0 { EntryKind::Genesis } else { EntryKind::Ordinary }, true);
             match random.random_range(0..40) {
                 _ if has_shut_down => boot += 1,
                 _ if sequence < 2 => {}
@@ -53,21 +41,11 @@ fn names_every_missing_event_and_covers_exactly_the_unbroken_chains() {
             has_shut_down = kind == EntryKind::Shutdown;
             let is_stored = random.random_bool(0.95);
             if !is_clean {
-                let reason = if kind == EntryKind::Overflow {
-                    Reason::Overflow
-                } else {
-                    Reason::UncleanRestart
-                };
+                let reason = if kind == EntryKind::Overflow { Reason::Overflow } else { Reason::UncleanRestart };
                 missing.push((time - 5, (is_stored && is_linked).then_some(reason)));
             }
             if is_stored {
-                entries.push(ChainEntry {
-                    sequence,
-                    boot,
-                    kind,
-                    is_linked,
-                    ..ChainEntry::default()
-                });
+                entries.push(ChainEntry { sequence, boot, kind, is_linked, ..ChainEntry::default() });
                 times.push(create_time(time, error));
                 is_unbroken.push(is_linked && is_clean);
             } else {
@@ -75,35 +53,21 @@ fn names_every_missing_event_and_covers_exactly_the_unbroken_chains() {
             }
             is_linked = is_stored;
         }
-        missing.push((
-            entry_count as i64 * 10 + random.random_range(0..100),
-            Some(Reason::NotSealed),
-        ));
+        missing.push((entry_count as i64 * 10 + random.random_range(0..100), Some(Reason::NotSealed)));
 
         let from = random.random_range(-50..400);
-        let window = Window {
-            from,
-            to: from + random.random_range(0..100),
-        };
+        let window = Window { from, to: from + random.random_range(0..100) };
         let spans = find_missing_spans(&entries, &times, &AVAILABLE, window);
-        for (time, reason) in missing
-            .into_iter()
-            .filter(|(time, _)| (window.from..=window.to).contains(time))
-        {
+        for (time, reason) in missing.into_iter().filter(|(time, _)| (window.from..=window.to).contains(time)) {
             let is_named = spans.iter().any(|span| {
-                (span.span.from..=span.span.to).contains(&time)
-                    && reason.is_none_or(|reason| reason == span.reason)
+                (span.span.from..=span.span.to).contains(&time) && reason.is_none_or(|reason| reason == span.reason)
             });
-            assert!(
-                is_named,
-                "event at {time} with {reason:?} is not in {spans:?}"
-            );
+            assert!(is_named, "event at {time} with {reason:?} is not in {spans:?}");
         }
         let is_covered = (0..entries.len()).any(|first| {
             (entries[first].sequence == 0 || times[first].interval.is_before(window))
                 && (first..entries.len()).any(|last| {
-                    times[last].interval.is_after(window)
-                        && is_unbroken[first + 1..=last].iter().all(|&is_set| is_set)
+                    times[last].interval.is_after(window) && is_unbroken[first + 1..=last].iter().all(|&is_set| is_set)
                 })
         });
         assert_eq!(spans.is_empty(), is_covered, "{spans:?}");
@@ -112,70 +76,32 @@ fn names_every_missing_event_and_covers_exactly_the_unbroken_chains() {
 
 /// Returns the reasons and spans for a chain that has entries 0, 1 and 5 at times 0, 10 and 50.
 fn list_spans(status: &ChainStatus, from: i64, to: i64) -> Vec<(Reason, i64, i64)> {
-    let entries = [
-        (0, EntryKind::Genesis, false),
-        (1, EntryKind::Ordinary, true),
-        (5, EntryKind::Ordinary, false),
-    ]
-    .map(|(sequence, kind, is_linked)| ChainEntry {
-        sequence,
-        kind,
-        is_linked,
-        ..ChainEntry::default()
-    });
+    let entries = [(0, EntryKind::Genesis, false), (1, EntryKind::Ordinary, true), (5, EntryKind::Ordinary, false)]
+        .map(|(sequence, kind, is_linked)| ChainEntry { sequence, kind, is_linked, ..ChainEntry::default() });
     let times = [0, 10, 50].map(|time| create_time(time, 0));
     let spans = find_missing_spans(&entries, &times, status, Window { from, to });
-    spans
-        .iter()
-        .map(|span| (span.reason, span.span.from, span.span.to))
-        .collect()
+    spans.iter().map(|span| (span.reason, span.span.from, span.span.to)).collect()
 }
 
 fn with_defects(reasons: &[Reason], sequence: u64) -> ChainStatus {
     ChainStatus {
-        defects: reasons
-            .iter()
-            .map(|&reason| Defect {
-                reason,
-                sequences: sequence..=sequence,
-            })
-            .collect(),
+        defects: reasons.iter().map(|&reason| Defect { reason, sequences: sequence..=sequence }).collect(),
         ..AVAILABLE
     }
 }
 
 #[test]
 fn explains_a_hole_by_its_known_cause() {
-    assert_eq!(
-        list_spans(&AVAILABLE, 5, 60),
-        [
-            (Reason::BacklogPending, 10, 50),
-            (Reason::NotSealed, 50, 60)
-        ]
-    );
+    assert_eq!(list_spans(&AVAILABLE, 5, 60), [(Reason::BacklogPending, 10, 50), (Reason::NotSealed, 50, 60)]);
     for reason in [Reason::Gap, Reason::RecorderLoss, Reason::Expired] {
-        assert_eq!(
-            list_spans(&with_defects(&[reason], 3), 5, 40),
-            [(reason, 10, 40)]
-        );
+        assert_eq!(list_spans(&with_defects(&[reason], 3), 5, 40), [(reason, 10, 40)]);
     }
     assert_eq!(
-        list_spans(
-            &with_defects(&[Reason::Gap, Reason::RecorderLoss], 3),
-            5,
-            40
-        ),
+        list_spans(&with_defects(&[Reason::Gap, Reason::RecorderLoss], 3), 5, 40),
         [(Reason::RecorderLoss, 10, 40)]
     );
     assert_eq!(
-        list_spans(
-            &ChainStatus {
-                is_available: false,
-                ..AVAILABLE
-            },
-            5,
-            40
-        ),
+        list_spans(&ChainStatus { is_available: false, ..AVAILABLE }, 5, 40),
         [(Reason::ReplicasUnavailable, 10, 40)]
     );
 }
@@ -183,45 +109,18 @@ fn explains_a_hole_by_its_known_cause() {
 #[test]
 fn fork_affects_only_windows_from_the_last_common_entry() {
     assert_eq!(list_spans(&with_defects(&[Reason::Fork], 2), 1, 9), []);
-    assert_eq!(
-        list_spans(&with_defects(&[Reason::Fork], 2), 60, 70),
-        [(Reason::Fork, 60, 70)]
-    );
+    assert_eq!(list_spans(&with_defects(&[Reason::Fork], 2), 60, 70), [(Reason::Fork, 60, 70)]);
 }
 
 #[test]
 fn replaced_chain_is_open_until_its_successor_unless_it_continued() {
     assert_eq!(
-        list_spans(
-            &ChainStatus {
-                superseded_at: Some(70),
-                ..AVAILABLE
-            },
-            60,
-            90
-        ),
+        list_spans(&ChainStatus { superseded_at: Some(70), ..AVAILABLE }, 60, 90),
         [(Reason::NotSealed, 60, 70)]
     );
+    assert_eq!(list_spans(&ChainStatus { superseded_at: Some(70), ..AVAILABLE }, 80, 90), []);
     assert_eq!(
-        list_spans(
-            &ChainStatus {
-                superseded_at: Some(70),
-                ..AVAILABLE
-            },
-            80,
-            90
-        ),
-        []
-    );
-    assert_eq!(
-        list_spans(
-            &ChainStatus {
-                superseded_at: Some(30),
-                ..AVAILABLE
-            },
-            80,
-            90
-        ),
+        list_spans(&ChainStatus { superseded_at: Some(30), ..AVAILABLE }, 80, 90),
         [(Reason::NotSealed, 80, 90)]
     );
 }

@@ -1,17 +1,11 @@
-use cbb_causality::{
-    Anchor, AnomalyCause, ChainEntry, ClockPolicy, Interval, TimeBasis, estimate_times,
-};
+use cbb_causality::{Anchor, AnomalyCause, ChainEntry, ClockPolicy, Interval, TimeBasis, estimate_times};
 use rand::Rng;
 use rand::rngs::StdRng;
 
 use crate::{SECOND, check_seeds};
 
 const START: i64 = 1_800_000_000 * SECOND;
-const POLICY: ClockPolicy = ClockPolicy {
-    drift_ppm: 200,
-    wall_error_ns: 2 * SECOND,
-    earliest_plausible_time: START,
-};
+const POLICY: ClockPolicy = ClockPolicy { drift_ppm: 200, wall_error_ns: 2 * SECOND, earliest_plausible_time: START };
 
 #[derive(Default)]
 struct History {
@@ -27,18 +21,12 @@ fn generate_history(random: &mut StdRng, is_faulty: bool) -> History {
     for boot in 0..random.random_range(1..5) {
         let (boot_time, rate) = (time, 1.0 + random.random_range(-200e-6..=200e-6));
         let (anchor_share, mut jump) = ([0.0, 0.05, 0.5][random.random_range(0..3)], 0);
-        let wall_offset = if is_faulty {
-            random.random_range(-START..START / 100)
-        } else {
-            random.random_range(-SECOND..SECOND)
-        };
+        let wall_offset =
+            if is_faulty { random.random_range(-START..START / 100) } else { random.random_range(-SECOND..SECOND) };
         for _ in 0..random.random_range(1..60) {
             time += [1000, SECOND / 100, 600 * SECOND][random.random_range(0..3)];
-            jump += if is_faulty && random.random_bool(0.1) {
-                random.random_range(-30 * SECOND..30 * SECOND)
-            } else {
-                0
-            };
+            jump +=
+                if is_faulty && random.random_bool(0.1) { random.random_range(-30 * SECOND..30 * SECOND) } else { 0 };
             let monotonic_time = ((time - boot_time) as f64 * rate) as i64 + jump;
             let (index, wall_time) = (history.entries.len(), time + wall_offset);
             history.true_times.push(time);
@@ -50,13 +38,8 @@ fn generate_history(random: &mut StdRng, is_faulty: bool) -> History {
                 ..ChainEntry::default()
             });
             if random.random_bool(anchor_share) {
-                let [beacon_age, before, after] =
-                    [(); 3].map(|()| random.random_range(0..SECOND / 10));
-                history.anchors.push(Anchor::from_beacon(
-                    index,
-                    monotonic_time,
-                    time - beacon_age,
-                ));
+                let [beacon_age, before, after] = [(); 3].map(|()| random.random_range(0..SECOND / 10));
+                history.anchors.push(Anchor::from_beacon(index, monotonic_time, time - beacon_age));
                 history.anchors.push(Anchor::from_measurement(
                     index,
                     monotonic_time,
@@ -78,26 +61,15 @@ fn generate_history(random: &mut StdRng, is_faulty: bool) -> History {
 #[test]
 fn intervals_contain_true_time_and_are_as_tight_as_every_anchor() {
     check_seeds(2000, |random| {
-        let History {
-            true_times,
-            entries,
-            anchors,
-        } = generate_history(random, false);
+        let History { true_times, entries, anchors } = generate_history(random, false);
         let timeline = estimate_times(&entries, &anchors, &POLICY);
         assert_eq!(timeline.anomalies, []);
         for ((entry, time), true_time) in entries.iter().zip(&timeline.times).zip(true_times) {
-            assert!(
-                time.interval.contains(true_time),
-                "{time:?} excludes {true_time}"
-            );
+            assert!(time.interval.contains(true_time), "{time:?} excludes {true_time}");
             assert_eq!(time.interval.intersect(time.proven), time.interval);
-            for anchor in anchors
-                .iter()
-                .filter(|anchor| entries[anchor.index].boot == entry.boot)
-            {
+            for anchor in anchors.iter().filter(|anchor| entries[anchor.index].boot == entry.boot) {
                 // Drift is rounded up per millisecond, so the best anchor can differ by that rounding.
-                let carried =
-                    POLICY.carry(anchor.interval, anchor.monotonic_time, entry.monotonic_time);
+                let carried = POLICY.carry(anchor.interval, anchor.monotonic_time, entry.monotonic_time);
                 assert!(time.interval.earliest.saturating_add(1000) >= carried.earliest);
                 assert!(time.interval.latest.saturating_sub(1000) <= carried.latest);
             }
@@ -108,27 +80,14 @@ fn intervals_contain_true_time_and_are_as_tight_as_every_anchor() {
 #[test]
 fn proven_bounds_hold_for_any_robot_clock() {
     check_seeds(2000, |random| {
-        let History {
-            true_times,
-            entries,
-            anchors,
-        } = generate_history(random, true);
+        let History { true_times, entries, anchors } = generate_history(random, true);
         let times = estimate_times(&entries, &anchors, &POLICY).times;
         for (index, (time, true_time)) in times.iter().zip(true_times).enumerate() {
             let proven = anchors.iter().filter(|anchor| anchor.is_proven);
-            let earliest = proven
-                .clone()
-                .filter(|anchor| anchor.index <= index)
-                .map(|anchor| anchor.interval.earliest)
-                .max();
-            let latest = proven
-                .filter(|anchor| anchor.index >= index)
-                .map(|anchor| anchor.interval.latest)
-                .min();
-            assert_eq!(
-                time.proven,
-                Interval::new(earliest.unwrap_or(i64::MIN), latest.unwrap_or(i64::MAX))
-            );
+            let earliest =
+                proven.clone().filter(|anchor| anchor.index <= index).map(|anchor| anchor.interval.earliest).max();
+            let latest = proven.filter(|anchor| anchor.index >= index).map(|anchor| anchor.interval.latest).min();
+            assert_eq!(time.proven, Interval::new(earliest.unwrap_or(i64::MIN), latest.unwrap_or(i64::MAX)));
             assert!(time.proven.contains(true_time));
             assert!(!time.interval.is_empty());
         }
@@ -142,8 +101,7 @@ fn proven_bounds_hold_for_any_robot_clock() {
 #[test]
 fn extreme_values_give_ordered_intervals() {
     check_seeds(5000, |random| {
-        let mut draw =
-            || [i64::MIN, -1, 0, 1, START, i64::MAX - 1, i64::MAX][random.random_range(0..7)];
+        let mut draw = || [i64::MIN, -1, 0, 1, START, i64::MAX - 1, i64::MAX][random.random_range(0..7)];
         let entries: Vec<_> = (0..6)
             .map(|index| ChainEntry {
                 boot: index / 2,
@@ -170,29 +128,18 @@ fn extreme_values_give_ordered_intervals() {
 }
 
 fn create_entries(readings: &[(i64, i64)]) -> Vec<ChainEntry> {
-    let create = |&(monotonic_time, wall_time)| ChainEntry {
-        sequence: 1,
-        monotonic_time,
-        wall_time,
-        ..ChainEntry::default()
-    };
+    let create =
+        |&(monotonic_time, wall_time)| ChainEntry { sequence: 1, monotonic_time, wall_time, ..ChainEntry::default() };
     readings.iter().map(create).collect()
 }
 
 #[test]
 fn carries_anchor_backwards_over_a_boot_in_1970() {
     let entries = create_entries(&[(0, 0), (2700 * SECOND, 2700 * SECOND)]);
-    let anchors = [Anchor::from_measurement(
-        1,
-        2700 * SECOND,
-        Interval::new(START, START),
-    )];
+    let anchors = [Anchor::from_measurement(1, 2700 * SECOND, Interval::new(START, START))];
     let timeline = estimate_times(&entries, &anchors, &POLICY);
     assert_eq!(timeline.anomalies, []);
-    assert_eq!(
-        timeline.times[0].interval,
-        Interval::new(START - 2_700_542_700_000, START - 2_699_457_300_000)
-    );
+    assert_eq!(timeline.times[0].interval, Interval::new(START - 2_700_542_700_000, START - 2_699_457_300_000));
 }
 
 #[test]
@@ -206,30 +153,17 @@ fn widens_to_proven_bounds_when_the_monotonic_clock_freezes() {
     ];
     let timeline = estimate_times(&entries, &anchors, &POLICY);
     assert_eq!(timeline.anomalies[0].cause, AnomalyCause::MonotonicClock);
-    assert_eq!(
-        timeline.times[1].interval,
-        Interval::new(START, START + 61 * SECOND)
-    );
+    assert_eq!(timeline.times[1].interval, Interval::new(START, START + 61 * SECOND));
     assert_eq!(timeline.times[1].basis, TimeBasis::Proven);
 }
 
 #[test]
 fn discards_wall_clock_that_precedes_enrolment_follows_receipt_or_jumps() {
     let receipt = [Anchor::from_receipt(1, SECOND, START + 100 * SECOND)];
-    for wall_times in [
-        [0, SECOND],
-        [START + 200 * SECOND, START + 201 * SECOND],
-        [START, START + 50 * SECOND],
-    ] {
-        let timeline = estimate_times(
-            &create_entries(&[(0, wall_times[0]), (SECOND, wall_times[1])]),
-            &receipt,
-            &POLICY,
-        );
+    for wall_times in [[0, SECOND], [START + 200 * SECOND, START + 201 * SECOND], [START, START + 50 * SECOND]] {
+        let timeline =
+            estimate_times(&create_entries(&[(0, wall_times[0]), (SECOND, wall_times[1])]), &receipt, &POLICY);
         assert_eq!(timeline.anomalies[0].cause, AnomalyCause::WallClock);
-        assert_eq!(
-            timeline.times[0].interval,
-            Interval::new(i64::MIN, START + 100 * SECOND)
-        );
+        assert_eq!(timeline.times[0].interval, Interval::new(i64::MIN, START + 100 * SECOND));
     }
 }

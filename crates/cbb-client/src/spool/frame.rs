@@ -71,19 +71,10 @@ pub(super) struct FrameBuffer {
 
 impl FrameBuffer {
     pub fn new(start_offset: u64, durable_count: u64) -> Self {
-        Self {
-            start_offset,
-            durable_count,
-            bytes: Vec::new(),
-        }
+        Self { start_offset, durable_count, bytes: Vec::new() }
     }
 
-    pub fn push_frame(
-        &mut self,
-        kind: FrameKind,
-        descriptor: &SegmentDescriptor,
-        body: &[u8],
-    ) -> Frame {
+    pub fn push_frame(&mut self, kind: FrameKind, descriptor: &SegmentDescriptor, body: &[u8]) -> Frame {
         let output = &mut self.bytes;
         let start = output.len();
         let frame = Frame {
@@ -120,16 +111,10 @@ impl FrameBuffer {
 impl Frame {
     fn parse_header(header: &[u8], offset: u64) -> Option<Self> {
         let (fields, checksum) = header.split_last_chunk()?;
-        if !fields.starts_with(MAGIC)
-            || u32::from_le_bytes(*checksum) != compute_header_checksum(fields, offset)
-        {
+        if !fields.starts_with(MAGIC) || u32::from_le_bytes(*checksum) != compute_header_checksum(fields, offset) {
             return None;
         }
-        Self::read_fields(
-            &mut Reader::new("spool frame", &fields[MAGIC.len()..]),
-            offset,
-        )
-        .ok()
+        Self::read_fields(&mut Reader::new("spool frame", &fields[MAGIC.len()..]), offset).ok()
     }
 
     fn read_fields(reader: &mut Reader<'_>, offset: u64) -> Result<Self, FormatError> {
@@ -138,10 +123,7 @@ impl Frame {
                 1 => FrameKind::Segment,
                 2 => FrameKind::SavedRanges,
                 kind => {
-                    return Err(FormatError::malformed(
-                        "spool frame",
-                        format!("kind={kind}"),
-                    ));
+                    return Err(FormatError::malformed("spool frame", format!("kind={kind}")));
                 }
             },
             descriptor: SegmentDescriptor {
@@ -180,8 +162,7 @@ impl Frame {
         let mut body = vec![0; self.body_bytes as usize];
         match file.read_exact_at(&mut body, self.get_body_offset()) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-            result => result
-                .map(|()| (compute_checksum(&body) == self.body_checksum).then(|| body.into())),
+            result => result.map(|()| (compute_checksum(&body) == self.body_checksum).then(|| body.into())),
         }
     }
 }

@@ -4,9 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{
-    ChainId, ChainRange, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, TimeInterval,
-};
+use cbb_format::{ChainId, ChainRange, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, TimeInterval};
 use cbb_protocol::robot::Holdings;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -35,10 +33,7 @@ impl SavedRanges {
 
     pub fn merge(&mut self, other: Self) {
         for (chain, ranges) in other.0 {
-            ranges
-                .get_ranges()
-                .iter()
-                .for_each(|range| self.insert(chain, *range));
+            ranges.get_ranges().iter().for_each(|range| self.insert(chain, *range));
         }
     }
 
@@ -47,9 +42,7 @@ impl SavedRanges {
     }
 
     fn covers(&self, descriptor: &SegmentDescriptor) -> bool {
-        self.0
-            .get(&descriptor.chain)
-            .is_some_and(|ranges| ranges.covers(descriptor.range.sequences))
+        self.0.get(&descriptor.chain).is_some_and(|ranges| ranges.covers(descriptor.range.sequences))
     }
 }
 
@@ -115,10 +108,7 @@ pub(crate) struct SpoolIndex {
 impl SpoolIndex {
     /// Indexes the unsaved segments of `contents` as backlog.
     pub fn new(contents: SpoolContents) -> Self {
-        let mut index = Self {
-            saved_ranges: contents.saved_ranges,
-            ..Self::default()
-        };
+        let mut index = Self { saved_ranges: contents.saved_ranges, ..Self::default() };
         for (name, file) in contents.files {
             index.add_frames(name, file.length, &file.frames);
         }
@@ -137,50 +127,21 @@ impl SpoolIndex {
             if !self.saved_ranges.covers(&frame.descriptor) {
                 held.insert(sequences);
                 self.unsaved_bytes += u64::from(frame.body_bytes);
-                let segment = IndexedSegment {
-                    frame: *frame,
-                    state: UploadState::Backlog,
-                };
-                self.segments.insert(
-                    SegmentKey {
-                        file,
-                        offset: frame.offset,
-                    },
-                    segment,
-                );
+                let segment = IndexedSegment { frame: *frame, state: UploadState::Backlog };
+                self.segments.insert(SegmentKey { file, offset: frame.offset }, segment);
             }
         }
         self.update_saved_files(file);
     }
 
     /// Moves a segment that was just added to the live lane.
-    pub fn queue_live(
-        &mut self,
-        file: FileName,
-        frame: &Frame,
-        bytes: Bytes,
-        is_expedited: bool,
-        now: Instant,
-    ) {
-        let key = SegmentKey {
-            file,
-            offset: frame.offset,
-        };
+    pub fn queue_live(&mut self, file: FileName, frame: &Frame, bytes: Bytes, is_expedited: bool, now: Instant) {
+        let key = SegmentKey { file, offset: frame.offset };
         self.set_state(key, UploadState::Live);
         self.live_bytes += bytes.len();
         let SegmentDescriptor { chain, range, .. } = frame.descriptor;
-        let upload = Upload {
-            key,
-            chain,
-            range,
-            bytes,
-            is_expedited,
-        };
-        self.live_queue.push_back(LiveSegment {
-            upload,
-            sealed_at: now,
-            is_in_flight: false,
-        });
+        let upload = Upload { key, chain, range, bytes, is_expedited };
+        self.live_queue.push_back(LiveSegment { upload, sealed_at: now, is_in_flight: false });
     }
 
     /// Makes backlog of unsent live segments that are too old or too many.
@@ -194,18 +155,14 @@ impl SpoolIndex {
 
     /// Returns the oldest live segment that is not in flight, and marks it as in flight.
     pub fn take_live_upload(&mut self) -> Option<Upload> {
-        let segment = self
-            .live_queue
-            .iter_mut()
-            .find(|segment| !segment.is_in_flight)?;
+        let segment = self.live_queue.iter_mut().find(|segment| !segment.is_in_flight)?;
         segment.is_in_flight = true;
         Some(segment.upload.clone())
     }
 
     /// Makes each live segment for which `should_resend` is true available for sending again.
     pub fn requeue_live_segments(&mut self, should_resend: impl Fn(SegmentKey) -> bool) {
-        (self.live_queue.iter_mut())
-            .for_each(|segment| segment.is_in_flight &= !should_resend(segment.upload.key));
+        (self.live_queue.iter_mut()).for_each(|segment| segment.is_in_flight &= !should_resend(segment.upload.key));
     }
 
     fn set_state(&mut self, key: SegmentKey, state: UploadState) {
@@ -213,10 +170,7 @@ impl SpoolIndex {
             return;
         };
         if std::mem::replace(&mut segment.state, state) == UploadState::Live
-            && let Some(index) = self
-                .live_queue
-                .iter()
-                .position(|segment| segment.upload.key == key)
+            && let Some(index) = self.live_queue.iter().position(|segment| segment.upload.key == key)
             && let Some(segment) = self.live_queue.remove(index)
         {
             self.live_bytes -= segment.upload.bytes.len();
@@ -242,9 +196,7 @@ impl SpoolIndex {
     /// Discards a segment that the cluster has acknowledged. Returns false if it was already gone.
     pub fn mark_saved(&mut self, key: SegmentKey) -> bool {
         let descriptor = self.remove_segment(key);
-        descriptor
-            .inspect(|saved| self.saved_ranges.insert(saved.chain, saved.range.sequences))
-            .is_some()
+        descriptor.inspect(|saved| self.saved_ranges.insert(saved.chain, saved.range.sequences)).is_some()
     }
 
     /// Forgets the segments of `chain` that overlap `range`, and returns their sequence numbers.
@@ -256,10 +208,7 @@ impl SpoolIndex {
             .filter(|(_, segment)| overlaps(&segment.frame.descriptor))
             .map(|(key, _)| *key)
             .collect();
-        keys.into_iter()
-            .filter_map(|key| self.remove_segment(key))
-            .map(|removed| removed.range.sequences)
-            .collect()
+        keys.into_iter().filter_map(|key| self.remove_segment(key)).map(|removed| removed.range.sequences).collect()
     }
 
     /// Sends the segments that overlap `window` before other backlog.
@@ -293,14 +242,11 @@ impl SpoolIndex {
                     })
                 })
             };
-            let mut candidates = self
-                .segments
-                .iter()
-                .filter(|(_, segment)| match segment.state {
-                    UploadState::Backlog => true,
-                    UploadState::Deferred(retry_at) => retry_at <= now,
-                    UploadState::Live | UploadState::InFlight => false,
-                });
+            let mut candidates = self.segments.iter().filter(|(_, segment)| match segment.state {
+                UploadState::Backlog => true,
+                UploadState::Deferred(retry_at) => retry_at <= now,
+                UploadState::Live | UploadState::InFlight => false,
+            });
             match candidates.find(|(_, segment)| is_in_window(&segment.frame.descriptor)) {
                 Some((key, segment)) => break (*key, segment.frame),
                 None => self.windows.pop_front()?,
@@ -316,9 +262,7 @@ impl SpoolIndex {
         for segment in self.segments.values() {
             match segment.state {
                 UploadState::Backlog => return Some(now),
-                UploadState::Deferred(retry_at) => {
-                    earliest = Some(retry_at.min(earliest.unwrap_or(retry_at)))
-                }
+                UploadState::Deferred(retry_at) => earliest = Some(retry_at.min(earliest.unwrap_or(retry_at))),
                 UploadState::Live | UploadState::InFlight => {}
             }
         }
@@ -326,98 +270,58 @@ impl SpoolIndex {
     }
 
     fn iter_file(&self, file: FileName) -> impl Iterator<Item = (&SegmentKey, &IndexedSegment)> {
-        self.segments.range(
-            SegmentKey { file, offset: 0 }..=SegmentKey {
-                file,
-                offset: u64::MAX,
-            },
-        )
+        self.segments.range(SegmentKey { file, offset: 0 }..=SegmentKey { file, offset: u64::MAX })
     }
 
     fn is_worth_rebatching(&self, file: FileName) -> bool {
         let is_small = |segment: &IndexedSegment| {
             (segment.frame.descriptor.uncompressed_bytes as usize) < SEGMENT_TARGET_BYTES / 4
         };
-        let mut small_segments = self
-            .iter_file(file)
-            .filter(|(_, segment)| segment.state != UploadState::Live && is_small(segment));
-        !file.is_rebatched
-            && small_segments
-                .nth(MIN_REBATCHED_SEGMENT_COUNT - 1)
-                .is_some()
+        let mut small_segments =
+            self.iter_file(file).filter(|(_, segment)| segment.state != UploadState::Live && is_small(segment));
+        !file.is_rebatched && small_segments.nth(MIN_REBATCHED_SEGMENT_COUNT - 1).is_some()
     }
 
     /// Whether the open journal should be closed so that its backlog can be rebatched.
     pub fn should_close_journal(&self) -> bool {
-        self.head_file
-            .is_some_and(|file| self.is_worth_rebatching(file))
+        self.head_file.is_some_and(|file| self.is_worth_rebatching(file))
     }
 
     /// Returns a closed journal of small backlog segments. The caller reports the result with
     /// [`SpoolIndex::finish_rebatch`], and takes no backlog segment until then.
     pub fn start_rebatch(&mut self) -> Option<(FileName, Vec<Frame>)> {
         loop {
-            let start = FileName {
-                number: self.next_rebatch_number,
-                is_rebatched: false,
-            };
+            let start = FileName { number: self.next_rebatch_number, is_rebatched: false };
             let file = *self.file_lengths.range(start..).next()?.0;
-            let is_being_sent = |segment: &IndexedSegment| {
-                matches!(segment.state, UploadState::Live | UploadState::InFlight)
-            };
-            if Some(file) >= self.head_file
-                || self
-                    .iter_file(file)
-                    .any(|(_, segment)| is_being_sent(segment))
-            {
+            let is_being_sent =
+                |segment: &IndexedSegment| matches!(segment.state, UploadState::Live | UploadState::InFlight);
+            if Some(file) >= self.head_file || self.iter_file(file).any(|(_, segment)| is_being_sent(segment)) {
                 return None;
             }
             self.next_rebatch_number = file.number + 1;
             if self.is_worth_rebatching(file) {
                 self.rebatching_file = Some(file);
-                return Some((
-                    file,
-                    self.iter_file(file)
-                        .map(|(_, segment)| segment.frame)
-                        .collect(),
-                ));
+                return Some((file, self.iter_file(file).map(|(_, segment)| segment.frame).collect()));
             }
         }
     }
 
     /// Replaces the journal by the length and frames of its `.backlog` file, if that was written.
     pub fn finish_rebatch(&mut self, replacement: Option<(u64, Vec<Frame>)>) {
-        let (Some(journal), Some((length, frames))) = (self.rebatching_file.take(), replacement)
-        else {
+        let (Some(journal), Some((length, frames))) = (self.rebatching_file.take(), replacement) else {
             return;
         };
-        for key in self
-            .iter_file(journal)
-            .map(|(key, _)| *key)
-            .collect::<Vec<_>>()
-        {
+        for key in self.iter_file(journal).map(|(key, _)| *key).collect::<Vec<_>>() {
             self.remove_segment(key);
         }
         self.remove_file(journal);
-        self.add_frames(
-            FileName {
-                is_rebatched: true,
-                ..journal
-            },
-            length,
-            &frames,
-        );
+        self.add_frames(FileName { is_rebatched: true, ..journal }, length, &frames);
     }
 
     /// Returns the files before the head's that hold no unsaved segment.
     pub fn list_removable_files(&self) -> Vec<FileName> {
-        let is_removable =
-            |file: &FileName| Some(*file) < self.head_file && Some(*file) != self.rebatching_file;
-        self.saved_files
-            .iter()
-            .copied()
-            .filter(is_removable)
-            .collect()
+        let is_removable = |file: &FileName| Some(*file) < self.head_file && Some(*file) != self.rebatching_file;
+        self.saved_files.iter().copied().filter(is_removable).collect()
     }
 
     fn update_saved_files(&mut self, file: FileName) {

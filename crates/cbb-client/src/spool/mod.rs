@@ -45,21 +45,14 @@ impl FileName {
             "backlog" => true,
             _ => return None,
         };
-        let file_name = Self {
-            number: number.parse().ok()?,
-            is_rebatched,
-        };
+        let file_name = Self { number: number.parse().ok()?, is_rebatched };
         (file_name.to_string() == name).then_some(file_name)
     }
 }
 
 impl std::fmt::Display for FileName {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let extension = if self.is_rebatched {
-            "backlog"
-        } else {
-            "journal"
-        };
+        let extension = if self.is_rebatched { "backlog" } else { "journal" };
         write!(formatter, "{:012}.{extension}", self.number)
     }
 }
@@ -73,16 +66,8 @@ pub(crate) struct SpoolDirectory {
 }
 
 impl SpoolDirectory {
-    pub fn new(
-        file_system: Arc<dyn FileSystem>,
-        robot_directory: &Path,
-        lock: Option<Arc<dyn File>>,
-    ) -> Self {
-        Self {
-            file_system,
-            path: robot_directory.join("spool"),
-            _lock: lock,
-        }
+    pub fn new(file_system: Arc<dyn FileSystem>, robot_directory: &Path, lock: Option<Arc<dyn File>>) -> Self {
+        Self { file_system, path: robot_directory.join("spool"), _lock: lock }
     }
 
     /// Runs `operation` on the path of the file `name`, and adds that path to its error.
@@ -96,45 +81,31 @@ impl SpoolDirectory {
     }
 
     /// Returns the body of `frame`, or `None` if it is damaged or its file is missing.
-    pub fn read_segment(
-        &self,
-        name: FileName,
-        frame: &Frame,
-    ) -> Result<Option<Bytes>, ClientError> {
-        self.access_file(name, |file_system, path| {
-            match file_system.open(path, OpenMode::Read) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
-                file => frame.read_body(&*file?),
-            }
+    pub fn read_segment(&self, name: FileName, frame: &Frame) -> Result<Option<Bytes>, ClientError> {
+        self.access_file(name, |file_system, path| match file_system.open(path, OpenMode::Read) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+            file => frame.read_body(&*file?),
         })
     }
 
     /// Removes a file. The removal need not be durable: segments that return are duplicates.
     pub fn remove_file(&self, name: impl ToString) -> Result<(), ClientError> {
-        self.access_file(name, |file_system, path| {
-            match file_system.remove_file(path) {
-                Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
-                result => result,
-            }
+        self.access_file(name, |file_system, path| match file_system.remove_file(path) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+            result => result,
         })
     }
 
     /// Durably notes that the cluster holds conflicting entries of `chain`.
     pub fn mark_forked(&self, chain: ChainId) -> Result<(), ClientError> {
-        self.access_file(format!("{chain}.forked"), |file_system, path| {
-            file_system.replace_file(path, &[])
-        })
+        self.access_file(format!("{chain}.forked"), |file_system, path| file_system.replace_file(path, &[]))
     }
 
     pub fn is_forked(&self, chain: ChainId) -> bool {
-        self.file_system
-            .open(&self.path.join(format!("{chain}.forked")), OpenMode::Read)
-            .is_ok()
+        self.file_system.open(&self.path.join(format!("{chain}.forked")), OpenMode::Read).is_ok()
     }
 
     fn sync(&self) -> Result<(), ClientError> {
-        self.file_system
-            .sync_directory(&self.path)
-            .map_err(ClientError::from_io(&self.path))
+        self.file_system.sync_directory(&self.path).map_err(ClientError::from_io(&self.path))
     }
 }

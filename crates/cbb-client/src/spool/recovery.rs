@@ -76,20 +76,13 @@ impl SpoolContents {
         let mut last_frame = None;
         for text in names {
             let Some(name) = FileName::parse(&text) else {
-                if text
-                    .strip_suffix(".tmp")
-                    .and_then(FileName::parse)
-                    .is_some()
-                {
+                if text.strip_suffix(".tmp").and_then(FileName::parse).is_some() {
                     self.obsolete_files.push(text);
                 }
                 continue;
             };
             // A `.backlog` file sorts before the journal that it replaces.
-            if self.files.contains_key(&FileName {
-                is_rebatched: true,
-                ..name
-            }) {
+            if self.files.contains_key(&FileName { is_rebatched: true, ..name }) {
                 self.obsolete_files.push(text);
                 continue;
             }
@@ -100,19 +93,12 @@ impl SpoolContents {
                 let mut frames = scan_frames(&*file, length)?;
                 last_frame = frames.last().copied().or(last_frame);
                 for frame in frames.extract_if(.., |frame| frame.kind == FrameKind::SavedRanges) {
-                    if let Some(Ok(ranges)) = frame
-                        .read_body(&*file)?
-                        .map(|body| postcard::from_bytes(&body))
-                    {
+                    if let Some(Ok(ranges)) = frame.read_body(&*file)?.map(|body| postcard::from_bytes(&body)) {
                         self.saved_ranges.merge(ranges);
                     }
                 }
                 frames.shrink_to_fit();
-                Ok(ScannedFile {
-                    length,
-                    frames,
-                    torn_offset: None,
-                })
+                Ok(ScannedFile { length, frames, torn_offset: None })
             })?;
             self.files.insert(name, scanned_file);
         }
@@ -121,11 +107,7 @@ impl SpoolContents {
 
     /// Keeps the longest intact prefix of the last write. Its sectors may have reached the flash
     /// in any order, and none of its seals has left the robot unless all of them are intact.
-    fn check_last_write(
-        &mut self,
-        directory: &SpoolDirectory,
-        last_frame: &Frame,
-    ) -> Result<(), ClientError> {
+    fn check_last_write(&mut self, directory: &SpoolDirectory, last_frame: &Frame) -> Result<(), ClientError> {
         let is_in_last_write = |frame: &Frame| {
             frame.descriptor.chain == last_frame.descriptor.chain
                 && frame.descriptor.range.sequences.first >= last_frame.durable_count
@@ -138,9 +120,7 @@ impl SpoolContents {
             for index in start_index..file.frames.len() {
                 let frame = file.frames[index];
                 let sequences = frame.descriptor.range.sequences;
-                if sequences.first > next_sequence
-                    || directory.read_segment(*name, &frame)?.is_none()
-                {
+                if sequences.first > next_sequence || directory.read_segment(*name, &frame)?.is_none() {
                     file.torn_offset = Some(frame.offset);
                     file.frames.truncate(index);
                     break;
@@ -152,16 +132,10 @@ impl SpoolContents {
         Ok(())
     }
 
-    fn read_chain_state(
-        &mut self,
-        directory: &SpoolDirectory,
-        last_frame: &Frame,
-    ) -> Result<(), ClientError> {
+    fn read_chain_state(&mut self, directory: &SpoolDirectory, last_frame: &Frame) -> Result<(), ClientError> {
         let last_chain = last_frame.descriptor.chain;
-        let frames = || {
-            (self.files.iter())
-                .flat_map(|(name, file)| file.frames.iter().map(move |frame| (*name, frame)))
-        };
+        let frames =
+            || (self.files.iter()).flat_map(|(name, file)| file.frames.iter().map(move |frame| (*name, frame)));
         // A chain whose genesis entry was torn never existed, so its predecessor is the newest.
         let Some((_, newest_frame)) = frames().next_back() else {
             return Ok(());
@@ -171,26 +145,12 @@ impl SpoolContents {
             .max_by_key(|(_, frame)| frame.descriptor.range.sequences.last)
             .expect("the newest frame matches");
         let range = frame.descriptor.range;
-        self.head = Some((
-            name,
-            ChainHead {
-                chain,
-                sequence: range.sequences.last,
-                hash: range.last_hash,
-            },
-        ));
-        let durable_count = if chain == last_chain {
-            range.sequences.last + 1
-        } else {
-            0
-        };
+        self.head = Some((name, ChainHead { chain, sequence: range.sequences.last, hash: range.last_hash }));
+        let durable_count = if chain == last_chain { range.sequences.last + 1 } else { 0 };
         if durable_count < last_frame.durable_count {
             return Ok(());
         }
-        let Some((segment, decoded)) = directory
-            .read_segment(name, frame)?
-            .and_then(decode_segment)
-        else {
+        let Some((segment, decoded)) = directory.read_segment(name, frame)?.and_then(decode_segment) else {
             return Ok(());
         };
         let Some(seal) = segment.get_final_seal() else {
@@ -201,9 +161,7 @@ impl SpoolContents {
             _ => seal.key_id,
         };
         let tail = read_tail(directory, &seal.body)?;
-        self.tail_bytes = tail
-            .as_ref()
-            .map(|(segment, _)| segment.get_bytes().clone());
+        self.tail_bytes = tail.as_ref().map(|(segment, _)| segment.get_bytes().clone());
         self.chain_state = Some(ChainState {
             last_seal: seal.body.clone(),
             last_header: *decoded.get_header(decoded.get_entry_count() - 1),
@@ -216,10 +174,7 @@ impl SpoolContents {
     /// Makes the files durably equal to what [`SpoolContents::read`] returned. The previous process
     /// may have died before a sync, or seen one fail, and its writes may exist only in the page cache.
     pub fn repair(&mut self, directory: &SpoolDirectory) -> Result<(), ClientError> {
-        directory
-            .file_system
-            .create_directories(&directory.path)
-            .map_err(ClientError::from_io(&directory.path))?;
+        directory.file_system.create_directories(&directory.path).map_err(ClientError::from_io(&directory.path))?;
         for (name, frame) in &self.unconfirmed_frames {
             directory.access_file(name, |file_system, path| {
                 let file = file_system.open(path, OpenMode::Write)?;
@@ -229,19 +184,11 @@ impl SpoolContents {
             })?;
         }
         // Only the newest journals, from the head's file on, can have unsynced changes.
-        let first_unsynced = (self
-            .files
-            .iter()
-            .filter(|(_, file)| file.torn_offset.is_some())
-            .map(|(name, _)| *name))
-        .chain(self.unconfirmed_frames.iter().map(|(name, _)| *name))
-        .chain(self.head.map(|(name, _)| name))
-        .min();
-        for (name, scanned_file) in self
-            .files
-            .iter_mut()
-            .filter(|(name, _)| Some(**name) >= first_unsynced)
-        {
+        let first_unsynced = (self.files.iter().filter(|(_, file)| file.torn_offset.is_some()).map(|(name, _)| *name))
+            .chain(self.unconfirmed_frames.iter().map(|(name, _)| *name))
+            .chain(self.head.map(|(name, _)| name))
+            .min();
+        for (name, scanned_file) in self.files.iter_mut().filter(|(name, _)| Some(**name) >= first_unsynced) {
             directory.access_file(name, |file_system, path| {
                 let file = file_system.open(path, OpenMode::Write)?;
                 if let Some(offset) = scanned_file.torn_offset {
@@ -253,9 +200,7 @@ impl SpoolContents {
         }
         // A `.backlog` file must be durable before its journal is removed.
         directory.sync()?;
-        self.obsolete_files
-            .iter()
-            .try_for_each(|name| directory.remove_file(name))
+        self.obsolete_files.iter().try_for_each(|name| directory.remove_file(name))
     }
 }
 
@@ -273,12 +218,7 @@ fn read_tail(
             };
             read_frame(&*file, 0)?.map_or(Ok(None), |frame| frame.read_body(&*file))
         })?;
-        tails.extend(
-            body.and_then(decode_segment)
-                .filter(|(segment, _)| segment.previous_hash == last_seal.hash),
-        );
+        tails.extend(body.and_then(decode_segment).filter(|(segment, _)| segment.previous_hash == last_seal.hash));
     }
-    Ok(tails
-        .into_iter()
-        .max_by_key(|(segment, _)| segment.sequences.last))
+    Ok(tails.into_iter().max_by_key(|(segment, _)| segment.sequences.last))
 }

@@ -5,10 +5,7 @@ use std::sync::Arc;
 use cbb_platform::{File, OpenMode};
 
 use super::frame::{FrameBuffer, FrameKind};
-use super::{
-    EncodedSegment, FileName, Frame, SavedRanges, SegmentDescriptor, SpoolDirectory,
-    TAIL_FILE_NAMES,
-};
+use super::{EncodedSegment, FileName, Frame, SavedRanges, SegmentDescriptor, SpoolDirectory, TAIL_FILE_NAMES};
 use crate::ClientError;
 
 /// The size at which a journal is closed, in all but small spools.
@@ -35,11 +32,7 @@ pub(crate) struct SpoolWriter {
 }
 
 impl SpoolWriter {
-    pub fn new(
-        directory: Arc<SpoolDirectory>,
-        next_file_number: u64,
-        spool_limit_bytes: u64,
-    ) -> Self {
+    pub fn new(directory: Arc<SpoolDirectory>, next_file_number: u64, spool_limit_bytes: u64) -> Self {
         Self {
             directory,
             journal: None,
@@ -72,17 +65,12 @@ impl SpoolWriter {
             (None, head) => head.map_or(0, |head| head.range.sequences.last + 1),
         };
         let mut buffer = FrameBuffer::new(journal.length, durable_count);
-        let head = segments
-            .last()
-            .map(|segment| segment.descriptor)
-            .or(self.head);
+        let head = segments.last().map(|segment| segment.descriptor).or(self.head);
         if let (Some(saved_ranges), Some(head)) = (saved_ranges, &head) {
             buffer.push_frame(FrameKind::SavedRanges, head, &saved_ranges.encode());
         }
         let frames = (segments.iter())
-            .map(|segment| {
-                buffer.push_frame(FrameKind::Segment, &segment.descriptor, &segment.bytes)
-            })
+            .map(|segment| buffer.push_frame(FrameKind::Segment, &segment.descriptor, &segment.bytes))
             .collect();
         if let Err(error) = self.write_durably(&journal, &buffer.bytes) {
             // After a failed sync the file's pages cannot be trusted, so the retry uses a new file.
@@ -95,42 +83,24 @@ impl SpoolWriter {
         }
         self.head = head;
         journal.length += buffer.bytes.len() as u64;
-        journal.uncompressed_bytes += segments
-            .iter()
-            .map(|segment| u64::from(segment.descriptor.uncompressed_bytes))
-            .sum::<u64>();
+        journal.uncompressed_bytes +=
+            segments.iter().map(|segment| u64::from(segment.descriptor.uncompressed_bytes)).sum::<u64>();
         let result = (journal.name, journal.length, frames);
-        if journal.length < self.journal_limit_bytes
-            && journal.uncompressed_bytes < JOURNAL_UNCOMPRESSED_BYTES
-        {
+        if journal.length < self.journal_limit_bytes && journal.uncompressed_bytes < JOURNAL_UNCOMPRESSED_BYTES {
             self.journal = Some(journal);
         }
         Ok(result)
     }
 
     fn create_journal(&mut self) -> Result<Journal, ClientError> {
-        let name = FileName {
-            number: self.next_file_number,
-            is_rebatched: false,
-        };
+        let name = FileName { number: self.next_file_number, is_rebatched: false };
         self.next_file_number += 1;
-        let file = self.directory.access_file(name, |file_system, path| {
-            file_system.open(path, OpenMode::Write)
-        })?;
-        Ok(Journal {
-            name,
-            file,
-            length: 0,
-            uncompressed_bytes: 0,
-        })
+        let file = self.directory.access_file(name, |file_system, path| file_system.open(path, OpenMode::Write))?;
+        Ok(Journal { name, file, length: 0, uncompressed_bytes: 0 })
     }
 
     fn write_durably(&self, journal: &Journal, bytes: &[u8]) -> Result<(), ClientError> {
-        if let Err(error) = journal
-            .file
-            .write_all_at(bytes, journal.length)
-            .and_then(|()| journal.file.sync())
-        {
+        if let Err(error) = journal.file.write_all_at(bytes, journal.length).and_then(|()| journal.file.sync()) {
             return self.directory.access_file(journal.name, |_, _| Err(error));
         }
         // Power loss can remove a new file until its directory is synced.
@@ -142,11 +112,7 @@ impl SpoolWriter {
 
     /// Overwrites the older copy of the unsealed tail. Without `should_sync` it stays in the page
     /// cache, where it survives a crash of the process at almost no wear of the flash.
-    pub fn write_tail(
-        &mut self,
-        tail: &EncodedSegment,
-        should_sync: bool,
-    ) -> Result<(), ClientError> {
+    pub fn write_tail(&mut self, tail: &EncodedSegment, should_sync: bool) -> Result<(), ClientError> {
         let mut buffer = FrameBuffer::new(0, tail.descriptor.range.sequences.first);
         buffer.push_frame(FrameKind::Segment, &tail.descriptor, &tail.bytes);
         let index = self.next_tail_index;

@@ -39,18 +39,12 @@ struct BacklogLane {
 }
 
 pub(crate) async fn run_backlog_lane(shared: Arc<Shared>, spool: Arc<SpoolDirectory>) {
-    let lane = BacklogLane {
-        shared: shared.clone(),
-        spool,
-    };
+    let lane = BacklogLane { shared: shared.clone(), spool };
     let mut failed_node = None;
     loop {
         let (live_node, next_time) = {
             let uplink = shared.uplink.lock();
-            (
-                uplink.live_node.clone(),
-                uplink.index.get_next_backlog_time(Instant::now()),
-            )
+            (uplink.live_node.clone(), uplink.index.get_next_backlog_time(Instant::now()))
         };
         // A long queue of journals, as after a restart, must not delay the connection.
         match live_node.zip(next_time) {
@@ -63,9 +57,7 @@ pub(crate) async fn run_backlog_lane(shared: Arc<Shared>, spool: Arc<SpoolDirect
                 }
             }
             _ if lane.rebatch_next_journal().await => {}
-            Some((_, next_time)) => {
-                drop(tokio::time::timeout_at(next_time, shared.wake_backlog_lane.notified()).await)
-            }
+            Some((_, next_time)) => drop(tokio::time::timeout_at(next_time, shared.wake_backlog_lane.notified()).await),
             None => shared.wake_backlog_lane.notified().await,
         }
     }
@@ -83,10 +75,7 @@ impl BacklogLane {
     /// Returns the live lane's node, which is known to answer, or the replica after `failed_node`.
     fn choose_node(&self, live_node: NodeContact, failed_node: Option<NodeContact>) -> NodeContact {
         let replicas = &self.shared.uplink.lock().replicas;
-        match replicas
-            .iter()
-            .position(|replica| replica.id == live_node.id)
-        {
+        match replicas.iter().position(|replica| replica.id == live_node.id) {
             Some(index) if failed_node.is_some_and(|failed| failed.id == live_node.id) => {
                 let distance = 1 + usize::from(self.shared.platform.generate_random::<bool>());
                 replicas[(index + distance) % replicas.len()].clone()
@@ -106,19 +95,10 @@ impl BacklogLane {
         };
         let spool = self.spool.clone();
         let job = move || rebatch_file(&spool, journal, &frames, &saved_ranges);
-        let result = self
-            .shared
-            .platform
-            .run_blocking(WorkClass::Disk, job)
-            .await;
-        let replacement = result.inspect_err(
-            |error| tracing::warn!(%error, "cannot rebatch a journal; it is sent as it is"),
-        );
-        self.shared
-            .uplink
-            .lock()
-            .index
-            .finish_rebatch(replacement.ok());
+        let result = self.shared.platform.run_blocking(WorkClass::Disk, job).await;
+        let replacement =
+            result.inspect_err(|error| tracing::warn!(%error, "cannot rebatch a journal; it is sent as it is"));
+        self.shared.uplink.lock().index.finish_rebatch(replacement.ok());
         self.shared.progress.notify_waiters();
         true
     }
@@ -129,8 +109,7 @@ impl BacklogLane {
         let should_close_journal = shared.uplink.lock().index.should_close_journal();
         if should_close_journal {
             shared.recording.lock().should_close_journal = true;
-            let closed = shared
-                .wait_until(|| (!shared.uplink.lock().index.should_close_journal()).then_some(()));
+            let closed = shared.wait_until(|| (!shared.uplink.lock().index.should_close_journal()).then_some(()));
             shared.request_seal();
             let _ = timeout(JOURNAL_CLOSE_TIMEOUT, closed).await;
         }
@@ -146,12 +125,7 @@ impl BacklogLane {
             link = Link::connect(shared, &platform, node.clone(), Lane::Backlog) => link?,
             () = self.wait_until_suspected(&node) => return Err(io::ErrorKind::TimedOut.into()),
         };
-        let mut session = Session {
-            link,
-            credit_bytes: 0,
-            last_progress,
-            saved_at: Instant::now(),
-        };
+        let mut session = Session { link, credit_bytes: 0, last_progress, saved_at: Instant::now() };
         shared.pacer.lock().set_backlog_active(true);
         shared.wake_live_lane.notify_one();
         let result = self.run_session(&mut session).await;
@@ -176,12 +150,7 @@ impl BacklogLane {
     }
 
     fn is_suspected(&self, node: &NodeContact) -> bool {
-        self.shared
-            .uplink
-            .lock()
-            .live_node
-            .as_ref()
-            .is_none_or(|live_node| live_node.id != node.id)
+        self.shared.uplink.lock().live_node.as_ref().is_none_or(|live_node| live_node.id != node.id)
     }
 
     async fn run_session(&self, session: &mut Session) -> io::Result<()> {
@@ -199,10 +168,7 @@ impl BacklogLane {
             // The next segment is chosen as late as possible, so that a prioritized window is next.
             if has_credit && link.is_flushed() && now >= link.retry_at {
                 if let Some(upload) = self.read_next_segment().await {
-                    shared
-                        .pacer
-                        .lock()
-                        .start_segment(upload.bytes.len(), upload.is_expedited);
+                    shared.pacer.lock().start_segment(upload.bytes.len(), upload.is_expedited);
                     session.link.send_segment(shared, upload, Instant::now());
                 } else if session.link.unanswered.is_empty() {
                     return Ok(());
@@ -226,19 +192,13 @@ impl BacklogLane {
 
     fn handle_message(&self, session: &mut Session, message: &NodeMessage) -> io::Result<()> {
         let now = Instant::now();
-        if session
-            .link
-            .handle_answer(&self.shared, message, now)
-            .is_some()
-        {
+        if session.link.handle_answer(&self.shared, message, now).is_some() {
             session.saved_at = now;
         }
         match message {
             NodeMessage::Credit { window_bytes } => session.credit_bytes = *window_bytes as usize,
             NodeMessage::Placement { replicas, .. }
-                if replicas
-                    .iter()
-                    .all(|replica| replica.id != session.link.node.id) =>
+                if replicas.iter().all(|replica| replica.id != session.link.node.id) =>
             {
                 return Err(io::Error::other("it is not a replica of the robot's shard"));
             }
@@ -258,9 +218,7 @@ impl BacklogLane {
     /// the pacer does not count against the node.
     fn check_liveness(&self, session: &mut Session, now: Instant) -> io::Result<Instant> {
         let (link, last_progress) = (&mut session.link, *session.last_progress.lock());
-        let silence = link
-            .silent_since
-            .map_or(Duration::ZERO, |since| now - since.max(last_progress));
+        let silence = link.silent_since.map_or(Duration::ZERO, |since| now - since.max(last_progress));
         let is_suspected = link.time_request.is_some() && self.is_suspected(&link.node);
         let silence_timeout = if is_suspected {
             SUSPECTED_SILENCE_TIMEOUT + self.shared.pacer.lock().get_queueing_delay() * 4
@@ -280,11 +238,7 @@ impl BacklogLane {
             link.request_time(&self.shared, now);
         }
         let check_at = now + SUSPECTED_SILENCE_TIMEOUT / 2;
-        Ok(if link.retry_at > now {
-            link.retry_at.min(check_at)
-        } else {
-            check_at
-        })
+        Ok(if link.retry_at > now { link.retry_at.min(check_at) } else { check_at })
     }
 
     async fn read_next_segment(&self) -> Option<Upload> {
@@ -296,35 +250,21 @@ impl BacklogLane {
                 let chain = &shared.recording.lock().chain;
                 (chain.get_head().boot, chain.get_clock_offset())
             };
-            let get_clock_offset = |segment: &SegmentDescriptor| match (segment.chain, segment.boot)
-                == (shared.chain, boot)
-            {
-                true => clock_offset,
-                false => segment.clock_offset,
-            };
-            let (key, frame, is_expedited) = shared
-                .uplink
-                .lock()
-                .index
-                .take_backlog_segment(Instant::now(), get_clock_offset)?;
+            let get_clock_offset =
+                |segment: &SegmentDescriptor| match (segment.chain, segment.boot) == (shared.chain, boot) {
+                    true => clock_offset,
+                    false => segment.clock_offset,
+                };
+            let (key, frame, is_expedited) =
+                shared.uplink.lock().index.take_backlog_segment(Instant::now(), get_clock_offset)?;
             let SegmentDescriptor { chain, range, .. } = frame.descriptor;
             let spool = self.spool.clone();
-            let result = shared
-                .platform
-                .run_blocking(WorkClass::Disk, move || {
-                    spool.read_segment(key.file, &frame)
-                })
-                .await;
+            let result =
+                shared.platform.run_blocking(WorkClass::Disk, move || spool.read_segment(key.file, &frame)).await;
             let mut uplink = shared.uplink.lock();
             match result {
                 Ok(Some(bytes)) => {
-                    return Some(Upload {
-                        key,
-                        chain,
-                        range,
-                        bytes,
-                        is_expedited,
-                    });
+                    return Some(Upload { key, chain, range, bytes, is_expedited });
                 }
                 Ok(None) => {
                     tracing::error!(file = %key.file, sequences = %range.sequences, "a segment in the spool is damaged; its entries are lost");
@@ -335,9 +275,7 @@ impl BacklogLane {
                 }
                 Err(error) => {
                     tracing::warn!(%error, "cannot read a segment from the spool");
-                    uplink
-                        .index
-                        .defer_segment(key, Instant::now() + READ_RETRY_DELAY);
+                    uplink.index.defer_segment(key, Instant::now() + READ_RETRY_DELAY);
                 }
             }
         }

@@ -73,13 +73,7 @@ impl Connector {
     }
 
     /// Moves `node` to the end of the candidates, and backs off exponentially with full jitter.
-    pub fn report_failure(
-        &mut self,
-        shared: &Shared,
-        node: NodeContact,
-        error: &io::Error,
-        now: Instant,
-    ) {
+    pub fn report_failure(&mut self, shared: &Shared, node: NodeContact, error: &io::Error, now: Instant) {
         const MAX_FAILED_NODES: usize = 256;
         report_failure(shared, &node, error);
         self.failed_nodes.retain(|failed| *failed != node);
@@ -91,8 +85,7 @@ impl Connector {
 
     fn schedule_attempt(&mut self, shared: &Shared, now: Instant) {
         let max_delay = Duration::from_millis(shared.config.options.max_reconnect_delay_ms);
-        let backoff =
-            (MIN_BACKOFF * (1 << self.failure_count.saturating_sub(1).min(20))).min(max_delay);
+        let backoff = (MIN_BACKOFF * (1 << self.failure_count.saturating_sub(1).min(20))).min(max_delay);
         let jitter = shared.platform.generate_random::<f64>();
         self.next_attempt_at = now
             + match self.demand {
@@ -128,12 +121,8 @@ impl Connector {
             };
             self.attempted_nodes.push(node.id);
             let shared = shared.clone();
-            self.attempts.spawn(async move {
-                (
-                    node.clone(),
-                    Link::connect(&shared, &shared.platform, node, Lane::Live).await,
-                )
-            });
+            self.attempts
+                .spawn(async move { (node.clone(), Link::connect(&shared, &shared.platform, node, Lane::Live).await) });
             self.next_attempt_at = now + PARALLEL_ATTEMPT_DELAY;
         }
         Some(self.next_attempt_at)
@@ -141,28 +130,16 @@ impl Connector {
 
     /// Prefers replicas in their order, then the configured nodes, which know the current replicas
     /// if all known addresses are stale. Nodes that failed come last.
-    fn choose_node(
-        &self,
-        shared: &Shared,
-        linked_nodes: [Option<NodeId>; 2],
-    ) -> Option<NodeContact> {
+    fn choose_node(&self, shared: &Shared, linked_nodes: [Option<NodeId>; 2]) -> Option<NodeContact> {
         let uplink = shared.uplink.lock();
         let (replica_count, seed_count) = match self.demand {
             Demand::Primary => (usize::MAX, shared.config.nodes.len()),
             Demand::Standby => (usize::MAX, 0),
             Demand::Preferred | Demand::None => (1, 0),
         };
-        let seeds = shared
-            .config
-            .nodes
-            .iter()
-            .cycle()
-            .skip(self.seed_offset % seed_count.max(1))
-            .take(seed_count);
+        let seeds = shared.config.nodes.iter().cycle().skip(self.seed_offset % seed_count.max(1)).take(seed_count);
         (uplink.replicas.iter().take(replica_count).chain(seeds))
-            .filter(|node| {
-                !linked_nodes.contains(&Some(node.id)) && !self.attempted_nodes.contains(&node.id)
-            })
+            .filter(|node| !linked_nodes.contains(&Some(node.id)) && !self.attempted_nodes.contains(&node.id))
             .min_by_key(|node| self.failed_nodes.iter().position(|failed| failed == *node))
             .cloned()
     }
@@ -173,8 +150,6 @@ impl Connector {
             return std::future::pending().await;
         };
         self.attempted_nodes.retain(|id| *id != node.id);
-        result
-            .map_err(|error| self.report_failure(shared, node, &error, Instant::now()))
-            .ok()
+        result.map_err(|error| self.report_failure(shared, node, &error, Instant::now())).ok()
     }
 }

@@ -7,9 +7,7 @@ use std::time::Duration;
 
 use cbb_format::{ChainId, ChainRange};
 use cbb_platform::Platform;
-use cbb_protocol::robot::{
-    self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Writer,
-};
+use cbb_protocol::robot::{self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use tokio::time::{Instant, timeout};
 
 use crate::shared::Shared;
@@ -52,20 +50,9 @@ pub(super) struct Link {
 
 impl Link {
     /// Connects to `node` through the network of `platform`.
-    pub async fn connect(
-        shared: &Shared,
-        platform: &Platform,
-        node: NodeContact,
-        lane: Lane,
-    ) -> io::Result<Box<Self>> {
+    pub async fn connect(shared: &Shared, platform: &Platform, node: NodeContact, lane: Lane) -> io::Result<Box<Self>> {
         // Boxed, so that the lanes' tasks do not keep space for a handshake.
-        let connection = Box::pin(robot::connect(
-            platform,
-            &shared.identity,
-            &node,
-            shared.config.fleet,
-            lane,
-        ));
+        let connection = Box::pin(robot::connect(platform, &shared.identity, &node, shared.config.fleet, lane));
         let (reader, writer) = timeout(CONNECT_TIMEOUT, connection).await??;
         let now = Instant::now();
         Ok(Box::new(Self {
@@ -98,35 +85,17 @@ impl Link {
     }
 
     pub fn send_segment(&mut self, shared: &Shared, upload: Upload, now: Instant) {
-        let Upload {
-            key,
-            chain,
-            range,
-            bytes,
-            is_expedited,
-        } = upload;
+        let Upload { key, chain, range, bytes, is_expedited } = upload;
         let (first_index, byte_count) = (self.sent_count, bytes.len());
-        shared
-            .observer
-            .intercept_segment(bytes, self.lane, &mut |bytes| {
-                shared
-                    .sent_bytes
-                    .fetch_add(bytes.len() as u64, Ordering::Relaxed);
-                self.writer
-                    .queue_frame(&RobotMessage::Segment { is_expedited }, Some(bytes));
-                self.sent_count += 1;
-            });
+        shared.observer.intercept_segment(bytes, self.lane, &mut |bytes| {
+            shared.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+            self.writer.queue_frame(&RobotMessage::Segment { is_expedited }, Some(bytes));
+            self.sent_count += 1;
+        });
         self.is_flushed = false;
         self.silent_since.get_or_insert(now);
         let indexes = first_index..self.sent_count;
-        self.unanswered.push_back(SentSegment {
-            key,
-            chain,
-            range,
-            indexes,
-            byte_count,
-            sent_at: now,
-        });
+        self.unanswered.push_back(SentSegment { key, chain, range, indexes, byte_count, sent_at: now });
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -134,10 +103,7 @@ impl Link {
     }
 
     pub fn get_unanswered_bytes(&self) -> usize {
-        self.unanswered
-            .iter()
-            .map(|segment| segment.byte_count)
-            .sum()
+        self.unanswered.iter().map(|segment| segment.byte_count).sum()
     }
 
     pub fn has_sent(&self, key: SegmentKey) -> bool {
@@ -156,9 +122,7 @@ impl Link {
             }
         };
         match frame.decode()? {
-            NodeMessage::Rejected { cause } => Err(io::Error::other(format!(
-                "the node rejected the robot: {cause}"
-            ))),
+            NodeMessage::Rejected { cause } => Err(io::Error::other(format!("the node rejected the robot: {cause}"))),
             message => Ok(Some(message)),
         }
     }
@@ -167,29 +131,17 @@ impl Link {
     ///
     /// Only an acknowledgement of exactly the chain, sequence numbers and hashes that were sent
     /// discards a segment.
-    pub fn handle_answer(
-        &mut self,
-        shared: &Shared,
-        message: &NodeMessage,
-        now: Instant,
-    ) -> Option<SentSegment> {
+    pub fn handle_answer(&mut self, shared: &Shared, message: &NodeMessage, now: Instant) -> Option<SentSegment> {
         let mut saved_segment = None;
         match message {
-            NodeMessage::Saved {
-                chain,
-                range,
-                is_forked,
-            } => {
-                saved_segment =
-                    self.take_unanswered(now, |sent| (&sent.chain, &sent.range) == (chain, range));
+            NodeMessage::Saved { chain, range, is_forked } => {
+                saved_segment = self.take_unanswered(now, |sent| (&sent.chain, &sent.range) == (chain, range));
                 if let Some(segment) = &saved_segment {
                     self.discard_segment(shared, segment, *is_forked);
                 }
             }
             NodeMessage::Refused { index, refusal, .. } => {
-                if let Some(segment) =
-                    self.take_unanswered(now, |sent| sent.indexes.contains(index))
-                {
+                if let Some(segment) = self.take_unanswered(now, |sent| sent.indexes.contains(index)) {
                     self.handle_refusal(shared, &segment, refusal, now);
                 }
             }
@@ -200,16 +152,11 @@ impl Link {
             }
             _ => {}
         }
-        self.silent_since =
-            (!self.unanswered.is_empty() || self.time_request.is_some()).then_some(now);
+        self.silent_since = (!self.unanswered.is_empty() || self.time_request.is_some()).then_some(now);
         saved_segment
     }
 
-    fn take_unanswered(
-        &mut self,
-        now: Instant,
-        is_match: impl Fn(&SentSegment) -> bool,
-    ) -> Option<SentSegment> {
+    fn take_unanswered(&mut self, now: Instant, is_match: impl Fn(&SentSegment) -> bool) -> Option<SentSegment> {
         let index = self.unanswered.iter().position(is_match)?;
         self.answered_at = now;
         self.unanswered.remove(index)
@@ -219,55 +166,36 @@ impl Link {
         let mut uplink = shared.uplink.lock();
         let is_new = uplink.index.mark_saved(segment.key);
         uplink.upload_error = None;
-        let is_new_fork = is_forked
-            && segment.chain == shared.chain
-            && !std::mem::replace(&mut uplink.is_forked, true);
+        let is_new_fork = is_forked && segment.chain == shared.chain && !std::mem::replace(&mut uplink.is_forked, true);
         drop(uplink);
         if is_new_fork {
             tracing::error!(chain = %shared.chain, "the cluster holds conflicting entries of this chain; the next boot starts a new one");
         }
         if is_new {
-            shared
-                .observer
-                .on_saved(segment.chain, &segment.range, self.lane);
+            shared.observer.on_saved(segment.chain, &segment.range, self.lane);
             shared.progress.notify_waiters();
         }
     }
 
-    fn handle_refusal(
-        &mut self,
-        shared: &Shared,
-        segment: &SentSegment,
-        refusal: &Refusal,
-        now: Instant,
-    ) {
+    fn handle_refusal(&mut self, shared: &Shared, segment: &SentSegment, refusal: &Refusal, now: Instant) {
         let add_jitter = |retry_after_ms: u32| {
-            let delay = Duration::from_millis(retry_after_ms.into())
-                .clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
+            let delay = Duration::from_millis(retry_after_ms.into()).clamp(MIN_RETRY_DELAY, MAX_RETRY_DELAY);
             now + delay.mul_f64(1.0 + shared.platform.generate_random::<f64>() / 2.0)
         };
         let (cause, retry_at) = match refusal {
-            Refusal::Unavailable {
-                cause,
-                retry_after_ms,
-            } => {
+            Refusal::Unavailable { cause, retry_after_ms } => {
                 self.retry_at = add_jitter(*retry_after_ms);
                 (cause, now)
             }
-            Refusal::Deferred {
-                cause,
-                retry_after_ms,
-            } => (cause, add_jitter(*retry_after_ms)),
+            Refusal::Deferred { cause, retry_after_ms } => (cause, add_jitter(*retry_after_ms)),
             Refusal::Invalid { cause } => {
                 tracing::error!(node = %self.node.id, sequences = %segment.range.sequences, cause, "a node refused a segment as invalid");
                 (cause, now + INVALID_RETRY_DELAY)
             }
         };
         let mut uplink = shared.uplink.lock();
-        uplink.upload_error = Some(format!(
-            "node={} refused sequences={}: {cause}",
-            self.node.id, segment.range.sequences
-        ));
+        uplink.upload_error =
+            Some(format!("node={} refused sequences={}: {cause}", self.node.id, segment.range.sequences));
         if self.lane == Lane::Live && retry_at == now {
             uplink.index.requeue_live_segments(|key| key == segment.key);
         } else {
@@ -280,6 +208,5 @@ impl Link {
 /// Notes that the connection to `node` failed, for the status.
 pub(super) fn report_failure(shared: &Shared, node: &NodeContact, error: &io::Error) {
     tracing::debug!(node = %node.id, address = node.address, %error, "a connection failed");
-    shared.uplink.lock().upload_error =
-        Some(format!("node={} at {}: {error}", node.id, node.address));
+    shared.uplink.lock().upload_error = Some(format!("node={} at {}: {error}", node.id, node.address));
 }

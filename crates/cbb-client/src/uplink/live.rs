@@ -77,10 +77,7 @@ pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
     let mut lane = LiveLane {
         links: [None, None],
         connector: Connector::new(&shared),
-        latency: LatencyEstimate {
-            mean: Duration::from_millis(50),
-            variation: Duration::from_millis(40),
-        },
+        latency: LatencyEstimate { mean: Duration::from_millis(50), variation: Duration::from_millis(40) },
         placement_epoch: 0,
         anchor_at: now,
         should_seal_anchor: true,
@@ -139,10 +136,7 @@ impl LiveLane {
     /// Does everything that is due, and returns when to call again.
     fn drive(&mut self, now: Instant) -> Option<Instant> {
         let mut uplink = self.shared.uplink.lock();
-        let (is_paused, should_reconnect) = (
-            uplink.is_paused,
-            std::mem::take(&mut uplink.should_reconnect),
-        );
+        let (is_paused, should_reconnect) = (uplink.is_paused, std::mem::take(&mut uplink.should_reconnect));
         drop(uplink);
         if is_paused {
             (self.links, self.connector) = ([None, None], Connector::new(&self.shared));
@@ -152,21 +146,13 @@ impl LiveLane {
         if should_reconnect {
             self.connector.reset_backoff(now);
         }
-        let mut deadline = Deadline {
-            now,
-            earliest: None,
-        };
+        let mut deadline = Deadline { now, earliest: None };
         if self.should_change_primary(&mut deadline) {
             self.links.swap(0, 1);
             self.return_at = now + RETURN_DELAY;
             self.announce_primary(now);
             // A node answers a time request at once, which tells a slow disk from a dead connection.
-            for link in self
-                .links
-                .iter_mut()
-                .flatten()
-                .filter(|link| link.time_request.is_none())
-            {
+            for link in self.links.iter_mut().flatten().filter(|link| link.time_request.is_none()) {
                 link.request_time(&self.shared, now);
             }
         }
@@ -179,66 +165,43 @@ impl LiveLane {
         }
         let linked_nodes = [0, 1].map(|slot| self.links[slot].as_ref().map(|link| link.node.id));
         let demand = self.get_demand(&mut deadline);
-        self.connector
-            .drive(&self.shared, demand, linked_nodes, now)
-            .into_iter()
-            .chain(deadline.earliest)
-            .min()
+        self.connector.drive(&self.shared, demand, linked_nodes, now).into_iter().chain(deadline.earliest).min()
     }
 
     fn get_demand(&self, deadline: &mut Deadline) -> Demand {
         match &self.links {
             [None, _] => Demand::Primary,
-            [Some(primary), None]
-                if self.is_late(primary, deadline) || primary.retry_at > deadline.now =>
-            {
+            [Some(primary), None] if self.is_late(primary, deadline) || primary.retry_at > deadline.now => {
                 Demand::Primary
             }
             [Some(primary), Some(standby)]
-                if self.is_unreachable(primary, deadline)
-                    && self.is_unreachable(standby, deadline) =>
+                if self.is_unreachable(primary, deadline) && self.is_unreachable(standby, deadline) =>
             {
                 Demand::Primary
             }
             [_, None] if self.shared.config.options.standby_connection => Demand::Standby,
-            links
-                if links
-                    .iter()
-                    .flatten()
-                    .all(|link| self.get_rank(&link.node) != Some(0)) =>
-            {
-                Demand::Preferred
-            }
+            links if links.iter().flatten().all(|link| self.get_rank(&link.node) != Some(0)) => Demand::Preferred,
             _ => Demand::None,
         }
     }
 
     /// Returns the position of `node` in the order of preference.
     fn get_rank(&self, node: &NodeContact) -> Option<usize> {
-        self.shared
-            .uplink
-            .lock()
-            .replicas
-            .iter()
-            .position(|replica| replica.id == node.id)
+        self.shared.uplink.lock().replicas.iter().position(|replica| replica.id == node.id)
     }
 
     fn is_late(&self, link: &Link, deadline: &mut Deadline) -> bool {
         let oldest = match link.unanswered.front() {
-            Some(segment) => Some(
-                segment.sent_at
-                    + Duration::from_secs_f64(segment.byte_count as f64 / HEDGE_TRANSFER_RATE),
-            ),
+            Some(segment) => {
+                Some(segment.sent_at + Duration::from_secs_f64(segment.byte_count as f64 / HEDGE_TRANSFER_RATE))
+            }
             None => link.time_request.map(|(_, sent_at)| sent_at),
         };
         oldest.is_some_and(|oldest| deadline.is_due(oldest + self.latency.get_hedge_delay()))
     }
 
     fn is_unreachable(&self, link: &Link, deadline: &mut Deadline) -> bool {
-        let silent_since = link
-            .time_request
-            .map(|(_, sent_at)| sent_at)
-            .max(link.silent_since);
+        let silent_since = link.time_request.map(|(_, sent_at)| sent_at).max(link.silent_since);
         link.time_request
             .and(silent_since)
             .is_some_and(|since| deadline.is_due(since + self.latency.get_hedge_delay() * 4))
@@ -265,15 +228,11 @@ impl LiveLane {
     fn announce_primary(&mut self, now: Instant) {
         let primary = self.links[0].as_deref();
         let mut uplink = self.shared.uplink.lock();
-        let is_hedge = self.links[1]
-            .as_ref()
-            .is_some_and(|standby| standby.silent_since.is_some() || standby.retry_at > now);
+        let is_hedge =
+            self.links[1].as_ref().is_some_and(|standby| standby.silent_since.is_some() || standby.retry_at > now);
         uplink.hedge_count += u64::from(is_hedge);
-        uplink
-            .index
-            .requeue_live_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
-        if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none()
-        {
+        uplink.index.requeue_live_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
+        if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none() {
             (self.anchor_at, self.should_seal_anchor) = (now, true);
         }
         uplink.should_send_holdings = true;
@@ -288,9 +247,7 @@ impl LiveLane {
         let mut uplink = self.shared.uplink.lock();
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
-        let is_due = self
-            .holdings_at
-            .map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));
+        let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));
         if std::mem::take(&mut uplink.should_send_holdings) || is_due {
             for holdings in uplink.index.list_holdings(self.shared.chain) {
                 primary.send_message(&RobotMessage::Holdings(holdings));
@@ -307,23 +264,14 @@ impl LiveLane {
             return false;
         };
         let mut has_sent = false;
-        while deadline.is_due(
-            primary
-                .retry_at
-                .max(self.shared.pacer.lock().get_live_send_time()),
-        ) && primary.get_unanswered_bytes() < MAX_UNANSWERED_BYTES
-            && primary
-                .unanswered
-                .front()
-                .is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE)
+        while deadline.is_due(primary.retry_at.max(self.shared.pacer.lock().get_live_send_time()))
+            && primary.get_unanswered_bytes() < MAX_UNANSWERED_BYTES
+            && primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE)
         {
             let Some(upload) = self.shared.uplink.lock().index.take_live_upload() else {
                 break;
             };
-            self.shared
-                .pacer
-                .lock()
-                .consume_live_bytes(upload.bytes.len(), now);
+            self.shared.pacer.lock().consume_live_bytes(upload.bytes.len(), now);
             primary.send_segment(&self.shared, upload, now);
             has_sent = true;
         }
@@ -339,12 +287,7 @@ impl LiveLane {
             standby.request_time(&self.shared, now);
         }
         let Some(primary) = primary else { return };
-        let probe_at = self
-            .shared
-            .pacer
-            .lock()
-            .get_probe_interval()
-            .map(|interval| self.probed_at + interval);
+        let probe_at = self.shared.pacer.lock().get_probe_interval().map(|interval| self.probed_at + interval);
         if let Some((_, sent_at)) = primary.time_request {
             // A late reply is already a lower bound on the queueing delay.
             if probe_at.is_some_and(|probe_at| deadline.is_due(probe_at + COALESCING_TIME)) {
@@ -353,19 +296,13 @@ impl LiveLane {
             }
             return;
         }
-        let mut request_at =
-            probe_at.map_or(self.anchor_at, |probe_at| probe_at.min(self.anchor_at));
+        let mut request_at = probe_at.map_or(self.anchor_at, |probe_at| probe_at.min(self.anchor_at));
         let is_anchor_needed = self.shared.uplink.lock().anchor_needed_after.is_some();
         if is_anchor_needed {
             let is_retry = self.has_requested_final_anchor;
-            request_at = request_at.min(if is_retry {
-                self.probed_at + ANCHOR_RETRY_DELAY
-            } else {
-                now
-            });
+            request_at = request_at.min(if is_retry { self.probed_at + ANCHOR_RETRY_DELAY } else { now });
         }
-        if (has_sent_segment && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at)
-        {
+        if (has_sent_segment && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at) {
             primary.request_time(&self.shared, now);
             self.probed_at = now;
             self.has_requested_final_anchor = is_anchor_needed;
@@ -376,34 +313,23 @@ impl LiveLane {
         let hedge_delay = self.latency.get_hedge_delay();
         let get_timeout_end = |link: &Link| {
             let oldest = link.unanswered.front();
-            let transfer_seconds =
-                oldest.map_or(0.0, |segment| segment.byte_count as f64 / MIN_TRANSFER_RATE);
+            let transfer_seconds = oldest.map_or(0.0, |segment| segment.byte_count as f64 / MIN_TRANSFER_RATE);
             let allowance = hedge_delay * 4 + Duration::from_secs_f64(transfer_seconds);
             let silence_end = link.silent_since.map(|since| since + SILENCE_TIMEOUT);
-            let answer_end =
-                oldest.map(|segment| segment.sent_at.max(link.answered_at) + ANSWER_TIMEOUT);
-            silence_end
-                .into_iter()
-                .chain(answer_end)
-                .min()
-                .map(|end| end + allowance)
+            let answer_end = oldest.map(|segment| segment.sent_at.max(link.answered_at) + ANSWER_TIMEOUT);
+            silence_end.into_iter().chain(answer_end).min().map(|end| end + allowance)
         };
         let slot = (0..2).find(|&slot| {
-            self.links[slot]
-                .as_deref()
-                .and_then(get_timeout_end)
-                .is_some_and(|end| deadline.is_due(end))
+            self.links[slot].as_deref().and_then(get_timeout_end).is_some_and(|end| deadline.is_due(end))
         });
-        slot.inspect(|&slot| self.close_link(slot, &io::ErrorKind::TimedOut.into(), deadline.now))
-            .is_some()
+        slot.inspect(|&slot| self.close_link(slot, &io::ErrorKind::TimedOut.into(), deadline.now)).is_some()
     }
 
     fn close_link(&mut self, slot: usize, error: &io::Error, now: Instant) {
         let Some(link) = self.links[slot].take() else {
             return;
         };
-        self.connector
-            .report_failure(&self.shared, link.node, error, now);
+        self.connector.report_failure(&self.shared, link.node, error, now);
         if slot == 0 {
             self.links.swap(0, 1);
             self.announce_primary(now);
@@ -419,8 +345,7 @@ impl LiveLane {
                 self.announce_primary(Instant::now());
             }
             [_, Some(standby)]
-                if standby.time_request.is_none()
-                    && (rank.is_none() || rank > self.get_rank(&standby.node)) => {}
+                if standby.time_request.is_none() && (rank.is_none() || rank > self.get_rank(&standby.node)) => {}
             _ => self.links[1] = Some(link),
         }
     }
@@ -438,27 +363,17 @@ impl LiveLane {
         if let Some(segment) = link.handle_answer(&self.shared, &message, now) {
             // The answer of a node that was paused says nothing about the current primary.
             let latency = now - segment.sent_at;
-            self.latency.add_sample(if slot == 0 {
-                latency
-            } else {
-                latency.min(self.latency.get_hedge_delay() * 2)
-            });
+            self.latency.add_sample(if slot == 0 { latency } else { latency.min(self.latency.get_hedge_delay() * 2) });
             self.connector.report_success(&link.node);
             if let Some(other_link) = &mut self.links[1 - slot] {
                 other_link.unanswered.retain(|sent| sent.key != segment.key);
             }
         }
         match (message, time_request) {
-            (NodeMessage::Placement { epoch, replicas }, _) => {
-                self.handle_placement(epoch, replicas, now)
-            }
-            (
-                NodeMessage::Time {
-                    request_monotonic_time,
-                    time,
-                },
-                Some((expected, sent_at)),
-            ) if request_monotonic_time == expected => {
+            (NodeMessage::Placement { epoch, replicas }, _) => self.handle_placement(epoch, replicas, now),
+            (NodeMessage::Time { request_monotonic_time, time }, Some((expected, sent_at)))
+                if request_monotonic_time == expected =>
+            {
                 if slot == 0 {
                     self.shared.pacer.lock().add_round_trip(sent_at, now);
                 }
@@ -477,25 +392,15 @@ impl LiveLane {
 
     fn handle_anchor(&mut self, anchor: Option<Anchor>, now: Instant) {
         let needed_after = self.shared.uplink.lock().anchor_needed_after;
-        let is_needed = needed_after
-            .zip(anchor)
-            .is_some_and(|(time, anchor)| anchor.request_monotonic_time >= time);
+        let is_needed = needed_after.zip(anchor).is_some_and(|(time, anchor)| anchor.request_monotonic_time >= time);
         if !is_needed && now + COALESCING_TIME < self.anchor_at {
             return;
         }
         let is_recorded = anchor.is_some_and(|anchor| {
             let recording = &mut *self.shared.recording.lock();
-            recording
-                .chain
-                .record_anchor(anchor, recording.spool_bytes)
-                .is_ok()
+            recording.chain.record_anchor(anchor, recording.spool_bytes).is_ok()
         });
-        self.anchor_at = now
-            + if is_recorded {
-                ANCHOR_INTERVAL
-            } else {
-                ANCHOR_RETRY_DELAY
-            };
+        self.anchor_at = now + if is_recorded { ANCHOR_INTERVAL } else { ANCHOR_RETRY_DELAY };
         if is_recorded && is_needed {
             self.shared.uplink.lock().anchor_needed_after = None;
             self.shared.progress.notify_waiters();
@@ -507,29 +412,16 @@ impl LiveLane {
     fn handle_placement(&mut self, epoch: u64, replicas: Vec<NodeContact>, now: Instant) {
         if epoch >= self.placement_epoch && !replicas.is_empty() {
             self.placement_epoch = epoch;
-            if std::mem::replace(&mut self.shared.uplink.lock().replicas, replicas.clone())
-                != replicas
-            {
+            if std::mem::replace(&mut self.shared.uplink.lock().replicas, replicas.clone()) != replicas {
                 let directory = self.shared.directory.clone();
                 // The file is a cache, and `robot.toml` names nodes that know the placement.
-                drop(
-                    self.shared
-                        .platform
-                        .run_blocking(WorkClass::Disk, move || directory.write_replicas(replicas)),
-                );
+                drop(self.shared.platform.run_blocking(WorkClass::Disk, move || directory.write_replicas(replicas)));
                 self.connector.reset_backoff(now);
             }
         }
         for slot in [1, 0] {
-            if self.links[slot]
-                .as_ref()
-                .is_some_and(|link| self.get_rank(&link.node).is_none())
-            {
-                self.close_link(
-                    slot,
-                    &io::Error::other("it is not a replica of the robot's shard"),
-                    now,
-                );
+            if self.links[slot].as_ref().is_some_and(|link| self.get_rank(&link.node).is_none()) {
+                self.close_link(slot, &io::Error::other("it is not a replica of the robot's shard"), now);
             }
         }
     }

@@ -59,10 +59,7 @@ impl PacedStream {
         }
         loop {
             let now = Instant::now();
-            let allowance = self
-                .pacer
-                .lock()
-                .get_backlog_allowance(requested_bytes, now);
+            let allowance = self.pacer.lock().get_backlog_allowance(requested_bytes, now);
             match allowance {
                 Ok(byte_count) => return Poll::Ready(byte_count),
                 Err(retry_at) => self.timer.as_mut().reset(retry_at.min(now + MAX_SLEEP)),
@@ -84,11 +81,7 @@ impl AsyncRead for PacedStream {
 }
 
 impl AsyncWrite for PacedStream {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context<'_>,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context<'_>, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[IoSlice::new(bytes)])
     }
 
@@ -97,8 +90,7 @@ impl AsyncWrite for PacedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let mut allowance =
-            ready!(self.poll_allowance(context, slices.iter().map(|slice| slice.len()).sum()));
+        let mut allowance = ready!(self.poll_allowance(context, slices.iter().map(|slice| slice.len()).sum()));
         let allowed_slices: Vec<_> = (slices.iter())
             .map(|slice| {
                 let length = slice.len().min(allowance);
@@ -107,8 +99,7 @@ impl AsyncWrite for PacedStream {
             })
             .filter(|slice| !slice.is_empty())
             .collect();
-        let byte_count =
-            ready!(Pin::new(&mut self.stream).poll_write_vectored(context, &allowed_slices))?;
+        let byte_count = ready!(Pin::new(&mut self.stream).poll_write_vectored(context, &allowed_slices))?;
         let now = Instant::now();
         *self.last_progress.lock() = now;
         if self.written_bytes >= UNPACED_BYTES {

@@ -95,17 +95,12 @@ impl Pacer {
     }
 
     pub fn set_limit(&mut self, limit: Option<NonZeroU64>, now: Instant) {
-        (self.limit, self.live_limit_bucket, self.total_limit_bucket) =
-            (limit, Bucket(now), Bucket(now));
+        (self.limit, self.live_limit_bucket, self.total_limit_bucket) = (limit, Bucket(now), Bucket(now));
     }
 
     /// Starts or ends a backlog connection. Each starts slowly, because the link may have changed.
     pub fn set_backlog_active(&mut self, is_active: bool) {
-        (
-            self.is_backlog_active,
-            self.was_rate_limited,
-            self.is_prioritized,
-        ) = (is_active, true, false);
+        (self.is_backlog_active, self.was_rate_limited, self.is_prioritized) = (is_active, true, false);
         (self.rate, self.short_queue_sample_count) = (INITIAL_RATE, SLOW_START_SAMPLE_COUNT);
         self.probed_rates = [INITIAL_RATE; 2];
     }
@@ -122,11 +117,7 @@ impl Pacer {
     /// Returns how often the live lane should measure the round trip for this pacer.
     pub fn get_probe_interval(&self) -> Option<Duration> {
         let is_limited = self.is_rate_limited || self.was_rate_limited;
-        self.is_backlog_active.then_some(if is_limited {
-            FAST_PROBE_INTERVAL
-        } else {
-            SLOW_PROBE_INTERVAL
-        })
+        self.is_backlog_active.then_some(if is_limited { FAST_PROBE_INTERVAL } else { SLOW_PROBE_INTERVAL })
     }
 
     /// Returns the latest measurement of the queueing delay.
@@ -135,17 +126,11 @@ impl Pacer {
     }
 
     fn get_target_delay(&self) -> f64 {
-        if self.is_prioritized {
-            PRIORITIZED_TARGET_DELAY
-        } else {
-            TARGET_DELAY
-        }
+        if self.is_prioritized { PRIORITIZED_TARGET_DELAY } else { TARGET_DELAY }
     }
 
     fn compute_queueing_delay(&self, round_trip: Duration) -> f64 {
-        round_trip
-            .saturating_sub(self.base_round_trips[0].min(self.base_round_trips[1]))
-            .as_secs_f64()
+        round_trip.saturating_sub(self.base_round_trips[0].min(self.base_round_trips[1])).as_secs_f64()
     }
 
     /// Takes the time that an unanswered probe has waited, which bounds the delay from below.
@@ -172,28 +157,18 @@ impl Pacer {
         let target = self.get_target_delay();
         let rate = if delay < SHORT_QUEUE_DELAY {
             self.short_queue_sample_count += 1;
-            self.rate
-                * if self.short_queue_sample_count > SLOW_START_SAMPLE_COUNT {
-                    1.5
-                } else {
-                    1.05
-                }
+            self.rate * if self.short_queue_sample_count > SLOW_START_SAMPLE_COUNT { 1.5 } else { 1.05 }
         } else {
             self.short_queue_sample_count = 0;
             // Between two probes, the queue grew by the excess of the load over the link's capacity.
-            let elapsed = (sent_at - last_sent_at)
-                .max(FAST_PROBE_INTERVAL)
-                .as_secs_f64();
+            let elapsed = (sent_at - last_sent_at).max(FAST_PROBE_INTERVAL).as_secs_f64();
             let load = (1.0 + (delay - last_delay) / elapsed).max(MIN_LOAD);
             let desired_load = (1.0 + (target - delay) / CORRECTION_TIME).max(MIN_LOAD);
             // That load came from the rate before the last change. Going halfway damps noise.
             let desired_rate = self.probed_rates[0] * desired_load / load;
-            (self.rate * desired_rate)
-                .sqrt()
-                .clamp(self.rate * 0.5, self.rate * 1.25)
+            (self.rate * desired_rate).sqrt().clamp(self.rate * 0.5, self.rate * 1.25)
         };
-        self.was_rate_limited =
-            std::mem::take(&mut self.is_rate_limited) || self.backlog_bucket.0 > now;
+        self.was_rate_limited = std::mem::take(&mut self.is_rate_limited) || self.backlog_bucket.0 > now;
         if rate < self.rate || self.was_rate_limited {
             let increment = if delay < target { RATE_INCREMENT } else { 0.0 };
             self.rate = (rate + increment).clamp(MIN_RATE, MAX_RATE);
@@ -202,18 +177,12 @@ impl Pacer {
     }
 
     /// Returns how many backlog bytes may be written now, or when to ask again.
-    pub fn get_backlog_allowance(
-        &mut self,
-        requested_bytes: usize,
-        now: Instant,
-    ) -> Result<usize, Instant> {
-        let burst_bytes =
-            |rate: f64| ((rate * BURST_TIME.as_secs_f64()) as usize).max(MIN_WRITE_BYTES);
+    pub fn get_backlog_allowance(&mut self, requested_bytes: usize, now: Instant) -> Result<usize, Instant> {
+        let burst_bytes = |rate: f64| ((rate * BURST_TIME.as_secs_f64()) as usize).max(MIN_WRITE_BYTES);
         if self.total_limit_bucket.0 > now {
             return Err(self.total_limit_bucket.0);
         }
-        self.is_rate_limited |=
-            self.backlog_bucket.0 > now || requested_bytes > burst_bytes(self.rate);
+        self.is_rate_limited |= self.backlog_bucket.0 > now || requested_bytes > burst_bytes(self.rate);
         if self.backlog_bucket.0 > now {
             return Err(self.backlog_bucket.0);
         }
@@ -222,11 +191,9 @@ impl Pacer {
     }
 
     pub fn consume_backlog_bytes(&mut self, byte_count: usize, now: Instant) {
-        self.backlog_bucket
-            .consume(byte_count, self.rate.max(self.min_rate), now);
+        self.backlog_bucket.consume(byte_count, self.rate.max(self.min_rate), now);
         if let Some(limit) = self.limit {
-            self.total_limit_bucket
-                .consume(byte_count, limit.get() as f64, now);
+            self.total_limit_bucket.consume(byte_count, limit.get() as f64, now);
         }
     }
 
@@ -237,10 +204,8 @@ impl Pacer {
 
     pub fn consume_live_bytes(&mut self, byte_count: usize, now: Instant) {
         if let Some(limit) = self.limit {
-            self.live_limit_bucket
-                .consume(byte_count, limit.get() as f64, now);
-            self.total_limit_bucket
-                .consume(byte_count, limit.get() as f64, now);
+            self.live_limit_bucket.consume(byte_count, limit.get() as f64, now);
+            self.total_limit_bucket.consume(byte_count, limit.get() as f64, now);
         }
     }
 }

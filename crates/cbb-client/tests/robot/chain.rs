@@ -18,43 +18,25 @@ const SECOND: Duration = Duration::from_secs(1);
 async fn bounds_true_time_whatever_the_wall_clock_shows() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
-    let (origin_time, origin_monotonic_time) = (
-        cluster.clock.get_wall_time(),
-        machine.clock.get_monotonic_time(),
-    );
+    let (origin_time, origin_monotonic_time) = (cluster.clock.get_wall_time(), machine.clock.get_monotonic_time());
     let robot = machine.start();
     for wall_error_ns in [-origin_time, 200 * 86_400 * NANOSECONDS_PER_SECOND, 0] {
-        machine
-            .clock
-            .wall_error_ns
-            .store(wall_error_ns, Ordering::Relaxed);
+        machine.clock.wall_error_ns.store(wall_error_ns, Ordering::Relaxed);
         record_for(&robot, 3 * SECOND).await;
     }
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
 
-    let get_true_time =
-        |monotonic_time: u64| origin_time + (monotonic_time - origin_monotonic_time) as i64;
+    let get_true_time = |monotonic_time: u64| origin_time + (monotonic_time - origin_monotonic_time) as i64;
     let store = cluster.lock_store();
     let entries = store.verify_chain(machine.chain);
     for entry in &entries[100..] {
         let lag_ns = get_true_time(entry.header.monotonic_time) - entry.header.hlc as i64;
         assert!((0..20_000_000).contains(&lag_ns), "lag_ns={lag_ns}");
     }
-    for seal in store.segments[5..]
-        .iter()
-        .flat_map(|(_, segment)| &segment.seals)
-    {
-        assert!(
-            seal.body
-                .time_estimate
-                .unwrap()
-                .contains(get_true_time(seal.body.monotonic_time))
-        );
+    for seal in store.segments[5..].iter().flat_map(|(_, segment)| &segment.seals) {
+        assert!(seal.body.time_estimate.unwrap().contains(get_true_time(seal.body.monotonic_time)));
     }
-    let last_types: Vec<_> = entries[entries.len() - 2..]
-        .iter()
-        .map(|entry| entry.event_type.as_str())
-        .collect();
+    let last_types: Vec<_> = entries[entries.len() - 2..].iter().map(|entry| entry.event_type.as_str()).collect();
     assert_eq!(last_types, ["cbb.anchor", "cbb.shutdown"]);
 }
 
@@ -64,20 +46,10 @@ async fn merges_a_plausible_token_and_only_cites_an_absurd_one() {
     let robot = TestRobot::enroll(&cluster, 1).start();
     let template = robot.record(&create_event(b"")).unwrap().token;
     let cite_hlc = |hlc| {
-        robot
-            .record(&Event {
-                citations: &[Token { hlc, ..template }.into()],
-                ..create_event(b"")
-            })
-            .unwrap()
-            .token
-            .hlc
+        robot.record(&Event { citations: &[Token { hlc, ..template }.into()], ..create_event(b"") }).unwrap().token.hlc
     };
     let get_true_time = || cluster.clock.get_wall_time() as u64;
-    assert!(
-        cite_hlc(u64::MAX) < get_true_time(),
-        "before the first anchor"
-    );
+    assert!(cite_hlc(u64::MAX) < get_true_time(), "before the first anchor");
     sleep(SECOND).await;
     assert!(cite_hlc(u64::MAX) < get_true_time());
     assert!(cite_hlc(get_true_time() + 1_000_000_000) < get_true_time());
@@ -92,15 +64,8 @@ async fn seals_heartbeats_while_idle() {
     sleep(60 * SECOND).await;
     let store = cluster.lock_store();
     let entries = store.verify_chain(machine.chain);
-    assert!(
-        machine.clock.get_monotonic_time() - entries.last().unwrap().header.monotonic_time
-            <= 1_100_000_000
-    );
-    assert!(
-        store.segments.len() < 70,
-        "segment_count={}",
-        store.segments.len()
-    );
+    assert!(machine.clock.get_monotonic_time() - entries.last().unwrap().header.monotonic_time <= 1_100_000_000);
+    assert!(store.segments.len() < 70, "segment_count={}", store.segments.len());
 }
 
 #[tokio::test(start_paused = true)]
@@ -109,28 +74,13 @@ async fn ends_each_stay_with_a_seal_and_keeps_the_zone_across_boots() {
     let machine = TestRobot::enroll(&cluster, 1);
     let mut robot = machine.open();
     for index in 0..3000 {
-        robot
-            .record(&Event {
-                zone: Some(["dock", "aisle"][index % 2]),
-                ..create_event(b"")
-            })
-            .unwrap();
+        robot.record(&Event { zone: Some(["dock", "aisle"][index % 2]), ..create_event(b"") }).unwrap();
     }
     robot.shutdown().unwrap();
     machine.drain().await;
     let store = cluster.lock_store();
-    assert_eq!(
-        store.verify_chain(machine.chain).last().unwrap().zone,
-        "aisle"
-    );
-    assert!(
-        store
-            .segments
-            .iter()
-            .map(|(_, segment)| segment.seals.len())
-            .sum::<usize>()
-            > 3000
-    );
+    assert_eq!(store.verify_chain(machine.chain).last().unwrap().zone, "aisle");
+    assert!(store.segments.iter().map(|(_, segment)| segment.seals.len()).sum::<usize>() > 3000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -152,12 +102,7 @@ async fn rotates_its_key_while_offline_and_keeps_it_across_boots() {
     assert_ne!(key_id, machine.public_key.get_id());
     assert_eq!(store.segments.last().unwrap().1.seals[0].key_id, key_id);
     assert_eq!(
-        machine
-            .disk
-            .list_files()
-            .iter()
-            .filter(|(path, _)| path.extension().is_some_and(|name| name == "key"))
-            .count(),
+        machine.disk.list_files().iter().filter(|(path, _)| path.extension().is_some_and(|name| name == "key")).count(),
         2
     );
 }
@@ -168,44 +113,17 @@ async fn accepts_events_at_the_limits_and_refuses_those_beyond() {
     let machine = TestRobot::enroll(&cluster, 1);
     let robot = machine.start();
     let payload = generate_payload(1, MAX_PAYLOAD_BYTES + 1);
-    let citations = vec![
-        Citation::from(
-            robot
-                .record(&create_event(&payload[..200_000]))
-                .unwrap()
-                .token
-        );
-        MAX_CITATIONS + 1
-    ];
-    robot
-        .record(&Event {
-            citations: &citations[1..],
-            ..create_event(&payload[1..])
-        })
-        .unwrap();
+    let citations =
+        vec![Citation::from(robot.record(&create_event(&payload[..200_000])).unwrap().token); MAX_CITATIONS + 1];
+    robot.record(&Event { citations: &citations[1..], ..create_event(&payload[1..]) }).unwrap();
     for (event, cause) in [
         (create_event(&payload), "payload"),
-        (
-            Event {
-                citations: &citations,
-                ..create_event(b"")
-            },
-            "citation",
-        ),
+        (Event { citations: &citations, ..create_event(b"") }, "citation"),
         (Event::default(), "empty"),
-        (
-            Event {
-                event_type: "cbb.shutdown",
-                ..Event::default()
-            },
-            "reserved",
-        ),
+        (Event { event_type: "cbb.shutdown", ..Event::default() }, "reserved"),
     ] {
         let error: RecordError = robot.record(&event).unwrap_err();
-        assert!(
-            error.to_string().contains(cause) && !error.is_overflow(),
-            "{error}"
-        );
+        assert!(error.to_string().contains(cause) && !error.is_overflow(), "{error}");
     }
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
     cluster.lock_store().verify_chain(machine.chain);

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    Beacon, ChainId, ChainRange, DecodedSegment, Hash, Header, KeyId, NodeId, PublicKey, Segment,
-    SigningKey, TimeInterval,
+    Beacon, ChainId, ChainRange, DecodedSegment, Hash, Header, KeyId, NodeId, PublicKey, Segment, SigningKey,
+    TimeInterval,
 };
 use cbb_platform::{Clock, InlineExecutor, Platform, TokioClock};
 use cbb_protocol::robot::{self, Holdings, Lane, NodeContact, NodeMessage, Refusal, RobotMessage};
@@ -60,75 +60,52 @@ pub struct Store {
 
 impl Store {
     pub fn list_chain(&self, chain: ChainId) -> Vec<SavedEntry> {
-        self.entries
-            .range((chain, 0)..=(chain, u64::MAX))
-            .map(|(_, entry)| entry.clone())
-            .collect()
+        self.entries.range((chain, 0)..=(chain, u64::MAX)).map(|(_, entry)| entry.clone()).collect()
     }
 
     /// Returns the entries of `chain`, after asserting that they are complete, linked and ordered.
     pub fn verify_chain(&self, chain: ChainId) -> Vec<SavedEntry> {
-        assert!(
-            !self.is_forked && self.errors.is_empty(),
-            "is_forked={}, errors={:?}",
-            self.is_forked,
-            self.errors
-        );
+        assert!(!self.is_forked && self.errors.is_empty(), "is_forked={}, errors={:?}", self.is_forked, self.errors);
         let entries = self.list_chain(chain);
         assert_eq!(entries[0].hash.0, chain.0);
         for pair in entries.windows(2) {
             let (previous, entry) = (&pair[0], &pair[1]);
-            assert_eq!(
-                (entry.header.sequence, entry.previous_hash),
-                (previous.header.sequence + 1, previous.hash)
-            );
+            assert_eq!((entry.header.sequence, entry.previous_hash), (previous.header.sequence + 1, previous.hash));
             assert!(entry.header.hlc > previous.header.hlc);
-            assert_eq!(
-                entry.header.boot,
-                previous.header.boot + u32::from(entry.event_type == "cbb.boot")
-            );
+            assert_eq!(entry.header.boot, previous.header.boot + u32::from(entry.event_type == "cbb.boot"));
         }
         entries
     }
 
     fn save_segment(&mut self, bytes: Bytes, lane: Lane) -> Result<(ChainId, ChainRange), Refusal> {
         let mut decoded = DecodedSegment::default();
-        let segment =
-            Segment::parse(bytes).and_then(|segment| decoded.decode(&segment).map(|()| segment));
-        let segment = segment.map_err(|error| Refusal::Invalid {
-            cause: error.to_string(),
-        })?;
+        let segment = Segment::parse(bytes).and_then(|segment| decoded.decode(&segment).map(|()| segment));
+        let segment = segment.map_err(|error| Refusal::Invalid { cause: error.to_string() })?;
         for seal in &segment.seals {
-            let key = self.keys.get(&seal.key_id).ok_or(Refusal::Deferred {
-                cause: "unknown key".into(),
-                retry_after_ms: 200,
-            })?;
+            let key = self
+                .keys
+                .get(&seal.key_id)
+                .ok_or(Refusal::Deferred { cause: "unknown key".into(), retry_after_ms: 200 })?;
             if !seal.verify(key) || segment.get_final_seal().is_none() {
-                return Err(Refusal::Invalid {
-                    cause: "bad or missing seal".into(),
-                });
+                return Err(Refusal::Invalid { cause: "bad or missing seal".into() });
             }
         }
         let mut previous_hash = segment.previous_hash;
         for (entry, &hash) in decoded.iter_entries().zip(decoded.get_hashes()) {
-            let system_event =
-                SystemEvent::decode(entry.event_type, entry.payload.get_bytes().unwrap()).unwrap();
+            let system_event = SystemEvent::decode(entry.event_type, entry.payload.get_bytes().unwrap()).unwrap();
             if let Some(SystemEvent::Key { public_key }) = system_event {
                 self.keys.insert(public_key.get_id(), public_key);
             }
-            let saved = self
-                .entries
-                .entry((segment.chain, entry.header.sequence))
-                .or_insert(SavedEntry {
-                    header: entry.header,
-                    hash,
-                    previous_hash: std::mem::replace(&mut previous_hash, hash),
-                    event_type: entry.event_type.into(),
-                    zone: entry.zone.into(),
-                    system_event,
-                    saved_at: Instant::now(),
-                    lane,
-                });
+            let saved = self.entries.entry((segment.chain, entry.header.sequence)).or_insert(SavedEntry {
+                header: entry.header,
+                hash,
+                previous_hash: std::mem::replace(&mut previous_hash, hash),
+                event_type: entry.event_type.into(),
+                zone: entry.zone.into(),
+                system_event,
+                saved_at: Instant::now(),
+                lane,
+            });
             self.is_forked |= saved.hash != hash;
         }
         self.segments.push((lane, segment));
@@ -137,10 +114,7 @@ impl Store {
 
     fn answer_segment(&mut self, bytes: Bytes, lane: Lane, index: u64) -> Option<NodeMessage> {
         let result = match self.answer {
-            Answer::Unavailable => Err(Refusal::Unavailable {
-                cause: "overloaded".into(),
-                retry_after_ms: 200,
-            }),
+            Answer::Unavailable => Err(Refusal::Unavailable { cause: "overloaded".into(), retry_after_ms: 200 }),
             _ => self.save_segment(bytes, lane),
         };
         match (result, self.answer) {
@@ -148,20 +122,12 @@ impl Store {
                 if let Refusal::Invalid { cause } = &refusal {
                     self.errors.push(cause.clone());
                 }
-                Some(NodeMessage::Refused {
-                    index,
-                    segment: None,
-                    refusal,
-                })
+                Some(NodeMessage::Refused { index, segment: None, refusal })
             }
             (Ok(_), Answer::Nothing) => None,
             (Ok((chain, mut range)), answer) => {
                 range.last_hash.0[0] ^= u8::from(answer == Answer::SavedWithWrongHash);
-                Some(NodeMessage::Saved {
-                    chain,
-                    range,
-                    is_forked: self.is_forked,
-                })
+                Some(NodeMessage::Saved { chain, range, is_forked: self.is_forked })
             }
         }
     }
@@ -179,49 +145,24 @@ pub struct FakeCluster {
 
 impl FakeCluster {
     pub async fn start() -> Self {
-        let (network, store, clock) = (
-            FakeNetwork::default(),
-            Arc::<Mutex<Store>>::default(),
-            TokioClock::new(START_TIME),
-        );
+        let (network, store, clock) =
+            (FakeNetwork::default(), Arc::<Mutex<Store>>::default(), TokioClock::new(START_TIME));
         let mut platform = Platform::system();
-        (platform.network, platform.executor) =
-            (Arc::new(network.clone()), Arc::new(InlineExecutor));
+        (platform.network, platform.executor) = (Arc::new(network.clone()), Arc::new(InlineExecutor));
         let (mut nodes, mut meshes) = (Vec::new(), Vec::new());
         for index in 0..5 {
-            let (id, key, address) = (
-                NodeId(index),
-                SigningKey::from_seed([index as u8; 32]),
-                format!("node-{index}:1"),
-            );
-            let mesh = Mesh::start(platform.clone(), id, key.clone(), &address)
-                .await
-                .unwrap();
-            nodes.push(NodeContact {
-                id,
-                address,
-                public_keys: vec![key.get_public_key()],
-            });
+            let (id, key, address) =
+                (NodeId(index), SigningKey::from_seed([index as u8; 32]), format!("node-{index}:1"));
+            let mesh = Mesh::start(platform.clone(), id, key.clone(), &address).await.unwrap();
+            nodes.push(NodeContact { id, address, public_keys: vec![key.get_public_key()] });
             let store = store.clone();
             mesh.set_robot_handler(move |connection| {
-                drop(tokio::spawn(serve_robot(
-                    connection,
-                    store.clone(),
-                    id,
-                    key.clone(),
-                    clock,
-                )))
+                drop(tokio::spawn(serve_robot(connection, store.clone(), id, key.clone(), clock)))
             });
             meshes.push(mesh);
         }
         store.lock().replicas = nodes[..3].to_vec();
-        Self {
-            network,
-            nodes,
-            clock,
-            store,
-            _meshes: meshes,
-        }
+        Self { network, nodes, clock, store, _meshes: meshes }
     }
 
     pub fn lock_store(&self) -> MutexGuard<'_, Store> {
@@ -229,14 +170,11 @@ impl FakeCluster {
     }
 
     pub fn set_node_state(&self, node: NodeId, state: HostState) {
-        self.network
-            .set_host_state(&self.nodes[node.0 as usize].address, state);
+        self.network.set_host_state(&self.nodes[node.0 as usize].address, state);
     }
 
     pub fn set_all_node_states(&self, state: HostState) {
-        self.nodes
-            .iter()
-            .for_each(|node| self.set_node_state(node.id, state));
+        self.nodes.iter().for_each(|node| self.set_node_state(node.id, state));
     }
 }
 
@@ -256,41 +194,21 @@ async fn serve_robot(
         {
             let mut store = store.lock();
             match frame.decode()? {
-                RobotMessage::Hello {
-                    lane: announced_lane,
-                    ..
-                } => {
+                RobotMessage::Hello { lane: announced_lane, .. } => {
                     lane = announced_lane;
                     store.keys.insert(public_key.get_id(), public_key);
-                    replies.push(NodeMessage::Placement {
-                        epoch: store.epoch,
-                        replicas: store.replicas.clone(),
-                    });
-                    replies.push(NodeMessage::Credit {
-                        window_bytes: 1 << 20,
-                    });
-                    replies.extend(
-                        store
-                            .windows
-                            .get(&public_key)
-                            .map(|&window| NodeMessage::Prioritize { window }),
-                    );
+                    replies.push(NodeMessage::Placement { epoch: store.epoch, replicas: store.replicas.clone() });
+                    replies.push(NodeMessage::Credit { window_bytes: 1 << 20 });
+                    replies.extend(store.windows.get(&public_key).map(|&window| NodeMessage::Prioritize { window }));
                 }
-                RobotMessage::Segment { .. }
-                    if store.replicas.iter().all(|replica| replica.id != id) => {}
+                RobotMessage::Segment { .. } if store.replicas.iter().all(|replica| replica.id != id) => {}
                 RobotMessage::Segment { .. } => {
                     replies.extend(store.answer_segment(frame.attachment, lane, segment_count));
                     segment_count += 1;
                 }
                 RobotMessage::TimeRequest { monotonic_time } => {
-                    let (now, error) = (
-                        clock.get_wall_time(),
-                        Duration::from_millis(1).as_nanos() as i64,
-                    );
-                    let time = TimeInterval {
-                        earliest: now - error,
-                        latest: now + error,
-                    };
+                    let (now, error) = (clock.get_wall_time(), Duration::from_millis(1).as_nanos() as i64);
+                    let time = TimeInterval { earliest: now - error, latest: now + error };
                     replies.push(NodeMessage::Time {
                         request_monotonic_time: monotonic_time,
                         time: Some((Beacon::new(id, time, &key), time)),
@@ -299,9 +217,7 @@ async fn serve_robot(
                 RobotMessage::Holdings(holdings) => store.holdings.push(holdings),
             }
         }
-        replies
-            .iter()
-            .for_each(|reply| writer.queue_frame(reply, None));
+        replies.iter().for_each(|reply| writer.queue_frame(reply, None));
         writer.flush().await?;
     }
 }

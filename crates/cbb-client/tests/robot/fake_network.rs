@@ -76,19 +76,13 @@ impl FakeNetwork {
         let read = async move {
             let mut buffer = vec![0; 16 << 10];
             while let Ok(length @ 1..) = input.read(&mut buffer).await {
-                let _ = sender.send((
-                    self.compute_arrival_time(length, is_uplink),
-                    buffer[..length].to_vec(),
-                ));
+                let _ = sender.send((self.compute_arrival_time(length, is_uplink), buffer[..length].to_vec()));
             }
         };
         let write = async {
             while let Some((arrival_time, bytes)) = receiver.recv().await {
                 sleep_until(arrival_time).await;
-                let _ = host_state
-                    .wait_for(|state| *state == HostState::Up)
-                    .await
-                    .map(drop);
+                let _ = host_state.wait_for(|state| *state == HostState::Up).await.map(drop);
                 if connection_number >= self.0.lock().first_working_connection {
                     let _ = output.write_all(&bytes).await;
                 }
@@ -104,21 +98,16 @@ impl Network for FakeNetwork {
         let mut state = self.0.lock();
         let number = state.attempt_count;
         state.attempt_count += 1;
-        let host = state
-            .hosts
-            .get(address)
-            .filter(|host| *host.state.borrow() != HostState::Killed);
+        let host = state.hosts.get(address).filter(|host| *host.state.borrow() != HostState::Killed);
         let host = host.ok_or(io::ErrorKind::ConnectionRefused)?;
-        let ((robot_end, robot_side), (node_end, node_side)) =
-            (tokio::io::duplex(1 << 20), tokio::io::duplex(1 << 20));
+        let ((robot_end, robot_side), (node_end, node_side)) = (tokio::io::duplex(1 << 20), tokio::io::duplex(1 << 20));
         host.incoming.send(node_end).map_err(io::Error::other)?;
         let (network, mut host_state) = (self.clone(), host.state.subscribe());
         tokio::spawn(async move {
             let ((from_robot, to_robot), (from_node, to_node)) =
                 (tokio::io::split(robot_side), tokio::io::split(node_side));
             let uplink = network.relay_bytes(from_robot, to_node, host_state.clone(), number, true);
-            let downlink =
-                network.relay_bytes(from_node, to_robot, host_state.clone(), number, false);
+            let downlink = network.relay_bytes(from_node, to_robot, host_state.clone(), number, false);
             tokio::select! {
                 biased;
                 () = uplink => {}
@@ -131,13 +120,7 @@ impl Network for FakeNetwork {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         let (incoming, receiver) = mpsc::unbounded_channel();
-        self.0.lock().hosts.insert(
-            address.into(),
-            Host {
-                incoming,
-                state: watch::Sender::default(),
-            },
-        );
+        self.0.lock().hosts.insert(address.into(), Host { incoming, state: watch::Sender::default() });
         Ok(Box::new(FakeListener(receiver, address.into())))
     }
 }
@@ -147,10 +130,7 @@ struct FakeListener(mpsc::UnboundedReceiver<DuplexStream>, String);
 #[async_trait]
 impl Listener for FakeListener {
     async fn accept(&mut self) -> io::Result<(BoxedStream, String)> {
-        Ok((
-            Box::new(self.0.recv().await.ok_or(io::ErrorKind::BrokenPipe)?),
-            "robot".into(),
-        ))
+        Ok((Box::new(self.0.recv().await.ok_or(io::ErrorKind::BrokenPipe)?), "robot".into()))
     }
 
     fn get_address(&self) -> io::Result<String> {

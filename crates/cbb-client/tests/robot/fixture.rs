@@ -56,11 +56,7 @@ pub fn generate_payload(seed: u64, byte_count: usize) -> Vec<u8> {
 }
 
 pub fn create_event(payload: &[u8]) -> Event<'_> {
-    Event {
-        event_type: "pose",
-        payload,
-        ..Event::default()
-    }
+    Event { event_type: "pose", payload, ..Event::default() }
 }
 
 /// Records 130-byte events for `duration`, and returns each with its time.
@@ -68,10 +64,7 @@ pub async fn record_for(robot: &Robot, duration: Duration) -> Vec<(Receipt, Inst
     let (start, mut receipts) = (Instant::now(), Vec::new());
     while start.elapsed() < duration {
         let payload = generate_payload(receipts.len() as u64, 130);
-        receipts.push((
-            robot.record(&create_event(&payload)).unwrap(),
-            Instant::now(),
-        ));
+        receipts.push((robot.record(&create_event(&payload)).unwrap(), Instant::now()));
         sleep(EVENT_INTERVAL).await;
     }
     receipts
@@ -81,9 +74,7 @@ pub async fn record_for(robot: &Robot, duration: Duration) -> Vec<(Receipt, Inst
 pub fn list_latencies(cluster: &FakeCluster, receipts: &[(Receipt, Instant)]) -> Vec<Duration> {
     let store = cluster.lock_store();
     let mut latencies: Vec<_> = (receipts.iter())
-        .map(|(receipt, recorded_at)| {
-            store.entries[&(receipt.token.chain, receipt.sequence)].saved_at - *recorded_at
-        })
+        .map(|(receipt, recorded_at)| store.entries[&(receipt.token.chain, receipt.sequence)].saved_at - *recorded_at)
         .collect();
     latencies.sort();
     latencies
@@ -96,25 +87,13 @@ impl TestRobot {
 
     pub fn enroll_with(cluster: &FakeCluster, seed: u64, options: RobotOptions) -> Self {
         let disk = MemoryFileSystem::default();
-        let clock = Arc::new(RobotClock {
-            true_clock: cluster.clock,
-            lag_ns: 0.into(),
-            wall_error_ns: 0.into(),
-        });
+        let clock = Arc::new(RobotClock { true_clock: cluster.clock, lag_ns: 0.into(), wall_error_ns: 0.into() });
         let mut platform = Platform::system().with_seed(seed);
         (platform.file_system, platform.clock) = (Arc::new(disk.clone()), clock.clone());
-        (platform.network, platform.executor) =
-            (Arc::new(cluster.network.clone()), Arc::new(InlineExecutor));
-        let enrollment =
-            Enrollment::prepare(&platform, get_robot_directory(), FleetId::ZERO, "cart").unwrap();
+        (platform.network, platform.executor) = (Arc::new(cluster.network.clone()), Arc::new(InlineExecutor));
+        let enrollment = Enrollment::prepare(&platform, get_robot_directory(), FleetId::ZERO, "cart").unwrap();
         enrollment.complete(cluster.nodes.clone(), options).unwrap();
-        Self {
-            platform,
-            disk,
-            clock,
-            chain: enrollment.chain,
-            public_key: enrollment.public_key,
-        }
+        Self { platform, disk, clock, chain: enrollment.chain, public_key: enrollment.public_key }
     }
 
     pub fn open(&self) -> OfflineRobot {
@@ -131,9 +110,7 @@ impl TestRobot {
 
     /// Opens the robot with a backlog of 130-byte events that were recorded during the last `duration`.
     pub fn open_with_backlog(&self, duration: Duration) -> OfflineRobot {
-        self.clock
-            .lag_ns
-            .store(duration.as_nanos() as u64, Ordering::Relaxed);
+        self.clock.lag_ns.store(duration.as_nanos() as u64, Ordering::Relaxed);
         let mut robot = self.open();
         for lag_ns in (0..duration.as_nanos() as usize)
             .step_by(EVENT_INTERVAL.as_nanos() as usize)
@@ -141,9 +118,7 @@ impl TestRobot {
             .map(|lag_ns| lag_ns as u64)
         {
             self.clock.lag_ns.store(lag_ns, Ordering::Relaxed);
-            robot
-                .record(&create_event(&generate_payload(lag_ns, 130)))
-                .unwrap();
+            robot.record(&create_event(&generate_payload(lag_ns, 130))).unwrap();
         }
         robot.flush().unwrap();
         robot
@@ -152,11 +127,7 @@ impl TestRobot {
     /// Boots, uploads everything and shuts down. Returns the chain of that boot.
     pub async fn drain(&self) -> ChainId {
         let robot = self.start();
-        assert!(
-            robot.shutdown(DRAIN_TIMEOUT).await.unwrap(),
-            "{:?}",
-            robot.get_status()
-        );
+        assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap(), "{:?}", robot.get_status());
         robot.get_chain()
     }
 
@@ -171,14 +142,8 @@ impl TestRobot {
 
     /// Returns the spool's files of segments, oldest first, with their lengths.
     pub fn list_spool_files(&self) -> Vec<(PathBuf, u64)> {
-        let holds_segments = |path: &Path| {
-            path.extension()
-                .is_some_and(|extension| extension == "journal" || extension == "backlog")
-        };
-        self.disk
-            .list_files()
-            .into_iter()
-            .filter(|(path, _)| holds_segments(path))
-            .collect()
+        let holds_segments =
+            |path: &Path| path.extension().is_some_and(|extension| extension == "journal" || extension == "backlog");
+        self.disk.list_files().into_iter().filter(|(path, _)| holds_segments(path)).collect()
     }
 }

@@ -16,10 +16,7 @@ use crate::fixture::*;
 const SECOND: Duration = Duration::from_secs(1);
 
 /// Returns the worst latency of the events recorded after `inject_fault`.
-async fn measure_fault(
-    options: RobotOptions,
-    inject_fault: impl FnOnce(&FakeCluster, NodeId),
-) -> Duration {
+async fn measure_fault(options: RobotOptions, inject_fault: impl FnOnce(&FakeCluster, NodeId)) -> Duration {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll_with(&cluster, 1, options);
     let robot = machine.start();
@@ -36,29 +33,20 @@ async fn fails_over_within_one_hedge_delay() {
     let options = RobotOptions::default();
     assert!(measure_fault(options, |_, _| {}).await < Duration::from_millis(110));
     assert!(
-        measure_fault(options, |cluster, node| cluster
-            .set_node_state(node, HostState::Killed))
-        .await
+        measure_fault(options, |cluster, node| cluster.set_node_state(node, HostState::Killed)).await
             < Duration::from_millis(110)
     );
     assert!(
-        measure_fault(options, |cluster, node| cluster
-            .set_node_state(node, HostState::Paused))
-        .await
+        measure_fault(options, |cluster, node| cluster.set_node_state(node, HostState::Paused)).await
             < Duration::from_millis(200)
     );
 }
 
 #[tokio::test(start_paused = true)]
 async fn fails_over_without_a_standby_connection() {
-    let options = RobotOptions {
-        standby_connection: false,
-        ..RobotOptions::default()
-    };
+    let options = RobotOptions { standby_connection: false, ..RobotOptions::default() };
     assert!(
-        measure_fault(options, |cluster, node| cluster
-            .set_node_state(node, HostState::Paused))
-        .await
+        measure_fault(options, |cluster, node| cluster.set_node_state(node, HostState::Paused)).await
             < Duration::from_millis(300)
     );
 }
@@ -66,11 +54,7 @@ async fn fails_over_without_a_standby_connection() {
 #[tokio::test(start_paused = true)]
 async fn replaces_half_open_connections() {
     assert!(
-        measure_fault(RobotOptions::default(), |cluster, _| cluster
-            .network
-            .cut_connections_silently())
-        .await
-            < SECOND
+        measure_fault(RobotOptions::default(), |cluster, _| cluster.network.cut_connections_silently()).await < SECOND
     );
 }
 
@@ -96,34 +80,17 @@ async fn sends_an_urgent_event_at_once_and_each_segment_once() {
     let cluster = FakeCluster::start().await;
     let robot = TestRobot::enroll(&cluster, 1).start();
     record_for(&robot, 30 * SECOND).await;
-    let receipt = robot
-        .record(&Event {
-            urgent: true,
-            ..create_event(b"impact")
-        })
-        .unwrap();
+    let receipt = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
     sleep(Duration::from_millis(5)).await;
     let store = cluster.lock_store();
-    assert!(
-        store
-            .entries
-            .contains_key(&(receipt.token.chain, receipt.sequence))
-    );
-    let sent_entry_count: u64 = store
-        .segments
-        .iter()
-        .map(|(_, segment)| segment.sequences.get_count())
-        .sum();
+    assert!(store.entries.contains_key(&(receipt.token.chain, receipt.sequence)));
+    let sent_entry_count: u64 = store.segments.iter().map(|(_, segment)| segment.sequences.get_count()).sum();
     assert_eq!(sent_entry_count, store.entries.len() as u64);
 }
 
 #[tokio::test(start_paused = true)]
 async fn discards_only_on_a_matching_acknowledgement() {
-    for answer in [
-        Answer::Nothing,
-        Answer::SavedWithWrongHash,
-        Answer::Unavailable,
-    ] {
+    for answer in [Answer::Nothing, Answer::SavedWithWrongHash, Answer::Unavailable] {
         let cluster = FakeCluster::start().await;
         cluster.lock_store().answer = answer;
         let machine = TestRobot::enroll(&cluster, 1);
@@ -177,18 +144,8 @@ async fn resumes_at_the_present_and_uploads_the_outage_in_large_segments() {
     let machine = TestRobot::enroll(&cluster, 1);
     let robot = machine.start_paused();
     record_for(&robot, 60 * SECOND).await;
-    robot
-        .record(&Event {
-            zone: Some("dock-7"),
-            ..create_event(b"")
-        })
-        .unwrap();
-    let urgent = robot
-        .record(&Event {
-            urgent: true,
-            ..create_event(b"")
-        })
-        .unwrap();
+    robot.record(&Event { zone: Some("dock-7"), ..create_event(b"") }).unwrap();
+    let urgent = robot.record(&Event { urgent: true, ..create_event(b"") }).unwrap();
     record_for(&robot, 60 * SECOND).await;
     robot.set_upload_paused(false);
     let live_receipts = record_for(&robot, 5 * SECOND).await;
@@ -199,27 +156,13 @@ async fn resumes_at_the_present_and_uploads_the_outage_in_large_segments() {
     assert_eq!(machine.list_spool_files().len(), 1);
     let store = cluster.lock_store();
     store.verify_chain(machine.chain);
-    let backlog: Vec<_> = store
-        .segments
-        .iter()
-        .filter(|(lane, _)| *lane == Lane::Backlog)
-        .map(|(_, segment)| segment)
-        .collect();
+    let backlog: Vec<_> =
+        store.segments.iter().filter(|(lane, _)| *lane == Lane::Backlog).map(|(_, segment)| segment).collect();
     assert!(backlog.len() < 20, "segment_count={}", backlog.len());
-    let inner_seals = backlog
-        .iter()
-        .flat_map(|segment| &segment.seals[..segment.seals.len() - 1]);
-    assert_eq!(
-        inner_seals
-            .map(|seal| seal.body.sequence)
-            .collect::<Vec<_>>(),
-        [urgent.sequence - 2, urgent.sequence]
-    );
+    let inner_seals = backlog.iter().flat_map(|segment| &segment.seals[..segment.seals.len() - 1]);
+    assert_eq!(inner_seals.map(|seal| seal.body.sequence).collect::<Vec<_>>(), [urgent.sequence - 2, urgent.sequence]);
     for holdings in &store.holdings {
-        assert_eq!(
-            holdings.held.get_count() + holdings.acknowledged.get_count(),
-            holdings.sealed_count
-        );
+        assert_eq!(holdings.held.get_count() + holdings.acknowledged.get_count(), holdings.sealed_count);
     }
 }
 
@@ -227,18 +170,12 @@ async fn resumes_at_the_present_and_uploads_the_outage_in_large_segments() {
 async fn uploads_a_prioritized_window_first_whatever_the_wall_clock() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
-    machine
-        .clock
-        .wall_error_ns
-        .store(-cluster.clock.get_wall_time(), Ordering::Relaxed);
+    machine.clock.wall_error_ns.store(-cluster.clock.get_wall_time(), Ordering::Relaxed);
     let earliest = cluster.clock.get_wall_time() - 100_000_000_000;
-    cluster.lock_store().windows.insert(
-        machine.public_key,
-        TimeInterval {
-            earliest,
-            latest: earliest + 10_000_000_000,
-        },
-    );
+    cluster
+        .lock_store()
+        .windows
+        .insert(machine.public_key, TimeInterval { earliest, latest: earliest + 10_000_000_000 });
     let robot = machine.open_with_backlog(300 * SECOND).start(Arc::new(()));
     robot.wait_until_saved().await;
 

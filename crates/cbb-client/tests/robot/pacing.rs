@@ -20,21 +20,13 @@ const ROBOT_COUNT: u64 = 12;
 async fn start_slow_cluster() -> (FakeCluster, Vec<TestRobot>) {
     let cluster = FakeCluster::start().await;
     cluster.network.0.lock().uplink_bytes_per_second = Some(UPLINK_BYTES_PER_SECOND);
-    let options = RobotOptions {
-        tail_interval_ms: 0,
-        ..RobotOptions::default()
-    };
-    let machines = (0..ROBOT_COUNT)
-        .map(|seed| TestRobot::enroll_with(&cluster, seed, options))
-        .collect();
+    let options = RobotOptions { tail_interval_ms: 0, ..RobotOptions::default() };
+    let machines = (0..ROBOT_COUNT).map(|seed| TestRobot::enroll_with(&cluster, seed, options)).collect();
     (cluster, machines)
 }
 
 fn start_with_backlog(machines: &[TestRobot], duration: Duration) -> Vec<Robot> {
-    machines
-        .iter()
-        .map(|machine| machine.open_with_backlog(duration).start(Arc::new(())))
-        .collect()
+    machines.iter().map(|machine| machine.open_with_backlog(duration).start(Arc::new(()))).collect()
 }
 
 #[tokio::test(start_paused = true)]
@@ -53,22 +45,11 @@ async fn fills_the_uplink_and_keeps_its_queue_short() {
         });
     }
     let latencies = list_latencies(&cluster, &tasks.join_all().await.concat());
-    let sent_bytes: u64 = robots
-        .iter()
-        .map(|robot| robot.get_status().sent_bytes)
-        .sum();
-    let saved_bytes: usize = cluster
-        .lock_store()
-        .segments
-        .iter()
-        .map(|(_, segment)| segment.get_bytes().len())
-        .sum();
+    let sent_bytes: u64 = robots.iter().map(|robot| robot.get_status().sent_bytes).sum();
+    let saved_bytes: usize = cluster.lock_store().segments.iter().map(|(_, segment)| segment.get_bytes().len()).sum();
     let drain_ratio = start.elapsed().as_secs_f64() / (sent_bytes as f64 / UPLINK_BYTES_PER_SECOND);
     let p99 = latencies[latencies.len() * 99 / 100];
-    let hedge_count: u64 = robots
-        .iter()
-        .map(|robot| robot.get_status().hedge_count)
-        .sum();
+    let hedge_count: u64 = robots.iter().map(|robot| robot.get_status().hedge_count).sum();
     println!(
         "drain_ratio={drain_ratio:.3} p99={p99:?} worst={:?} saved_bytes={saved_bytes} hedge_count={hedge_count}",
         latencies.last()
@@ -80,20 +61,13 @@ async fn fills_the_uplink_and_keeps_its_queue_short() {
 async fn yields_the_uplink_to_a_robot_under_investigation() {
     let (cluster, machines) = start_slow_cluster().await;
     let now = cluster.clock.get_wall_time();
-    cluster.lock_store().windows.insert(
-        machines[0].public_key,
-        TimeInterval {
-            earliest: 0,
-            latest: now,
-        },
-    );
+    cluster.lock_store().windows.insert(machines[0].public_key, TimeInterval { earliest: 0, latest: now });
     let _others = start_with_backlog(&machines[1..], 200 * SECOND);
     sleep(5 * SECOND).await;
     let robot = start_with_backlog(&machines[..1], 500 * SECOND).remove(0);
     let (start, window_bytes) = (Instant::now(), robot.get_status().backlog_bytes);
     robot.wait_until_saved().await;
-    let window_ratio =
-        start.elapsed().as_secs_f64() / (window_bytes as f64 / UPLINK_BYTES_PER_SECOND);
+    let window_ratio = start.elapsed().as_secs_f64() / (window_bytes as f64 / UPLINK_BYTES_PER_SECOND);
     println!("window_ratio={window_ratio:.3}");
     assert!(window_ratio < 1.5);
 }
@@ -101,21 +75,11 @@ async fn yields_the_uplink_to_a_robot_under_investigation() {
 #[tokio::test(start_paused = true)]
 async fn keeps_both_lanes_under_the_upload_limit() {
     let cluster = FakeCluster::start().await;
-    let robot = TestRobot::enroll(&cluster, 1)
-        .open_with_backlog(300 * SECOND)
-        .start(Arc::new(()));
+    let robot = TestRobot::enroll(&cluster, 1).open_with_backlog(300 * SECOND).start(Arc::new(()));
     robot.set_upload_limit(NonZeroU64::new(100_000));
     let receipts = record_for(&robot, 30 * SECOND).await;
-    let saved_bytes: usize = cluster
-        .lock_store()
-        .segments
-        .iter()
-        .map(|(_, segment)| segment.get_bytes().len())
-        .sum();
-    assert!(
-        (2_500_000..=3_000_000).contains(&saved_bytes),
-        "saved_bytes={saved_bytes}"
-    );
+    let saved_bytes: usize = cluster.lock_store().segments.iter().map(|(_, segment)| segment.get_bytes().len()).sum();
+    assert!((2_500_000..=3_000_000).contains(&saved_bytes), "saved_bytes={saved_bytes}");
     robot.set_upload_limit(None);
     robot.wait_until_saved().await;
     assert!(*list_latencies(&cluster, &receipts).last().unwrap() < Duration::from_millis(150));

@@ -3,9 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_client::{
-    ClientError, Enrollment, Event, OfflineRobot, RecordError, Robot, RobotOptions, SalvagedSpool,
-};
+use cbb_client::{ClientError, Enrollment, Event, OfflineRobot, RecordError, Robot, RobotOptions, SalvagedSpool};
 use cbb_format::system::SystemEvent;
 use cbb_format::{FleetId, Segment};
 use cbb_platform::{FileSystem, Platform};
@@ -30,37 +28,17 @@ async fn record_until_refused(robot: &Robot, event: &Event<'_>) -> (u64, RecordE
 async fn refuses_events_when_full_and_declares_them_in_the_next_entry() {
     let cluster = FakeCluster::start().await;
     let spool_limit_bytes = 256 << 10;
-    let machine = TestRobot::enroll_with(
-        &cluster,
-        1,
-        RobotOptions {
-            spool_limit_bytes,
-            ..RobotOptions::default()
-        },
-    );
+    let machine = TestRobot::enroll_with(&cluster, 1, RobotOptions { spool_limit_bytes, ..RobotOptions::default() });
     let (robot, payload) = (machine.start_paused(), generate_payload(1, 2000));
     let (last_sequence, error) = record_until_refused(&robot, &create_event(&payload)).await;
     assert!(matches!(error, RecordError::SpoolFull { .. }));
     assert!(robot.record(&create_event(&payload)).is_err());
-    let urgent_event = Event {
-        urgent: true,
-        ..create_event(&payload)
-    };
-    assert_eq!(
-        robot.record(&urgent_event).unwrap().sequence,
-        last_sequence + 2
-    );
+    let urgent_event = Event { urgent: true, ..create_event(&payload) };
+    assert_eq!(robot.record(&urgent_event).unwrap().sequence, last_sequence + 2);
     record_until_refused(&robot, &urgent_event).await;
     sleep(3600 * SECOND).await;
     assert!(!robot.shutdown(SECOND).await.unwrap());
-    assert!(
-        machine
-            .list_spool_files()
-            .iter()
-            .map(|(_, length)| length)
-            .sum::<u64>()
-            <= spool_limit_bytes
-    );
+    assert!(machine.list_spool_files().iter().map(|(_, length)| length).sum::<u64>() <= spool_limit_bytes);
 
     let robot = machine.start();
     sleep(10 * SECOND).await;
@@ -69,18 +47,9 @@ async fn refuses_events_when_full_and_declares_them_in_the_next_entry() {
     let entries = cluster.lock_store().verify_chain(machine.chain);
     assert!(matches!(
         entries[last_sequence as usize + 1].system_event,
-        Some(SystemEvent::Overflow {
-            refused_count: 2,
-            ..
-        })
+        Some(SystemEvent::Overflow { refused_count: 2, .. })
     ));
-    assert_eq!(
-        entries
-            .iter()
-            .filter(|entry| entry.event_type == "cbb.overflow")
-            .count(),
-        2
-    );
+    assert_eq!(entries.iter().filter(|entry| entry.event_type == "cbb.overflow").count(), 2);
 }
 
 #[tokio::test(start_paused = true)]
@@ -94,21 +63,12 @@ async fn releases_no_seal_and_bounds_its_memory_while_the_flash_fails() {
     let saved_count = cluster.lock_store().entries.len();
     let (_, error) = record_until_refused(&robot, &create_event(&vec![0; 1 << 20])).await;
     assert!(matches!(error, RecordError::SpoolStalled { .. }));
-    assert!(matches!(
-        robot.flush().await,
-        Err(ClientError::SpoolWrite(_))
-    ));
+    assert!(matches!(robot.flush().await, Err(ClientError::SpoolWrite(_))));
     assert_eq!(cluster.lock_store().entries.len(), saved_count);
 
     machine.disk.lock_faults().fail_sync = false;
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
-    assert!(
-        cluster
-            .lock_store()
-            .verify_chain(machine.chain)
-            .iter()
-            .any(|entry| entry.event_type == "cbb.overflow")
-    );
+    assert!(cluster.lock_store().verify_chain(machine.chain).iter().any(|entry| entry.event_type == "cbb.overflow"));
 }
 
 #[tokio::test(start_paused = true)]
@@ -116,14 +76,7 @@ async fn boots_on_a_full_disk_and_frees_it_by_uploading() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
     machine.open_with_backlog(120 * SECOND).shutdown().unwrap();
-    machine.disk.lock_faults().capacity_bytes = Some(
-        machine
-            .disk
-            .list_files()
-            .iter()
-            .map(|(_, length)| length)
-            .sum(),
-    );
+    machine.disk.lock_faults().capacity_bytes = Some(machine.disk.list_files().iter().map(|(_, length)| length).sum());
     let robot = machine.start();
     assert!(robot.record(&create_event(b"")).unwrap_err().is_overflow());
     sleep(30 * SECOND).await;
@@ -139,19 +92,14 @@ async fn loses_only_the_damaged_segment_and_declares_it_missing() {
         let cluster = FakeCluster::start().await;
         let machine = TestRobot::enroll(&cluster, 1);
         machine.open_with_backlog(150 * SECOND).shutdown().unwrap();
-        machine
-            .disk
-            .flip_bit(&machine.list_spool_files()[2].0, offset);
+        machine.disk.flip_bit(&machine.list_spool_files()[2].0, offset);
         assert_eq!(machine.drain().await, machine.chain);
         let store = cluster.lock_store();
         let entries = store.list_chain(machine.chain);
         let lost_count = entries.last().unwrap().header.sequence + 1 - entries.len() as u64;
         assert!((1..2500).contains(&lost_count) && store.errors.is_empty());
         let holdings = store.holdings.last().unwrap();
-        assert_eq!(
-            holdings.sealed_count - holdings.held.get_count() - holdings.acknowledged.get_count(),
-            lost_count
-        );
+        assert_eq!(holdings.sealed_count - holdings.held.get_count() - holdings.acknowledged.get_count(), lost_count);
     }
 }
 
@@ -165,9 +113,7 @@ async fn starts_a_new_chain_instead_of_forking_when_the_head_is_damaged() {
     let new_chain = machine.drain().await;
     let store = cluster.lock_store();
     let old_head = store.verify_chain(machine.chain).pop().unwrap();
-    let Some(SystemEvent::Genesis(genesis)) = &store.verify_chain(new_chain)[0].system_event else {
-        panic!()
-    };
+    let Some(SystemEvent::Genesis(genesis)) = &store.verify_chain(new_chain)[0].system_event else { panic!() };
     assert_eq!(genesis.predecessor.unwrap().hash, old_head.hash);
 }
 
@@ -176,10 +122,7 @@ async fn starts_a_new_chain_on_a_wiped_spool() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
     machine.drain().await;
-    machine
-        .list_spool_files()
-        .iter()
-        .for_each(|(path, _)| machine.disk.remove_file(path).unwrap());
+    machine.list_spool_files().iter().for_each(|(path, _)| machine.disk.remove_file(path).unwrap());
     let new_chain = machine.drain().await;
     assert_ne!(new_chain, machine.chain);
     assert_eq!(machine.drain().await, new_chain);
@@ -210,12 +153,7 @@ async fn salvages_the_unsealed_tail_without_keys_or_writes() {
     let mut machine = TestRobot::enroll_with(&cluster, 1, options);
     let robot = machine.start_paused();
     sleep(SECOND).await;
-    let sealed = robot
-        .record(&Event {
-            urgent: true,
-            ..create_event(b"")
-        })
-        .unwrap();
+    let sealed = robot.record(&Event { urgent: true, ..create_event(b"") }).unwrap();
     sleep(SECOND).await;
     let last_sequence = record_for(&robot, SECOND).await.pop().unwrap().0.sequence;
     sleep(SECOND).await;
@@ -224,41 +162,18 @@ async fn salvages_the_unsealed_tail_without_keys_or_writes() {
 
     let mut wreck = machine.clone();
     wreck.replace_disk(machine.disk.copy_after_power_loss(1));
-    wreck
-        .disk
-        .remove_file(&get_robot_directory().join("identity.key"))
-        .unwrap();
+    wreck.disk.remove_file(&get_robot_directory().join("identity.key")).unwrap();
     wreck.disk.lock_faults().operations_until_power_loss = Some(1);
     let spool = SalvagedSpool::open(&wreck.platform, get_robot_directory()).unwrap();
-    assert_eq!(
-        spool
-            .iter_sealed_segments()
-            .last()
-            .unwrap()
-            .unwrap()
-            .sequences
-            .last,
-        sealed.sequence
-    );
+    assert_eq!(spool.iter_sealed_segments().last().unwrap().unwrap().sequences.last, sealed.sequence);
     let tail = Segment::parse(spool.get_unsealed_tail().unwrap().bytes.unwrap()).unwrap();
-    assert_eq!(
-        (tail.previous_hash, tail.sequences.last, tail.seals.len()),
-        (sealed.token.hash, last_sequence, 0)
-    );
-    assert_eq!(
-        wreck.disk.lock_faults().operations_until_power_loss,
-        Some(1)
-    );
+    assert_eq!((tail.previous_hash, tail.sequences.last, tail.seals.len()), (sealed.token.hash, last_sequence, 0));
+    assert_eq!(wreck.disk.lock_faults().operations_until_power_loss, Some(1));
 
     // A robot that does boot again seals the same tail.
     machine.drain().await;
     let boot_entry = &cluster.lock_store().verify_chain(machine.chain)[last_sequence as usize + 1];
-    assert_eq!(
-        boot_entry.system_event,
-        Some(SystemEvent::Boot {
-            last_sealed_sequence: sealed.sequence
-        })
-    );
+    assert_eq!(boot_entry.system_event, Some(SystemEvent::Boot { last_sealed_sequence: sealed.sequence }));
 }
 
 #[tokio::test]
@@ -268,9 +183,7 @@ async fn locks_the_directory_until_shutdown() {
     assert!(matches!(open(), Err(ClientError::NotEnrolled(_))));
     let prepare = |name| Enrollment::prepare(&platform, directory.path(), FleetId::ZERO, name);
     let enrollment = prepare("cart").unwrap();
-    enrollment
-        .complete(Vec::new(), RobotOptions::default())
-        .unwrap();
+    enrollment.complete(Vec::new(), RobotOptions::default()).unwrap();
     assert_eq!(prepare("cart").unwrap().chain, enrollment.chain);
     assert!(prepare("forklift").is_err());
 

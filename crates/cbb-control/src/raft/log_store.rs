@@ -44,36 +44,24 @@ pub(crate) struct Log {
 
 impl Log {
     pub fn get_last_id(&self) -> Option<LogId> {
-        self.entries
-            .last_key_value()
-            .map(|(_, entry)| entry.log_id)
-            .or(self.purged)
+        self.entries.last_key_value().map(|(_, entry)| entry.log_id).or(self.purged)
     }
 
     /// Whether the log holds `id` or starts right after it.
     pub fn continues_from(&self, id: Option<LogId>) -> bool {
-        self.purged == id
-            || id.is_some_and(|id| {
-                self.entries
-                    .get(&id.index)
-                    .is_some_and(|entry| entry.log_id == id)
-            })
+        self.purged == id || id.is_some_and(|id| self.entries.get(&id.index).is_some_and(|entry| entry.log_id == id))
     }
 
     /// Returns as many entries from index `start` to before `end` as fit into one message.
     pub fn read_message(&self, start: u64, end: u64) -> Vec<Entry> {
         let mut size = 0;
-        let entries = self
-            .entries
-            .range(start..end.max(start))
-            .map(|(_, entry)| entry)
-            .take_while(|entry| {
-                let fits = size < MAX_MESSAGE_BYTES;
-                if let EntryPayload::Normal(proposal) = &entry.payload {
-                    size += proposal.get_size();
-                }
-                fits
-            });
+        let entries = self.entries.range(start..end.max(start)).map(|(_, entry)| entry).take_while(|entry| {
+            let fits = size < MAX_MESSAGE_BYTES;
+            if let EntryPayload::Normal(proposal) = &entry.payload {
+                size += proposal.get_size();
+            }
+            fits
+        });
         entries.take(MAX_MESSAGE_ENTRIES).cloned().collect()
     }
 }
@@ -99,22 +87,16 @@ impl JournalState for Log {
                 self.purged = Some(id);
             }
             LogRecord::Applied(id) => self.applied = Some(id),
-            LogRecord::Reset(id) => {
-                (self.entries, self.purged, self.applied) = (BTreeMap::new(), id, id)
-            }
+            LogRecord::Reset(id) => (self.entries, self.purged, self.applied) = (BTreeMap::new(), id, id),
         }
     }
 
     fn list_records(&self) -> Vec<LogRecord> {
-        (self
-            .leader_vote
-            .into_iter()
-            .chain(self.vote)
-            .map(LogRecord::Vote))
-        .chain(self.purged.map(LogRecord::Purge))
-        .chain(self.entries.values().cloned().map(LogRecord::Entry))
-        .chain(self.applied.map(LogRecord::Applied))
-        .collect()
+        (self.leader_vote.into_iter().chain(self.vote).map(LogRecord::Vote))
+            .chain(self.purged.map(LogRecord::Purge))
+            .chain(self.entries.values().cloned().map(LogRecord::Entry))
+            .chain(self.applied.map(LogRecord::Applied))
+            .collect()
     }
 }
 
@@ -129,10 +111,7 @@ impl RaftLogReader<Types> for LogStore {
     {
         let log = self.0.lock();
         let entries = log.entries.range((range.start_bound(), Bound::Unbounded));
-        Ok(entries
-            .take_while(|(index, _)| range.contains(index))
-            .map(|(_, entry)| entry.clone())
-            .collect())
+        Ok(entries.take_while(|(index, _)| range.contains(index)).map(|(_, entry)| entry.clone()).collect())
     }
 
     async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
@@ -149,10 +128,7 @@ impl RaftLogStorage<Types> for LogStore {
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
         let log = self.0.lock();
-        Ok(LogState {
-            last_purged_log_id: log.purged,
-            last_log_id: log.get_last_id(),
-        })
+        Ok(LogState { last_purged_log_id: log.purged, last_log_id: log.get_last_id() })
     }
 
     async fn get_log_reader(&mut self) -> Self {
@@ -173,11 +149,8 @@ impl RaftLogStorage<Types> for LogStore {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        entries
-            .into_iter()
-            .for_each(|entry| self.0.append(LogRecord::Entry(entry)));
-        self.0
-            .call_when_durable(move || callback.io_completed(Ok(())));
+        entries.into_iter().for_each(|entry| self.0.append(LogRecord::Entry(entry)));
+        self.0.call_when_durable(move || callback.io_completed(Ok(())));
         Ok(())
     }
 

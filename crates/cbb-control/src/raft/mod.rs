@@ -33,12 +33,7 @@ impl Proposal {
 
 impl fmt::Display for Proposal {
     fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(
-            formatter,
-            "proposal {:032x} of {} commands",
-            self.id,
-            self.commands.len()
-        )
+        write!(formatter, "proposal {:032x} of {} commands", self.id, self.commands.len())
     }
 }
 
@@ -65,10 +60,7 @@ pub(crate) type Vote = VoteOf<Types>;
 
 /// Runs `future` with a generator for openraft's election timeouts that `platform` seeds. Every
 /// call into openraft must run inside it.
-pub(crate) fn seed_random<F: Future>(
-    platform: &Platform,
-    future: F,
-) -> impl Future<Output = F::Output> + use<F> {
+pub(crate) fn seed_random<F: Future>(platform: &Platform, future: F) -> impl Future<Output = F::Output> + use<F> {
     Runtime::scope(platform.generate_random(), future)
 }
 

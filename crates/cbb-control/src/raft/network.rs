@@ -8,8 +8,8 @@ use cbb_format::NodeId;
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
-    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest,
-    TransferLeaderResponse, VoteRequest, VoteResponse,
+    AppendEntriesRequest, AppendResult, SnapshotResponse, TransferLeaderRequest, TransferLeaderResponse, VoteRequest,
+    VoteResponse,
 };
 use openraft::{EmptyNode, RaftNetworkFactory, RaftNetworkV2};
 
@@ -33,10 +33,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = Connection;
 
     async fn new_client(&mut self, target: NodeId, _node: &EmptyNode) -> Connection {
-        Connection {
-            network: self.clone(),
-            target,
-        }
+        Connection { network: self.clone(), target }
     }
 }
 
@@ -51,16 +48,10 @@ fn convert_error(error: RpcError) -> Unreachable<Types> {
 }
 
 impl Connection {
-    async fn call<M: Message>(
-        &self,
-        message: M,
-        timeout: Duration,
-    ) -> Result<M::Response, Unreachable<Types>> {
+    async fn call<M: Message>(&self, message: M, timeout: Duration) -> Result<M::Response, Unreachable<Types>> {
         // A leader whose disk fails falls silent, so that another voter takes over.
         self.network.gate.check_open().map_err(convert_error)?;
-        messages::call(&*self.network.transport, self.target, message, timeout)
-            .await
-            .map_err(convert_error)
+        messages::call(&*self.network.transport, self.target, message, timeout).await.map_err(convert_error)
     }
 
     /// A candidacy includes a vote for this node itself, so the gate applies to it as well.
@@ -69,22 +60,9 @@ impl Connection {
         request: VoteRequest<Types>,
         is_pre_vote: bool,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        match self
-            .network
-            .gate
-            .check_vote(&request, is_pre_vote)
-            .map_err(convert_error)?
-        {
+        match self.network.gate.check_vote(&request, is_pre_vote).map_err(convert_error)? {
             Some(refusal) => Ok(refusal),
-            None => Ok(self
-                .call(
-                    messages::RequestVote {
-                        request,
-                        is_pre_vote,
-                    },
-                    RAFT_TIMEOUT,
-                )
-                .await?),
+            None => Ok(self.call(messages::RequestVote { request, is_pre_vote }, RAFT_TIMEOUT).await?),
         }
     }
 }
@@ -97,10 +75,7 @@ impl RaftNetworkV2<Types> for Connection {
         request: AppendEntriesRequest<Types>,
         _option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
-        Ok(self
-            .call(messages::Append(request), RAFT_TIMEOUT)
-            .await?
-            .map_err(Into::into))
+        Ok(self.call(messages::Append(request), RAFT_TIMEOUT).await?.map_err(Into::into))
     }
 
     async fn vote(
@@ -126,11 +101,7 @@ impl RaftNetworkV2<Types> for Connection {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _option: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
-        let offer = messages::SnapshotOffer {
-            vote,
-            meta: snapshot.meta,
-            size: snapshot.snapshot.len() as u64,
-        };
+        let offer = messages::SnapshotOffer { vote, meta: snapshot.meta, size: snapshot.snapshot.len() as u64 };
         tokio::select! {
             biased;
             closed = cancel => Err(closed.into()),
@@ -143,8 +114,6 @@ impl RaftNetworkV2<Types> for Connection {
         request: TransferLeaderRequest<Types>,
         _option: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        Ok(self
-            .call(messages::TransferLeader(request), RAFT_TIMEOUT)
-            .await?)
+        Ok(self.call(messages::TransferLeader(request), RAFT_TIMEOUT).await?)
     }
 }

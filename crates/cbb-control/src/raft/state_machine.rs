@@ -46,22 +46,14 @@ impl RecentProposals {
     fn insert(&mut self, id: u128, results: CommandResults) {
         let count_outcomes = |results: &CommandResults| -> usize {
             let count = |result: &Result<_, _>| {
-                if let Ok(Outcome::Atomic(parts)) = result {
-                    parts.len()
-                } else {
-                    0
-                }
+                if let Ok(Outcome::Atomic(parts)) = result { parts.len() } else { 0 }
             };
             results.len() + results.iter().map(count).sum::<usize>()
         };
         while self.outcome_count > MAX_REMEMBERED_OUTCOMES
             && let Some(oldest) = self.order.pop_front()
         {
-            self.outcome_count -= self
-                .results
-                .remove(&oldest)
-                .as_ref()
-                .map_or(0, count_outcomes);
+            self.outcome_count -= self.results.remove(&oldest).as_ref().map_or(0, count_outcomes);
         }
         self.outcome_count += count_outcomes(&results);
         self.order.push_back(id);
@@ -80,45 +72,28 @@ pub(crate) struct AppliedState {
 
 impl AppliedState {
     pub fn new(log_id: Option<LogId>, membership: StoredMembership, state: ControlState) -> Self {
-        Self {
-            log_id,
-            membership,
-            state,
-            recent: RecentProposals::default(),
-        }
+        Self { log_id, membership, state, recent: RecentProposals::default() }
     }
 
     /// Returns the state of a node with an empty disk. It has version 0, and callers never see it.
     fn create_empty() -> Self {
-        let fleet = Fleet {
-            name: String::new(),
-            id: FleetId([0; 16]),
-            secret_seed: [0; 32],
-        };
+        let fleet = Fleet { name: String::new(), id: FleetId([0; 16]), secret_seed: [0; 32] };
         Self::new(None, StoredMembership::default(), ControlState::new(fleet))
     }
 
     /// Decodes a snapshot, or returns `None` if its checksum does not match.
     pub fn decode_snapshot(bytes: &[u8], path: &Path) -> Result<Option<Self>, ControlError> {
-        Frame::parse(bytes)
-            .map(|frame| frame.decode(path))
-            .transpose()
+        Frame::parse(bytes).map(|frame| frame.decode(path)).transpose()
     }
 
     pub fn encode_snapshot(&self) -> Snapshot {
         let mut bytes = Vec::new();
         append_frame(&mut bytes, self);
-        Snapshot {
-            meta: self.get_meta(),
-            snapshot: bytes.into(),
-        }
+        Snapshot { meta: self.get_meta(), snapshot: bytes.into() }
     }
 
     fn get_meta(&self) -> SnapshotMetaOf<Types> {
-        SnapshotMetaOf::<Types> {
-            last_log_id: self.log_id,
-            last_membership: self.membership.clone(),
-        }
+        SnapshotMetaOf::<Types> { last_log_id: self.log_id, last_membership: self.membership.clone() }
     }
 
     fn apply_entry(&mut self, entry: Entry) -> io::Result<CommandResults> {
@@ -126,9 +101,7 @@ impl AppliedState {
         self.state.version = entry.log_id.index;
         match entry.payload {
             EntryPayload::Blank => {}
-            EntryPayload::Membership(membership) => {
-                self.membership = StoredMembership::new(self.log_id, membership)
-            }
+            EntryPayload::Membership(membership) => self.membership = StoredMembership::new(self.log_id, membership),
             EntryPayload::Normal(proposal) => return self.apply_proposal(proposal),
         }
         Ok(CommandResults::default())
@@ -140,10 +113,7 @@ impl AppliedState {
             return Ok(results.clone());
         }
         let version = self.state.version;
-        let results = proposal
-            .commands
-            .iter()
-            .map(|bytes| Ok(self.state.apply_at(version, decode(bytes)?)));
+        let results = proposal.commands.iter().map(|bytes| Ok(self.state.apply_at(version, decode(bytes)?)));
         let results = Arc::new(results.collect::<io::Result<Vec<_>>>()?);
         self.recent.insert(proposal.id, results.clone());
         Ok(results)
@@ -174,22 +144,13 @@ impl StateStore {
     ) -> Result<Arc<Self>, ControlError> {
         let path = directory.join(SNAPSHOT_FILE_NAME);
         let bytes = read_optional_file(platform, &path).await?.map(Bytes::from);
-        let decoded = bytes
-            .as_ref()
-            .map(|bytes| AppliedState::decode_snapshot(bytes, &path))
-            .transpose()?
-            .flatten();
+        let decoded = bytes.as_ref().map(|bytes| AppliedState::decode_snapshot(bytes, &path)).transpose()?.flatten();
         let was_damaged = decoded.is_none() && (bytes.is_some() || log.lock().applied.is_some());
         if was_damaged {
             tracing::error!(path = %path.display(), "the control snapshot is damaged or missing; fetching a peer's");
         }
-        let snapshot = decoded
-            .as_ref()
-            .zip(bytes)
-            .map(|(state, snapshot)| Snapshot {
-                meta: state.get_meta(),
-                snapshot,
-            });
+        let snapshot =
+            decoded.as_ref().zip(bytes).map(|(state, snapshot)| Snapshot { meta: state.get_meta(), snapshot });
         let applied = decoded.unwrap_or_else(AppliedState::create_empty);
         if !log.lock().continues_from(applied.log_id) {
             log.append(LogRecord::Reset(applied.log_id));
@@ -221,23 +182,14 @@ impl StateStore {
 
     /// Whether replaying the log would slow a restart noticeably.
     pub fn is_snapshot_due(&self) -> bool {
-        let snapshot_size = self
-            .snapshot
-            .lock()
-            .as_ref()
-            .map_or(0, |snapshot| snapshot.snapshot.len());
-        self.bytes_since_snapshot.load(Ordering::Relaxed)
-            > MIN_BYTES_BETWEEN_SNAPSHOTS.max(snapshot_size / 8)
+        let snapshot_size = self.snapshot.lock().as_ref().map_or(0, |snapshot| snapshot.snapshot.len());
+        self.bytes_since_snapshot.load(Ordering::Relaxed) > MIN_BYTES_BETWEEN_SNAPSHOTS.max(snapshot_size / 8)
     }
 
     /// Waits until the published state has at least `version`.
     pub async fn wait_for_version(&self, version: u64) {
         // The sender is a field of `self`, so the channel cannot close.
-        let _ = self
-            .published
-            .subscribe()
-            .wait_for(|state| state.version >= version)
-            .await;
+        let _ = self.published.subscribe().wait_for(|state| state.version >= version).await;
     }
 
     /// Publishes `applied`, which must be durable: peers treat a published version as a fence.
@@ -250,19 +202,10 @@ impl StateStore {
     /// Writes `snapshot` unless a later one is on disk, retrying for as long as the disk fails.
     async fn save_snapshot(&self, snapshot: Snapshot) {
         let _writer = self.snapshot_writer.lock().await;
-        if self
-            .get_snapshot()
-            .is_some_and(|current| current.meta.last_log_id >= snapshot.meta.last_log_id)
-        {
+        if self.get_snapshot().is_some_and(|current| current.meta.last_log_id >= snapshot.meta.last_log_id) {
             return;
         }
-        while let Err(error) = replace_file(
-            &self.platform,
-            &self.snapshot_path,
-            snapshot.snapshot.clone(),
-        )
-        .await
-        {
+        while let Err(error) = replace_file(&self.platform, &self.snapshot_path, snapshot.snapshot.clone()).await {
             tracing::error!(path = %self.snapshot_path.display(), %error, "cannot write the snapshot; retrying");
             tokio::time::sleep(10 * WRITE_RETRY_INTERVAL).await;
         }
@@ -291,9 +234,7 @@ impl RaftStateMachine<Types> for StateMachine {
         let (entries, responders): (Vec<Entry>, Vec<_>) = entries.try_collect().await?;
         for entry in &entries {
             if let EntryPayload::Normal(proposal) = &entry.payload {
-                store
-                    .bytes_since_snapshot
-                    .fetch_add(proposal.get_size(), Ordering::Relaxed);
+                store.bytes_since_snapshot.fetch_add(proposal.get_size(), Ordering::Relaxed);
             }
         }
         let Some(last_id) = entries.last().map(|entry| entry.log_id) else {
@@ -307,10 +248,7 @@ impl RaftStateMachine<Types> for StateMachine {
         }
         let mut applied = store.applied.lock().clone();
         let job = move || {
-            let results: io::Result<Vec<_>> = entries
-                .into_iter()
-                .map(|entry| applied.apply_entry(entry))
-                .collect();
+            let results: io::Result<Vec<_>> = entries.into_iter().map(|entry| applied.apply_entry(entry)).collect();
             results.map(|results| (applied, results))
         };
         let (applied, results) = store.platform.run_blocking(WorkClass::Live, job).await?;
@@ -330,27 +268,12 @@ impl RaftStateMachine<Types> for StateMachine {
         self.clone()
     }
 
-    async fn install_snapshot(
-        &mut self,
-        meta: &SnapshotMetaOf<Types>,
-        bytes: Bytes,
-    ) -> io::Result<()> {
+    async fn install_snapshot(&mut self, meta: &SnapshotMetaOf<Types>, bytes: Bytes) -> io::Result<()> {
         let (path, encoded) = (self.0.snapshot_path.clone(), bytes.clone());
         let job = move || AppliedState::decode_snapshot(&encoded, &path);
-        let applied = self
-            .0
-            .platform
-            .run_blocking(WorkClass::Repair, job)
-            .await
-            .map_err(io::Error::other)?;
-        let applied =
-            applied.ok_or_else(|| io::Error::other("checksum mismatch in a received snapshot"))?;
-        self.0
-            .save_snapshot(Snapshot {
-                meta: meta.clone(),
-                snapshot: bytes,
-            })
-            .await;
+        let applied = self.0.platform.run_blocking(WorkClass::Repair, job).await.map_err(io::Error::other)?;
+        let applied = applied.ok_or_else(|| io::Error::other("checksum mismatch in a received snapshot"))?;
+        self.0.save_snapshot(Snapshot { meta: meta.clone(), snapshot: bytes }).await;
         self.0.bytes_since_snapshot.store(0, Ordering::Relaxed);
         self.0.publish(applied);
         Ok(())
@@ -367,11 +290,7 @@ impl RaftSnapshotBuilder<Types> for StateMachine {
     async fn build_snapshot(&mut self) -> io::Result<Snapshot> {
         let applied = self.0.applied.lock().clone();
         self.0.bytes_since_snapshot.store(0, Ordering::Relaxed);
-        let snapshot = self
-            .0
-            .platform
-            .run_blocking(WorkClass::Repair, move || applied.encode_snapshot())
-            .await;
+        let snapshot = self.0.platform.run_blocking(WorkClass::Repair, move || applied.encode_snapshot()).await;
         self.0.save_snapshot(snapshot.clone()).await;
         Ok(snapshot)
     }

@@ -8,9 +8,7 @@ use std::time::Duration;
 use cbb_control::{Control, ControlError, ControlOptions, initialize_directory};
 use cbb_format::{FleetId, NodeId, PublicKey, SigningKey, SiteId};
 use cbb_platform::{InlineExecutor, MemoryFileSystem, Platform, TaskGroup, TokioClock};
-use cbb_registry::{
-    Command, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Fleet, NewNode, NewSite, Outcome,
-};
+use cbb_registry::{Command, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Fleet, NewNode, NewSite, Outcome};
 
 use crate::network::Network;
 
@@ -36,11 +34,7 @@ pub fn build_add_node(id: u32) -> Command {
 }
 
 pub fn create_state(node_count: u32) -> ControlState {
-    let mut state = ControlState::new(Fleet {
-        name: "test".into(),
-        id: FleetId([1; 16]),
-        secret_seed: [2; 32],
-    });
+    let mut state = ControlState::new(Fleet { name: "test".into(), id: FleetId([1; 16]), secret_seed: [2; 32] });
     for id in 1..=node_count {
         state.apply(build_add_node(id)).unwrap();
     }
@@ -74,10 +68,7 @@ async fn poll_condition(mut condition: impl FnMut() -> bool) -> bool {
 }
 
 pub async fn wait_until(description: &str, condition: impl FnMut() -> bool) {
-    assert!(
-        poll_condition(condition).await,
-        "timed out waiting until {description}"
-    );
+    assert!(poll_condition(condition).await, "timed out waiting until {description}");
 }
 
 struct Process {
@@ -112,9 +103,7 @@ impl Cluster {
             seeds: (1..=node_count.min(5)).map(NodeId).collect(),
         };
         for id in 1..=node_count {
-            initialize_directory(&cluster.get_platform(id), Path::new(DIRECTORY), state)
-                .await
-                .unwrap();
+            initialize_directory(&cluster.get_platform(id), Path::new(DIRECTORY), state).await.unwrap();
             cluster.start_node(id);
         }
         cluster.wait_until_healthy().await;
@@ -130,15 +119,8 @@ impl Cluster {
     /// Starts node `id` in the background, with a stand-in for its replica that copies at once.
     pub fn start_node(&mut self, id: u32) {
         let options = ControlOptions::new(NodeId(id), DIRECTORY, self.seeds.clone());
-        let start = Control::start(
-            self.get_platform(id),
-            self.network.attach(NodeId(id)),
-            options,
-        );
-        let process = Process {
-            control: Arc::default(),
-            tasks: TaskGroup::default(),
-        };
+        let start = Control::start(self.get_platform(id), self.network.attach(NodeId(id)), options);
+        let process = Process { control: Arc::default(), tasks: TaskGroup::default() };
         let slot = process.control.clone();
         process.tasks.spawn(async move {
             let control = start.await.expect("the control plane starts");
@@ -172,10 +154,7 @@ impl Cluster {
     }
 
     pub fn isolate_node(&self, id: u32) {
-        let pairs = self
-            .disks
-            .keys()
-            .flat_map(|other| [(NodeId(id), NodeId(*other)), (NodeId(*other), NodeId(id))]);
+        let pairs = self.disks.keys().flat_map(|other| [(NodeId(id), NodeId(*other)), (NodeId(*other), NodeId(id))]);
         self.network.links.lock().cuts.extend(pairs);
     }
 
@@ -199,17 +178,11 @@ impl Cluster {
     }
 
     pub fn iter_controls(&self) -> impl Iterator<Item = &Control> {
-        self.processes
-            .values()
-            .filter_map(|process| process.control.get())
+        self.processes.values().filter_map(|process| process.control.get())
     }
 
     pub fn get_leader(&self) -> u32 {
-        self.iter_controls()
-            .find(|control| control.is_leader())
-            .expect("a leader is elected")
-            .get_node_id()
-            .0
+        self.iter_controls().find(|control| control.is_leader()).expect("a leader is elected").get_node_id().0
     }
 
     /// Returns the leader of a cluster of three, followed by the other two nodes.
@@ -219,79 +192,46 @@ impl Cluster {
     }
 
     pub fn get_voters(&self, id: u32) -> BTreeSet<u32> {
-        self.get_control(id)
-            .get_status()
-            .voters
-            .into_iter()
-            .map(|voter| voter.0)
-            .collect()
+        self.get_control(id).get_status().voters.into_iter().map(|voter| voter.0).collect()
     }
 
     /// Waits until all running nodes can vote and agree on a running leader and on the version.
     pub async fn wait_until_healthy(&self) {
-        let list_statuses =
-            || -> Vec<_> { self.iter_controls().map(Control::get_status).collect() };
+        let list_statuses = || -> Vec<_> { self.iter_controls().map(Control::get_status).collect() };
         let is_healthy = || {
             let statuses = list_statuses();
             statuses.len() == self.processes.len()
                 && self.iter_controls().any(Control::is_leader)
                 && statuses.iter().all(|status| {
-                    status.can_vote
-                        && (status.leader, status.version)
-                            == (statuses[0].leader, statuses[0].version)
+                    status.can_vote && (status.leader, status.version) == (statuses[0].leader, statuses[0].version)
                 })
         };
-        assert!(
-            poll_condition(is_healthy).await,
-            "the cluster is not healthy: {:?}",
-            list_statuses()
-        );
+        assert!(poll_condition(is_healthy).await, "the cluster is not healthy: {:?}", list_statuses());
     }
 
     pub async fn create_site(&self, id: u32, name: &str) -> Result<SiteId, ControlError> {
-        match self
-            .get_control(id)
-            .propose(Command::CreateSite(NewSite::new(name)))
-            .await?
-        {
+        match self.get_control(id).propose(Command::CreateSite(NewSite::new(name))).await? {
             Outcome::Site(site) => Ok(site),
             outcome => panic!("expected a site, got {outcome:?}"),
         }
     }
 
     pub fn has_site(&self, id: u32, name: &str) -> bool {
-        self.get_control(id)
-            .get_state()
-            .sites
-            .get_by_name(name)
-            .is_some()
+        self.get_control(id).get_state().sites.get_by_name(name).is_some()
     }
 
     /// Waits until the cluster is healthy, and checks that all running nodes hold equal states.
     pub async fn assert_convergence(&self) -> Arc<ControlState> {
         self.wait_until_healthy().await;
         // A new leader may not have committed its predecessor's entries yet.
-        while self
-            .get_control(self.get_leader())
-            .confirm_version()
-            .await
-            .is_err()
-        {
+        while self.get_control(self.get_leader()).confirm_version().await.is_err() {
             sleep_seconds(1).await;
             self.wait_until_healthy().await;
         }
         self.wait_until_healthy().await;
         let states: Vec<_> = self.iter_controls().map(Control::get_state).collect();
-        let encodings: BTreeSet<_> = states
-            .iter()
-            .map(|state| postcard::to_stdvec(state).unwrap())
-            .collect();
-        assert_eq!(
-            encodings.len(),
-            1,
-            "nodes hold different states at version {}",
-            states[0].version
-        );
+        let encodings: BTreeSet<_> = states.iter().map(|state| postcard::to_stdvec(state).unwrap()).collect();
+        assert_eq!(encodings.len(), 1, "nodes hold different states at version {}", states[0].version);
         states[0].clone()
     }
 }
@@ -302,11 +242,7 @@ async fn report_copies(control: &Control) {
         sleep_seconds(1).await;
         let commands = (control.get_state().shards.iter_node(node))
             .filter(|shard| shard.replicas.contains(&node) && !shard.copied_by.contains(&node))
-            .map(|shard| Command::ShardCopied {
-                shard: shard.id,
-                epoch: shard.epoch,
-                node,
-            })
+            .map(|shard| Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node })
             .collect();
         control.propose_all(commands).await;
     }

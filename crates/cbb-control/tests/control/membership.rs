@@ -11,51 +11,26 @@ use crate::cluster::*;
 async fn start_with_robots(node_count: u32, seed: u64) -> Cluster {
     let cluster = Cluster::start(node_count, seed).await;
     let site = cluster.create_site(1, "dock").await.unwrap();
-    let mut commands: Vec<_> = (0..600)
-        .map(|index| build_enrollment(site, index))
-        .collect();
-    commands.push(Command::SetPlacementSettings(PlacementSettings {
-        replacement_grace_seconds: 20,
-        ..Default::default()
-    }));
-    assert!(
-        cluster
-            .get_control(1)
-            .propose_all(commands)
-            .await
-            .iter()
-            .all(Result::is_ok)
-    );
+    let mut commands: Vec<_> = (0..600).map(|index| build_enrollment(site, index)).collect();
+    commands
+        .push(Command::SetPlacementSettings(PlacementSettings { replacement_grace_seconds: 20, ..Default::default() }));
+    assert!(cluster.get_control(1).propose_all(commands).await.iter().all(Result::is_ok));
     cluster
 }
 
 fn count_shards(cluster: &Cluster, observer: u32, node: u32) -> usize {
-    cluster
-        .get_control(observer)
-        .get_state()
-        .shards
-        .iter_node(NodeId(node))
-        .count()
+    cluster.get_control(observer).get_state().shards.iter_node(NodeId(node)).count()
 }
 
 fn build_status_change(node: u32, status: NodeStatus) -> Command {
-    Command::SetNodeStatus {
-        node: NodeId(node),
-        status,
-        time: 0,
-        actor: "alice".into(),
-    }
+    Command::SetNodeStatus { node: NodeId(node), status, time: 0, actor: "alice".into() }
 }
 
 #[tokio::test(start_paused = true)]
 async fn single_founder_grows_to_five_voters() {
     let mut cluster = Cluster::start(1, 1).await;
     for (id, voter_count) in [(2, 1), (3, 3), (4, 3), (5, 5), (6, 5)] {
-        cluster
-            .get_control(1)
-            .propose(build_add_node(id))
-            .await
-            .unwrap();
+        cluster.get_control(1).propose(build_add_node(id)).await.unwrap();
         cluster.start_node(id);
         sleep_seconds(5).await;
         cluster.assert_convergence().await;
@@ -69,11 +44,7 @@ async fn single_founder_grows_to_five_voters() {
 async fn joining_nodes_receive_shards() {
     let mut cluster = start_with_robots(3, 2).await;
     for id in 4..=6 {
-        cluster
-            .get_control(1)
-            .propose(build_add_node(id))
-            .await
-            .unwrap();
+        cluster.get_control(1).propose(build_add_node(id)).await.unwrap();
         cluster.start_node(id);
     }
     sleep_seconds(60).await;
@@ -81,10 +52,7 @@ async fn joining_nodes_receive_shards() {
     let mean_load = state.shards.get_total_load() * 3 / 6;
     for id in 1..=6 {
         let load = state.shards.get_node_load(NodeId(id)).replica_load;
-        assert!(
-            load.abs_diff(mean_load) < mean_load / 4,
-            "node {id} has load {load}, the mean is {mean_load}"
-        );
+        assert!(load.abs_diff(mean_load) < mean_load / 4, "node {id} has load {load}, the mean is {mean_load}");
     }
 }
 
@@ -94,30 +62,13 @@ async fn drained_leader_gives_up_its_shards_and_its_vote() {
     let leader = cluster.get_leader();
     let other = leader % 6 + 1;
     let control = cluster.get_control(other).clone();
-    assert!(
-        control
-            .propose(build_status_change(leader, NodeStatus::Removed))
-            .await
-            .is_err()
-    );
-    control
-        .propose(build_status_change(leader, NodeStatus::Draining))
-        .await
-        .unwrap();
-    wait_until("the node is empty", || {
-        count_shards(&cluster, other, leader) == 0
-    })
-    .await;
-    control
-        .propose(build_status_change(leader, NodeStatus::Removed))
-        .await
-        .unwrap();
+    assert!(control.propose(build_status_change(leader, NodeStatus::Removed)).await.is_err());
+    control.propose(build_status_change(leader, NodeStatus::Draining)).await.unwrap();
+    wait_until("the node is empty", || count_shards(&cluster, other, leader) == 0).await;
+    control.propose(build_status_change(leader, NodeStatus::Removed)).await.unwrap();
     cluster.crash_node(leader);
     cluster.assert_convergence().await;
-    assert_eq!(
-        cluster.get_voters(other),
-        (1..=6).filter(|id| *id != leader).collect::<BTreeSet<_>>()
-    );
+    assert_eq!(cluster.get_voters(other), (1..=6).filter(|id| *id != leader).collect::<BTreeSet<_>>());
 }
 
 #[tokio::test(start_paused = true)]
@@ -127,22 +78,11 @@ async fn dead_node_is_replaced_after_the_grace_period_and_refilled_on_return() {
     let shard_count = count_shards(&cluster, 2, 1);
     cluster.crash_node(1);
     sleep_seconds(18).await;
-    assert_eq!(
-        (
-            count_shards(&cluster, 2, 1),
-            cluster.get_voters(2).contains(&1)
-        ),
-        (shard_count, true)
-    );
-    wait_until("the node is replaced", || {
-        count_shards(&cluster, 2, 1) == 0 && !cluster.get_voters(2).contains(&1)
-    })
-    .await;
+    assert_eq!((count_shards(&cluster, 2, 1), cluster.get_voters(2).contains(&1)), (shard_count, true));
+    wait_until("the node is replaced", || count_shards(&cluster, 2, 1) == 0 && !cluster.get_voters(2).contains(&1))
+        .await;
 
     cluster.start_node(1);
-    wait_until("the node has shards again", || {
-        count_shards(&cluster, 2, 1) > 0
-    })
-    .await;
+    wait_until("the node has shards again", || count_shards(&cluster, 2, 1) > 0).await;
     cluster.assert_convergence().await;
 }

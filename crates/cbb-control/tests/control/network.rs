@@ -34,10 +34,7 @@ pub struct Network {
 
 impl Network {
     pub fn new(platform: Platform) -> Self {
-        Self {
-            platform,
-            links: Arc::default(),
-        }
+        Self { platform, links: Arc::default() }
     }
 
     pub fn attach(&self, node: NodeId) -> Endpoint {
@@ -45,11 +42,7 @@ impl Network {
         links.incarnation_count += 1;
         let incarnation = links.incarnation_count;
         links.handlers.insert(node, (incarnation, None));
-        Endpoint {
-            network: self.clone(),
-            node,
-            incarnation,
-        }
+        Endpoint { network: self.clone(), node, incarnation }
     }
 
     pub fn detach(&self, node: NodeId) {
@@ -58,17 +51,11 @@ impl Network {
 
     /// Waits for the delay of one message, or for ever if it is lost.
     async fn transmit(&self, sender: NodeId, receiver: NodeId, size: usize) {
-        tokio::time::sleep(Duration::from_millis(
-            1 + self.platform.generate_random::<u64>() % 4,
-        ))
-        .await;
+        tokio::time::sleep(Duration::from_millis(1 + self.platform.generate_random::<u64>() % 4)).await;
         {
             let mut links = self.links.lock();
-            if !links.cuts.contains(&(sender, receiver))
-                && self.platform.generate_random::<f64>() >= links.loss_rate
-            {
-                let (message_count, byte_count) =
-                    links.traffic.entry((sender, receiver)).or_default();
+            if !links.cuts.contains(&(sender, receiver)) && self.platform.generate_random::<f64>() >= links.loss_rate {
+                let (message_count, byte_count) = links.traffic.entry((sender, receiver)).or_default();
                 *message_count += 1;
                 *byte_count += size as u64;
                 return;
@@ -78,11 +65,7 @@ impl Network {
     }
 
     fn is_attached(&self, node: NodeId, incarnation: u64) -> bool {
-        self.links
-            .lock()
-            .handlers
-            .get(&node)
-            .is_some_and(|(current, _)| *current == incarnation)
+        self.links.lock().handlers.get(&node).is_some_and(|(current, _)| *current == incarnation)
     }
 }
 
@@ -94,12 +77,7 @@ pub struct Endpoint {
 }
 
 impl Transport for Endpoint {
-    fn call(
-        &self,
-        node: NodeId,
-        request: Bytes,
-        timeout: Duration,
-    ) -> BoxFuture<'_, Result<Bytes, String>> {
+    fn call(&self, node: NodeId, request: Bytes, timeout: Duration) -> BoxFuture<'_, Result<Bytes, String>> {
         let network = &self.network;
         let exchange = async move {
             network.transmit(self.node, node, request.len()).await;
@@ -110,28 +88,18 @@ impl Transport for Endpoint {
                 return Err(format!("node {node} refused the connection"));
             };
             // As on a real connection, the handler outlives a caller that stops waiting.
-            let response = tokio::spawn(handler(self.node, request))
-                .await
-                .expect("the handler does not panic");
+            let response = tokio::spawn(handler(self.node, request)).await.expect("the handler does not panic");
             if !network.is_attached(node, incarnation) {
                 return Err(format!("node {node} reset the connection"));
             }
             network.transmit(node, self.node, response.len()).await;
             Ok(response)
         };
-        Box::pin(async move {
-            tokio::time::timeout(timeout, exchange)
-                .await
-                .map_err(|error| error.to_string())?
-        })
+        Box::pin(async move { tokio::time::timeout(timeout, exchange).await.map_err(|error| error.to_string())? })
     }
 
     fn set_handler(&self, handler: RequestHandler) {
-        self.network
-            .links
-            .lock()
-            .handlers
-            .insert(self.node, (self.incarnation, Some(handler)));
+        self.network.links.lock().handlers.insert(self.node, (self.incarnation, Some(handler)));
     }
 
     fn set_nodes(&self, _nodes: &Nodes) {}

@@ -28,27 +28,13 @@ async fn bulk_enrolment_shares_few_entries_and_reports_each_refusal() {
     let site = cluster.create_site(1, "dock").await.unwrap();
     let control = cluster.get_control(cluster.get_roles()[1]);
     let version = control.get_state().version;
-    let mut commands: Vec<_> = (0..6000)
-        .map(|index| build_enrollment(site, index))
-        .collect();
+    let mut commands: Vec<_> = (0..6000).map(|index| build_enrollment(site, index)).collect();
     commands[17] = build_enrollment(cbb_format::SiteId(99), 17);
     let results = control.propose_all(commands).await;
-    assert!(matches!(
-        results[17],
-        Err(ControlError::Refused(CommandError::NotFound { .. }))
-    ));
-    assert_eq!(
-        results
-            .iter()
-            .filter(|result| matches!(result, Ok(Outcome::Robot(_))))
-            .count(),
-        5999
-    );
+    assert!(matches!(results[17], Err(ControlError::Refused(CommandError::NotFound { .. }))));
+    assert_eq!(results.iter().filter(|result| matches!(result, Ok(Outcome::Robot(_)))).count(), 5999);
     assert!(control.get_state().version < version + 10);
-    assert_eq!(
-        cluster.assert_convergence().await.robots.count_enrolled(),
-        5999
-    );
+    assert_eq!(cluster.assert_convergence().await.robots.count_enrolled(), 5999);
 }
 
 #[tokio::test(start_paused = true)]
@@ -57,21 +43,10 @@ async fn applies_a_retried_proposal_once() {
     let [leader, follower, _] = cluster.get_roles();
     let site = cluster.create_site(leader, "dock").await.unwrap();
     // Creating the site fails the second time, because the update has changed it by then.
-    let update = SiteUpdate {
-        site: cbb_format::SiteId(site.0 + 1),
-        clock_error_bound_ns: Some(1),
-        ..SiteUpdate::new(site)
-    };
-    let command = Command::Atomic(vec![
-        Command::CreateSite(NewSite::new("yard")),
-        Command::UpdateSite(update),
-    ]);
-    cluster
-        .network
-        .links
-        .lock()
-        .cuts
-        .insert((NodeId(leader), NodeId(follower)));
+    let update =
+        SiteUpdate { site: cbb_format::SiteId(site.0 + 1), clock_error_bound_ns: Some(1), ..SiteUpdate::new(site) };
+    let command = Command::Atomic(vec![Command::CreateSite(NewSite::new("yard")), Command::UpdateSite(update)]);
+    cluster.network.links.lock().cuts.insert((NodeId(leader), NodeId(follower)));
     let heal = async {
         sleep_seconds(2).await;
         assert!(cluster.has_site(leader, "yard"));
@@ -79,10 +54,7 @@ async fn applies_a_retried_proposal_once() {
     };
     let (result, ()) = tokio::join!(cluster.get_control(follower).propose(command.clone()), heal);
     result.unwrap();
-    assert!(matches!(
-        cluster.get_control(follower).propose(command).await,
-        Err(ControlError::Refused(_))
-    ));
+    assert!(matches!(cluster.get_control(follower).propose(command).await, Err(ControlError::Refused(_))));
 }
 
 #[tokio::test(start_paused = true)]
@@ -92,14 +64,7 @@ async fn proposal_survives_the_loss_of_the_leader() {
     cluster.crash_node(leader);
     cluster.create_site(follower, "dock").await.unwrap();
     wait_until("the node is marked down", || {
-        cluster
-            .get_control(follower)
-            .get_state()
-            .nodes
-            .get(NodeId(leader))
-            .unwrap()
-            .down_since
-            .is_some()
+        cluster.get_control(follower).get_state().nodes.get(NodeId(leader)).unwrap().down_since.is_some()
     })
     .await;
     assert!(!cluster.get_control(follower).is_node_live(NodeId(leader)));
@@ -115,10 +80,7 @@ async fn shutdown_hands_over_the_leadership() {
     let start = Instant::now();
     cluster.get_control(leader).shutdown().await;
     cluster.create_site(follower, "dock").await.unwrap();
-    assert!(
-        start.elapsed().as_millis() < 750,
-        "the handover waited for an election timeout"
-    );
+    assert!(start.elapsed().as_millis() < 750, "the handover waited for an election timeout");
 }
 
 #[tokio::test(start_paused = true)]
@@ -132,19 +94,9 @@ async fn serves_the_cached_state_without_a_majority() {
     let control = cluster.get_control(1);
     assert!(cluster.has_site(1, "dock"));
     assert_eq!(control.get_status().leader, None);
-    assert!(matches!(
-        control.confirm_version().await,
-        Err(ControlError::Unavailable(_))
-    ));
-    let message = cluster
-        .create_site(1, "yard")
-        .await
-        .unwrap_err()
-        .to_string();
-    assert!(
-        message.contains("node-2, node-3") && message.contains("declare-lost"),
-        "{message}"
-    );
+    assert!(matches!(control.confirm_version().await, Err(ControlError::Unavailable(_))));
+    let message = cluster.create_site(1, "yard").await.unwrap_err().to_string();
+    assert!(message.contains("node-2, node-3") && message.contains("declare-lost"), "{message}");
 }
 
 #[tokio::test(start_paused = true)]
@@ -165,9 +117,6 @@ async fn followers_contact_only_voters_and_shard_peers() {
     sleep_seconds(10).await;
     let voters = cluster.get_voters(1);
     for (sender, receiver) in cluster.network.links.lock().traffic.keys() {
-        assert!(
-            voters.contains(&sender.0) || voters.contains(&receiver.0),
-            "{sender} contacted {receiver}"
-        );
+        assert!(voters.contains(&sender.0) || voters.contains(&receiver.0), "{sender} contacted {receiver}");
     }
 }

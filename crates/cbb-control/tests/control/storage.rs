@@ -16,34 +16,17 @@ async fn lagging_voter_and_follower_catch_up_from_a_snapshot() {
     let lagging = [leader % 3 + 1, 4];
     lagging.iter().for_each(|id| cluster.isolate_node(*id));
     for index in 0..600 {
-        cluster
-            .create_site(leader, &format!("site-{index}"))
-            .await
-            .unwrap();
+        cluster.create_site(leader, &format!("site-{index}")).await.unwrap();
     }
-    let map = SiteMap {
-        since: 0,
-        geojson: " ".repeat(3 << 20).into(),
-        zones: Default::default(),
-    };
-    let command = Command::CreateSite(NewSite {
-        map: Some(map),
-        ..NewSite::new("mapped")
-    });
+    let map = SiteMap { since: 0, geojson: " ".repeat(3 << 20).into(), zones: Default::default() };
+    let command = Command::CreateSite(NewSite { map: Some(map), ..NewSite::new("mapped") });
     cluster.get_control(leader).propose(command).await.unwrap();
     // The leader purges its log once its last append to the isolated voter has timed out.
     sleep_seconds(5).await;
     cluster.heal_network();
     cluster.assert_convergence().await;
     for id in lagging {
-        assert!(
-            cluster
-                .get_control(id)
-                .get_stats()
-                .snapshots_received
-                .load(Ordering::Relaxed)
-                > 0
-        );
+        assert!(cluster.get_control(id).get_stats().snapshots_received.load(Ordering::Relaxed) > 0);
     }
     (1..=4).for_each(|id| cluster.restart_node(id));
     assert_eq!(cluster.assert_convergence().await.sites.iter().len(), 601);
@@ -80,10 +63,7 @@ async fn damaged_file_is_reported_and_repaired_from_peers() {
     for (file_name, offset) in [("raft.log", 3), ("raft.log", 100), ("snapshot", 200)] {
         let mut cluster = Cluster::start(3, offset).await;
         for index in 0..5 {
-            cluster
-                .create_site(1, &format!("site-{index}"))
-                .await
-                .unwrap();
+            cluster.create_site(1, &format!("site-{index}")).await.unwrap();
         }
         let leader = cluster.get_leader();
         cluster.crash_node(leader);
@@ -92,16 +72,8 @@ async fn damaged_file_is_reported_and_repaired_from_peers() {
         sleep_seconds(10).await;
         let state = cluster.assert_convergence().await;
         assert_eq!(state.sites.iter().len(), 5);
-        let kinds: Vec<_> = state
-            .findings
-            .iter()
-            .map(|record| record.finding.kind)
-            .collect();
-        assert_eq!(
-            kinds,
-            [FindingKind::StorageDamage],
-            "{file_name} at {offset}"
-        );
+        let kinds: Vec<_> = state.findings.iter().map(|record| record.finding.kind).collect();
+        assert_eq!(kinds, [FindingKind::StorageDamage], "{file_name} at {offset}");
     }
 }
 
@@ -122,9 +94,7 @@ async fn restored_cluster_reuses_no_version() {
     let lost_version = cluster.get_control(1).get_state().version;
     (1..=3).for_each(|id| cluster.crash_node(id));
     cluster.disks.retain(|id, _| *id == 3);
-    restore_directory(&cluster.get_platform(1), Path::new(DIRECTORY), &backup)
-        .await
-        .unwrap();
+    restore_directory(&cluster.get_platform(1), Path::new(DIRECTORY), &backup).await.unwrap();
     (1..=3).for_each(|id| cluster.start_node(id));
     assert!(cluster.assert_convergence().await.version > lost_version);
     assert!(cluster.has_site(3, "before") && !cluster.has_site(3, "after"));

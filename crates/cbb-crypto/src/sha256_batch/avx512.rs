@@ -32,26 +32,17 @@ pub fn is_supported() -> bool {
 fn add_in_order(left: __m512i, right: __m512i) -> __m512i {
     let mut sum = _mm512_add_epi32(left, right);
     // SAFETY: the template is a comment, so it executes nothing.
-    unsafe {
-        asm!("/* {0} */", inout(zmm_reg) sum, options(pure, nomem, nostack, preserves_flags))
-    };
+    unsafe { asm!("/* {0} */", inout(zmm_reg) sum, options(pure, nomem, nostack, preserves_flags)) };
     sum
 }
 
 /// Runs round `16 pass + ROUND`. The roles of the state's words rotate instead of their values.
 #[inline]
 #[target_feature(enable = "avx512bw,bmi2")]
-fn run_round<const ROUND: usize>(
-    state: &mut [__m512i; 8],
-    schedule: &[__m512i; 16],
-    constants: &[u32; 16],
-) {
+fn run_round<const ROUND: usize>(state: &mut [__m512i; 8], schedule: &[__m512i; 16], constants: &[u32; 16]) {
     let get_index = |role: usize| (role + 16 - ROUND) % 8;
     let [a, b, c, d, e, f, g, h] = std::array::from_fn(|role| state[get_index(role)]);
-    let input = add_in_order(
-        _mm512_add_epi32(schedule[ROUND], _mm512_set1_epi32(constants[ROUND] as i32)),
-        h,
-    );
+    let input = add_in_order(_mm512_add_epi32(schedule[ROUND], _mm512_set1_epi32(constants[ROUND] as i32)), h);
     let sum_e = _mm512_ternarylogic_epi32::<XOR>(
         _mm512_ror_epi32::<6>(e),
         _mm512_ror_epi32::<11>(e),
@@ -63,17 +54,11 @@ fn run_round<const ROUND: usize>(
         _mm512_ror_epi32::<22>(a),
     );
     // One more addition than FIPS 180-4 has, so that only one follows each of the two sums.
-    let next_e = add_in_order(
-        add_in_order(
-            add_in_order(input, d),
-            _mm512_ternarylogic_epi32::<CHOOSE>(e, f, g),
-        ),
-        sum_e,
-    );
+    let next_e =
+        add_in_order(add_in_order(add_in_order(input, d), _mm512_ternarylogic_epi32::<CHOOSE>(e, f, g)), sum_e);
     let majority = _mm512_ternarylogic_epi32::<MAJORITY>(c, b, a);
     state[get_index(3)] = next_e;
-    state[get_index(7)] =
-        _mm512_add_epi32(add_in_order(majority, _mm512_sub_epi32(next_e, d)), sum_a);
+    state[get_index(7)] = _mm512_add_epi32(add_in_order(majority, _mm512_sub_epi32(next_e, d)), sum_a);
 }
 
 /// Replaces schedule word `ROUND` by the one for 16 rounds later.
@@ -133,16 +118,10 @@ fn transpose_halves(rows: [__m512i; 8]) -> [__m512i; 8] {
         quads[target + 1] = _mm512_unpackhi_epi64(pairs[source], pairs[source + 2]);
     }
     for index in 0..4 {
-        columns[index] = _mm512_permutex2var_epi64(
-            quads[index],
-            _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13),
-            quads[index + 4],
-        );
-        columns[index + 4] = _mm512_permutex2var_epi64(
-            quads[index],
-            _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15),
-            quads[index + 4],
-        );
+        columns[index] =
+            _mm512_permutex2var_epi64(quads[index], _mm512_setr_epi64(0, 1, 8, 9, 4, 5, 12, 13), quads[index + 4]);
+        columns[index + 4] =
+            _mm512_permutex2var_epi64(quads[index], _mm512_setr_epi64(2, 3, 10, 11, 6, 7, 14, 15), quads[index + 4]);
     }
     columns
 }
@@ -172,10 +151,7 @@ fn separate_lanes(state: [__m512i; 8]) -> [[[u32; 8]; 2]; 8] {
 #[target_feature(enable = "avx512bw,bmi2")]
 fn swap_bytes<const COUNT: usize>(mut vectors: [__m512i; COUNT]) -> [__m512i; COUNT] {
     for vector in &mut vectors {
-        *vector = _mm512_shuffle_epi8(
-            *vector,
-            _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203),
-        );
+        *vector = _mm512_shuffle_epi8(*vector, _mm512_set4_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203));
     }
     vectors
 }
@@ -189,32 +165,22 @@ fn transpose_blocks(rows: [__m512i; LANE_COUNT]) -> [__m512i; 16] {
         halves[0][lane] = _mm512_shuffle_i64x2::<0x44>(rows[lane], rows[lane + 8]);
         halves[1][lane] = _mm512_shuffle_i64x2::<0xee>(rows[lane], rows[lane + 8]);
     }
-    swap_bytes(bytemuck::cast([
-        transpose_halves(halves[0]),
-        transpose_halves(halves[1]),
-    ]))
+    swap_bytes(bytemuck::cast([transpose_halves(halves[0]), transpose_halves(halves[1])]))
 }
 
 /// Returns the 64 bytes at `offset` of the message, with the 0x80 of the padding but not the length.
 #[inline]
 #[target_feature(enable = "avx512bw,bmi2")]
 fn load_partial_block<const HEAD: usize>(message: &Message<'_, HEAD>, offset: usize) -> __m512i {
-    let end_marker = (HEAD + message.body.len() + 1)
-        .saturating_sub(offset)
-        .min(BLOCK_BYTES + 1);
+    let end_marker = (HEAD + message.body.len() + 1).saturating_sub(offset).min(BLOCK_BYTES + 1);
     let mut mask = _bzhi_u64(u64::MAX, end_marker.saturating_sub(1) as u32);
-    let mut row: __m512i =
-        bytemuck::pod_read_unaligned(&PADDING[BLOCK_BYTES + 1 - end_marker..][..BLOCK_BYTES]);
+    let mut row: __m512i = bytemuck::pod_read_unaligned(&PADDING[BLOCK_BYTES + 1 - end_marker..][..BLOCK_BYTES]);
     if HEAD > 0 && offset == 0 {
         // SAFETY: the mask selects the `HEAD` bytes of `message.head`.
         row = unsafe { _mm512_mask_loadu_epi8(row, (1 << HEAD) - 1, message.head.as_ptr().cast()) };
         mask &= u64::MAX << HEAD;
     }
-    let address = message
-        .body
-        .as_ptr()
-        .wrapping_add(offset)
-        .wrapping_sub(HEAD);
+    let address = message.body.as_ptr().wrapping_add(offset).wrapping_sub(HEAD);
     // SAFETY: byte `i` is selected only if `HEAD <= offset + i < HEAD + body.len()`, which is inside
     // `message.body`. A masked load does not access the other bytes.
     unsafe { _mm512_mask_loadu_epi8(row, mask, address.cast()) }
@@ -231,27 +197,18 @@ pub fn compress_messages<const HEAD: usize, const IS_PADDED: bool>(
 ) {
     let lanes: [&Message<'_, HEAD>; LANE_COUNT] =
         std::array::from_fn(|lane| &messages[group[lane.min(group.len() - 1)] as usize]);
-    let lengths = lanes
-        .map(|message| u32::try_from(HEAD + message.body.len()).expect("a message is below 4 GiB"));
-    let whole_block_count = lengths
-        .iter()
-        .min()
-        .map_or(0, |&length| length as usize / BLOCK_BYTES);
-    let block_counts: __m512i =
-        bytemuck::cast(lanes.map(|message| message.count_blocks::<IS_PADDED>() as u32));
+    let lengths = lanes.map(|message| u32::try_from(HEAD + message.body.len()).expect("a message is below 4 GiB"));
+    let whole_block_count = lengths.iter().min().map_or(0, |&length| length as usize / BLOCK_BYTES);
+    let block_counts: __m512i = bytemuck::cast(lanes.map(|message| message.count_blocks::<IS_PADDED>() as u32));
     let lengths: __m512i = bytemuck::cast(lengths);
-    let mut state = Midstate::INITIAL
-        .words
-        .map(|word| _mm512_set1_epi32(word as i32));
+    let mut state = Midstate::INITIAL.words.map(|word| _mm512_set1_epi32(word as i32));
     for block_index in 0..block_limit {
         let offset = block_index * BLOCK_BYTES;
         let mut rows = [_mm512_setzero_si512(); LANE_COUNT];
         if block_index < whole_block_count && offset >= HEAD {
             for lane in 0..LANE_COUNT {
                 // SAFETY: every lane has `whole_block_count` whole blocks, and this one starts after the head.
-                rows[lane] = unsafe {
-                    _mm512_loadu_si512(lanes[lane].body.as_ptr().add(offset - HEAD).cast())
-                };
+                rows[lane] = unsafe { _mm512_loadu_si512(lanes[lane].body.as_ptr().add(offset - HEAD).cast()) };
             }
         } else {
             for lane in 0..LANE_COUNT {
@@ -265,11 +222,7 @@ pub fn compress_messages<const HEAD: usize, const IS_PADDED: bool>(
             block[14] = _mm512_mask_srli_epi32::<29>(block[14], final_mask, lengths);
             block[15] = _mm512_mask_slli_epi32::<3>(block[15], final_mask, lengths);
         }
-        compress_block(
-            &mut state,
-            &block,
-            _mm512_cmple_epu32_mask(block_number, block_counts),
-        );
+        compress_block(&mut state, &block, _mm512_cmple_epu32_mask(block_number, block_counts));
     }
     let words = separate_lanes(state);
     for (lane, &index) in group.iter().enumerate() {
@@ -281,16 +234,11 @@ pub fn compress_messages<const HEAD: usize, const IS_PADDED: bool>(
 /// `minimum_lane_count` of them have midstates.
 #[target_feature(enable = "avx512bw,bmi2")]
 pub fn advance_chains(chains: &mut [ChainInput<'_>], minimum_lane_count: usize) {
-    let Some(step_count) = chains
-        .get(minimum_lane_count - 1)
-        .map(|chain| chain.midstates.len())
-    else {
+    let Some(step_count) = chains.get(minimum_lane_count - 1).map(|chain| chain.midstates.len()) else {
         return;
     };
     let mut previous_words = swap_bytes(interleave_lanes(|lane| {
-        chains
-            .get(lane)
-            .map_or([0; 8], |chain| bytemuck::cast(chain.previous_hash.0))
+        chains.get(lane).map_or([0; 8], |chain| bytemuck::cast(chain.previous_hash.0))
     }));
     for _ in 0..step_count {
         let mut midstates = [&Midstate::INITIAL; LANE_COUNT];
@@ -304,11 +252,7 @@ pub fn advance_chains(chains: &mut [ChainInput<'_>], minimum_lane_count: usize) 
         previous_words = interleave_lanes(|lane| midstates[lane].words);
         compress_block(&mut previous_words, &block, __mmask16::MAX);
         let hashes = separate_lanes(swap_bytes(previous_words));
-        for (lane, chain) in chains
-            .iter_mut()
-            .enumerate()
-            .take_while(|(_, chain)| !chain.midstates.is_empty())
-        {
+        for (lane, chain) in chains.iter_mut().enumerate().take_while(|(_, chain)| !chain.midstates.is_empty()) {
             chain.push_hash(Hash(bytemuck::cast(hashes[lane % 8][lane / 8])));
         }
     }

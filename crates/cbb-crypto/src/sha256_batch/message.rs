@@ -21,8 +21,7 @@ impl<const HEAD: usize> Message<'_, HEAD> {
     #[inline]
     pub(super) fn count_blocks<const IS_PADDED: bool>(&self) -> usize {
         const { assert!(HEAD < BLOCK_BYTES) };
-        (HEAD + self.body.len() + if IS_PADDED { MIN_PADDING_BYTES } else { 0 })
-            .div_ceil(BLOCK_BYTES)
+        (HEAD + self.body.len() + if IS_PADDED { MIN_PADDING_BYTES } else { 0 }).div_ceil(BLOCK_BYTES)
     }
 }
 
@@ -36,25 +35,16 @@ pub struct Midstate {
 
 impl Midstate {
     pub(super) const INITIAL: Self = Self {
-        words: [
-            0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab,
-            0x5be0cd19,
-        ],
+        words: [0x6a09e667, 0xbb67ae85, 0x3c6ef372, 0xa54ff53a, 0x510e527f, 0x9b05688c, 0x1f83d9ab, 0x5be0cd19],
         final_bit_length: 0,
     };
 
     #[inline]
     pub(super) fn start_prefix(prefix_length: usize) -> Self {
-        assert!(
-            prefix_length.is_multiple_of(BLOCK_BYTES),
-            "prefix_length={prefix_length} is not a multiple of 64"
-        );
-        let final_bit_length = u32::try_from((prefix_length + size_of::<Hash>()) * 8)
-            .expect("a prefix is below 512 MiB");
-        Self {
-            final_bit_length,
-            ..Self::INITIAL
-        }
+        assert!(prefix_length.is_multiple_of(BLOCK_BYTES), "prefix_length={prefix_length} is not a multiple of 64");
+        let final_bit_length =
+            u32::try_from((prefix_length + size_of::<Hash>()) * 8).expect("a prefix is below 512 MiB");
+        Self { final_bit_length, ..Self::INITIAL }
     }
 
     #[inline]
@@ -126,9 +116,7 @@ impl<'a> Stream<'a> {
                 block[..HEAD].copy_from_slice(&message.head);
                 block[HEAD..].copy_from_slice(first_part);
             }
-            middle = blocks
-                .get(first_block.saturating_sub(1)..)
-                .unwrap_or_default();
+            middle = blocks.get(first_block.saturating_sub(1)..).unwrap_or_default();
             last_bytes[..remainder.len()].copy_from_slice(remainder);
         }
         let last_count = message.count_blocks::<IS_PADDED>() - whole_count;
@@ -136,23 +124,13 @@ impl<'a> Stream<'a> {
             last_bytes[length % BLOCK_BYTES] = 0x80;
             last[last_count - 1][56..].copy_from_slice(&(length as u64 * 8).to_be_bytes());
         }
-        Self {
-            words,
-            first,
-            middle,
-            last,
-            last_range: first_block.saturating_sub(whole_count)..last_count,
-        }
+        Self { words, first, middle, last, last_range: first_block.saturating_sub(whole_count)..last_count }
     }
 
     /// Returns the remaining blocks, as three runs.
     #[inline]
     pub fn get_runs(&self) -> [&[Block]; 3] {
-        [
-            self.first.as_slice(),
-            self.middle,
-            &self.last[self.last_range.clone()],
-        ]
+        [self.first.as_slice(), self.middle, &self.last[self.last_range.clone()]]
     }
 
     /// Drops the next `block_count` blocks, which the caller has compressed into `words`.
@@ -168,10 +146,7 @@ impl<'a> Stream<'a> {
     #[inline]
     pub fn finish_portably(&self) -> [u32; 8] {
         let mut words = self.words;
-        self.get_runs()
-            .into_iter()
-            .filter(|run| !run.is_empty())
-            .for_each(|run| compress256(&mut words, run));
+        self.get_runs().into_iter().filter(|run| !run.is_empty()).for_each(|run| compress256(&mut words, run));
         words
     }
 }

@@ -38,10 +38,7 @@ fn unload_state([abef, cdgh]: State) -> [__m128i; 2] {
 #[target_feature(enable = "sha,ssse3")]
 fn swap_bytes<const COUNT: usize>(mut vectors: [__m128i; COUNT]) -> [__m128i; COUNT] {
     for vector in &mut vectors {
-        *vector = _mm_shuffle_epi8(
-            *vector,
-            _mm_set_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203),
-        );
+        *vector = _mm_shuffle_epi8(*vector, _mm_set_epi32(0x0c0d0e0f, 0x08090a0b, 0x04050607, 0x00010203));
     }
     vectors
 }
@@ -56,12 +53,8 @@ fn run_rounds<const STREAMS: usize, const QUAD: usize>(
     let constants: __m128i = bytemuck::cast(ROUND_CONSTANTS.as_chunks::<4>().0[QUAD]);
     for ([abef, cdgh], schedule) in states.iter_mut().zip(schedules) {
         if QUAD >= 4 {
-            let [oldest, older, newer, newest] =
-                [QUAD, QUAD + 1, QUAD + 2, QUAD + 3].map(|index| schedule[index % 4]);
-            let partial = _mm_add_epi32(
-                _mm_sha256msg1_epu32(oldest, older),
-                _mm_alignr_epi8::<4>(newest, newer),
-            );
+            let [oldest, older, newer, newest] = [QUAD, QUAD + 1, QUAD + 2, QUAD + 3].map(|index| schedule[index % 4]);
+            let partial = _mm_add_epi32(_mm_sha256msg1_epu32(oldest, older), _mm_alignr_epi8::<4>(newest, newer));
             schedule[QUAD % 4] = _mm_sha256msg2_epu32(partial, newest);
         }
         let inputs = _mm_add_epi32(schedule[QUAD % 4], constants);
@@ -82,10 +75,7 @@ fn compress_blocks<const STREAMS: usize>(
     }
     run_quads!(0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15);
     for (state, initial) in states.iter_mut().zip(initial) {
-        *state = [
-            _mm_add_epi32(state[0], initial[0]),
-            _mm_add_epi32(state[1], initial[1]),
-        ];
+        *state = [_mm_add_epi32(state[0], initial[0]), _mm_add_epi32(state[1], initial[1])];
     }
     states
 }
@@ -96,12 +86,7 @@ pub fn compress_pair<'a>(left: &mut Stream<'a>, right: &mut Stream<'a>) {
     let mut states = [load_state(left.words), load_state(right.words)];
     let load_block = |block: &Block| swap_bytes::<4>(bytemuck::cast(*block));
     let mut block_count = 0;
-    for (left_block, right_block) in left
-        .get_runs()
-        .into_iter()
-        .flatten()
-        .zip(right.get_runs().into_iter().flatten())
-    {
+    for (left_block, right_block) in left.get_runs().into_iter().flatten().zip(right.get_runs().into_iter().flatten()) {
         states = compress_blocks(states, [load_block(left_block), load_block(right_block)]);
         block_count += 1;
     }

@@ -4,9 +4,7 @@ use super::*;
 use crate::sha256;
 
 fn generate_bytes(length: usize) -> Vec<u8> {
-    (0..length.div_ceil(32))
-        .flat_map(|index| sha256(&[&index.to_le_bytes()]).0)
-        .collect()
+    (0..length.div_ceil(32)).flat_map(|index| sha256(&[&index.to_le_bytes()]).0).collect()
 }
 
 /// Returns batches of lengths: every length around the padding boundaries, equal lengths in every
@@ -34,16 +32,9 @@ fn compare_messages<const HEAD: usize>() {
             body: &bytes[index..][..length],
         };
         let messages: Vec<_> = lengths.iter().enumerate().map(build_message).collect();
-        let expected: Vec<Hash> = messages
-            .iter()
-            .map(|message| sha256(&[&message.head, message.body]))
-            .collect();
+        let expected: Vec<Hash> = messages.iter().map(|message| sha256(&[&message.head, message.body])).collect();
         for backend in HashBackend::list_supported() {
-            assert_eq!(
-                backend.hash_messages(&messages),
-                expected,
-                "{backend:?}, HEAD={HEAD}, lengths={lengths:?}"
-            );
+            assert_eq!(backend.hash_messages(&messages), expected, "{backend:?}, HEAD={HEAD}, lengths={lengths:?}");
         }
     }
 }
@@ -66,38 +57,24 @@ fn chains_of_uneven_lengths_match_the_reference() {
         .collect();
     for backend in HashBackend::list_supported() {
         let mut midstates = Vec::new();
-        prefixes
-            .chunks(37)
-            .for_each(|batch| backend.compress_prefixes(batch, &mut midstates));
+        prefixes.chunks(37).for_each(|batch| backend.compress_prefixes(batch, &mut midstates));
         for chain_count in 0..40 {
-            let get_range =
-                |chain: usize| chain..chain + usize::from(bytes[chain + chain_count] % 23);
+            let get_range = |chain: usize| chain..chain + usize::from(bytes[chain + chain_count] % 23);
             let mut outputs = vec![Vec::new(); chain_count];
             let build_chain = |(chain, hashes)| ChainInput {
                 previous_hash: Hash([chain as u8; 32]),
                 midstates: &midstates[get_range(chain)],
                 hashes,
             };
-            backend.finish_chains(
-                &mut outputs
-                    .iter_mut()
-                    .enumerate()
-                    .map(build_chain)
-                    .collect::<Vec<_>>(),
-            );
+            backend.finish_chains(&mut outputs.iter_mut().enumerate().map(build_chain).collect::<Vec<_>>());
             for (chain, actual) in outputs.iter().enumerate() {
                 let hash_next = |hash: &mut Hash, prefix: &Message<'_, 0>| {
                     *hash = sha256(&[prefix.body, &hash.0]);
                     Some(*hash)
                 };
-                let expected: Vec<Hash> = prefixes[get_range(chain)]
-                    .iter()
-                    .scan(Hash([chain as u8; 32]), hash_next)
-                    .collect();
-                assert_eq!(
-                    actual, &expected,
-                    "{backend:?}, chain {chain} of {chain_count}"
-                );
+                let expected: Vec<Hash> =
+                    prefixes[get_range(chain)].iter().scan(Hash([chain as u8; 32]), hash_next).collect();
+                assert_eq!(actual, &expected, "{backend:?}, chain {chain} of {chain_count}");
             }
         }
     }

@@ -50,9 +50,7 @@ impl SignatureBackend {
 
     /// Returns the fastest supported backend.
     pub fn detect() -> Self {
-        Self::list_supported()
-            .next()
-            .expect("the portable backend is always supported")
+        Self::list_supported().next().expect("the portable backend is always supported")
     }
 
     /// Returns, for each item, the result of [`PublicKey::verify`].
@@ -80,11 +78,7 @@ impl SignatureBackend {
 fn confirm_combination(items: &[SignedMessage<'_>]) -> bool {
     let mut verifier = ed25519_zebra::batch::Verifier::new();
     for item in items {
-        verifier.queue((
-            item.public_key.0.into(),
-            item.signature.0.into(),
-            item.message,
-        ));
+        verifier.queue((item.public_key.0.into(), item.signature.0.into(), item.message));
     }
     verifier.verify(rand::rng()).is_ok()
 }

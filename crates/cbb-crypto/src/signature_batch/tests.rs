@@ -26,16 +26,10 @@ fn borrow_cases(cases: &[Case]) -> Vec<SignedMessage<'_>> {
 /// Asserts that all backends agree with the reference, and returns the number of valid cases.
 fn compare_backends(cases: &[Case]) -> usize {
     let items = borrow_cases(cases);
-    let expected: Vec<bool> = items
-        .iter()
-        .map(|item| item.public_key.verify(item.message, &item.signature))
-        .collect();
+    let expected: Vec<bool> = items.iter().map(|item| item.public_key.verify(item.message, &item.signature)).collect();
     for backend in SignatureBackend::list_supported() {
         for batch_size in [3, 8, 61] {
-            let actual: Vec<bool> = items
-                .chunks(batch_size)
-                .flat_map(|batch| backend.verify_batch(batch))
-                .collect();
+            let actual: Vec<bool> = items.chunks(batch_size).flat_map(|batch| backend.verify_batch(batch)).collect();
             assert_eq!(actual, expected, "{backend:?}, batch_size={batch_size}");
         }
     }
@@ -66,11 +60,7 @@ fn each_flipped_bit_fails_only_its_own_signature() {
     let mut cases = Vec::new();
     for bit in 0..8 * 97 {
         let (mut public_key, mut message, mut signature) = build_valid_case(299);
-        let mut bytes = public_key
-            .0
-            .iter_mut()
-            .chain(&mut signature.0)
-            .chain(&mut message);
+        let mut bytes = public_key.0.iter_mut().chain(&mut signature.0).chain(&mut message);
         *bytes.nth(bit / 8).unwrap() ^= 1 << (bit % 8);
         cases.extend([(public_key, message, signature), build_valid_case(bit)]);
     }
@@ -82,22 +72,14 @@ fn rejects_a_response_that_is_not_reduced() {
     let (public_key, message, mut signature) = build_valid_case(5);
     let response = signature.0[32..].as_chunks_mut::<16>().0;
     let (low, carry) = u128::from_le_bytes(response[0]).overflowing_add(GROUP_ORDER[0]);
-    response[1] =
-        (u128::from_le_bytes(response[1]) + GROUP_ORDER[1] + u128::from(carry)).to_le_bytes();
+    response[1] = (u128::from_le_bytes(response[1]) + GROUP_ORDER[1] + u128::from(carry)).to_le_bytes();
     response[0] = low.to_le_bytes();
     // With a neutral key and commitment, the equation holds for a response of 0 or the group order.
     let neutral = EIGHT_TORSION[0].compress().0;
-    let neutral_signature = Signature(
-        [neutral, bytemuck::cast(GROUP_ORDER.map(u128::to_le_bytes))]
-            .concat()
-            .try_into()
-            .unwrap(),
-    );
+    let neutral_signature =
+        Signature([neutral, bytemuck::cast(GROUP_ORDER.map(u128::to_le_bytes))].concat().try_into().unwrap());
     assert_eq!(
-        compare_backends(&[
-            (public_key, message, signature),
-            (PublicKey(neutral), Vec::new(), neutral_signature)
-        ]),
+        compare_backends(&[(public_key, message, signature), (PublicKey(neutral), Vec::new(), neutral_signature)]),
         0
     );
 }
@@ -105,41 +87,17 @@ fn rejects_a_response_that_is_not_reduced() {
 /// The 196 cases of ZIP-215: every pair of canonical and non-canonical small-order encodings.
 #[test]
 fn accepts_all_small_order_cases_of_zip_215() {
-    let mut encodings: Vec<[u8; 32]> = EIGHT_TORSION
-        .iter()
-        .map(|point| point.compress().0)
-        .collect();
+    let mut encodings: Vec<[u8; 32]> = EIGHT_TORSION.iter().map(|point| point.compress().0).collect();
     // y = p - 1, p and p + 1 with either sign, and y = 1 with the sign of a negative zero.
-    for (first_byte, last_byte) in [
-        (0xec, 0xff),
-        (0xed, 0x7f),
-        (0xed, 0xff),
-        (0xee, 0x7f),
-        (0xee, 0xff),
-    ] {
-        encodings.push(
-            [&[first_byte][..], &[0xff; 30], &[last_byte]]
-                .concat()
-                .try_into()
-                .unwrap(),
-        );
+    for (first_byte, last_byte) in [(0xec, 0xff), (0xed, 0x7f), (0xed, 0xff), (0xee, 0x7f), (0xee, 0xff)] {
+        encodings.push([&[first_byte][..], &[0xff; 30], &[last_byte]].concat().try_into().unwrap());
     }
     encodings.push([&[1][..], &[0; 30], &[0x80]].concat().try_into().unwrap());
     let build_case = |key: &[u8; 32], commitment: &[u8; 32]| {
-        (
-            PublicKey(*key),
-            b"Zcash".to_vec(),
-            Signature(bytemuck::cast([*commitment, [0; 32]])),
-        )
+        (PublicKey(*key), b"Zcash".to_vec(), Signature(bytemuck::cast([*commitment, [0; 32]])))
     };
-    let cases: Vec<Case> = encodings
-        .iter()
-        .flat_map(|key| {
-            encodings
-                .iter()
-                .map(move |commitment| build_case(key, commitment))
-        })
-        .collect();
+    let cases: Vec<Case> =
+        encodings.iter().flat_map(|key| encodings.iter().map(move |commitment| build_case(key, commitment))).collect();
     assert_eq!(compare_backends(&cases), 196);
 }
 
@@ -148,23 +106,12 @@ fn accepts_keys_and_commitments_with_a_small_order_component() {
     let mut cases = Vec::new();
     for (index, key_torsion) in (1u64..).zip(EIGHT_TORSION) {
         for commitment_torsion in EIGHT_TORSION {
-            let (secret, nonce) = (
-                Scalar::from(index).invert(),
-                Scalar::from(index + 9).invert(),
-            );
+            let (secret, nonce) = (Scalar::from(index).invert(), Scalar::from(index + 9).invert());
             let key = (EdwardsPoint::mul_base(&secret) + key_torsion).compress().0;
-            let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion)
-                .compress()
-                .0;
-            let challenge = Scalar::from_bytes_mod_order_wide(
-                &Sha512::digest([commitment, key].concat()).into(),
-            );
+            let commitment = (EdwardsPoint::mul_base(&nonce) + commitment_torsion).compress().0;
+            let challenge = Scalar::from_bytes_mod_order_wide(&Sha512::digest([commitment, key].concat()).into());
             let response = nonce + challenge * secret;
-            cases.push((
-                PublicKey(key),
-                Vec::new(),
-                Signature(bytemuck::cast([commitment, response.to_bytes()])),
-            ));
+            cases.push((PublicKey(key), Vec::new(), Signature(bytemuck::cast([commitment, response.to_bytes()]))));
         }
     }
     assert_eq!(compare_backends(&cases), 64);

@@ -6,10 +6,7 @@ fn check_seeds(seeds: std::ops::Range<u64>) {
     for seed in seeds {
         let outcome = run_seed(seed);
         assert_eq!(outcome.describe_failure(), None);
-        assert!(
-            outcome.counts["events checked"] > 0,
-            "seed {seed} checked nothing"
-        );
+        assert!(outcome.counts["events checked"] > 0, "seed {seed} checked nothing");
     }
 }
 

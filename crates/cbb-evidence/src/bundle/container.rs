@@ -39,21 +39,14 @@ pub struct Section {
 
 impl Section {
     /// Encodes a section whose body `write_body` appends.
-    pub(super) fn new(
-        kind: SectionKind,
-        capacity: usize,
-        write_body: impl FnOnce(&mut Vec<u8>),
-    ) -> Self {
+    pub(super) fn new(kind: SectionKind, capacity: usize, write_body: impl FnOnce(&mut Vec<u8>)) -> Self {
         let mut bytes = Vec::with_capacity(SECTION_PREFIX_BYTES + capacity);
         bytes.put_u8(kind as u8);
         bytes.put_u64_le(0);
         write_body(&mut bytes);
         let body_length = (bytes.len() - SECTION_PREFIX_BYTES) as u64;
         bytes[1..SECTION_PREFIX_BYTES].copy_from_slice(&body_length.to_le_bytes());
-        Self {
-            digest: sha256(&[&bytes]),
-            bytes: bytes.into(),
-        }
+        Self { digest: sha256(&[&bytes]), bytes: bytes.into() }
     }
 }
 
@@ -64,16 +57,10 @@ pub(super) fn get_preamble() -> Bytes {
 
 /// Returns the sections of `file`, each with its prefix.
 pub(super) fn split_sections(file: &Bytes) -> Result<Vec<Bytes>, VerifyError> {
-    let mut reader = Reader::new(
-        "the file",
-        file.strip_prefix(MAGIC).ok_or(VerifyError::NotBundle)?,
-    );
+    let mut reader = Reader::new("the file", file.strip_prefix(MAGIC).ok_or(VerifyError::NotBundle)?);
     let actual = reader.read_u8()?;
     if actual != VERSION {
-        return Err(VerifyError::UnsupportedVersion {
-            actual,
-            supported: VERSION,
-        });
+        return Err(VerifyError::UnsupportedVersion { actual, supported: VERSION });
     }
     let mut sections = Vec::new();
     while !reader.get_remaining().is_empty() {
@@ -88,12 +75,7 @@ pub(super) fn split_sections(file: &Bytes) -> Result<Vec<Bytes>, VerifyError> {
 
 /// Removes the last of `sections`, which must be of the given `kind`, and returns its body.
 pub(super) fn pop_body(sections: &mut Vec<Bytes>, kind: SectionKind) -> Result<Bytes, FormatError> {
-    get_body(
-        &sections
-            .pop()
-            .ok_or(FormatError::Truncated { field: "the file" })?,
-        kind,
-    )
+    get_body(&sections.pop().ok_or(FormatError::Truncated { field: "the file" })?, kind)
 }
 
 /// Returns the body of a `section` from [`split_sections`], which must be of the given `kind`.
@@ -120,9 +102,6 @@ pub(super) fn read_compressed(field: &'static str, body: &[u8]) -> Result<Vec<u8
     FormatError::check_limit(field, length, MAX_BLOCK_BYTES)?;
     match zstd::bulk::decompress(reader.get_remaining(), length) {
         Ok(content) if content.len() == length => Ok(content),
-        _ => Err(FormatError::malformed(
-            field,
-            format!("it does not decompress to the declared {length} bytes"),
-        )),
+        _ => Err(FormatError::malformed(field, format!("it does not decompress to the declared {length} bytes"))),
     }
 }

@@ -4,10 +4,7 @@
 //! The exporter asks the log for [`DecodedRobot::list_log_ranges`], fetches
 //! [`DecodedRobot::list_leaf_remainders`], and then calls [`DecodedRobot::align_with_log`].
 
-use cbb_format::{
-    ChainId, Compression, DecodedSegment, FormatError, Seal, SegmentBuilder, SequenceRange,
-    StreamClass,
-};
+use cbb_format::{ChainId, Compression, DecodedSegment, FormatError, Seal, SegmentBuilder, SequenceRange, StreamClass};
 use cbb_tlog::RangeLeaf;
 
 use super::log_junction::{Run, get_class_code, get_leaf_sequences};
@@ -34,65 +31,34 @@ impl DecodedRobot {
             class: StreamClass::Sealed,
             sequences: SequenceRange::new(seal.body.sequence, seal.body.sequence),
         });
-        let runs = if self.is_accountable(header) {
-            Run::list(&self.segments)
-        } else {
-            Vec::new()
-        };
-        let runs = runs.iter().map(|run| LogRange {
-            chain: run.chain,
-            class: run.class,
-            sequences: run.sequences,
-        });
+        let runs = if self.is_accountable(header) { Run::list(&self.segments) } else { Vec::new() };
+        let runs = runs.iter().map(|run| LogRange { chain: run.chain, class: run.class, sequences: run.sequences });
         seals.chain(runs).collect()
     }
 
     /// Returns the entries between the end of each run and the end of the leaf that it ends in.
-    pub fn list_leaf_remainders(
-        &self,
-        header: &EvidenceHeader,
-        leaves: &[RangeLeaf],
-    ) -> Vec<LogRange> {
-        let runs = self
-            .list_log_ranges(header)
-            .into_iter()
-            .skip(self.list_standalone_seals().count());
+    pub fn list_leaf_remainders(&self, header: &EvidenceHeader, leaves: &[RangeLeaf]) -> Vec<LogRange> {
+        let runs = self.list_log_ranges(header).into_iter().skip(self.list_standalone_seals().count());
         runs.filter_map(|run| {
             let leaf_end = find_leaf_end(leaves, run.chain, run.class, run.sequences.last)?;
-            (leaf_end > run.sequences.last).then(|| LogRange {
-                sequences: SequenceRange::new(run.sequences.last + 1, leaf_end),
-                ..run
-            })
+            (leaf_end > run.sequences.last)
+                .then(|| LogRange { sequences: SequenceRange::new(run.sequences.last + 1, leaf_end), ..run })
         })
         .collect()
     }
 
     /// Returns the sequences of the seals that should replace presence seals which are inside a leaf.
     pub fn list_leaf_end_seals(&self, leaves: &[RangeLeaf]) -> Vec<u64> {
-        self.list_standalone_seals()
-            .filter_map(|seal| find_later_leaf_end(leaves, seal))
-            .collect()
+        self.list_standalone_seals().filter_map(|seal| find_later_leaf_end(leaves, seal)).collect()
     }
 
     /// Replaces presence seals with the `seals` at [`Self::list_leaf_end_seals`], if that gives the
     /// same coverage. Returns whether every presence seal that is in a leaf now ends one.
-    pub fn replace_presence_seals(
-        &mut self,
-        header: &EvidenceHeader,
-        leaves: &[RangeLeaf],
-        seals: &[Seal],
-    ) -> bool {
+    pub fn replace_presence_seals(&mut self, header: &EvidenceHeader, leaves: &[RangeLeaf], seals: &[Seal]) -> bool {
         let original = (self.presence_seals.clone(), self.reference_seal.clone());
-        for seal in self
-            .presence_seals
-            .iter_mut()
-            .chain(&mut self.reference_seal)
-        {
+        for seal in self.presence_seals.iter_mut().chain(&mut self.reference_seal) {
             let leaf_end = find_later_leaf_end(leaves, seal);
-            if let Some(replacement) = seals
-                .iter()
-                .find(|replacement| Some(replacement.body.sequence) == leaf_end)
-            {
+            if let Some(replacement) = seals.iter().find(|replacement| Some(replacement.body.sequence) == leaf_end) {
                 *seal = replacement.clone();
             }
         }
@@ -117,47 +83,36 @@ impl DecodedRobot {
         remainders: Vec<EvidenceSegment>,
     ) -> Result<(), EvidenceError> {
         let missing = self.list_leaf_remainders(header, leaves);
-        let decoded = self
-            .create_decoder(header)
-            .decode_all(remainders, &crate::Serial)?;
+        let decoded = self.create_decoder(header).decode_all(remainders, &crate::Serial)?;
         let mut cut = Vec::new();
         for loaded in decoded {
             let (chain, sequences) = (loaded.segment.chain, loaded.segment.sequences);
             let is_needed = |range: &&LogRange| {
-                (range.chain, range.class) == (chain, loaded.class)
-                    && range.sequences.intersect(&sequences).is_some()
+                (range.chain, range.class) == (chain, loaded.class) && range.sequences.intersect(&sequences).is_some()
             };
-            match missing
-                .iter()
-                .filter(is_needed)
-                .map(|range| range.sequences.last)
-                .max()
-            {
+            match missing.iter().filter(is_needed).map(|range| range.sequences.last).max() {
                 Some(leaf_end) if leaf_end < sequences.last => {
                     let result = truncate_segment(&loaded, leaf_end);
-                    cut.push(result.map_err(|cause| EvidenceError::InvalidSegment {
-                        robot: self.record.name.clone(),
-                        cause,
-                    })?);
+                    cut.push(
+                        result.map_err(|cause| EvidenceError::InvalidSegment {
+                            robot: self.record.name.clone(),
+                            cause,
+                        })?,
+                    );
                 }
                 Some(_) => self.segments.push(loaded),
                 None => {}
             }
         }
-        let cut = self
-            .create_decoder(header)
-            .decode_all(cut, &crate::Serial)?;
+        let cut = self.create_decoder(header).decode_all(cut, &crate::Serial)?;
         self.segments.extend(cut);
         for loaded in &mut self.segments {
             let stream = (loaded.segment.chain.0, get_class_code(loaded.class));
             for receipt in &mut loaded.receipts {
                 let covering = leaves.iter().filter(|leaf| {
-                    get_leaf_sequences(leaf).contains(receipt.sequence)
-                        && (leaf.chain, leaf.class) == stream
+                    get_leaf_sequences(leaf).contains(receipt.sequence) && (leaf.chain, leaf.class) == stream
                 });
-                receipt.received_at = covering
-                    .map(|leaf| leaf.first_received_ns)
-                    .fold(receipt.received_at, i64::max);
+                receipt.received_at = covering.map(|leaf| leaf.first_received_ns).fold(receipt.received_at, i64::max);
             }
         }
         self.relink(header)
@@ -165,42 +120,24 @@ impl DecodedRobot {
 }
 
 fn find_later_leaf_end(leaves: &[RangeLeaf], seal: &Seal) -> Option<u64> {
-    find_leaf_end(
-        leaves,
-        seal.body.chain,
-        StreamClass::Sealed,
-        seal.body.sequence,
-    )
-    .filter(|&end| end > seal.body.sequence)
+    find_leaf_end(leaves, seal.body.chain, StreamClass::Sealed, seal.body.sequence)
+        .filter(|&end| end > seal.body.sequence)
 }
 
 /// Returns the nearest end of a leaf that contains `sequence`.
-fn find_leaf_end(
-    leaves: &[RangeLeaf],
-    chain: ChainId,
-    class: StreamClass,
-    sequence: u64,
-) -> Option<u64> {
+fn find_leaf_end(leaves: &[RangeLeaf], chain: ChainId, class: StreamClass, sequence: u64) -> Option<u64> {
     let stream = (chain.0, get_class_code(class));
-    let covering = leaves.iter().filter(|leaf| {
-        get_leaf_sequences(leaf).contains(sequence) && (leaf.chain, leaf.class) == stream
-    });
+    let covering =
+        leaves.iter().filter(|leaf| get_leaf_sequences(leaf).contains(sequence) && (leaf.chain, leaf.class) == stream);
     covering.map(|leaf| leaf.last_sequence).min()
 }
 
 /// Returns the entries of `loaded` up to `last_sequence`. Archived segments span several leaves.
-fn truncate_segment(
-    loaded: &LoadedSegment,
-    last_sequence: u64,
-) -> Result<EvidenceSegment, FormatError> {
+fn truncate_segment(loaded: &LoadedSegment, last_sequence: u64) -> Result<EvidenceSegment, FormatError> {
     let segment = &loaded.segment;
     let mut decoded = DecodedSegment::default();
     decoded.decode_unverified(segment)?;
-    let mut builder = SegmentBuilder::new(
-        segment.chain,
-        segment.sequences.first,
-        segment.previous_hash,
-    );
+    let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
     decoded
         .iter_entries()
         .take_while(|entry| entry.header.sequence <= last_sequence)
@@ -210,12 +147,7 @@ fn truncate_segment(
         .iter()
         .take_while(|seal| seal.body.sequence <= last_sequence)
         .for_each(|seal| builder.push_seal(seal));
-    let mut truncated = EvidenceSegment {
-        bytes: builder.finish(Compression::default()),
-        ..loaded.to_evidence()
-    };
-    truncated
-        .earlier_receipts
-        .retain(|receipt| receipt.sequence < last_sequence);
+    let mut truncated = EvidenceSegment { bytes: builder.finish(Compression::default()), ..loaded.to_evidence() };
+    truncated.earlier_receipts.retain(|receipt| receipt.sequence < last_sequence);
     Ok(truncated)
 }

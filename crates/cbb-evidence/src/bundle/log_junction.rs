@@ -70,32 +70,17 @@ impl<'a> Run<'a> {
     pub fn list(segments: &'a [LoadedSegment]) -> Vec<Self> {
         let mut indexes: Vec<usize> = (0..segments.len()).collect();
         indexes.sort_by_key(|&index| {
-            (
-                segments[index].segment.chain,
-                segments[index].class,
-                segments[index].segment.sequences.last,
-            )
+            (segments[index].segment.chain, segments[index].class, segments[index].segment.sequences.last)
         });
         let mut runs: Vec<Self> = Vec::new();
         for index in indexes.into_iter().rev() {
-            let LoadedSegment {
-                segment,
-                decoded,
-                class,
-                ..
-            } = &segments[index];
+            let LoadedSegment { segment, decoded, class, .. } = &segments[index];
             let last_hash = decoded.get_range().last_hash;
-            let same_stream = runs
-                .iter_mut()
-                .rev()
-                .take_while(|run| (run.chain, run.class) == (segment.chain, *class));
-            let mut successors =
-                same_stream.filter(|run| run.sequences.first <= segment.sequences.last + 1);
-            match successors.find(|run| {
-                run.iter()
-                    .rev()
-                    .any(|later| later.commits_to(segment.sequences.last, last_hash))
-            }) {
+            let same_stream = runs.iter_mut().rev().take_while(|run| (run.chain, run.class) == (segment.chain, *class));
+            let mut successors = same_stream.filter(|run| run.sequences.first <= segment.sequences.last + 1);
+            match successors
+                .find(|run| run.iter().rev().any(|later| later.commits_to(segment.sequences.last, last_hash)))
+            {
                 Some(run) => {
                     run.sequences.first = run.sequences.first.min(segment.sequences.first);
                     run.indexes.push(index);
@@ -122,49 +107,29 @@ impl<'a> Run<'a> {
     pub fn is_matched_by(&self, leaf: &RangeLeaf) -> bool {
         (leaf.chain, leaf.class) == (self.chain.0, get_class_code(self.class))
             && self.sequences.contains(leaf.last_sequence)
-            && self
-                .iter()
-                .any(|loaded| loaded.commits_to(leaf.last_sequence, Hash(leaf.last_hash)))
+            && self.iter().any(|loaded| loaded.commits_to(leaf.last_sequence, Hash(leaf.last_hash)))
     }
 }
 
 /// Returns the status of every range that the answer depends on.
-pub(super) fn check_ranges(
-    answer: &Answer,
-    logged: &[LoggedRange],
-) -> Result<Vec<RangeStatus>, VerifyError> {
+pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Vec<RangeStatus>, VerifyError> {
     let mut by_robot: BTreeMap<usize, Vec<&LoggedRange>> = BTreeMap::new();
     for range in logged {
         let chain = ChainId(range.leaf.chain);
         let robot_index = answer.table.find_robot(&chain);
-        let robot_index = robot_index.ok_or_else(|| {
-            VerifyError::LogMismatch(format!(
-                "a proof is for chain {chain}, which the bundle lacks"
-            ))
-        })?;
+        let robot_index = robot_index
+            .ok_or_else(|| VerifyError::LogMismatch(format!("a proof is for chain {chain}, which the bundle lacks")))?;
         by_robot.entry(robot_index).or_default().push(range);
     }
     let mut statuses = Vec::new();
     for (robot_index, robot) in answer.robots.iter().enumerate() {
         let logged = by_robot.remove(&robot_index).unwrap_or_default();
-        logged
-            .iter()
-            .try_for_each(|range| check_leaf(robot, &range.leaf))?;
+        logged.iter().try_for_each(|range| check_leaf(robot, &range.leaf))?;
         for seal in robot.list_standalone_seals() {
             let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
-            let at_seal = logged
-                .iter()
-                .filter(|range| (range.leaf.chain, range.leaf.class) == (seal.body.chain.0, 0));
-            let at_seal: Vec<_> = at_seal
-                .filter(|range| range.leaf.last_sequence == sequences.last)
-                .copied()
-                .collect();
-            statuses.push(create_status(
-                robot,
-                seal.body.chain,
-                sequences,
-                &select_by_seal(robot, at_seal, seal)?,
-            ));
+            let at_seal = logged.iter().filter(|range| (range.leaf.chain, range.leaf.class) == (seal.body.chain.0, 0));
+            let at_seal: Vec<_> = at_seal.filter(|range| range.leaf.last_sequence == sequences.last).copied().collect();
+            statuses.push(create_status(robot, seal.body.chain, sequences, &select_by_seal(robot, at_seal, seal)?));
         }
         if robot.is_accountable(&answer.header) {
             for run in Run::list(&robot.segments) {
@@ -179,25 +144,10 @@ pub(super) fn check_ranges(
 fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError> {
     let (chain, name) = (ChainId(leaf.chain), &robot.record.name);
     let (first, last) = (leaf.first_sequence, leaf.last_sequence);
-    let segments = || {
-        robot
-            .segments
-            .iter()
-            .filter(|loaded| loaded.segment.chain == chain)
-    };
-    let seals = || {
-        robot
-            .list_standalone_seals()
-            .map(|seal| &seal.body)
-            .filter(|seal| seal.chain == chain)
-    };
-    let is_relevant = segments().any(|loaded| {
-        loaded
-            .segment
-            .sequences
-            .intersect(&get_leaf_sequences(leaf))
-            .is_some()
-    }) || seals().any(|seal| get_leaf_sequences(leaf).contains(seal.sequence));
+    let segments = || robot.segments.iter().filter(|loaded| loaded.segment.chain == chain);
+    let seals = || robot.list_standalone_seals().map(|seal| &seal.body).filter(|seal| seal.chain == chain);
+    let is_relevant = segments().any(|loaded| loaded.segment.sequences.intersect(&get_leaf_sequences(leaf)).is_some())
+        || seals().any(|seal| get_leaf_sequences(leaf).contains(seal.sequence));
     if !is_relevant {
         return Err(VerifyError::LogMismatch(format!(
             "a proof is for entries {first} to {last} of robot {name:?}, which the bundle lacks"
@@ -207,11 +157,7 @@ fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError>
     let has_entry = at_end().next().is_some() || seals().any(|seal| seal.sequence == last);
     let is_equal = at_end().any(|loaded| loaded.commits_to(last, Hash(leaf.last_hash)))
         || seals().any(|seal| (seal.sequence, seal.hash.0) == (last, leaf.last_hash));
-    let is_forked = robot
-        .record
-        .defects
-        .iter()
-        .any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
+    let is_forked = robot.record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
     if has_entry && !is_equal && !is_forked && leaf.class == 0 {
         return Err(VerifyError::LogMismatch(format!(
             "entry {last} of robot {name:?} was logged with another hash, so its history was rewritten"
@@ -220,40 +166,19 @@ fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError>
     Ok(())
 }
 
-fn check_run(
-    robot: &DecodedRobot,
-    run: &Run<'_>,
-    logged: &[&LoggedRange],
-) -> Result<RangeStatus, VerifyError> {
-    let matched: Vec<&LoggedRange> = logged
-        .iter()
-        .filter(|range| run.is_matched_by(&range.leaf))
-        .copied()
-        .collect();
-    let mut at_end: Vec<_> = matched
-        .iter()
-        .filter(|range| range.leaf.last_sequence == run.sequences.last)
-        .copied()
-        .collect();
+fn check_run(robot: &DecodedRobot, run: &Run<'_>, logged: &[&LoggedRange]) -> Result<RangeStatus, VerifyError> {
+    let matched: Vec<&LoggedRange> = logged.iter().filter(|range| run.is_matched_by(&range.leaf)).copied().collect();
+    let mut at_end: Vec<_> =
+        matched.iter().filter(|range| range.leaf.last_sequence == run.sequences.last).copied().collect();
     let mut groups = Vec::new();
     for loaded in run.iter() {
-        if let Some(seal) = loaded
-            .segment
-            .get_final_seal()
-            .filter(|seal| seal.body.sequence == run.sequences.last)
-        {
+        if let Some(seal) = loaded.segment.get_final_seal().filter(|seal| seal.body.sequence == run.sequences.last) {
             at_end = select_by_seal(robot, at_end, seal)?;
         }
         for receipt in &loaded.receipts {
-            let covering = || {
-                matched
-                    .iter()
-                    .filter(|range| get_leaf_sequences(&range.leaf).contains(receipt.sequence))
-            };
-            let agreeing: Vec<_> = covering()
-                .filter(|range| range.leaf.first_received_ns <= receipt.received_at)
-                .copied()
-                .collect();
+            let covering = || matched.iter().filter(|range| get_leaf_sequences(&range.leaf).contains(receipt.sequence));
+            let agreeing: Vec<_> =
+                covering().filter(|range| range.leaf.first_received_ns <= receipt.received_at).copied().collect();
             if agreeing.is_empty() && covering().next().is_some() {
                 let (sequence, name) = (receipt.sequence, &robot.record.name);
                 return Err(VerifyError::LogMismatch(format!(
@@ -300,21 +225,15 @@ fn create_status(
     sequences: SequenceRange,
     alternatives: &[&LoggedRange],
 ) -> RangeStatus {
-    let get_earliest = |get_time: fn(&LoggedRange) -> Option<i64>| {
-        alternatives
-            .iter()
-            .filter_map(|range| get_time(range))
-            .min()
-    };
+    let get_earliest =
+        |get_time: fn(&LoggedRange) -> Option<i64>| alternatives.iter().filter_map(|range| get_time(range)).min();
     RangeStatus {
         robot: robot.record.name.clone(),
         chain,
         first_sequence: sequences.first,
         last_sequence: sequences.last,
         is_logged: !alternatives.is_empty(),
-        received_at: get_earliest(|range| {
-            Some(range.leaf.first_received_ns).filter(|&time| time != i64::MAX)
-        }),
+        received_at: get_earliest(|range| Some(range.leaf.first_received_ns).filter(|&time| time != i64::MAX)),
         witnessed_before: get_earliest(|range| range.attestation.witnessed_before_ns),
         timestamped_before: get_earliest(|range| range.attestation.timestamped_before_ns),
     }

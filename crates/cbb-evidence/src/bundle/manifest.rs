@@ -25,8 +25,7 @@ impl Redaction {
     /// Returns whether the payload of an event of `robot` with `event_type` is withheld.
     #[inline]
     pub fn applies_to(&self, robot: &str, event_type: &str) -> bool {
-        (self.types.iter().any(|name| name == event_type)
-            || self.robots.iter().any(|name| name == robot))
+        (self.types.iter().any(|name| name == event_type) || self.robots.iter().any(|name| name == robot))
             && !is_system_type(event_type)
     }
 }
@@ -60,13 +59,8 @@ pub struct Claims {
 impl Claims {
     /// Extracts the claims of an answer.
     pub fn new(summary: &AnswerSummary) -> Self {
-        let mut incomplete: Vec<_> = summary
-            .incomplete
-            .iter()
-            .map(|span| (span.robot.clone(), span.reason))
-            .collect();
-        incomplete
-            .sort_by(|left, right| (&left.0, left.1.as_str()).cmp(&(&right.0, right.1.as_str())));
+        let mut incomplete: Vec<_> = summary.incomplete.iter().map(|span| (span.robot.clone(), span.reason)).collect();
+        incomplete.sort_by(|left, right| (&left.0, left.1.as_str()).cmp(&(&right.0, right.1.as_str())));
         incomplete.dedup();
         Self {
             covered: summary.covered.clone(),
@@ -79,21 +73,9 @@ impl Claims {
     /// Fails unless these claims equal the `recomputed` ones.
     pub(super) fn check(&self, recomputed: &Self) -> Result<(), VerifyError> {
         compare_lists("list of covered robots", &self.covered, &recomputed.covered)?;
-        compare_lists(
-            "list of incomplete robots",
-            &self.incomplete,
-            &recomputed.incomplete,
-        )?;
-        compare_lists(
-            "list of selected robots",
-            &self.selected,
-            &recomputed.selected,
-        )?;
-        compare_lists(
-            "event count",
-            &[self.event_count],
-            &[recomputed.event_count],
-        )
+        compare_lists("list of incomplete robots", &self.incomplete, &recomputed.incomplete)?;
+        compare_lists("list of selected robots", &self.selected, &recomputed.selected)?;
+        compare_lists("event count", &[self.event_count], &[recomputed.event_count])
     }
 }
 
@@ -107,9 +89,7 @@ fn compare_lists<T: PartialEq + Serialize>(
     }
     let describe_difference = |left: &[T], right: &[T]| {
         let extra = left.iter().find(|item| !right.contains(item));
-        extra.map_or("nothing".to_owned(), |item| {
-            serde_json::json!(item).to_string()
-        })
+        extra.map_or("nothing".to_owned(), |item| serde_json::json!(item).to_string())
     };
     let difference = format!(
         "claimed but not shown: {}; shown but not claimed: {}",
@@ -142,15 +122,9 @@ impl Manifest {
     }
 
     /// Authenticates the `body` of a manifest section, and returns the manifest and its signer.
-    pub(super) fn verify(
-        body: &[u8],
-        trust_root: &TrustRoot,
-    ) -> Result<(Self, PublicKey), VerifyError> {
+    pub(super) fn verify(body: &[u8], trust_root: &TrustRoot) -> Result<(Self, PublicKey), VerifyError> {
         let mut reader = Reader::new("the manifest", body);
-        let (signer, signature) = (
-            PublicKey(reader.read_array()?),
-            Signature(reader.read_array()?),
-        );
+        let (signer, signature) = (PublicKey(reader.read_array()?), Signature(reader.read_array()?));
         let json = reader.get_remaining();
         if !signer.verify(&[SIGNATURE_DOMAIN, json].concat(), &signature) {
             return Err(VerifyError::InvalidSignature);
@@ -158,10 +132,6 @@ impl Manifest {
         if !trust_root.recorder_keys.contains(&signer) {
             return Err(VerifyError::UntrustedSigner(signer));
         }
-        Ok((
-            serde_json::from_slice(json)
-                .map_err(|error| FormatError::malformed("the manifest", error))?,
-            signer,
-        ))
+        Ok((serde_json::from_slice(json).map_err(|error| FormatError::malformed("the manifest", error))?, signer))
     }
 }

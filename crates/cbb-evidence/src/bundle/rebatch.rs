@@ -7,9 +7,7 @@ use std::collections::BTreeSet;
 
 use cbb_format::limits::MAX_SEGMENT_SEALS;
 use cbb_format::system::is_system_type;
-use cbb_format::{
-    Compression, DecodedSegment, FormatError, Payload, SALT_RUN_LENGTH, SegmentBuilder, StreamClass,
-};
+use cbb_format::{Compression, DecodedSegment, FormatError, Payload, SALT_RUN_LENGTH, SegmentBuilder, StreamClass};
 
 use super::Redaction;
 use crate::chain::{Position, find_entry};
@@ -34,10 +32,7 @@ pub(super) fn rebatch_segments(
     let mut parts: Vec<Part<'_>> = robot
         .segments
         .iter()
-        .map(|loaded| Part {
-            loaded,
-            is_withheld: list_withheld(answer, robot_index, loaded, redaction),
-        })
+        .map(|loaded| Part { loaded, is_withheld: list_withheld(answer, robot_index, loaded, redaction) })
         .collect();
     parts.sort_by_key(|Part { loaded, .. }| {
         (
@@ -83,45 +78,21 @@ struct Part<'a> {
     is_withheld: Vec<bool>,
 }
 
-fn list_withheld(
-    answer: &Answer,
-    robot_index: usize,
-    loaded: &LoadedSegment,
-    redaction: &Redaction,
-) -> Vec<bool> {
+fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, redaction: &Redaction) -> Vec<bool> {
     let robot = &answer.robots[robot_index];
     let mut previous: Option<Position> = None;
-    let entries = loaded
-        .decoded
-        .iter_entries()
-        .zip(loaded.decoded.get_hashes());
+    let entries = loaded.decoded.iter_entries().zip(loaded.decoded.get_hashes());
     let withheld = entries.map(|(entry, &hash)| {
-        let next = previous
-            .map(|position| Position {
-                index: position.index + 1,
-                ..position
-            })
-            .filter(|next| {
-                let branch = &robot.branches[next.branch];
-                next.index < branch.entries.len()
-                    && branch.get_hash(next.index, &robot.segments) == hash
-            });
+        let next = previous.map(|position| Position { index: position.index + 1, ..position }).filter(|next| {
+            let branch = &robot.branches[next.branch];
+            next.index < branch.entries.len() && branch.get_hash(next.index, &robot.segments) == hash
+        });
         previous = next.or_else(|| {
-            find_entry(
-                &robot.branches,
-                &robot.segments,
-                loaded.segment.chain,
-                entry.header.sequence,
-                hash,
-            )
+            find_entry(&robot.branches, &robot.segments, loaded.segment.chain, entry.header.sequence, hash)
         });
         let position = previous.expect("every entry is in a branch");
-        let id = EventId {
-            lane: answer.table.get_lane(robot_index, position.branch),
-            index: position.index as u32,
-        };
-        let is_unlisted =
-            answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type);
+        let id = EventId { lane: answer.table.get_lane(robot_index, position.branch), index: position.index as u32 };
+        let is_unlisted = answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type);
         is_unlisted || redaction.applies_to(&robot.record.name, entry.event_type)
     });
     withheld.collect()
@@ -148,10 +119,7 @@ fn count_mergeable(robot: &DecodedRobot, parts: &[Part<'_>]) -> usize {
             && is_mergeable(previous)
             && is_mergeable(next)
             && (previous.segment.chain, previous.is_saved) == (next.segment.chain, next.is_saved)
-            && previous
-                .decoded
-                .get_range()
-                .is_continued_by(&next.decoded.get_range())
+            && previous.decoded.get_range().is_continued_by(&next.decoded.get_range())
             && next.segment.sequences.last - first.segment.sequences.first < MAX_MERGED_ENTRIES
             && is_in_order(&previous.decoded, &next.decoded)
     });
@@ -160,10 +128,7 @@ fn count_mergeable(robot: &DecodedRobot, parts: &[Part<'_>]) -> usize {
 
 /// Returns whether the format's order rules, which apply within a segment, hold across the boundary.
 fn is_in_order(previous: &DecodedSegment, next: &DecodedSegment) -> bool {
-    let (last, first) = (
-        previous.get_entry(previous.get_entry_count() - 1),
-        next.get_entry(0),
-    );
+    let (last, first) = (previous.get_entry(previous.get_entry_count() - 1), next.get_entry(0));
     last.header.boot == first.header.boot
         && last.header.hlc < first.header.hlc
         && last.header.monotonic_time <= first.header.monotonic_time
@@ -180,22 +145,11 @@ struct GroupWriter {
 impl GroupWriter {
     fn write(&mut self, group: &[Part<'_>]) -> Result<EvidenceSegment, FormatError> {
         let (first, last) = (group[0].loaded, group[group.len() - 1].loaded);
-        let runs = first.segment.sequences.first / SALT_RUN_LENGTH
-            ..=last.segment.sequences.last / SALT_RUN_LENGTH;
+        let runs = first.segment.sequences.first / SALT_RUN_LENGTH..=last.segment.sequences.last / SALT_RUN_LENGTH;
         let is_unchanged = group.len() == 1 && self.concealed_runs.range(runs).next().is_none();
-        let bytes = if is_unchanged {
-            first.segment.get_bytes().clone()
-        } else {
-            self.encode(group)?
-        };
-        let mut earlier_receipts: Vec<_> = group
-            .iter()
-            .flat_map(|part| &part.loaded.receipts)
-            .copied()
-            .collect();
-        let received_at = earlier_receipts
-            .pop()
-            .map_or(i64::MAX, |receipt| receipt.received_at);
+        let bytes = if is_unchanged { first.segment.get_bytes().clone() } else { self.encode(group)? };
+        let mut earlier_receipts: Vec<_> = group.iter().flat_map(|part| &part.loaded.receipts).copied().collect();
+        let received_at = earlier_receipts.pop().map_or(i64::MAX, |receipt| receipt.received_at);
         Ok(EvidenceSegment {
             bytes,
             received_at,
@@ -208,27 +162,16 @@ impl GroupWriter {
 
     fn encode(&mut self, group: &[Part<'_>]) -> Result<bytes::Bytes, FormatError> {
         let first = &group[0].loaded.segment;
-        self.builder
-            .reset(first.chain, first.sequences.first, first.previous_hash);
-        for Part {
-            loaded,
-            is_withheld,
-        } in group
-        {
+        self.builder.reset(first.chain, first.sequences.first, first.previous_hash);
+        for Part { loaded, is_withheld } in group {
             if !loaded.has_payloads {
                 self.scratch.decode_unverified(&loaded.segment)?;
             }
-            let decoded = if loaded.has_payloads {
-                &loaded.decoded
-            } else {
-                &self.scratch
-            };
+            let decoded = if loaded.has_payloads { &loaded.decoded } else { &self.scratch };
             for (mut entry, &is_withheld) in decoded.iter_entries().zip(is_withheld) {
                 let sequence = entry.header.sequence;
                 if is_withheld {
-                    entry.payload = Payload::Redacted {
-                        digest: entry.payload.compute_digest(sequence),
-                    };
+                    entry.payload = Payload::Redacted { digest: entry.payload.compute_digest(sequence) };
                 } else if self.concealed_runs.contains(&(sequence / SALT_RUN_LENGTH)) {
                     entry.payload = entry.payload.conceal_seed(sequence);
                 }
@@ -236,15 +179,9 @@ impl GroupWriter {
             }
         }
         // The last seal of each stay is kept: its bounding box can decide a radius selection.
-        let mut seals = group
-            .iter()
-            .flat_map(|part| &part.loaded.segment.seals)
-            .peekable();
+        let mut seals = group.iter().flat_map(|part| &part.loaded.segment.seals).peekable();
         while let Some(seal) = seals.next() {
-            if seals
-                .peek()
-                .is_none_or(|next| next.body.zone_since_sequence != seal.body.zone_since_sequence)
-            {
+            if seals.peek().is_none_or(|next| next.body.zone_since_sequence != seal.body.zone_since_sequence) {
                 self.builder.push_seal(seal);
             }
         }

@@ -113,9 +113,7 @@ impl EventCounts {
 impl Report {
     fn describe_events(&mut self, bundle: &VerifiedBundle) {
         let answer = &bundle.answer;
-        let counts = answer
-            .iter_by_chain()
-            .fold(EventCounts::default(), EventCounts::add_event);
+        let counts = answer.iter_by_chain().fold(EventCounts::default(), EventCounts::add_event);
         let signed_count = answer.len() - counts.unsealed - counts.excerpts;
         add(
             &mut self.proven,
@@ -137,21 +135,12 @@ impl Report {
         if let (Some(first), Some(last)) = (answer.events().next(), answer.events().next_back())
             && !answer.get_header().path.is_empty()
         {
-            let [first, last] = [first, last].map(|event| {
-                format!(
-                    "{}:{} ({})",
-                    event.robot(),
-                    event.sequence(),
-                    event.event_type()
-                )
-            });
+            let [first, last] =
+                [first, last].map(|event| format!("{}:{} ({})", event.robot(), event.sequence(), event.event_type()));
             add(
                 &mut self.proven,
                 "path",
-                format!(
-                    "{first} happened before {last}, by a hash path of {}.",
-                    format_count(answer.len(), "event")
-                ),
+                format!("{first} happened before {last}, by a hash path of {}.", format_count(answer.len(), "event")),
             );
         }
 
@@ -169,24 +158,9 @@ impl Report {
             "Context events that the citing event's hash authenticates, but whose time the recorder states",
             counts.excerpts,
         );
-        add_count(
-            attested,
-            "unsealed",
-            "Events that were salvaged without the robot's signature",
-            counts.unsealed,
-        );
-        add_count(
-            attested,
-            "after_revocation",
-            "Events that were signed with a revoked key",
-            counts.after_revocation,
-        );
-        add_count(
-            attested,
-            "unsaved",
-            "Events that only one replica held at export",
-            counts.unsaved,
-        );
+        add_count(attested, "unsealed", "Events that were salvaged without the robot's signature", counts.unsealed);
+        add_count(attested, "after_revocation", "Events that were signed with a revoked key", counts.after_revocation);
+        add_count(attested, "unsaved", "Events that only one replica held at export", counts.unsaved);
         add_count(
             attested,
             "observed",
@@ -195,24 +169,14 @@ impl Report {
         );
 
         let missing = &mut self.missing;
-        add_count(
-            missing,
-            "redacted",
-            "Payloads that the exporter withheld",
-            counts.redacted,
-        );
+        add_count(missing, "redacted", "Payloads that the exporter withheld", counts.redacted);
         add_count(
             missing,
             "pending_citations",
             "Citations of events that the recorder had not received",
             counts.pending,
         );
-        add_count(
-            missing,
-            "lost_citations",
-            "Citations of events that their robot lost in a power cut",
-            counts.lost,
-        );
+        add_count(missing, "lost_citations", "Citations of events that their robot lost in a power cut", counts.lost);
         add_count(
             missing,
             "mismatched_citations",
@@ -224,10 +188,8 @@ impl Report {
     fn describe_coverage(&mut self, bundle: &VerifiedBundle) {
         let summary = bundle.answer.get_summary();
         let robots = bundle.answer.get_robots();
-        let by_seals_count = robots
-            .iter()
-            .filter(|robot| robot.is_covered() && !robot.presence_seals.is_empty())
-            .count();
+        let by_seals_count =
+            robots.iter().filter(|robot| robot.is_covered() && !robot.presence_seals.is_empty()).count();
         let proven = &mut self.proven;
         add_count(
             proven,
@@ -250,7 +212,12 @@ impl Report {
             by_seals_count,
         );
         add(attested, "absence", "The recorder holds nothing more for this selection: no other branch of a chain, and nothing for a missing span.".to_owned());
-        add(attested, "outside_order", "Order through robots outside the bundle follows their logical clocks, not hashes in the bundle.".to_owned());
+        add(
+            attested,
+            "outside_order",
+            "Order through robots outside the bundle follows their logical clocks, not hashes in the bundle."
+                .to_owned(),
+        );
         for (is_confirmed, code, text) in [
             (
                 summary.is_registry_confirmed,
@@ -273,13 +240,8 @@ impl Report {
             }
         }
         for span in &summary.incomplete {
-            let zone = span
-                .last_zone
-                .as_ref()
-                .map(|zone| format!(", last in zone {zone}"))
-                .unwrap_or_default();
-            let (from, to, reason): (_, _, Reason) =
-                (format_time(span.from), format_time(span.to), span.reason);
+            let zone = span.last_zone.as_ref().map(|zone| format!(", last in zone {zone}")).unwrap_or_default();
+            let (from, to, reason): (_, _, Reason) = (format_time(span.from), format_time(span.to), span.reason);
             let text = format!(
                 "{} is incomplete from {from} to {to}{zone}: {} ({}).",
                 span.robot,
@@ -292,24 +254,29 @@ impl Report {
 
     fn describe_roster(&mut self, roster: Option<&RosterStatus>) {
         match roster.and_then(|roster| roster.witnessed_before) {
-            Some(time) => add(&mut self.proven, "roster", format!("No robot or finding is left out of the site's list that witnesses saw before {}.", format_time(time))),
-            None => add(&mut self.unwitnessed, "roster", "No witness vouches for the list of the site's robots, so the recorder could have left one out.".to_owned()),
+            Some(time) => add(
+                &mut self.proven,
+                "roster",
+                format!(
+                    "No robot or finding is left out of the site's list that witnesses saw before {}.",
+                    format_time(time)
+                ),
+            ),
+            None => add(
+                &mut self.unwitnessed,
+                "roster",
+                "No witness vouches for the list of the site's robots, so the recorder could have left one out."
+                    .to_owned(),
+            ),
         }
     }
 
     fn describe_ranges(&mut self, ranges: &[RangeStatus]) {
         let select = |is_selected: fn(&RangeStatus) -> bool| {
-            ranges
-                .iter()
-                .filter(|range| is_selected(range))
-                .collect::<Vec<_>>()
+            ranges.iter().filter(|range| is_selected(range)).collect::<Vec<_>>()
         };
         let witnessed = select(|range| range.witnessed_before.is_some());
-        if let Some(time) = witnessed
-            .iter()
-            .filter_map(|range| range.witnessed_before)
-            .max()
-        {
+        if let Some(time) = witnessed.iter().filter_map(|range| range.witnessed_before).max() {
             let text = format!(
                 "Independent witnesses saw {} before {}. Nobody can have changed them since.",
                 format_count(witnessed.len(), "range"),
@@ -318,11 +285,7 @@ impl Report {
             add(&mut self.proven, "witnessed", text);
         }
         let timestamped = select(|range| range.timestamped_before.is_some());
-        if let Some(time) = timestamped
-            .iter()
-            .filter_map(|range| range.timestamped_before)
-            .max()
-        {
+        if let Some(time) = timestamped.iter().filter_map(|range| range.timestamped_before).max() {
             let text = format!(
                 "A timestamp authority dated {} before {}.",
                 format_count(timestamped.len(), "range"),
@@ -330,12 +293,12 @@ impl Report {
             );
             add(&mut self.proven, "timestamped", text);
         }
-        let is_late =
-            |range: &RangeStatus| {
-                range.witnessed_before.zip(range.received_at).is_some_and(
-                    |(witnessed, received)| witnessed.saturating_sub(received) > LATE_WITNESS_NS,
-                )
-            };
+        let is_late = |range: &RangeStatus| {
+            range
+                .witnessed_before
+                .zip(range.received_at)
+                .is_some_and(|(witnessed, received)| witnessed.saturating_sub(received) > LATE_WITNESS_NS)
+        };
         for (code, ranges, text) in [
             (
                 "unlogged",
@@ -357,11 +320,7 @@ impl Report {
                 add(
                     &mut self.unwitnessed,
                     code,
-                    format!(
-                        "{text}: {} of {}.",
-                        format_count(ranges.len(), "range"),
-                        name_robots(&ranges)
-                    ),
+                    format!("{text}: {} of {}.", format_count(ranges.len(), "range"), name_robots(&ranges)),
                 );
             }
         }

@@ -10,27 +10,17 @@ use serde::{Deserialize, Serialize};
 
 use super::container::{Section, SectionKind, read_compressed, write_compressed};
 use super::log_junction::get_class_code;
-use crate::{
-    Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Interval, Receipt, RobotEvidence,
-    RobotRecord,
-};
+use crate::{Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Interval, Receipt, RobotEvidence, RobotRecord};
 
 const SEGMENTS_FIELD: &str = "a segments section";
 const EXCERPTS_FIELD: &str = "an excerpts section";
 const REGISTRY_FIELD: &str = "the registry section";
 /// The classes, in the order of their codes.
-const CLASSES: [StreamClass; 3] = [
-    StreamClass::Sealed,
-    StreamClass::AfterRevocation,
-    StreamClass::Unsealed,
-];
+const CLASSES: [StreamClass; 3] = [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed];
 
 /// Encodes the `segments` of the robot at `robot_index` in the registry section.
 pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) -> Section {
-    let capacity = segments
-        .iter()
-        .map(|segment| segment.bytes.len() + 8 * segment.earlier_receipts.len() + 32)
-        .sum();
+    let capacity = segments.iter().map(|segment| segment.bytes.len() + 8 * segment.earlier_receipts.len() + 32).sum();
     Section::new(SectionKind::Segments, capacity, |output| {
         output.put_varint(robot_index as u64);
         for segment in segments {
@@ -38,10 +28,7 @@ pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) 
             output.put_u8(segment.is_saved.into());
             output.put_i64_le(segment.received_at);
             output.put_varint(segment.earlier_receipts.len() as u64);
-            let mut previous = Receipt {
-                sequence: 0,
-                received_at: segment.received_at,
-            };
+            let mut previous = Receipt { sequence: 0, received_at: segment.received_at };
             for &receipt in &segment.earlier_receipts {
                 output.put_varint(receipt.sequence.wrapping_sub(previous.sequence));
                 output.put_zigzag(receipt.received_at.wrapping_sub(previous.received_at));
@@ -54,10 +41,7 @@ pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) 
 }
 
 /// Adds the segments in the `body` of a segments section to their robot.
-pub(super) fn decode_segments(
-    body: &Bytes,
-    robots: &mut [RobotEvidence],
-) -> Result<(), FormatError> {
+pub(super) fn decode_segments(body: &Bytes, robots: &mut [RobotEvidence]) -> Result<(), FormatError> {
     let mut reader = Reader::new(SEGMENTS_FIELD, body);
     let robot = read_robot(&mut reader, robots)?;
     while !reader.get_remaining().is_empty() {
@@ -67,10 +51,7 @@ pub(super) fn decode_segments(
             .ok_or_else(|| FormatError::malformed(SEGMENTS_FIELD, format!("class={code}")))?;
         let (is_saved, received_at) = (reader.read_bool()?, reader.read_i64()?);
         let mut earlier_receipts = Vec::new();
-        let mut receipt = Receipt {
-            sequence: 0,
-            received_at,
-        };
+        let mut receipt = Receipt { sequence: 0, received_at };
         for _ in 0..reader.read_count("receipt count", MAX_SEGMENT_ENTRIES)? {
             receipt.sequence = receipt.sequence.wrapping_add(reader.read_varint()?);
             receipt.received_at = receipt.received_at.wrapping_add(reader.read_zigzag()?);
@@ -102,16 +83,11 @@ pub(super) fn encode_excerpts(robot_index: usize, excerpts: &[EvidenceSegment]) 
         content.put_varint(excerpt.bytes.len() as u64);
         content.put_slice(&excerpt.bytes);
     }
-    Section::new(SectionKind::Excerpts, 0, |output| {
-        write_compressed(&content, output)
-    })
+    Section::new(SectionKind::Excerpts, 0, |output| write_compressed(&content, output))
 }
 
 /// Adds the excerpts in the `body` of an excerpts section to their robot.
-pub(super) fn decode_excerpts(
-    body: &[u8],
-    robots: &mut [RobotEvidence],
-) -> Result<(), FormatError> {
+pub(super) fn decode_excerpts(body: &[u8], robots: &mut [RobotEvidence]) -> Result<(), FormatError> {
     let content = Bytes::from(read_compressed(EXCERPTS_FIELD, body)?);
     let mut reader = Reader::new(EXCERPTS_FIELD, &content);
     let robot = read_robot(&mut reader, robots)?;
@@ -133,15 +109,8 @@ fn read_robot<'a>(
     robots: &'a mut [RobotEvidence],
 ) -> Result<&'a mut RobotEvidence, FormatError> {
     let robot_index = reader.read_varint()?;
-    let robot = usize::try_from(robot_index)
-        .ok()
-        .and_then(|index| robots.get_mut(index));
-    robot.ok_or_else(|| {
-        FormatError::malformed(
-            "a section",
-            format!("robot_index={robot_index} is out of range"),
-        )
-    })
+    let robot = usize::try_from(robot_index).ok().and_then(|index| robots.get_mut(index));
+    robot.ok_or_else(|| FormatError::malformed("a section", format!("robot_index={robot_index} is out of range")))
 }
 
 #[derive(Serialize, Deserialize)]
@@ -178,47 +147,26 @@ pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[RobotEvidence])
         reference_seal: robot.reference_seal.as_ref().map(encode_seal),
         findings: robot.findings.clone(),
     });
-    let document = RegistryDocument {
-        header: header.clone(),
-        robots: robots.collect(),
-    };
+    let document = RegistryDocument { header: header.clone(), robots: robots.collect() };
     let json = serde_json::to_vec(&document).expect("the document has only string keys");
-    Section::new(SectionKind::Registry, 0, |output| {
-        write_compressed(&json, output)
-    })
+    Section::new(SectionKind::Registry, 0, |output| write_compressed(&json, output))
 }
 
 /// Decodes the `body` of the registry section into evidence without segments.
 pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
     let json = read_compressed(REGISTRY_FIELD, body)?;
-    let document: RegistryDocument = serde_json::from_slice(&json)
-        .map_err(|error| FormatError::malformed(REGISTRY_FIELD, error))?;
+    let document: RegistryDocument =
+        serde_json::from_slice(&json).map_err(|error| FormatError::malformed(REGISTRY_FIELD, error))?;
     let robots = document.robots.into_iter().map(|robot| {
-        let RobotDocument {
-            record,
-            is_available,
-            is_continuous,
-            presence_seals,
-            reference_seal,
-            findings,
-        } = robot;
-        let chain = record
-            .chains
-            .first()
-            .map(|chain| chain.id)
-            .unwrap_or_default();
+        let RobotDocument { record, is_available, is_continuous, presence_seals, reference_seal, findings } = robot;
+        let chain = record.chains.first().map(|chain| chain.id).unwrap_or_default();
         let decode_seal = |text: &String| {
-            let bytes = STANDARD
-                .decode(text)
-                .map_err(|error| FormatError::malformed("a presence seal", error))?;
+            let bytes = STANDARD.decode(text).map_err(|error| FormatError::malformed("a presence seal", error))?;
             let mut reader = Reader::new("a presence seal", &bytes);
             let seal = Seal::read(chain, &mut reader)?;
             reader.finish().map(|()| seal)
         };
-        let presence_seals = presence_seals
-            .iter()
-            .map(decode_seal)
-            .collect::<Result<_, _>>()?;
+        let presence_seals = presence_seals.iter().map(decode_seal).collect::<Result<_, _>>()?;
         Ok(RobotEvidence {
             record,
             segments: Vec::new(),
@@ -229,8 +177,5 @@ pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
             findings,
         })
     });
-    Ok(Evidence {
-        robots: robots.collect::<Result<_, FormatError>>()?,
-        header: document.header,
-    })
+    Ok(Evidence { robots: robots.collect::<Result<_, FormatError>>()?, header: document.header })
 }

@@ -18,9 +18,7 @@ pub fn encode_robot_section(
     robot_index: usize,
     redaction: &Redaction,
 ) -> Result<Option<Section>, EvidenceError> {
-    let is_excerpted = answer
-        .excerpted_robots
-        .get_or_init(|| answer.choose_excerpted_robots())[robot_index];
+    let is_excerpted = answer.excerpted_robots.get_or_init(|| answer.choose_excerpted_robots())[robot_index];
     let segments = if is_excerpted {
         answer.extract_excerpts(robot_index, redaction)
     } else {
@@ -34,11 +32,7 @@ pub fn encode_robot_section(
 }
 
 fn encode_section(robot_index: usize, segments: &[EvidenceSegment]) -> Option<Section> {
-    let encode = if segments.first()?.attested_time.is_some() {
-        encode_excerpts
-    } else {
-        encode_segments
-    };
+    let encode = if segments.first()?.attested_time.is_some() { encode_excerpts } else { encode_segments };
     Some(encode(robot_index, segments))
 }
 
@@ -68,13 +62,7 @@ impl BundleWriter {
 
     /// Returns the last bytes of the bundle. `export.redaction` must be the one that the sections
     /// were encoded with.
-    pub fn finish(
-        self,
-        answer: &Answer,
-        export: ExportInfo,
-        log_proofs: &LogProofs,
-        key: &SigningKey,
-    ) -> Bytes {
+    pub fn finish(self, answer: &Answer, export: ExportInfo, log_proofs: &LogProofs, key: &SigningKey) -> Bytes {
         let robots = answer.robots.iter().map(|robot| RobotEvidence {
             presence_seals: robot.presence_seals.clone(),
             reference_seal: robot.reference_seal.clone(),
@@ -84,13 +72,7 @@ impl BundleWriter {
             ..RobotEvidence::new(robot.record.clone())
         });
         let registry = encode_registry(&answer.header, &robots.collect::<Vec<_>>());
-        self.finish_with_claims(
-            registry,
-            Claims::new(answer.get_summary()),
-            export,
-            log_proofs,
-            key,
-        )
+        self.finish_with_claims(registry, Claims::new(answer.get_summary()), export, log_proofs, key)
     }
 
     fn finish_with_claims(
@@ -101,16 +83,9 @@ impl BundleWriter {
         log_proofs: &LogProofs,
         key: &SigningKey,
     ) -> Bytes {
-        let proofs = Section::new(SectionKind::LogProofs, 0, |output| {
-            write_compressed(&log_proofs.encode(), output)
-        });
+        let proofs = Section::new(SectionKind::LogProofs, 0, |output| write_compressed(&log_proofs.encode(), output));
         let (registry, proofs) = (self.add(registry), self.add(proofs));
-        let manifest = Manifest {
-            export,
-            claims,
-            sections: self.digests,
-        }
-        .sign(key);
+        let manifest = Manifest { export, claims, sections: self.digests }.sign(key);
         [registry, proofs, manifest.bytes].concat().into()
     }
 }
@@ -124,17 +99,10 @@ pub fn write_bundle(
     executor: &impl Executor,
 ) -> Result<Vec<u8>, EvidenceError> {
     let robot_indexes = (0..answer.robots.len()).collect();
-    let sections = executor.try_map(robot_indexes, |index| {
-        encode_robot_section(answer, index, &export.redaction)
-    })?;
+    let sections = executor.try_map(robot_indexes, |index| encode_robot_section(answer, index, &export.redaction))?;
     let mut writer = BundleWriter::new();
     let mut pieces = vec![writer.start()];
-    pieces.extend(
-        sections
-            .into_iter()
-            .flatten()
-            .map(|section| writer.add(section)),
-    );
+    pieces.extend(sections.into_iter().flatten().map(|section| writer.add(section)));
     pieces.push(writer.finish(answer, export, log_proofs, key));
     Ok(pieces.concat())
 }
@@ -142,27 +110,13 @@ pub fn write_bundle(
 /// Signs `contents` as they are, without evaluating them. This is what a forger who holds the
 /// recorder's `key` can do, so it serves to test verifiers.
 pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Vec<u8> {
-    let BundleContents {
-        evidence,
-        log_proofs,
-        manifest,
-        ..
-    } = contents;
+    let BundleContents { evidence, log_proofs, manifest, .. } = contents;
     let mut writer = BundleWriter::new();
     let mut pieces = vec![writer.start()];
-    let sections = evidence
-        .robots
-        .iter()
-        .enumerate()
-        .filter_map(|(index, robot)| encode_section(index, &robot.segments));
+    let sections =
+        evidence.robots.iter().enumerate().filter_map(|(index, robot)| encode_section(index, &robot.segments));
     pieces.extend(sections.map(|section| writer.add(section)));
     let registry = encode_registry(&evidence.header, &evidence.robots);
-    pieces.push(writer.finish_with_claims(
-        registry,
-        manifest.claims.clone(),
-        manifest.export.clone(),
-        log_proofs,
-        key,
-    ));
+    pieces.push(writer.finish_with_claims(registry, manifest.claims.clone(), manifest.export.clone(), log_proofs, key));
     pieces.concat()
 }

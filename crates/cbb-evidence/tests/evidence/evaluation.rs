@@ -1,6 +1,5 @@
 use cbb_evidence::{
-    Answer, Circle, CitationStatus, Interval, Placement, Reason, RelationKind, Selection,
-    TimeBasis, format_time,
+    Answer, Circle, CitationStatus, Interval, Placement, Reason, RelationKind, Selection, TimeBasis, format_time,
 };
 use cbb_format::system::SystemEvent;
 use cbb_format::{FindingKind, Hash, StreamClass, Token};
@@ -16,12 +15,7 @@ fn list_types(answer: &Answer) -> Vec<&str> {
 }
 
 fn list_reasons(answer: &Answer) -> Vec<(&str, Reason)> {
-    answer
-        .get_summary()
-        .incomplete
-        .iter()
-        .map(|span| (&*span.robot, span.reason))
-        .collect()
+    answer.get_summary().incomplete.iter().map(|span| (&*span.robot, span.reason)).collect()
 }
 
 /// Runs the agent with no input: it boots, anchors and shuts down.
@@ -36,47 +30,20 @@ fn answers_a_zone_query_with_subjects_context_and_exact_coverage() {
     let answer = query(&record_incident("brake"), select_dock());
     let summary = answer.get_summary();
     assert_eq!(summary.selected, ["cart", "forklift", "tug"]);
-    assert_eq!(
-        summary.covered,
-        ["cart", "controller", "forklift", "picker"]
-    );
+    assert_eq!(summary.covered, ["cart", "controller", "forklift", "picker"]);
     assert_eq!(summary.elsewhere, ["controller", "picker"]);
-    assert_eq!(
-        list_reasons(&answer),
-        [("sweeper", Reason::NotSealed), ("tug", Reason::Gap)]
-    );
+    assert_eq!(list_reasons(&answer), [("sweeper", Reason::NotSealed), ("tug", Reason::Gap)]);
     assert_eq!(summary.incomplete[0].last_zone.as_deref(), Some("aisle-9"));
     assert!(summary.incomplete[1].from > at(11_000) && summary.incomplete[1].to < at(13_100));
-    let events = answer
-        .events()
-        .filter(|event| event.event_type() != "odometry");
-    let events: Vec<_> = events
-        .map(|event| (event.event_type(), event.is_context()))
-        .collect();
-    let expected = [
-        "software_version",
-        "pallet_ready",
-        "dispatch",
-        "horn",
-        "reaction",
-        "camera",
-        "impact",
-    ];
-    assert_eq!(
-        events,
-        expected.map(|event_type| (event_type, expected[..2].contains(&event_type)))
-    );
+    let events = answer.events().filter(|event| event.event_type() != "odometry");
+    let events: Vec<_> = events.map(|event| (event.event_type(), event.is_context())).collect();
+    let expected = ["software_version", "pallet_ready", "dispatch", "horn", "reaction", "camera", "impact"];
+    assert_eq!(events, expected.map(|event_type| (event_type, expected[..2].contains(&event_type))));
 }
 
 #[test]
 fn writes_the_documented_json_fields() {
-    let answer = query(
-        &record_incident("brake"),
-        Selection {
-            types: to_strings(&["reaction"]),
-            ..select_dock()
-        },
-    );
+    let answer = query(&record_incident("brake"), Selection { types: to_strings(&["reaction"]), ..select_dock() });
     let reaction = answer.events().find(|event| !event.is_context()).unwrap();
     let citations: Vec<_> = ["cart", "picker"]
         .iter()
@@ -99,10 +66,7 @@ fn writes_any_name_and_time_as_valid_json() {
     robot.record(at(1000), Input::in_zone("\\\u{1b}", "zoné"));
     robot.seal();
     let event = to_json(&evaluate_all(&[robot], select(0, 2000))).remove(0);
-    assert_eq!(
-        (&event["robot"], &event["type"]),
-        (&json!("a \"robot\"\n"), &json!("\\\u{1b}"))
-    );
+    assert_eq!((&event["robot"], &event["type"]), (&json!("a \"robot\"\n"), &json!("\\\u{1b}")));
     assert_eq!(event["wall_time"], "1969-12-31T23:58:30.999999999Z");
 }
 
@@ -113,15 +77,9 @@ fn covers_a_brief_run_once_a_later_run_has_sealed_past_the_window() {
     robot.anchor(at(20));
     robot.shut_down(at(21));
     let answer = query(std::slice::from_ref(&robot), select(-60_000, 1000));
-    assert_eq!(
-        (list_types(&answer), list_reasons(&answer)),
-        (vec!["brake"], vec![("cart", Reason::NotSealed)])
-    );
+    assert_eq!((list_types(&answer), list_reasons(&answer)), (vec!["brake"], vec![("cart", Reason::NotSealed)]));
     run_empty_agent(&mut robot, 1001);
-    assert_eq!(
-        query(&[robot], select(-60_000, 1000)).get_summary().covered,
-        ["cart"]
-    );
+    assert_eq!(query(&[robot], select(-60_000, 1000)).get_summary().covered, ["cart"]);
 }
 
 #[test]
@@ -135,10 +93,7 @@ fn dates_a_run_that_never_connected_by_its_wall_clock() {
     assert_eq!(answer.get_summary().covered, ["cart"]);
     assert_eq!(answer.get_summary().findings, []);
     let event = answer.get_event(0);
-    assert_eq!(
-        (event.interval(), event.time_basis()),
-        (Interval::new(at(8000), at(12_000)), TimeBasis::WallClock)
-    );
+    assert_eq!((event.interval(), event.time_basis()), (Interval::new(at(8000), at(12_000)), TimeBasis::WallClock));
 }
 
 #[test]
@@ -152,10 +107,7 @@ fn keeps_the_events_of_a_boot_in_1970_and_reports_the_clock() {
     let answer = query(&[robot], select(9000, 11_000));
     assert!(answer.get_event(0).interval().contains(at(10_000)));
     assert_eq!(answer.get_summary().covered, ["cart"]);
-    assert_eq!(
-        answer.get_summary().findings[0].kind,
-        FindingKind::ClockAnomaly
-    );
+    assert_eq!(answer.get_summary().findings[0].kind, FindingKind::ClockAnomaly);
 }
 
 #[test]
@@ -167,11 +119,7 @@ fn names_unclean_restart_and_overflow_only_in_their_own_windows() {
     robot.record(at(8000), Input::new("brake"));
     robot.record_system(
         at(9000),
-        &SystemEvent::Overflow {
-            refused_count: 3,
-            first_monotonic_time: 0,
-            last_monotonic_time: 0,
-        },
+        &SystemEvent::Overflow { refused_count: 3, first_monotonic_time: 0, last_monotonic_time: 0 },
     );
     robot.anchor(at(12_000));
     let robots = [robot];
@@ -179,29 +127,19 @@ fn names_unclean_restart_and_overflow_only_in_their_own_windows() {
         list_reasons(&query(&robots, select(0, 11_000))),
         [("cart", Reason::UncleanRestart), ("cart", Reason::Overflow)]
     );
-    assert_eq!(
-        query(&robots, select(6000, 7000)).get_summary().covered,
-        ["cart"]
-    );
+    assert_eq!(query(&robots, select(6000, 7000)).get_summary().covered, ["cart"]);
 }
 
 #[test]
 fn accounts_for_robots_only_while_they_belong_to_the_site() {
-    let (mut inside, mut after) = (
-        Robot::enroll("inside", at(5000)),
-        Robot::enroll("after", at(20_000)),
-    );
+    let (mut inside, mut after) = (Robot::enroll("inside", at(5000)), Robot::enroll("after", at(20_000)));
     run_empty_agent(&mut inside, 15_000);
     run_empty_agent(&mut after, 21_000);
     let mut never_ran = Robot::enroll("never-ran", at(7000));
     never_ran.segments.clear();
     let mut moved = Robot::start("moved");
     moved.record.placements[0].to = Some(at(3000));
-    moved.record.placements.push(Placement {
-        site: "south".to_owned(),
-        from: at(3000),
-        to: None,
-    });
+    moved.record.placements.push(Placement { site: "south".to_owned(), from: at(3000), to: None });
     moved.record(at(2000), Input::new("here"));
     moved.record(at(4000), Input::new("there"));
     moved.anchor(at(4001));
@@ -212,15 +150,7 @@ fn accounts_for_robots_only_while_they_belong_to_the_site() {
     assert_eq!(answer.get_summary().incomplete[0].from, at(7000));
     assert_eq!(list_types(&answer), ["here"]);
     assert_eq!(
-        query(
-            &robots,
-            Selection {
-                robots: to_strings(&["after"]),
-                ..select(0, 10_000)
-            }
-        )
-        .get_summary()
-        .not_in_site,
+        query(&robots, Selection { robots: to_strings(&["after"]), ..select(0, 10_000) }).get_summary().not_in_site,
         ["after"]
     );
 }
@@ -240,27 +170,12 @@ fn lists_both_branches_of_a_fork_and_each_duplicate_once() {
     let answer = evaluate_all(std::slice::from_ref(&robot), select(0, 5000));
     assert_eq!(list_types(&answer), ["common", "left", "right"]);
     assert_eq!(list_reasons(&answer), [("cart", Reason::Fork)]);
-    assert_eq!(
-        answer.get_summary().findings[0].sequence,
-        Some(left.sequence)
-    );
+    assert_eq!(answer.get_summary().findings[0].sequence, Some(left.sequence));
     assert_eq!(answer.find_events("cart", left.sequence).len(), 2);
-    assert_eq!(
-        answer
-            .relate(answer.get_event(0).id(), answer.get_event(2).id())
-            .kind,
-        RelationKind::HappenedBefore
-    );
+    assert_eq!(answer.relate(answer.get_event(0).id(), answer.get_event(2).id()).kind, RelationKind::HappenedBefore);
     robot.segments.reverse();
-    assert_eq!(
-        to_json(&evaluate_all(std::slice::from_ref(&robot), select(0, 5000))),
-        to_json(&answer)
-    );
-    let bundle = verify(
-        &crate::recorder::export_answer(&answer, Default::default(), &Default::default()),
-        0,
-    )
-    .unwrap();
+    assert_eq!(to_json(&evaluate_all(std::slice::from_ref(&robot), select(0, 5000))), to_json(&answer));
+    let bundle = verify(&crate::recorder::export_answer(&answer, Default::default(), &Default::default()), 0).unwrap();
     assert_eq!(to_json(&bundle.answer), to_json(&answer));
 }
 
@@ -278,21 +193,10 @@ fn shows_unsealed_and_revoked_entries_without_coverage() {
     revoked.anchor(at(9000));
     revoked.segments.last_mut().unwrap().class = StreamClass::AfterRevocation;
     let answer = evaluate_all(&[wreck, revoked], select(1500, 5000));
-    let marks: Vec<_> = answer
-        .events()
-        .map(|event| {
-            (
-                event.event_type(),
-                event.is_unsealed(),
-                event.is_after_revocation(),
-            )
-        })
-        .collect();
+    let marks: Vec<_> =
+        answer.events().map(|event| (event.event_type(), event.is_unsealed(), event.is_after_revocation())).collect();
     assert_eq!(marks, [("impact", true, false), ("suspect", false, true)]);
-    assert_eq!(
-        list_reasons(&answer),
-        [("revoked", Reason::NotSealed), ("wreck", Reason::NotSealed)]
-    );
+    assert_eq!(list_reasons(&answer), [("revoked", Reason::NotSealed), ("wreck", Reason::NotSealed)]);
 }
 
 #[test]
@@ -305,35 +209,11 @@ fn distinguishes_pending_lost_and_mismatched_citations() {
     sender.anchor(at(2010));
     let pending = sender.record(at(2100), Input::new("unsent"));
     let mut receiver = Robot::start("receiver");
-    let tokens = [
-        sealed,
-        lost,
-        pending,
-        Token {
-            hash: Hash::ZERO,
-            ..sealed
-        },
-        Token {
-            hlc: sealed.hlc + 1,
-            ..sealed
-        },
-    ];
+    let tokens = [sealed, lost, pending, Token { hash: Hash::ZERO, ..sealed }, Token { hlc: sealed.hlc + 1, ..sealed }];
     receiver.record(at(3000), Input::citing("act", &tokens));
     receiver.anchor(at(5000));
-    let answer = query(
-        &[sender, receiver],
-        Selection {
-            robots: to_strings(&["receiver"]),
-            ..select(2500, 3500)
-        },
-    );
-    let statuses: Vec<_> = answer
-        .events()
-        .next_back()
-        .unwrap()
-        .citations()
-        .map(|citation| citation.status)
-        .collect();
+    let answer = query(&[sender, receiver], Selection { robots: to_strings(&["receiver"]), ..select(2500, 3500) });
+    let statuses: Vec<_> = answer.events().next_back().unwrap().citations().map(|citation| citation.status).collect();
     use CitationStatus::{LostTail, Mismatch, Pending, Resolved};
     assert_eq!(statuses, [Resolved, LostTail, Pending, Mismatch, Mismatch]);
 }
@@ -342,73 +222,32 @@ fn distinguishes_pending_lost_and_mismatched_citations() {
 fn lists_only_the_retained_entry_in_force() {
     let mut robot = Robot::start("cart");
     for (time, payload) in [(100, b"v1"), (200, b"v2"), (8000, b"v3")] {
-        robot.record(
-            at(time),
-            Input {
-                is_retained: true,
-                payload,
-                ..Input::new("map")
-            },
-        );
+        robot.record(at(time), Input { is_retained: true, payload, ..Input::new("map") });
         robot.anchor(at(time + 1));
     }
     let answer = query(&[robot], select(4000, 5000));
     assert_eq!(answer.len(), 1);
-    assert_eq!(
-        answer.payload_reader().read(&answer.get_event(0)).unwrap(),
-        Some(&b"v2"[..])
-    );
+    assert_eq!(answer.payload_reader().read(&answer.get_event(0)).unwrap(), Some(&b"v2"[..]));
 }
 
 #[test]
 fn selects_by_radius_also_a_robot_that_stands_still() {
-    let near = Some(Circle {
-        x: 20.0,
-        y: 12.0,
-        radius: 3.0,
-    });
+    let near = Some(Circle { x: 20.0, y: 12.0, radius: 3.0 });
     let mut robots = record_incident("brake");
     let mut door = Robot::start("door");
-    door.record(
-        at(10),
-        Input {
-            pose: Some((21, 12)),
-            ..Input::new("installed")
-        },
-    );
+    door.record(at(10), Input { pose: Some((21, 12)), ..Input::new("installed") });
     (1..20).for_each(|second| door.anchor(at(second * 1000)));
     robots.push(door);
-    let selection = Selection {
-        near,
-        ..select(10_000, 14_000)
-    };
-    assert_eq!(
-        query(&robots, selection.clone()).get_summary().selected,
-        ["door", "forklift"]
-    );
-    assert_eq!(
-        verify(&export(&robots, selection), 0)
-            .unwrap()
-            .answer
-            .get_summary()
-            .selected,
-        ["door", "forklift"]
-    );
+    let selection = Selection { near, ..select(10_000, 14_000) };
+    assert_eq!(query(&robots, selection.clone()).get_summary().selected, ["door", "forklift"]);
+    assert_eq!(verify(&export(&robots, selection), 0).unwrap().answer.get_summary().selected, ["door", "forklift"]);
 }
 
 #[test]
 fn narrows_a_selection_but_refuses_to_widen_it() {
     let answer = query(&record_incident("brake"), select_dock());
-    let inner = Selection {
-        from: at(11_450),
-        to: at(11_650),
-        robots: to_strings(&["forklift"]),
-        ..select_dock()
-    };
-    assert_eq!(
-        list_types(&answer.clone().reselect(inner).unwrap()),
-        ["camera", "impact"]
-    );
+    let inner = Selection { from: at(11_450), to: at(11_650), robots: to_strings(&["forklift"]), ..select_dock() };
+    assert_eq!(list_types(&answer.clone().reselect(inner).unwrap()), ["camera", "impact"]);
     let error = answer.reselect(select(10_000, 14_000)).unwrap_err();
     assert!(error.to_string().contains("its zones are"), "{error}");
 }

@@ -15,10 +15,7 @@ pub const TUG: usize = 5;
 
 /// Selects the robots at dock 7 from second 10 to second 14.
 pub fn select_dock() -> Selection {
-    Selection {
-        zones: to_strings(&["dock-7"]),
-        ..select(10_000, 14_000)
-    }
+    Selection { zones: to_strings(&["dock-7"]), ..select(10_000, 14_000) }
 }
 
 /// Records 24 seconds of six robots. `forklift_reaction` is the payload of the decisive event.
@@ -27,17 +24,10 @@ pub fn select_dock() -> Selection {
 /// controller instructs the cart. The picker changes aisles. The sweeper falls silent before the
 /// window, and the tug is at the dock and has lost a part of it.
 pub fn record_incident(forklift_reaction: &str) -> Vec<Robot> {
-    let mut robots =
-        ["cart", "controller", "forklift", "picker", "sweeper", "tug"].map(Robot::start);
+    let mut robots = ["cart", "controller", "forklift", "picker", "sweeper", "tug"].map(Robot::start);
     let [cart, controller, forklift, picker, sweeper, tug] = &mut robots;
     forklift.wall_offset = -1500 * MILLISECOND;
-    cart.record(
-        at(2),
-        Input {
-            is_retained: true,
-            ..Input::new("software_version")
-        },
-    );
+    cart.record(at(2), Input { is_retained: true, ..Input::new("software_version") });
     for second in 0..24 {
         let time = at(10) + second * SECOND;
         let picker_zone = if second < 12 { "aisle-3" } else { "aisle-4" };
@@ -49,17 +39,10 @@ pub fn record_incident(forklift_reaction: &str) -> Vec<Robot> {
             (sweeper, "aisle-9"),
             (tug, "dock-7"),
         ];
-        for (index, (robot, zone)) in (0..)
-            .zip(zones)
-            .filter(|(_, (robot, _))| robot.record.name != "sweeper" || second < 6)
+        for (index, (robot, zone)) in
+            (0..).zip(zones).filter(|(_, (robot, _))| robot.record.name != "sweeper" || second < 6)
         {
-            robot.record(
-                time,
-                Input {
-                    pose: Some((index * 10, second as i32)),
-                    ..Input::in_zone("odometry", zone)
-                },
-            );
+            robot.record(time, Input { pose: Some((index * 10, second as i32)), ..Input::in_zone("odometry", zone) });
             if second % 2 == 0 {
                 robot.anchor(time + MILLISECOND);
             }
@@ -67,30 +50,18 @@ pub fn record_incident(forklift_reaction: &str) -> Vec<Robot> {
         }
         if second == 11 {
             let request = picker.record(at(11_100), Input::new("pallet_ready"));
-            let order = controller.record(
-                at(11_200),
-                Input {
-                    subjects: &["cart"],
-                    ..Input::citing("dispatch", &[request])
-                },
-            );
+            let order =
+                controller.record(at(11_200), Input { subjects: &["cart"], ..Input::citing("dispatch", &[request]) });
             let warning = cart.record(at(11_300), Input::citing("horn", &[order]));
             forklift.record(
                 at(11_400),
-                Input {
-                    payload: forklift_reaction.as_bytes(),
-                    ..Input::citing("reaction", &[warning, request])
-                },
+                Input { payload: forklift_reaction.as_bytes(), ..Input::citing("reaction", &[warning, request]) },
             );
             forklift.record(at(11_500), Input::new("camera"));
             forklift.record(at(11_600), Input::new("impact"));
         }
     }
-    let lost = tug
-        .segments
-        .iter()
-        .position(|segment| segment.received_at > at(12_000))
-        .unwrap();
+    let lost = tug.segments.iter().position(|segment| segment.received_at > at(12_000)).unwrap();
     let sequences = parse(&tug.segments.remove(lost)).sequences;
     let defect = DefectRecord {
         chain: tug.get_chain(),

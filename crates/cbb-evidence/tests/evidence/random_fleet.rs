@@ -24,21 +24,13 @@ struct TrueEvent {
 
 /// Robots reboot, start offline, have wrong clocks and lose segments.
 fn generate_fleet(random: &mut StdRng) -> (Vec<Robot>, Vec<TrueEvent>) {
-    let mut robots: Vec<Robot> = (0..5)
-        .map(|index| Robot::enroll(&format!("robot-{index}"), at(0)))
-        .collect();
+    let mut robots: Vec<Robot> = (0..5).map(|index| Robot::enroll(&format!("robot-{index}"), at(0))).collect();
     for robot in &mut robots {
-        (robot.wall_offset, robot.drift_ppm) = (
-            random.random_range(-SECOND..SECOND),
-            random.random_range(-199..200),
-        );
+        (robot.wall_offset, robot.drift_ppm) = (random.random_range(-SECOND..SECOND), random.random_range(-199..200));
         robot.offline_until = at([0, 0, 30_000][random.random_range(0..3)]);
         robot.boot(at(1));
     }
-    let (mut events, mut zones) = (
-        Vec::<TrueEvent>::new(),
-        [ZONES[0], ZONES[1], ZONES[2], ZONES[1], ZONES[2]],
-    );
+    let (mut events, mut zones) = (Vec::<TrueEvent>::new(), [ZONES[0], ZONES[1], ZONES[2], ZONES[1], ZONES[2]]);
     for time in (100..DURATION_MS).step_by(100).map(at) {
         let index = random.random_range(0..robots.len());
         let robot = &mut robots[index];
@@ -56,26 +48,10 @@ fn generate_fleet(random: &mut StdRng) -> (Vec<Robot>, Vec<TrueEvent>) {
         let cited = (!events.is_empty() && random.random_bool(0.3))
             .then(|| events.len() - 1 - random.random_range(0..events.len().min(20)));
         let tokens: Vec<Token> = cited.iter().map(|&cited| events[cited].token).collect();
-        let token = robot.record(
-            time + 2,
-            Input {
-                citations: &tokens,
-                ..Input::in_zone("event", zones[index])
-            },
-        );
-        let parents = cited
-            .into_iter()
-            .chain(events.iter().rposition(|event| event.robot == index));
-        let ancestors = parents
-            .flat_map(|parent| events[parent].ancestors.iter().copied().chain([parent]))
-            .collect();
-        events.push(TrueEvent {
-            robot: index,
-            time: time + 2,
-            zone: zones[index],
-            token,
-            ancestors,
-        });
+        let token = robot.record(time + 2, Input { citations: &tokens, ..Input::in_zone("event", zones[index]) });
+        let parents = cited.into_iter().chain(events.iter().rposition(|event| event.robot == index));
+        let ancestors = parents.flat_map(|parent| events[parent].ancestors.iter().copied().chain([parent])).collect();
+        events.push(TrueEvent { robot: index, time: time + 2, zone: zones[index], token, ancestors });
     }
     for robot in &mut robots {
         if random.random_bool(0.8) {
@@ -83,9 +59,7 @@ fn generate_fleet(random: &mut StdRng) -> (Vec<Robot>, Vec<TrueEvent>) {
         }
         if random.random_bool(0.4) {
             let start = random.random_range(0..robot.segments.len());
-            robot
-                .segments
-                .drain(start..robot.segments.len().min(start + random.random_range(1..12)));
+            robot.segments.drain(start..robot.segments.len().min(start + random.random_range(1..12)));
         }
     }
     (robots, events)
@@ -93,25 +67,14 @@ fn generate_fleet(random: &mut StdRng) -> (Vec<Robot>, Vec<TrueEvent>) {
 
 fn check_answer(answer: &Answer, robots: &[Robot], events: &[TrueEvent]) {
     let (selection, summary) = (&answer.get_header().selection, answer.get_summary());
-    let indexes: BTreeMap<Hash, usize> = events
-        .iter()
-        .enumerate()
-        .map(|(index, event)| (event.token.hash, index))
-        .collect();
-    let order: Vec<usize> = answer
-        .events()
-        .map(|event| indexes[&event.hash()])
-        .collect();
+    let indexes: BTreeMap<Hash, usize> =
+        events.iter().enumerate().map(|(index, event)| (event.token.hash, index)).collect();
+    let order: Vec<usize> = answer.events().map(|event| indexes[&event.hash()]).collect();
     for (position, event) in answer.events().enumerate() {
         let true_event = &events[order[position]];
+        assert!(event.interval().contains(true_event.time), "{event:?} has a wrong interval");
         assert!(
-            event.interval().contains(true_event.time),
-            "{event:?} has a wrong interval"
-        );
-        assert!(
-            !order[position..]
-                .iter()
-                .any(|later| true_event.ancestors.contains(later)),
+            !order[position..].iter().any(|later| true_event.ancestors.contains(later)),
             "{event:?} precedes an ancestor"
         );
     }
@@ -123,10 +86,8 @@ fn check_answer(answer: &Answer, robots: &[Robot], events: &[TrueEvent]) {
             usize::from(selection.accepts_robot(name))
         );
     }
-    for (index, event) in events
-        .iter()
-        .enumerate()
-        .filter(|(_, event)| (selection.from..=selection.to).contains(&event.time))
+    for (index, event) in
+        events.iter().enumerate().filter(|(_, event)| (selection.from..=selection.to).contains(&event.time))
     {
         let name = &robots[event.robot].record.name;
         let is_in_zone = selection.zones.is_empty() || selection.zones == [event.zone];
@@ -135,11 +96,7 @@ fn check_answer(answer: &Answer, robots: &[Robot], events: &[TrueEvent]) {
                 .incomplete
                 .iter()
                 .any(|span| span.robot == *name && (span.from..=span.to).contains(&event.time));
-            assert!(
-                is_named || order.contains(&index),
-                "{name}:{} is missing and not named",
-                event.token.sequence
-            );
+            assert!(is_named || order.contains(&index), "{name}:{} is missing and not named", event.token.sequence);
         }
     }
 }
@@ -152,9 +109,7 @@ fn check_seed(seed: u64) {
         let mut selection: Selection = select(from, from + random.random_range(0..8000));
         match random.random_range(0..3) {
             0 => selection.zones.push(ZONES[0].to_owned()),
-            1 => selection
-                .robots
-                .extend([0, 3].map(|index| robots[index].record.name.clone())),
+            1 => selection.robots.extend([0, 3].map(|index| robots[index].record.name.clone())),
             _ => {}
         }
         let answer = query(&robots, selection.clone());
@@ -162,35 +117,18 @@ fn check_seed(seed: u64) {
         let complete = crate::recorder::evaluate_all(&robots, selection.clone());
         check_answer(&complete, &robots, &events);
         let is_covered = |name| answer.get_summary().covered.contains(name);
-        assert!(
-            complete.get_summary().covered.iter().all(is_covered),
-            "narrowing lost coverage"
-        );
+        assert!(complete.get_summary().covered.iter().all(is_covered), "narrowing lost coverage");
 
-        let bundle = verify(
-            &export_answer(&answer, Default::default(), &Default::default()),
-            0,
-        )
-        .unwrap();
-        assert_eq!(
-            (bundle.answer.get_summary(), to_json(&bundle.answer)),
-            (answer.get_summary(), to_json(&answer))
-        );
-        check_answer(
-            &verify(&export_witnessed(&robots, selection), 2)
-                .unwrap()
-                .answer,
-            &robots,
-            &events,
-        );
+        let bundle = verify(&export_answer(&answer, Default::default(), &Default::default()), 0).unwrap();
+        assert_eq!((bundle.answer.get_summary(), to_json(&bundle.answer)), (answer.get_summary(), to_json(&answer)));
+        check_answer(&verify(&export_witnessed(&robots, selection), 2).unwrap().answer, &robots, &events);
     }
 }
 
 #[test]
 fn answers_and_bundles_agree_with_the_true_history() {
     let seed_count = std::env::var("CBB_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
-    let failed: Vec<u64> = (0..seed_count)
-        .filter(|&seed| std::panic::catch_unwind(|| check_seed(seed)).is_err())
-        .collect();
+    let failed: Vec<u64> =
+        (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| check_seed(seed)).is_err()).collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");
 }

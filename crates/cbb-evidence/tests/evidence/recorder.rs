@@ -6,14 +6,12 @@ use bytes::Bytes;
 use cbb_causality::{SealClock, narrow_window, plan_presence};
 use cbb_crypto::sha256;
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo,
-    Redaction, RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot,
-    VerifiedBundle, VerifyError, assemble, decode_robot, evaluate, list_missing_targets,
-    verify_bundle, write_bundle,
+    Answer, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, Redaction,
+    RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot, VerifiedBundle, VerifyError,
+    assemble, decode_robot, evaluate, list_missing_targets, verify_bundle, write_bundle,
 };
 use cbb_format::{
-    DecodedSegment, RobotId, Seal, Segment, SequenceRange, StreamClass, StreamKey, Summary,
-    SummaryFlags,
+    DecodedSegment, RobotId, Seal, Segment, SequenceRange, StreamClass, StreamKey, Summary, SummaryFlags,
 };
 use cbb_tlog::{KeyKind, LogProofs, NoteSigner, RangeLeaf};
 
@@ -36,11 +34,7 @@ pub fn parse(segment: &EvidenceSegment) -> Segment {
 }
 
 fn get_site() -> SiteRecord {
-    SiteRecord {
-        name: SITE.to_owned(),
-        time_zone: "UTC".to_owned(),
-        clock_error_bound_ns: 2 * SECOND,
-    }
+    SiteRecord { name: SITE.to_owned(), time_zone: "UTC".to_owned(), clock_error_bound_ns: 2 * SECOND }
 }
 
 fn create_header(selection: Selection) -> EvidenceHeader {
@@ -59,47 +53,26 @@ fn create_header(selection: Selection) -> EvidenceHeader {
 
 /// Evaluates `selection` on every segment of `robots`.
 pub fn evaluate_all(robots: &[Robot], selection: Selection) -> Answer {
-    let robots = robots.iter().map(|robot| RobotEvidence {
-        segments: robot.segments.clone(),
-        ..RobotEvidence::new(robot.record.clone())
-    });
-    evaluate(
-        Evidence {
-            header: create_header(selection),
-            robots: robots.collect(),
-        },
-        DecodeOptions::default(),
-        &Serial,
-    )
-    .unwrap()
+    let robots = robots
+        .iter()
+        .map(|robot| RobotEvidence { segments: robot.segments.clone(), ..RobotEvidence::new(robot.record.clone()) });
+    evaluate(Evidence { header: create_header(selection), robots: robots.collect() }, DecodeOptions::default(), &Serial)
+        .unwrap()
 }
 
 fn read_segments(robot: &Robot, sequences: SequenceRange) -> Vec<EvidenceSegment> {
-    robot
-        .segments
-        .iter()
-        .filter(|segment| parse(segment).sequences.intersect(&sequences).is_some())
-        .cloned()
-        .collect()
+    robot.segments.iter().filter(|segment| parse(segment).sequences.intersect(&sequences).is_some()).cloned().collect()
 }
 
 fn read_seal(robot: &Robot, sequence: u64) -> Option<Seal> {
-    robot
-        .segments
-        .iter()
-        .flat_map(|segment| parse(segment).seals)
-        .find(|seal| seal.body.sequence == sequence)
+    robot.segments.iter().flat_map(|segment| parse(segment).seals).find(|seal| seal.body.sequence == sequence)
 }
 
 fn summarize(segment: &EvidenceSegment) -> Summary {
     let (parsed, mut decoded) = (parse(segment), DecodedSegment::default());
     decoded.decode(&parsed).unwrap();
     Summary::extract(
-        StreamKey {
-            robot: RobotId(0),
-            chain: parsed.chain,
-            class: segment.class,
-        },
+        StreamKey { robot: RobotId(0), chain: parsed.chain, class: segment.class },
         &parsed,
         &decoded,
         segment.received_at,
@@ -110,11 +83,8 @@ fn summarize(segment: &EvidenceSegment) -> Summary {
 /// Loads what the summaries of `robot` show that the window needs.
 fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     let mut evidence = RobotEvidence::new(robot.record.clone());
-    let (window, area, policy) = (
-        header.selection.window(),
-        header.selection.area(),
-        robot.record.get_clock_policy(&header.site),
-    );
+    let (window, area, policy) =
+        (header.selection.window(), header.selection.area(), robot.record.get_clock_policy(&header.site));
     let summaries: Vec<Summary> = robot.segments.iter().map(summarize).collect();
     let narrowed = narrow_window(&summaries, window, &policy);
     if !header.selection.accepts_robot(&robot.record.name)
@@ -123,22 +93,12 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         return evidence;
     }
     if let Some(plan) = plan_presence(&summaries, &narrowed, window, &policy, &area) {
-        let reference = plan
-            .reference
-            .and_then(|sequence| read_seal(robot, sequence));
-        let clock = SealClock {
-            policy,
-            reference: reference.as_ref().map(|seal| &seal.body),
-        };
-        let mut seals: Vec<Seal> = plan
-            .sequences
-            .iter()
-            .filter_map(|&sequence| read_seal(robot, sequence))
-            .collect();
+        let reference = plan.reference.and_then(|sequence| read_seal(robot, sequence));
+        let clock = SealClock { policy, reference: reference.as_ref().map(|seal| &seal.body) };
+        let mut seals: Vec<Seal> = plan.sequences.iter().filter_map(|&sequence| read_seal(robot, sequence)).collect();
         while plan.is_continuous
-            && let Some(seal) = clock
-                .get_previous_stay_end(&seals[0].body, window)
-                .and_then(|end| read_seal(robot, end))
+            && let Some(seal) =
+                clock.get_previous_stay_end(&seals[0].body, window).and_then(|end| read_seal(robot, end))
         {
             seals.insert(0, seal);
         }
@@ -156,10 +116,7 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         }
     }
     for (segment, summary) in robot.segments.iter().zip(&summaries) {
-        let is_in_window = narrowed
-            .sequences
-            .iter()
-            .any(|range| range.contains(&summary.range.sequences.first));
+        let is_in_window = narrowed.sequences.iter().any(|range| range.contains(&summary.range.sequences.first));
         if is_in_window || summary.flags.intersects(SummaryFlags::RETAINED) {
             evidence.segments.push(segment.clone());
         }
@@ -168,32 +125,17 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
 }
 
 fn gather_robots(header: &EvidenceHeader, robots: &[Robot]) -> Vec<DecodedRobot> {
-    let decode = |robot| {
-        decode_robot(
-            header,
-            gather_robot(header, robot),
-            DecodeOptions::default(),
-        )
-        .unwrap()
-    };
+    let decode = |robot| decode_robot(header, gather_robot(header, robot), DecodeOptions::default()).unwrap();
     let mut decoded: Vec<DecodedRobot> = robots.iter().map(decode).collect();
     let tokens = list_missing_targets(header, &decoded).unwrap();
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
-        let sequences: BTreeSet<u64> = tokens
-            .iter()
-            .filter(|token| token.chain == robot.get_chain())
-            .map(|token| token.sequence)
-            .collect();
+        let sequences: BTreeSet<u64> =
+            tokens.iter().filter(|token| token.chain == robot.get_chain()).map(|token| token.sequence).collect();
         let is_cited = |segment: &&EvidenceSegment| {
             let SequenceRange { first, last } = parse(segment).sequences;
             sequences.range(first..=last).next().is_some()
         };
-        decoded
-            .add_segments(
-                header,
-                robot.segments.iter().filter(is_cited).cloned().collect(),
-            )
-            .unwrap();
+        decoded.add_segments(header, robot.segments.iter().filter(is_cited).cloned().collect()).unwrap();
     }
     decoded
 }
@@ -207,19 +149,12 @@ pub fn query(robots: &[Robot], selection: Selection) -> Answer {
 
 /// Returns leaves of up to three segments, which also end at each hole and at the end of each stay.
 pub fn list_leaves(robot: &Robot) -> Vec<RangeLeaf> {
-    let get_stay = |segment: &EvidenceSegment| {
-        parse(segment)
-            .get_final_seal()
-            .map(|seal| seal.body.zone_since_sequence)
-    };
+    let get_stay =
+        |segment: &EvidenceSegment| parse(segment).get_final_seal().map(|seal| seal.body.zone_since_sequence);
     let is_same_leaf = |left: &EvidenceSegment, right: &EvidenceSegment| {
-        parse(left).sequences.last + 1 == parse(right).sequences.first
-            && get_stay(left) == get_stay(right)
+        parse(left).sequences.last + 1 == parse(right).sequences.first && get_stay(left) == get_stay(right)
     };
-    let groups = robot
-        .segments
-        .chunk_by(is_same_leaf)
-        .flat_map(|run| run.chunks(3));
+    let groups = robot.segments.chunk_by(is_same_leaf).flat_map(|run| run.chunks(3));
     let create_leaf = |group: &[EvidenceSegment]| {
         let last = &group[group.len() - 1];
         RangeLeaf {
@@ -227,24 +162,10 @@ pub fn list_leaves(robot: &Robot) -> Vec<RangeLeaf> {
             first_sequence: parse(&group[0]).sequences.first,
             last_sequence: parse(last).sequences.last,
             last_hash: summarize(last).range.last_hash.0,
-            seal_digest: parse(last)
-                .get_final_seal()
-                .map_or([0; 32], |seal| sha256(&[&seal.get_signed_message()]).0),
-            class: if last.class == StreamClass::Unsealed {
-                2
-            } else {
-                0
-            },
-            first_received_ns: group
-                .iter()
-                .map(|segment| segment.received_at)
-                .min()
-                .unwrap(),
-            last_received_ns: group
-                .iter()
-                .map(|segment| segment.received_at)
-                .max()
-                .unwrap(),
+            seal_digest: parse(last).get_final_seal().map_or([0; 32], |seal| sha256(&[&seal.get_signed_message()]).0),
+            class: if last.class == StreamClass::Unsealed { 2 } else { 0 },
+            first_received_ns: group.iter().map(|segment| segment.received_at).min().unwrap(),
+            last_received_ns: group.iter().map(|segment| segment.received_at).max().unwrap(),
         }
     };
     groups.map(create_leaf).collect()
@@ -258,33 +179,17 @@ pub fn create_signer(name: &str, kind: KeyKind) -> NoteSigner {
 pub fn create_trust_root(witness_threshold: usize) -> TrustRoot {
     let mut trust_root = TrustRoot::new(FLEET, derive_key("recorder").get_public_key());
     trust_root.log.log_keys = vec![create_signer("log", KeyKind::Log).verifier_key().clone()];
-    trust_root.log.witnesses = ["insurer", "regulator"]
-        .map(|name| create_signer(name, KeyKind::Witness).verifier_key().clone())
-        .into();
+    trust_root.log.witnesses =
+        ["insurer", "regulator"].map(|name| create_signer(name, KeyKind::Witness).verifier_key().clone()).into();
     trust_root.log.witness_threshold = witness_threshold;
     trust_root
 }
 
 /// Logs `leaves` and the roster of `robots` at `time`, cosigned by the named `witnesses`.
-pub fn create_proofs(
-    leaves: &[RangeLeaf],
-    robots: &[Robot],
-    witnesses: &[&str],
-    time: i64,
-) -> LogProofs {
-    let records = robots.iter().map(|robot| RobotRecord {
-        keys: Vec::new(),
-        ..robot.record.clone()
-    });
-    let roster = Roster {
-        site: get_site(),
-        robots: records.collect(),
-    }
-    .encode();
-    let witnesses: Vec<NoteSigner> = witnesses
-        .iter()
-        .map(|name| create_signer(name, KeyKind::Witness))
-        .collect();
+pub fn create_proofs(leaves: &[RangeLeaf], robots: &[Robot], witnesses: &[&str], time: i64) -> LogProofs {
+    let records = robots.iter().map(|robot| RobotRecord { keys: Vec::new(), ..robot.record.clone() });
+    let roster = Roster { site: get_site(), robots: records.collect() }.encode();
+    let witnesses: Vec<NoteSigner> = witnesses.iter().map(|name| create_signer(name, KeyKind::Witness)).collect();
     let log_signer = create_signer("log", KeyKind::Log);
     LogProofs::build_example(
         leaves,
@@ -296,21 +201,13 @@ pub fn create_proofs(
 }
 
 pub fn export_answer(answer: &Answer, redaction: Redaction, proofs: &LogProofs) -> Vec<u8> {
-    let export = ExportInfo {
-        exported_by: "investigator".to_owned(),
-        exported_at: EXPORT_TIME,
-        redaction,
-    };
+    let export = ExportInfo { exported_by: "investigator".to_owned(), exported_at: EXPORT_TIME, redaction };
     write_bundle(answer, export, proofs, &derive_key("recorder"), &Serial).unwrap()
 }
 
 /// Exports `selection` without proofs from the log.
 pub fn export(robots: &[Robot], selection: Selection) -> Vec<u8> {
-    export_answer(
-        &query(robots, selection),
-        Redaction::default(),
-        &LogProofs::default(),
-    )
+    export_answer(&query(robots, selection), Redaction::default(), &LogProofs::default())
 }
 
 /// Exports `selection` with proofs from a log that both witnesses have cosigned.
@@ -321,10 +218,9 @@ pub fn export_witnessed(robots: &[Robot], selection: Selection) -> Vec<u8> {
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
         let (ranges, mut leaves) = (decoded.list_log_ranges(&header), list_leaves(robot));
         leaves.retain(|leaf| {
-            ranges.iter().any(|range| {
-                range.sequences.first <= leaf.last_sequence
-                    && leaf.first_sequence <= range.sequences.last
-            })
+            ranges
+                .iter()
+                .any(|range| range.sequences.first <= leaf.last_sequence && leaf.first_sequence <= range.sequences.last)
         });
         let seals: Vec<Seal> = decoded
             .list_leaf_end_seals(&leaves)
@@ -336,17 +232,11 @@ pub fn export_witnessed(robots: &[Robot], selection: Selection) -> Vec<u8> {
             .list_leaf_remainders(&header, &leaves)
             .into_iter()
             .flat_map(|range| read_segments(robot, range.sequences));
-        decoded
-            .align_with_log(&header, &leaves, remainders.collect())
-            .unwrap();
+        decoded.align_with_log(&header, &leaves, remainders.collect()).unwrap();
         all_leaves.extend(leaves);
     }
     let proofs = create_proofs(&all_leaves, robots, &["insurer", "regulator"], EXPORT_TIME);
-    export_answer(
-        &assemble(header, decoded).unwrap(),
-        Redaction::default(),
-        &proofs,
-    )
+    export_answer(&assemble(header, decoded).unwrap(), Redaction::default(), &proofs)
 }
 
 pub fn verify(file: &[u8], witness_threshold: usize) -> Result<VerifiedBundle, VerifyError> {
@@ -361,9 +251,7 @@ pub fn verify(file: &[u8], witness_threshold: usize) -> Result<VerifiedBundle, V
 /// Returns the events as the JSON output has them.
 pub fn to_json(answer: &Answer) -> Vec<serde_json::Value> {
     let mut output = b"[".to_vec();
-    answer
-        .write_json(0..answer.len(), b",", &mut output)
-        .unwrap();
+    answer.write_json(0..answer.len(), b",", &mut output).unwrap();
     output.push(b']');
     serde_json::from_slice(&output).unwrap()
 }

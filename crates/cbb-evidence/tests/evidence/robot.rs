@@ -5,9 +5,8 @@ use cbb_crypto::sha256;
 use cbb_evidence::{ChainRecord, EvidenceSegment, Placement, RobotRecord};
 use cbb_format::system::{Anchor, Genesis, SystemEvent};
 use cbb_format::{
-    Beacon, BoundingBox, ChainId, Citation, Compression, Entry, EntryFlags, FleetId, Hash, Header,
-    Name, NodeId, Payload, Pose, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass,
-    TimeInterval, Token,
+    Beacon, BoundingBox, ChainId, Citation, Compression, Entry, EntryFlags, FleetId, Hash, Header, Name, NodeId,
+    Payload, Pose, SaltSeed, SealBody, SegmentBuilder, SigningKey, StreamClass, TimeInterval, Token,
 };
 
 use crate::{MILLISECOND, START};
@@ -33,25 +32,15 @@ pub struct Input<'a> {
 
 impl<'a> Input<'a> {
     pub fn new(event_type: &'a str) -> Self {
-        Self {
-            event_type,
-            payload: event_type.as_bytes(),
-            ..Self::default()
-        }
+        Self { event_type, payload: event_type.as_bytes(), ..Self::default() }
     }
 
     pub fn in_zone(event_type: &'a str, zone: &'a str) -> Self {
-        Self {
-            zone: Some(zone),
-            ..Self::new(event_type)
-        }
+        Self { zone: Some(zone), ..Self::new(event_type) }
     }
 
     pub fn citing(event_type: &'a str, citations: &'a [Token]) -> Self {
-        Self {
-            citations,
-            ..Self::new(event_type)
-        }
+        Self { citations, ..Self::new(event_type) }
     }
 }
 
@@ -89,11 +78,7 @@ impl Robot {
     pub fn enroll(name: &str, time: i64) -> Self {
         let key = derive_key(name);
         let public_key = key.get_public_key();
-        let placements = vec![Placement {
-            site: SITE.to_owned(),
-            from: time,
-            to: None,
-        }];
+        let placements = vec![Placement { site: SITE.to_owned(), from: time, to: None }];
         let head = SealBody {
             chain: ChainId::ZERO,
             sequence: 0,
@@ -107,12 +92,7 @@ impl Robot {
             bounds: None,
         };
         let mut robot = Self {
-            record: RobotRecord {
-                name: name.to_owned(),
-                placements,
-                keys: vec![public_key],
-                ..RobotRecord::default()
-            },
+            record: RobotRecord { name: name.to_owned(), placements, keys: vec![public_key], ..RobotRecord::default() },
             segments: Vec::new(),
             wall_offset: 0,
             drift_ppm: 0,
@@ -127,12 +107,7 @@ impl Robot {
         };
         robot.record_system(
             time,
-            &SystemEvent::Genesis(Genesis {
-                fleet: FLEET,
-                robot: name.into(),
-                public_key,
-                predecessor: None,
-            }),
+            &SystemEvent::Genesis(Genesis { fleet: FLEET, robot: name.into(), public_key, predecessor: None }),
         );
         robot.seal();
         robot
@@ -150,11 +125,7 @@ impl Robot {
     fn estimate_time(&self) -> Option<Interval> {
         let (monotonic_time, time) = self.anchor?;
         let measured = Interval::new(time - MILLISECOND, time + MILLISECOND);
-        Some(ClockPolicy::new(0, 0).carry(
-            measured,
-            monotonic_time,
-            self.get_monotonic_time(self.time),
-        ))
+        Some(ClockPolicy::new(0, 0).carry(measured, monotonic_time, self.get_monotonic_time(self.time)))
     }
 
     pub fn record(&mut self, time: i64, input: Input<'_>) -> Token {
@@ -165,32 +136,15 @@ impl Robot {
             self.seal();
         }
         self.time = time;
-        let own_bound = self
-            .estimate_time()
-            .map_or(0, |estimate| estimate.earliest as u64);
-        let sequence = if is_genesis {
-            0
-        } else {
-            self.head.sequence + 1
-        };
-        let pose = input.pose.map(|(x, y)| Pose {
-            x_mm: x * 1000,
-            y_mm: y * 1000,
-            heading: 0,
-        });
+        let own_bound = self.estimate_time().map_or(0, |estimate| estimate.earliest as u64);
+        let sequence = if is_genesis { 0 } else { self.head.sequence + 1 };
+        let pose = input.pose.map(|(x, y)| Pose { x_mm: x * 1000, y_mm: y * 1000, heading: 0 });
         self.header = Header {
             sequence,
             monotonic_time: self.get_monotonic_time(time) as u64,
             wall_time: time + self.wall_offset,
-            hlc: input
-                .citations
-                .iter()
-                .map(|token| token.hlc + 1)
-                .fold(own_bound.max(self.header.hlc + 1), u64::max),
-            flags: EntryFlags {
-                retained: input.is_retained,
-                ..EntryFlags::default()
-            },
+            hlc: input.citations.iter().map(|token| token.hlc + 1).fold(own_bound.max(self.header.hlc + 1), u64::max),
+            flags: EntryFlags { retained: input.is_retained, ..EntryFlags::default() },
             pose,
             ..self.header
         };
@@ -203,89 +157,47 @@ impl Robot {
             source: "",
             subjects: &subjects,
             citations: &citations,
-            payload: Payload::Seeded {
-                seed: SaltSeed::derive(self.key.get_seed(), sequence),
-                bytes: input.payload,
-            },
+            payload: Payload::Seeded { seed: SaltSeed::derive(self.key.get_seed(), sequence), bytes: input.payload },
         };
         let hash = entry.compute_hash(&self.head.hash);
         if is_genesis {
             self.head.chain = ChainId(hash.0);
-            self.record.chains.push(ChainRecord {
-                id: self.head.chain,
-                registered_at: time,
-            });
+            self.record.chains.push(ChainRecord { id: self.head.chain, registered_at: time });
         }
         if self.builder.get_entry_count() == 0 {
-            self.builder
-                .reset(self.head.chain, sequence, self.head.hash);
+            self.builder.reset(self.head.chain, sequence, self.head.hash);
         }
         self.builder.push_entry(&entry);
 
-        let Header {
-            boot,
-            monotonic_time,
-            ..
-        } = self.header;
+        let Header { boot, monotonic_time, .. } = self.header;
         if is_new_stay {
-            (
-                self.head.zone_since_sequence,
-                self.head.zone_since_monotonic_time,
-                self.head.bounds,
-            ) = (sequence, monotonic_time, None);
+            (self.head.zone_since_sequence, self.head.zone_since_monotonic_time, self.head.bounds) =
+                (sequence, monotonic_time, None);
         }
         let bounds = BoundingBox::union(self.head.bounds, pose.map(BoundingBox::from));
-        let time_estimate = self
-            .estimate_time()
-            .map(|Interval { earliest, latest }| TimeInterval { earliest, latest });
-        self.head = SealBody {
-            sequence,
-            hash,
-            boot,
-            monotonic_time,
-            time_estimate,
-            zone,
-            bounds,
-            ..self.head
-        };
+        let time_estimate = self.estimate_time().map(|Interval { earliest, latest }| TimeInterval { earliest, latest });
+        self.head = SealBody { sequence, hash, boot, monotonic_time, time_estimate, zone, bounds, ..self.head };
         Token::new(self.head.chain, &self.header, hash)
     }
 
     pub fn record_system(&mut self, time: i64, event: &SystemEvent) -> Token {
-        self.record(
-            time,
-            Input {
-                payload: &event.encode(),
-                ..Input::new(event.get_type())
-            },
-        )
+        self.record(time, Input { payload: &event.encode(), ..Input::new(event.get_type()) })
     }
 
     pub fn boot(&mut self, time: i64) {
         (self.header.boot, self.boot_time, self.anchor) = (self.header.boot + 1, time, None);
-        self.record_system(
-            time,
-            &SystemEvent::Boot {
-                last_sealed_sequence: self.head.sequence,
-            },
-        );
+        self.record_system(time, &SystemEvent::Boot { last_sealed_sequence: self.head.sequence });
     }
 
     /// Records an anchor with a beacon that is 50 ms old, and seals it.
     pub fn anchor(&mut self, time: i64) {
-        let issued = TimeInterval {
-            earliest: time - 50 * MILLISECOND,
-            latest: time,
-        };
+        let issued = TimeInterval { earliest: time - 50 * MILLISECOND, latest: time };
         let monotonic_time = self.get_monotonic_time(time);
         let anchor = Anchor {
             beacon: Beacon::new(NodeId(1), issued, &derive_key("node")),
             request_monotonic_time: monotonic_time as u64,
             reply_monotonic_time: monotonic_time as u64,
-            node_time: TimeInterval {
-                earliest: time - MILLISECOND,
-                latest: time + MILLISECOND,
-            },
+            node_time: TimeInterval { earliest: time - MILLISECOND, latest: time + MILLISECOND },
         };
         self.anchor = Some((monotonic_time, time));
         self.record_system(time, &SystemEvent::Anchor(anchor));

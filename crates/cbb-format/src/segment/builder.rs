@@ -8,9 +8,7 @@ use super::envelope::{ALGORITHM_SUITE, SEGMENT_VERSION};
 use super::row_flags;
 use super::section::{Compression, Section};
 use crate::codec::{WriteExt, write_option};
-use crate::limits::{
-    MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS,
-};
+use crate::limits::{MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS};
 use crate::{ChainId, Entry, Hash, Header, Name, Payload, Pose, SaltSeed, Seal, TokenSignature};
 
 /// Header sections shorter than this are mostly hashes and are not worth a decompression call.
@@ -61,18 +59,12 @@ struct RowState {
 impl SegmentBuilder {
     /// Starts a segment whose first entry has `first_sequence` and follows `previous_hash`.
     pub fn new(chain: ChainId, first_sequence: u64, previous_hash: Hash) -> Self {
-        Self {
-            chain,
-            first_sequence,
-            previous_hash,
-            ..Self::default()
-        }
+        Self { chain, first_sequence, previous_hash, ..Self::default() }
     }
 
     /// Starts another segment in the same buffers.
     pub fn reset(&mut self, chain: ChainId, first_sequence: u64, previous_hash: Hash) {
-        (self.chain, self.first_sequence, self.previous_hash) =
-            (chain, first_sequence, previous_hash);
+        (self.chain, self.first_sequence, self.previous_hash) = (chain, first_sequence, previous_hash);
         (self.entry_count, self.seal_count) = (0, 0);
         self.seals.clear();
         self.headers.clear();
@@ -109,16 +101,12 @@ impl SegmentBuilder {
     /// Appends a valid entry. Its sequence number is implied by its position.
     pub fn push_entry(&mut self, entry: &Entry<'_>) {
         let (header, previous) = (&entry.header, &mut self.previous);
-        let has_new_seed =
-            matches!(entry.payload, Payload::Seeded { seed, .. } if Some(seed) != previous.seed);
+        let has_new_seed = matches!(entry.payload, Payload::Seeded { seed, .. } if Some(seed) != previous.seed);
         let flags = [
             (header.pose.is_some(), row_flags::POSE),
             (!entry.citations.is_empty(), row_flags::CITATIONS),
             (entry.zone != previous.zone, row_flags::NEW_ZONE),
-            (
-                header.durable_count != previous.header.durable_count,
-                row_flags::NEW_DURABLE_COUNT,
-            ),
+            (header.durable_count != previous.header.durable_count, row_flags::NEW_DURABLE_COUNT),
             (has_new_seed, row_flags::NEW_SEED),
             (entry.source != previous.source, row_flags::NEW_SOURCE),
             (!entry.subjects.is_empty(), row_flags::SUBJECTS),
@@ -126,20 +114,11 @@ impl SegmentBuilder {
             (header.flags.urgent, row_flags::URGENT),
             (header.flags.retained, row_flags::RETAINED),
             (header.flags.observed, row_flags::OBSERVED),
-            (
-                matches!(entry.payload, Payload::Salted { .. }),
-                row_flags::SALTED,
-            ),
-            (
-                matches!(entry.payload, Payload::Redacted { .. }),
-                row_flags::REDACTED,
-            ),
+            (matches!(entry.payload, Payload::Salted { .. }), row_flags::SALTED),
+            (matches!(entry.payload, Payload::Redacted { .. }), row_flags::REDACTED),
         ]
         .into_iter()
-        .fold(
-            0,
-            |flags, (is_set, bit)| if is_set { flags | bit } else { flags },
-        );
+        .fold(0, |flags, (is_set, bit)| if is_set { flags | bit } else { flags });
 
         let output = &mut self.headers;
         let mut write_name = |name: &str, output: &mut Vec<u8>| {
@@ -149,19 +128,10 @@ impl SegmentBuilder {
         };
         output.put_varint(flags);
         write_name(entry.event_type, output);
-        let elapsed = header
-            .monotonic_time
-            .wrapping_sub(previous.header.monotonic_time) as i64;
+        let elapsed = header.monotonic_time.wrapping_sub(previous.header.monotonic_time) as i64;
         output.put_zigzag(elapsed);
-        output.put_zigzag(
-            header
-                .wall_time
-                .wrapping_sub(previous.header.wall_time)
-                .wrapping_sub(elapsed),
-        );
-        output.put_zigzag(
-            (header.hlc.wrapping_sub(previous.header.hlc) as i64).wrapping_sub(elapsed),
-        );
+        output.put_zigzag(header.wall_time.wrapping_sub(previous.header.wall_time).wrapping_sub(elapsed));
+        output.put_zigzag((header.hlc.wrapping_sub(previous.header.hlc) as i64).wrapping_sub(elapsed));
         if flags & row_flags::NEW_BOOT != 0 {
             output.put_varint(header.boot.into());
         }
@@ -184,10 +154,7 @@ impl SegmentBuilder {
         }
         if !entry.subjects.is_empty() {
             output.put_varint(entry.subjects.len() as u64);
-            entry
-                .subjects
-                .iter()
-                .for_each(|subject| write_name(subject, output));
+            entry.subjects.iter().for_each(|subject| write_name(subject, output));
         }
         if !entry.citations.is_empty() {
             output.put_varint(entry.citations.len() as u64);

@@ -7,8 +7,8 @@ use crate::codec::Reader;
 use crate::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES, MAX_SUBJECTS};
 use crate::system::SystemEvent;
 use crate::{
-    ChainId, ChainRange, Citation, Entry, EntryFlags, FormatError, Hash, Header, Name, Payload,
-    Pose, Salt, SaltSeed, SequenceRange, Token, TokenSignature,
+    ChainId, ChainRange, Citation, Entry, EntryFlags, FormatError, Hash, Header, Name, Payload, Pose, Salt, SaltSeed,
+    SequenceRange, Token, TokenSignature,
 };
 
 const FIELD: &str = "header section";
@@ -84,11 +84,7 @@ impl DecodedSegment {
     /// Decodes the headers and payloads, without hashing or checking anything.
     pub fn decode_unverified(&mut self, segment: &Segment) -> Result<(), FormatError> {
         self.decode_headers(segment)?;
-        segment.payload_section.decompress(
-            segment.get_bytes(),
-            "payload section",
-            &mut self.payload_bytes,
-        )
+        segment.payload_section.decompress(segment.get_bytes(), "payload section", &mut self.payload_bytes)
     }
 
     /// Decodes only the headers. Entries then have empty payloads and no hashes.
@@ -115,9 +111,7 @@ impl DecodedSegment {
 
     #[inline(always)]
     fn read_name(&mut self, reader: &mut Reader<'_>) -> Result<u32, FormatError> {
-        Ok(read_reference(reader, &mut self.names, 1, |reader| {
-            reader.read_name().map(Name::from)
-        })? as u32)
+        Ok(read_reference(reader, &mut self.names, 1, |reader| reader.read_name().map(Name::from))? as u32)
     }
 
     fn read_rows(&mut self, segment: &Segment, mut reader: Reader<'_>) -> Result<(), FormatError> {
@@ -132,14 +126,8 @@ impl DecodedSegment {
             let elapsed = reader.read_zigzag()?;
             header.sequence = sequence;
             header.monotonic_time = header.monotonic_time.wrapping_add_signed(elapsed);
-            header.wall_time = header
-                .wall_time
-                .wrapping_add(elapsed)
-                .wrapping_add(reader.read_zigzag()?);
-            header.hlc = header
-                .hlc
-                .wrapping_add_signed(elapsed)
-                .wrapping_add_signed(reader.read_zigzag()?);
+            header.wall_time = header.wall_time.wrapping_add(elapsed).wrapping_add(reader.read_zigzag()?);
+            header.hlc = header.hlc.wrapping_add_signed(elapsed).wrapping_add_signed(reader.read_zigzag()?);
             header.flags = EntryFlags {
                 urgent: is_set(row_flags::URGENT),
                 retained: is_set(row_flags::RETAINED),
@@ -163,33 +151,23 @@ impl DecodedSegment {
                 }
             }
             header.pose = is_set(row_flags::POSE).then_some(pose);
-            let (subjects_start, citations_start) =
-                (self.subjects.len() as u32, self.citations.len() as u32);
+            let (subjects_start, citations_start) = (self.subjects.len() as u32, self.citations.len() as u32);
             if is_set(row_flags::SUBJECTS) {
                 self.read_subjects(&mut reader)?;
             }
             if is_set(row_flags::CITATIONS) {
                 self.read_citations(&mut reader, header.hlc)?;
             }
-            let disclosure = match flags
-                & (row_flags::NEW_SEED | row_flags::SALTED | row_flags::REDACTED)
-            {
-                0 => Disclosure::Seeded(
-                    seed.ok_or_else(|| FormatError::malformed(FIELD, "a row has no salt seed"))?,
-                ),
-                row_flags::NEW_SEED => {
-                    Disclosure::Seeded(*seed.insert(SaltSeed(reader.read_array()?)))
-                }
+            let disclosure = match flags & (row_flags::NEW_SEED | row_flags::SALTED | row_flags::REDACTED) {
+                0 => Disclosure::Seeded(seed.ok_or_else(|| FormatError::malformed(FIELD, "a row has no salt seed"))?),
+                row_flags::NEW_SEED => Disclosure::Seeded(*seed.insert(SaltSeed(reader.read_array()?))),
                 row_flags::SALTED => Disclosure::Salted(Salt(reader.read_array()?)),
                 row_flags::REDACTED => {
                     self.redacted_digests.push(Hash(reader.read_array()?));
                     Disclosure::Redacted(self.redacted_digests.len() as u32 - 1)
                 }
                 _ => {
-                    return Err(FormatError::malformed(
-                        FIELD,
-                        format!("row flags {flags:#x} contradict each other"),
-                    ));
+                    return Err(FormatError::malformed(FIELD, format!("row flags {flags:#x} contradict each other")));
                 }
             };
             let payload_start = payload_end;
@@ -222,18 +200,12 @@ impl DecodedSegment {
             let index = self.read_name(reader)?;
             self.subjects.push(self.names[index as usize].clone());
         }
-        FormatError::check_limit(
-            "subject count of the segment",
-            self.subjects.len(),
-            MAX_SEGMENT_SUBJECTS,
-        )
+        FormatError::check_limit("subject count of the segment", self.subjects.len(), MAX_SEGMENT_SUBJECTS)
     }
 
     fn read_citations(&mut self, reader: &mut Reader<'_>, hlc: u64) -> Result<(), FormatError> {
         for _ in 0..reader.read_count("citation count", MAX_CITATIONS)? {
-            let chain_index = read_reference(reader, &mut self.chains, 0, |reader| {
-                reader.read_array().map(ChainId)
-            })?;
+            let chain_index = read_reference(reader, &mut self.chains, 0, |reader| reader.read_array().map(ChainId))?;
             let sequence = reader.read_varint()?;
             let token = Token {
                 chain: self.chains[chain_index],
@@ -243,10 +215,7 @@ impl DecodedSegment {
                 durable_count: sequence.wrapping_sub(reader.read_zigzag()? as u64),
                 hash: Hash(reader.read_array()?),
             };
-            self.citations.push(Citation {
-                token,
-                signature: reader.read_option(TokenSignature::read)?,
-            });
+            self.citations.push(Citation { token, signature: reader.read_option(TokenSignature::read)? });
         }
         Ok(())
     }
@@ -279,9 +248,7 @@ impl DecodedSegment {
 
     #[inline]
     pub(super) fn get_payload_bytes(&self, row: &Row) -> &[u8] {
-        self.payload_bytes
-            .get(widen(&row.payload))
-            .unwrap_or_default()
+        self.payload_bytes.get(widen(&row.payload)).unwrap_or_default()
     }
 
     /// Returns the entry at `index`, counted from the start of the segment.
@@ -299,9 +266,7 @@ impl DecodedSegment {
             payload: match row.disclosure {
                 Disclosure::Seeded(seed) => Payload::Seeded { seed, bytes },
                 Disclosure::Salted(salt) => Payload::Salted { salt, bytes },
-                Disclosure::Redacted(index) => Payload::Redacted {
-                    digest: self.redacted_digests[index as usize],
-                },
+                Disclosure::Redacted(index) => Payload::Redacted { digest: self.redacted_digests[index as usize] },
             },
         }
     }
@@ -325,9 +290,7 @@ impl DecodedSegment {
     /// Returns the citations of all entries, in order, each with the index of its entry.
     pub fn iter_indexed_citations(&self) -> impl Iterator<Item = (usize, &Citation)> {
         self.rows.iter().enumerate().flat_map(|(index, row)| {
-            self.citations[widen(&row.citations)]
-                .iter()
-                .map(move |citation| (index, citation))
+            self.citations[widen(&row.citations)].iter().map(move |citation| (index, citation))
         })
     }
 
@@ -357,15 +320,9 @@ impl DecodedSegment {
     }
 
     fn list_names(&self, get_index: impl Fn(&Row) -> u32) -> impl Iterator<Item = &str> {
-        let mut is_used: smallvec::SmallVec<[bool; 64]> =
-            smallvec::smallvec![false; self.names.len()];
-        self.rows
-            .iter()
-            .for_each(|row| is_used[get_index(row) as usize] = true);
-        self.names
-            .iter()
-            .zip(is_used)
-            .filter_map(|(name, is_used)| is_used.then_some(name.as_str()))
+        let mut is_used: smallvec::SmallVec<[bool; 64]> = smallvec::smallvec![false; self.names.len()];
+        self.rows.iter().for_each(|row| is_used[get_index(row) as usize] = true);
+        self.names.iter().zip(is_used).filter_map(|(name, is_used)| is_used.then_some(name.as_str()))
     }
 
     /// Returns the hash of each entry. Requires [`DecodedSegment::decode`], as do the methods below.
@@ -382,15 +339,8 @@ impl DecodedSegment {
     /// Returns the range of the entries, with the recomputed last hash.
     pub fn get_range(&self) -> ChainRange {
         let last_index = self.rows.len() - 1;
-        let sequences = SequenceRange::new(
-            self.rows[0].header.sequence,
-            self.rows[last_index].header.sequence,
-        );
-        ChainRange {
-            sequences,
-            previous_hash: self.previous_hash,
-            last_hash: self.hashes[last_index],
-        }
+        let sequences = SequenceRange::new(self.rows[0].header.sequence, self.rows[last_index].header.sequence);
+        ChainRange { sequences, previous_hash: self.previous_hash, last_hash: self.hashes[last_index] }
     }
 
     /// Returns the index and decoded payload of each system entry.

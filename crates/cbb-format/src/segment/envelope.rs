@@ -6,8 +6,8 @@ use smallvec::SmallVec;
 use super::section::Section;
 use crate::codec::Reader;
 use crate::limits::{
-    MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES,
-    MAX_SEGMENT_SEALS, MAX_SEQUENCE,
+    MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS,
+    MAX_SEQUENCE,
 };
 use crate::{ChainId, ChainRange, FormatError, Hash, Seal, SequenceRange};
 
@@ -67,36 +67,17 @@ impl Segment {
             let seal = Seal::read(chain, &mut reader)?;
             let sequence = seal.body.sequence;
             if !unsealed.contains(sequence) {
-                return Err(FormatError::BadSeal {
-                    sequence,
-                    reason: "it is outside the segment or out of order",
-                });
+                return Err(FormatError::BadSeal { sequence, reason: "it is outside the segment or out of order" });
             }
             unsealed.first = sequence + 1;
             seals.push(seal);
         }
-        let header_section = Section::read_descriptor(
-            &mut reader,
-            bytes.len(),
-            "header section length",
-            MAX_HEADER_SECTION_BYTES,
-        )?;
+        let header_section =
+            Section::read_descriptor(&mut reader, bytes.len(), "header section length", MAX_HEADER_SECTION_BYTES)?;
         reader.read_bytes(header_section.stored.len())?;
-        let payload_section = Section::read_descriptor(
-            &mut reader,
-            bytes.len(),
-            "payload section length",
-            MAX_PAYLOAD_SECTION_BYTES,
-        )?;
-        Ok(Self {
-            bytes,
-            chain,
-            sequences,
-            previous_hash,
-            seals,
-            header_section,
-            payload_section,
-        })
+        let payload_section =
+            Section::read_descriptor(&mut reader, bytes.len(), "payload section length", MAX_PAYLOAD_SECTION_BYTES)?;
+        Ok(Self { bytes, chain, sequences, previous_hash, seals, header_section, payload_section })
     }
 
     /// Returns the encoded segment.
@@ -116,18 +97,12 @@ impl Segment {
 
     /// Returns the seal of the last entry, if it has one.
     pub fn get_final_seal(&self) -> Option<&Seal> {
-        self.seals
-            .last()
-            .filter(|seal| seal.body.sequence == self.sequences.last)
+        self.seals.last().filter(|seal| seal.body.sequence == self.sequences.last)
     }
 
     /// Returns the range that the final seal claims.
     pub fn get_sealed_range(&self) -> Option<ChainRange> {
         let last_hash = self.get_final_seal()?.body.hash;
-        Some(ChainRange {
-            sequences: self.sequences,
-            previous_hash: self.previous_hash,
-            last_hash,
-        })
+        Some(ChainRange { sequences: self.sequences, previous_hash: self.previous_hash, last_hash })
     }
 }

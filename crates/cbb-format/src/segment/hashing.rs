@@ -24,27 +24,17 @@ pub(super) fn compute_midstates(segments: &[&DecodedSegment], midstates: &mut Ve
     let mut prefix_ends = Vec::with_capacity(entry_count.min(PREFIX_RUN_BYTES / 128 + 1));
     let mut flush_prefixes = |prefixes: &mut Vec<u8>, prefix_ends: &mut Vec<usize>| {
         let mut start = 0;
-        let build_message = |end| Message {
-            head: [],
-            body: &prefixes[std::mem::replace(&mut start, end)..end],
-        };
-        backend.compress_prefixes(
-            &prefix_ends.drain(..).map(build_message).collect::<Vec<_>>(),
-            midstates,
-        );
+        let build_message = |end| Message { head: [], body: &prefixes[std::mem::replace(&mut start, end)..end] };
+        backend.compress_prefixes(&prefix_ends.drain(..).map(build_message).collect::<Vec<_>>(), midstates);
         prefixes.clear();
     };
     for segment in segments {
         for (index, row) in segment.rows.iter().enumerate() {
             let payload_digest = match row.disclosure {
                 Disclosure::Redacted(index) => segment.redacted_digests[index as usize],
-                _ => payload_digests
-                    .next()
-                    .expect("each disclosed payload has a digest"),
+                _ => payload_digests.next().expect("each disclosed payload has a digest"),
             };
-            segment
-                .get_entry(index)
-                .write_hash_prefix(&payload_digest, &mut prefixes);
+            segment.get_entry(index).write_hash_prefix(&payload_digest, &mut prefixes);
             prefix_ends.push(prefixes.len());
             if prefixes.len() >= PREFIX_RUN_BYTES {
                 flush_prefixes(&mut prefixes, &mut prefix_ends);
@@ -55,24 +45,14 @@ pub(super) fn compute_midstates(segments: &[&DecodedSegment], midstates: &mut Ve
 }
 
 /// Returns the salted digest of each payload that is not redacted.
-fn compute_payload_digests(
-    backend: HashBackend,
-    segments: &[&DecodedSegment],
-    entry_count: usize,
-) -> Vec<Hash> {
+fn compute_payload_digests(backend: HashBackend, segments: &[&DecodedSegment], entry_count: usize) -> Vec<Hash> {
     let mut salt_inputs = Vec::with_capacity(entry_count);
     for row in segments.iter().flat_map(|segment| &segment.rows) {
         if let Disclosure::Seeded(seed) = row.disclosure {
             salt_inputs.push(seed.build_salt_input(row.header.sequence));
         }
     }
-    let salt_messages: Vec<_> = salt_inputs
-        .iter()
-        .map(|input| Message {
-            head: [],
-            body: input,
-        })
-        .collect();
+    let salt_messages: Vec<_> = salt_inputs.iter().map(|input| Message { head: [], body: input }).collect();
     let mut salt_digests = backend.hash_messages(&salt_messages).into_iter();
 
     let mut messages: Vec<Message<'_, PAYLOAD_HEAD_BYTES>> = Vec::with_capacity(entry_count);
@@ -85,26 +65,18 @@ fn compute_payload_digests(
                 Disclosure::Salted(salt) => salt,
                 Disclosure::Redacted(_) => continue,
             };
-            messages.push(Message {
-                head: build_payload_head(salt),
-                body: segment.get_payload_bytes(row),
-            });
+            messages.push(Message { head: build_payload_head(salt), body: segment.get_payload_bytes(row) });
         }
     }
     backend.hash_messages(&messages)
 }
 
 /// Fills in the hashes of `segments` from the output of [`compute_midstates`] for the same segments.
-pub(super) fn finish_hashes<'a>(
-    segments: impl Iterator<Item = &'a mut DecodedSegment>,
-    mut midstates: &[Midstate],
-) {
+pub(super) fn finish_hashes<'a>(segments: impl Iterator<Item = &'a mut DecodedSegment>, mut midstates: &[Midstate]) {
     let mut chains: Vec<_> = segments
         .map(|segment| ChainInput {
             previous_hash: segment.previous_hash,
-            midstates: midstates
-                .split_off(..segment.rows.len())
-                .expect("each entry has a midstate"),
+            midstates: midstates.split_off(..segment.rows.len()).expect("each entry has a midstate"),
             hashes: &mut segment.hashes,
         })
         .collect();

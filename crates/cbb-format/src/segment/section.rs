@@ -71,12 +71,8 @@ impl Section {
         COMPRESSOR.with_borrow_mut(|(compressor, compressed)| {
             compressed.clear();
             compressed.reserve(zstd_safe::compress_bound(raw.len()));
-            compressor
-                .set_compression_level(level)
-                .expect("zstd clamps the level");
-            compressor
-                .compress_to_buffer(raw, compressed)
-                .expect("the buffer has the worst-case capacity");
+            compressor.set_compression_level(level).expect("zstd clamps the level");
+            compressor.compress_to_buffer(raw, compressed).expect("the buffer has the worst-case capacity");
             if compressed.len() < raw.len() {
                 write_stored(CODEC_ZSTD, compressed);
             } else {
@@ -96,30 +92,16 @@ impl Section {
         let raw_length = reader.read_count(field, limit)?;
         let stored_length = reader.read_count(field, raw_length)?;
         if codec > CODEC_ZSTD || (codec == CODEC_NONE && stored_length != raw_length) {
-            return Err(FormatError::malformed(
-                field,
-                format!("codec={codec}, stored_length={stored_length}"),
-            ));
+            return Err(FormatError::malformed(field, format!("codec={codec}, stored_length={stored_length}")));
         }
         let start = end_offset - reader.get_remaining().len();
-        Ok(Self {
-            is_compressed: codec == CODEC_ZSTD,
-            raw_length,
-            stored: start..start + stored_length,
-        })
+        Ok(Self { is_compressed: codec == CODEC_ZSTD, raw_length, stored: start..start + stored_length })
     }
 
     /// Replaces the contents of `output` with the section's content. The output never exceeds the
     /// buffer's capacity, which grows only as `raw_length` requires.
-    pub fn decompress(
-        &self,
-        segment: &[u8],
-        field: &'static str,
-        output: &mut Vec<u8>,
-    ) -> Result<(), FormatError> {
-        let stored = segment
-            .get(self.stored.clone())
-            .ok_or(FormatError::Truncated { field })?;
+    pub fn decompress(&self, segment: &[u8], field: &'static str, output: &mut Vec<u8>) -> Result<(), FormatError> {
+        let stored = segment.get(self.stored.clone()).ok_or(FormatError::Truncated { field })?;
         output.clear();
         output.reserve(self.raw_length + OUTPUT_SLACK_BYTES);
         if !self.is_compressed {
@@ -131,15 +113,10 @@ impl Section {
         let is_one_frame = stored.starts_with(&zstd_safe::MAGICNUMBER.to_le_bytes())
             && zstd_safe::find_frame_compressed_size(stored) == Ok(stored.len());
         if !is_one_frame {
-            return Err(FormatError::malformed(
-                field,
-                "it is not exactly one zstd frame",
-            ));
+            return Err(FormatError::malformed(field, "it is not exactly one zstd frame"));
         }
         let expected = self.raw_length;
-        match DECOMPRESSOR
-            .with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(stored, output))
-        {
+        match DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(stored, output)) {
             Ok(actual) if actual == expected => Ok(()),
             Ok(actual) => Err(FormatError::malformed(
                 field,

@@ -12,14 +12,8 @@ const HASH_GROUP_BYTES: usize = 192 << 10;
 /// Performs [`DecodedSegment::decode`] on each of `segments`, into the element of `outputs` with
 /// the same index, and returns each result. A batch of small segments costs less per entry than
 /// the same segments one at a time.
-pub fn decode_batch(
-    segments: &[&Segment],
-    outputs: &mut [DecodedSegment],
-) -> Vec<Result<(), FormatError>> {
-    assert!(
-        outputs.len() >= segments.len(),
-        "outputs must have an element for each segment"
-    );
+pub fn decode_batch(segments: &[&Segment], outputs: &mut [DecodedSegment]) -> Vec<Result<(), FormatError>> {
+    assert!(outputs.len() >= segments.len(), "outputs must have an element for each segment");
     let mut results: Vec<Result<(), FormatError>> = Vec::with_capacity(segments.len());
     let mut midstates = Vec::new();
     let (mut group_start, mut group_bytes) = (0, 0);
@@ -28,17 +22,11 @@ pub fn decode_batch(
         group_bytes += segment.get_uncompressed_length();
         if group_bytes >= HASH_GROUP_BYTES || index + 1 == segments.len() {
             let group = (group_start..=index).filter(|&index| results[index].is_ok());
-            compute_midstates(
-                &group.map(|index| &outputs[index]).collect::<Vec<_>>(),
-                &mut midstates,
-            );
+            compute_midstates(&group.map(|index| &outputs[index]).collect::<Vec<_>>(), &mut midstates);
             (group_start, group_bytes) = (index + 1, 0);
         }
     }
-    let decoded = outputs
-        .iter_mut()
-        .zip(&results)
-        .filter(|(_, result)| result.is_ok());
+    let decoded = outputs.iter_mut().zip(&results).filter(|(_, result)| result.is_ok());
     finish_hashes(decoded.map(|(decoded, _)| decoded), &midstates);
     results
         .into_iter()
@@ -57,18 +45,11 @@ impl DecodedSegment {
     fn check_seal_hashes(&self, segment: &Segment) -> Result<(), FormatError> {
         let first = segment.sequences.first;
         let genesis_claim = (first == 0).then_some((0, Hash(segment.chain.0)));
-        let seal_claims = segment
-            .seals
-            .iter()
-            .map(|seal| (seal.body.sequence, seal.body.hash));
+        let seal_claims = segment.seals.iter().map(|seal| (seal.body.sequence, seal.body.hash));
         for (sequence, expected) in seal_claims.chain(genesis_claim) {
             let actual = self.hashes[(sequence - first) as usize];
             if actual != expected {
-                return Err(FormatError::BadHash {
-                    sequence,
-                    expected,
-                    actual,
-                });
+                return Err(FormatError::BadHash { sequence, expected, actual });
             }
         }
         Ok(())
@@ -95,16 +76,10 @@ impl DecodedSegment {
     }
 
     fn check_order(&self) -> Result<(), FormatError> {
-        let fail = |index: usize, reason| {
-            Err(FormatError::BadOrder {
-                sequence: self.rows[index].header.sequence,
-                reason,
-            })
-        };
+        let fail =
+            |index: usize, reason| Err(FormatError::BadOrder { sequence: self.rows[index].header.sequence, reason });
         let get_type = |index: usize| self.names[self.rows[index].event_type as usize].as_str();
-        if self.rows[0].header.sequence == 0
-            && (get_type(0) != system::GENESIS || self.previous_hash != Hash::ZERO)
-        {
+        if self.rows[0].header.sequence == 0 && (get_type(0) != system::GENESIS || self.previous_hash != Hash::ZERO) {
             return fail(0, "the chain does not start with a genesis entry");
         }
         for (index, event) in &self.system_events {
@@ -113,9 +88,7 @@ impl DecodedSegment {
                 SystemEvent::Genesis(_) if header.sequence != 0 => {
                     return fail(*index, "a genesis entry is inside the chain");
                 }
-                SystemEvent::Boot { .. }
-                    if *index > 0 && self.rows[index - 1].header.boot == header.boot =>
-                {
+                SystemEvent::Boot { .. } if *index > 0 && self.rows[index - 1].header.boot == header.boot => {
                     return fail(*index, "a boot entry does not increase boot");
                 }
                 _ => {}
@@ -143,8 +116,7 @@ impl DecodedSegment {
         let (mut stay_index, mut bounds) = (0, None);
         for (index, row) in self.rows.iter().enumerate() {
             let stay = &self.rows[stay_index];
-            let is_same_zone = row.zone == stay.zone
-                || self.names[row.zone as usize] == self.names[stay.zone as usize];
+            let is_same_zone = row.zone == stay.zone || self.names[row.zone as usize] == self.names[stay.zone as usize];
             if !is_same_zone || row.header.boot != stay.header.boot {
                 (stay_index, bounds) = (index, None);
             }
@@ -152,10 +124,7 @@ impl DecodedSegment {
             if let Some(seal) = seals.next_if(|seal| seal.sequence == row.header.sequence)
                 && let Some(reason) = self.find_false_claim(seal, index, stay_index, bounds)
             {
-                return Err(FormatError::BadSeal {
-                    sequence: seal.sequence,
-                    reason,
-                });
+                return Err(FormatError::BadSeal { sequence: seal.sequence, reason });
             }
         }
         Ok(())

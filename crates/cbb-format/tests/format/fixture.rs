@@ -3,9 +3,8 @@
 use bytes::Bytes;
 use cbb_format::system::{Anchor, Genesis, SystemEvent};
 use cbb_format::{
-    Beacon, BoundingBox, ChainId, Citation, Compression, DecodedSegment, Entry, FleetId,
-    FormatError, Hash, Header, Name, NodeId, Payload, Pose, SaltSeed, Seal, SealBody, Segment,
-    SegmentBuilder, SigningKey, TimeInterval, Token,
+    Beacon, BoundingBox, ChainId, Citation, Compression, DecodedSegment, Entry, FleetId, FormatError, Hash, Header,
+    Name, NodeId, Payload, Pose, SaltSeed, Seal, SealBody, Segment, SegmentBuilder, SigningKey, TimeInterval, Token,
 };
 
 pub const ROBOT_SEED: [u8; 32] = [1; 32];
@@ -38,10 +37,7 @@ pub struct OwnedEntry {
 impl OwnedEntry {
     pub fn as_entry(&self) -> Entry<'_> {
         let sequence = self.header.sequence;
-        let seeded = Payload::Seeded {
-            seed: SaltSeed::derive(&BOOT_SECRET, sequence),
-            bytes: &self.payload,
-        };
+        let seeded = Payload::Seeded { seed: SaltSeed::derive(&BOOT_SECRET, sequence), bytes: &self.payload };
         Entry {
             header: self.header,
             event_type: &self.event_type,
@@ -52,9 +48,7 @@ impl OwnedEntry {
             payload: match self.disclosure {
                 Disclosure::Seeded => seeded,
                 Disclosure::Salted => seeded.conceal_seed(sequence),
-                Disclosure::Redacted => Payload::Redacted {
-                    digest: seeded.compute_digest(sequence),
-                },
+                Disclosure::Redacted => Payload::Redacted { digest: seeded.compute_digest(sequence) },
             },
         }
     }
@@ -79,10 +73,7 @@ impl Chain {
 
     /// Appends an entry 10 ms after the last one, in the same zone and boot.
     pub fn push(&mut self, event_type: &str, payload: &[u8]) -> &mut OwnedEntry {
-        let (previous, zone) = self
-            .0
-            .last()
-            .map_or_else(Default::default, |entry| (entry.header, entry.zone.clone()));
+        let (previous, zone) = self.0.last().map_or_else(Default::default, |entry| (entry.header, entry.zone.clone()));
         let sequence = self.0.len() as u64;
         let header = Header {
             sequence,
@@ -124,9 +115,7 @@ impl Chain {
     pub fn describe_head(&self, index: usize) -> SealBody {
         let (head, token) = (&self.0[index], self.get_token(index));
         let stay = self.0[..=index]
-            .chunk_by(|left, right| {
-                (&left.zone, left.header.boot) == (&right.zone, right.header.boot)
-            })
+            .chunk_by(|left, right| (&left.zone, left.header.boot) == (&right.zone, right.header.boot))
             .next_back()
             .unwrap();
         SealBody {
@@ -135,41 +124,25 @@ impl Chain {
             hash: token.hash,
             boot: token.boot,
             monotonic_time: head.header.monotonic_time,
-            time_estimate: (index > 0).then_some(TimeInterval {
-                earliest: token.hlc as i64,
-                latest: token.hlc as i64 + 5_000_000,
-            }),
+            time_estimate: (index > 0)
+                .then_some(TimeInterval { earliest: token.hlc as i64, latest: token.hlc as i64 + 5_000_000 }),
             zone: head.zone.as_str().into(),
             zone_since_sequence: stay[0].header.sequence,
             zone_since_monotonic_time: stay[0].header.monotonic_time,
-            bounds: stay
-                .iter()
-                .map(|entry| entry.header.pose.map(BoundingBox::from))
-                .fold(None, BoundingBox::union),
+            bounds: stay.iter().map(|entry| entry.header.pose.map(BoundingBox::from)).fold(None, BoundingBox::union),
         }
     }
 
     pub fn seal_head(&self, index: usize) -> Seal {
-        self.describe_head(index)
-            .sign(&SigningKey::from_seed(ROBOT_SEED))
+        self.describe_head(index).sign(&SigningKey::from_seed(ROBOT_SEED))
     }
 
     /// Encodes the entries `first..=last` with `seals`.
-    pub fn encode(
-        &self,
-        first: usize,
-        last: usize,
-        seals: &[Seal],
-        compression: Compression,
-    ) -> Bytes {
+    pub fn encode(&self, first: usize, last: usize, seals: &[Seal], compression: Compression) -> Bytes {
         let hashes = self.compute_hashes();
-        let previous_hash = first
-            .checked_sub(1)
-            .map_or(Hash::ZERO, |index| hashes[index]);
+        let previous_hash = first.checked_sub(1).map_or(Hash::ZERO, |index| hashes[index]);
         let mut builder = SegmentBuilder::new(ChainId(hashes[0].0), first as u64, previous_hash);
-        self.0[first..=last]
-            .iter()
-            .for_each(|entry| builder.push_entry(&entry.as_entry()));
+        self.0[first..=last].iter().for_each(|entry| builder.push_entry(&entry.as_entry()));
         seals.iter().for_each(|seal| builder.push_seal(seal));
         builder.finish(compression)
     }
@@ -182,17 +155,9 @@ impl Chain {
 }
 
 pub fn build_anchor() -> Anchor {
-    let issued = TimeInterval {
-        earliest: START_TIME - 1_000_000,
-        latest: START_TIME + 1_000_000,
-    };
+    let issued = TimeInterval { earliest: START_TIME - 1_000_000, latest: START_TIME + 1_000_000 };
     let beacon = Beacon::new(NodeId(1), issued, &SigningKey::from_seed(NODE_SEED));
-    Anchor {
-        beacon,
-        request_monotonic_time: 11_000_000,
-        reply_monotonic_time: 14_000_000,
-        node_time: issued,
-    }
+    Anchor { beacon, request_monotonic_time: 11_000_000, reply_monotonic_time: 14_000_000, node_time: issued }
 }
 
 /// Returns a chain of 11 entries that uses every field and every system entry.
@@ -203,24 +168,14 @@ pub fn build_example_chain() -> Chain {
     chain.push_system(SystemEvent::Anchor(build_anchor()));
     let entry = chain.push("odometry", &br#"{"speed":1.25}"#.repeat(20));
     (entry.zone, entry.source) = ("aisle-3".into(), "navigation".into());
-    entry.header.pose = Some(Pose {
-        x_mm: 12_500,
-        y_mm: -3_000,
-        heading: 15_708,
-    });
+    entry.header.pose = Some(Pose { x_mm: 12_500, y_mm: -3_000, heading: 15_708 });
     chain.push("map", b"warehouse v7").header.flags.retained = true;
     let entry = chain.push("brake", "Überholen abgebrochen".as_bytes());
     entry.zone = "dock-7".into();
     entry.header.flags.urgent = true;
-    entry.header.pose = Some(Pose {
-        x_mm: 12_100,
-        y_mm: -2_900,
-        heading: -100,
-    });
-    entry.citations = vec![
-        peer.get_token(0).into(),
-        Citation::sign(peer.get_token(1), &SigningKey::from_seed(ROBOT_SEED)),
-    ];
+    entry.header.pose = Some(Pose { x_mm: 12_100, y_mm: -2_900, heading: -100 });
+    entry.citations =
+        vec![peer.get_token(0).into(), Citation::sign(peer.get_token(1), &SigningKey::from_seed(ROBOT_SEED))];
     let entry = chain.push("yield", b"");
     entry.header.flags.observed = true;
     entry.subjects = vec!["forklift-07".into(), "cart-0001".into()];
@@ -230,16 +185,10 @@ pub fn build_example_chain() -> Chain {
         last_monotonic_time: 69_000_000,
     });
     chain.push_system(SystemEvent::Shutdown);
-    let header = &mut chain
-        .push_system(SystemEvent::Boot {
-            last_sealed_sequence: 7,
-        })
-        .header;
+    let header = &mut chain.push_system(SystemEvent::Boot { last_sealed_sequence: 7 }).header;
     (header.boot, header.monotonic_time, header.wall_time) = (1, 5_000, -1);
     chain.push_system(SystemEvent::Heartbeat);
-    chain.push_system(SystemEvent::Key {
-        public_key: SigningKey::from_seed([4; 32]).get_public_key(),
-    });
+    chain.push_system(SystemEvent::Key { public_key: SigningKey::from_seed([4; 32]).get_public_key() });
     chain
 }
 
@@ -250,10 +199,7 @@ pub fn verify_segment(bytes: &[u8]) -> Result<DecodedSegment, FormatError> {
     decoded.decode(&segment)?;
     let public_key = SigningKey::from_seed(ROBOT_SEED).get_public_key();
     match segment.seals.iter().find(|seal| !seal.verify(&public_key)) {
-        Some(seal) => Err(FormatError::BadSeal {
-            sequence: seal.body.sequence,
-            reason: "invalid signature",
-        }),
+        Some(seal) => Err(FormatError::BadSeal { sequence: seal.body.sequence, reason: "invalid signature" }),
         None => Ok(decoded),
     }
 }

@@ -2,8 +2,8 @@ use bytes::Bytes;
 use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::limits::{MAX_CITATIONS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_SUBJECTS};
 use cbb_format::{
-    Citation, Compression, DecodedSegment, Pose, RobotId, Segment, StoredRecord, StreamClass,
-    StreamKey, Summary, decode_batch,
+    Citation, Compression, DecodedSegment, Pose, RobotId, Segment, StoredRecord, StreamClass, StreamKey, Summary,
+    decode_batch,
 };
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
@@ -14,9 +14,8 @@ fn generate_chain(rng: &mut StdRng, entry_count: usize) -> Chain {
     let citations = build_example_chain().0[4].citations.clone();
     let mut chain = Chain::new("robot");
     for _ in 0..entry_count {
-        let payload: Vec<u8> = (0..rng.random_range(0..8_000) >> rng.random_range(0..10))
-            .map(|_| rng.random_range(0..4))
-            .collect();
+        let payload: Vec<u8> =
+            (0..rng.random_range(0..8_000) >> rng.random_range(0..10)).map(|_| rng.random_range(0..4)).collect();
         let entry = chain.push(&"t".repeat(rng.random_range(1..60)), &payload);
         entry.header.wall_time = rng.random::<i64>() >> rng.random_range(0..64);
         entry.header.pose = rng.random_bool(0.5).then(|| Pose {
@@ -28,12 +27,8 @@ fn generate_chain(rng: &mut StdRng, entry_count: usize) -> Chain {
         entry.source = ["", "planner"][rng.random_range(0..2)].into();
         entry.subjects = vec!["cart".into(); rng.random_range(0..12) / 9];
         entry.citations = citations[..rng.random_range(0..12) / 5].to_vec();
-        entry.disclosure = [
-            Disclosure::Seeded,
-            Disclosure::Seeded,
-            Disclosure::Salted,
-            Disclosure::Redacted,
-        ][rng.random_range(0..4)];
+        entry.disclosure =
+            [Disclosure::Seeded, Disclosure::Seeded, Disclosure::Salted, Disclosure::Redacted][rng.random_range(0..4)];
     }
     chain
 }
@@ -51,13 +46,9 @@ fn batches_decode_to_the_same_entries_and_hashes_as_single_entries() {
                 let first = rng.random_range(0..300);
                 let last = first + (rng.random_range(0..400) >> rng.random_range(0..6));
                 ranges.push(first..=last);
-                let mut segment = Segment::parse(chain.encode(
-                    first,
-                    last,
-                    &[chain.seal_head(last)],
-                    Compression::default(),
-                ))
-                .unwrap();
+                let mut segment =
+                    Segment::parse(chain.encode(first, last, &[chain.seal_head(last)], Compression::default()))
+                        .unwrap();
                 match index % 7 {
                     3 => segment.previous_hash.0[0] ^= 1,
                     5 => segment.sequences.last += 1,
@@ -68,19 +59,10 @@ fn batches_decode_to_the_same_entries_and_hashes_as_single_entries() {
             .collect();
         let results = decode_batch(&segments.iter().collect::<Vec<_>>(), &mut outputs);
         for (index, range) in ranges.into_iter().enumerate() {
-            assert_eq!(
-                results[index].is_err(),
-                matches!(index % 7, 3 | 5),
-                "segment {index}: {:?}",
-                results[index]
-            );
+            assert_eq!(results[index].is_err(), matches!(index % 7, 3 | 5), "segment {index}: {:?}", results[index]);
             if results[index].is_ok() {
                 assert_eq!(outputs[index].get_hashes(), &hashes[range.clone()]);
-                assert!(
-                    outputs[index]
-                        .iter_entries()
-                        .eq(chain.0[range].iter().map(|entry| entry.as_entry()))
-                );
+                assert!(outputs[index].iter_entries().eq(chain.0[range].iter().map(|entry| entry.as_entry())));
             }
         }
     }
@@ -91,9 +73,7 @@ fn entry_at_every_limit_round_trips() {
     let mut chain = build_example_chain();
     let (name, citation) = ("n".repeat(MAX_NAME_BYTES), chain.0[4].citations[1]);
     let entry = chain.push(&name, &vec![7; MAX_PAYLOAD_BYTES]);
-    entry.subjects = (0..MAX_SUBJECTS)
-        .map(|index| format!("{index:0MAX_NAME_BYTES$}").into())
-        .collect();
+    entry.subjects = (0..MAX_SUBJECTS).map(|index| format!("{index:0MAX_NAME_BYTES$}").into()).collect();
     entry.citations = vec![citation; MAX_CITATIONS];
     entry.as_entry().validate().unwrap();
     let decoded = verify_segment(&chain.encode_sealed(11)).unwrap();
@@ -107,45 +87,23 @@ fn stored_record_round_trips_and_detects_every_changed_byte() {
     let chain = build_example_chain();
     let segment = Segment::parse(chain.encode_sealed(0)).unwrap();
     let decoded = verify_segment(segment.get_bytes()).unwrap();
-    let stream = StreamKey {
-        robot: RobotId(1),
-        chain: segment.chain,
-        class: StreamClass::Sealed,
-    };
-    let record = StoredRecord::new(
-        Summary::extract(stream, &segment, &decoded, 5, |_| true),
-        &segment,
-        &decoded,
-        Some(77),
-    );
+    let stream = StreamKey { robot: RobotId(1), chain: segment.chain, class: StreamClass::Sealed };
+    let record =
+        StoredRecord::new(Summary::extract(stream, &segment, &decoded, 5, |_| true), &segment, &decoded, Some(77));
     let bytes = record.get_parts().map(|part| &part[..]).concat();
     let parsed = StoredRecord::parse(&Bytes::from(bytes.clone())).unwrap();
     assert_eq!(parsed, record);
-    assert_eq!(
-        parsed.metadata.get_token_digests()[4],
-        chain.get_token(4).compute_digest(77).to_le_bytes()
-    );
-    let actual: Vec<_> = parsed
-        .metadata
-        .iter_citation_digests()
-        .map(|digest| (digest.entry_index, digest.token_digest))
-        .collect();
+    assert_eq!(parsed.metadata.get_token_digests()[4], chain.get_token(4).compute_digest(77).to_le_bytes());
+    let actual: Vec<_> =
+        parsed.metadata.iter_citation_digests().map(|digest| (digest.entry_index, digest.token_digest)).collect();
     assert_eq!(
         actual,
-        Vec::from_iter(
-            chain.0[4]
-                .citations
-                .iter()
-                .map(|citation| (4, citation.token.compute_digest(77)))
-        )
+        Vec::from_iter(chain.0[4].citations.iter().map(|citation| (4, citation.token.compute_digest(77))))
     );
     for offset in 0..bytes.len() {
         let mut edited = bytes.clone();
         edited[offset] ^= 0x10;
-        assert!(
-            StoredRecord::parse(&edited.into()).is_err(),
-            "offset {offset}"
-        );
+        assert!(StoredRecord::parse(&edited.into()).is_err(), "offset {offset}");
     }
 }
 
@@ -159,22 +117,13 @@ fn token_text_round_trips() {
 
 #[test]
 fn varints_of_every_length_decode_at_every_distance_from_the_end() {
-    for value in (0..64).flat_map(|shift| {
-        [
-            1 << shift,
-            u64::MAX >> shift,
-            0xa5c3_96e1_7b2d_48f0 >> shift,
-        ]
-    }) {
+    for value in (0..64).flat_map(|shift| [1 << shift, u64::MAX >> shift, 0xa5c3_96e1_7b2d_48f0 >> shift]) {
         for trailing_length in 0..10 {
             let mut bytes = Vec::new();
             bytes.put_varint(value);
             bytes.extend([0xff, 0x01].iter().cycle().take(trailing_length));
             let mut reader = Reader::new("test", &bytes);
-            assert_eq!(
-                (reader.read_varint(), reader.get_remaining().len()),
-                (Ok(value), trailing_length)
-            );
+            assert_eq!((reader.read_varint(), reader.get_remaining().len()), (Ok(value), trailing_length));
         }
     }
     assert!(Reader::new("test", &[0xff; 12]).read_varint().is_err());

@@ -5,15 +5,11 @@ use cbb_format::{Compression, SaltSeed, SigningKey};
 use serde_json::{Value, json};
 
 use crate::fixture::{
-    BOOT_SECRET, Chain, Disclosure, NODE_SEED, ROBOT_SEED, build_anchor, build_example_chain,
-    verify_segment,
+    BOOT_SECRET, Chain, Disclosure, NODE_SEED, ROBOT_SEED, build_anchor, build_example_chain, verify_segment,
 };
 use crate::invalid_segments::list_invalid_segments;
 
-const PATH: &str = concat!(
-    env!("CARGO_MANIFEST_DIR"),
-    "/../../test-vectors/record.json"
-);
+const PATH: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../test-vectors/record.json");
 
 fn describe_key(seed: [u8; 32]) -> Value {
     let key = SigningKey::from_seed(seed);
@@ -37,27 +33,15 @@ fn describe_entries(chain: &Chain) -> Vec<Value> {
             "hash": hash,
         })
     };
-    chain
-        .0
-        .iter()
-        .zip(chain.compute_hashes())
-        .map(describe)
-        .collect()
+    chain.0.iter().zip(chain.compute_hashes()).map(describe).collect()
 }
 
 fn build_vectors() -> Value {
     let chain = build_example_chain();
     let mut redacted = chain.clone();
-    redacted.0[1..=5]
-        .iter_mut()
-        .for_each(|entry| entry.disclosure = Disclosure::Salted);
+    redacted.0[1..=5].iter_mut().for_each(|entry| entry.disclosure = Disclosure::Salted);
     redacted.0[4].disclosure = Disclosure::Redacted;
-    let describe_segment = |name: &str,
-                            chain: &Chain,
-                            first,
-                            last,
-                            sealed: &[usize],
-                            compression| {
+    let describe_segment = |name: &str, chain: &Chain, first, last, sealed: &[usize], compression| {
         let seals: Vec<_> = sealed.iter().map(|&index| chain.seal_head(index)).collect();
         json!({
             "name": name,
@@ -98,22 +82,12 @@ fn published_vectors_match_the_code() {
     let published: Value = serde_json::from_slice(&std::fs::read(PATH).unwrap()).unwrap();
     // Another release of zstd may compress differently, so that segment is only verified.
     expected["valid_segments"][5]["segment"] = published["valid_segments"][5]["segment"].clone();
-    assert!(
-        published == expected,
-        "{PATH} differs from the code's output"
-    );
+    assert!(published == expected, "{PATH} differs from the code's output");
 
     let hashes = build_example_chain().compute_hashes();
     for vector in published["valid_segments"].as_array().unwrap() {
-        let decoded =
-            verify_segment(&hex::decode(vector["segment"].as_str().unwrap()).unwrap()).unwrap();
-        let [first, last] =
-            ["first_sequence", "last_sequence"].map(|key| vector[key].as_u64().unwrap() as usize);
-        assert_eq!(
-            decoded.get_hashes(),
-            &hashes[first..=last],
-            "{}",
-            vector["name"]
-        );
+        let decoded = verify_segment(&hex::decode(vector["segment"].as_str().unwrap()).unwrap()).unwrap();
+        let [first, last] = ["first_sequence", "last_sequence"].map(|key| vector[key].as_u64().unwrap() as usize);
+        assert_eq!(decoded.get_hashes(), &hashes[first..=last], "{}", vector["name"]);
     }
 }

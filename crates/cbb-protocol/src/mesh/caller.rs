@@ -73,31 +73,19 @@ pub(super) fn start_call(
 ) -> BoxFuture<'static, Reply> {
     let link = Arc::clone(shared.links.lock().entry((node, lane)).or_insert_with(|| {
         let link = Arc::<Link>::default();
-        shared
-            .tasks
-            .spawn(run_link(shared.clone(), node, lane, link.clone()));
+        shared.tasks.spawn(run_link(shared.clone(), node, lane, link.clone()));
         link
     }));
     let (sender, receiver) = oneshot::channel();
     let mut state = link.state.lock();
     let is_full = state.queued_bytes > MAX_QUEUED_BYTES;
-    if let Some(error) = state
-        .failure
-        .clone()
-        .or(is_full.then_some(RpcError::QueueFull(node)))
-    {
+    if let Some(error) = state.failure.clone().or(is_full.then_some(RpcError::QueueFull(node))) {
         return std::future::ready(Err(error)).boxed();
     }
     let id = state.next_call_id;
     state.next_call_id += 1;
-    state.queued_bytes +=
-        size_of::<Call>() + body.len() + attachment.iter().map(Bytes::len).sum::<usize>();
-    state.queue.push(Call {
-        id,
-        method,
-        body,
-        attachment,
-    });
+    state.queued_bytes += size_of::<Call>() + body.len() + attachment.iter().map(Bytes::len).sum::<usize>();
+    state.queue.push(Call { id, method, body, attachment });
     state.pending.insert(id, sender);
     state.silent_since.get_or_insert_with(Instant::now);
     drop(state);
@@ -110,12 +98,7 @@ pub(super) fn start_call(
             return reply;
         }
         let link = &pending_call.0;
-        if link
-            .state
-            .lock()
-            .silent_since
-            .is_some_and(|since| since.elapsed() >= SILENCE_TIMEOUT)
-        {
+        if link.state.lock().silent_since.is_some_and(|since| since.elapsed() >= SILENCE_TIMEOUT) {
             link.is_silent.notify_one();
         }
         Err(RpcError::Timeout { node, timeout })
@@ -128,46 +111,26 @@ async fn run_link(shared: Arc<Shared>, node: NodeId, lane: MeshLane, link: Arc<L
         None => RpcError::UnknownPeer(node),
         Some(peer) => {
             let Err(error) = exchange_frames(&shared, &peer, &link).await;
-            RpcError::Unreachable {
-                node,
-                cause: error.to_string(),
-            }
+            RpcError::Unreachable { node, cause: error.to_string() }
         }
     };
     tracing::debug!(%error, ?lane, "connection to a peer ended");
-    let failed_state = LinkState {
-        failure: Some(error.clone()),
-        ..LinkState::default()
-    };
+    let failed_state = LinkState { failure: Some(error.clone()), ..LinkState::default() };
     let pending = std::mem::replace(&mut *link.state.lock(), failed_state).pending;
-    pending
-        .into_values()
-        .for_each(|sender| drop(sender.send(Err(error.clone()))));
+    pending.into_values().for_each(|sender| drop(sender.send(Err(error.clone()))));
     tokio::time::sleep(RECONNECT_DELAY).await;
     let mut links = shared.links.lock();
-    if links
-        .get(&(node, lane))
-        .is_some_and(|current| Arc::ptr_eq(current, &link))
-    {
+    if links.get(&(node, lane)).is_some_and(|current| Arc::ptr_eq(current, &link)) {
         links.remove(&(node, lane));
     }
 }
 
-async fn exchange_frames(
-    shared: &Shared,
-    peer: &super::Peer,
-    link: &Link,
-) -> io::Result<std::convert::Infallible> {
+async fn exchange_frames(shared: &Shared, peer: &super::Peer, link: &Link) -> io::Result<std::convert::Infallible> {
     let connecting = async {
         let stream = shared.platform.network.connect(&peer.address).await?;
-        shared
-            .keys
-            .get_identity()
-            .connect(stream, PROTOCOL, &peer.public_keys)
-            .await
+        shared.keys.get_identity().connect(stream, PROTOCOL, &peer.public_keys).await
     };
-    let (input, output) =
-        tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??);
+    let (input, output) = tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??);
     let sending = async {
         let mut writer = FrameWriter::new(output);
         loop {
@@ -176,21 +139,8 @@ async fn exchange_frames(
                 let mut state = link.state.lock();
                 (std::mem::take(&mut state.queue), state.queued_bytes)
             };
-            for Call {
-                id,
-                method,
-                body,
-                attachment,
-            } in calls
-            {
-                writer.queue_frame(
-                    &RequestHeader {
-                        call_id: id,
-                        method,
-                        body: &body,
-                    },
-                    attachment.iter().cloned(),
-                );
+            for Call { id, method, body, attachment } in calls {
+                writer.queue_frame(&RequestHeader { call_id: id, method, body: &body }, attachment.iter().cloned());
             }
             writer.flush().await?;
             link.state.lock().queued_bytes -= byte_count;
@@ -205,10 +155,7 @@ async fn exchange_frames(
             state.silent_since = None;
             if let Some(sender) = state.pending.remove(&call_id) {
                 let reply = body.map(|body| (body, frame.attachment));
-                drop(sender.send(reply.map_err(|cause| RpcError::Rejected {
-                    node: peer.id,
-                    cause,
-                })));
+                drop(sender.send(reply.map_err(|cause| RpcError::Rejected { node: peer.id, cause })));
             }
         }
     };

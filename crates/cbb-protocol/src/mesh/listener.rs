@@ -32,9 +32,7 @@ pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
             Ok((stream, remote_address)) => {
                 let (task_shared, acceptor) = (shared.clone(), acceptor.clone());
                 shared.tasks.spawn(async move {
-                    if let Err(error) =
-                        route_connection(task_shared, &acceptor, stream, &remote_address).await
-                    {
+                    if let Err(error) = route_connection(task_shared, &acceptor, stream, &remote_address).await {
                         tracing::debug!(%error, remote_address, "connection refused");
                     }
                     drop(permit);
@@ -54,29 +52,18 @@ async fn route_connection(
     stream: BoxedStream,
     remote_address: &str,
 ) -> io::Result<()> {
-    let (stream, protocol, public_key) =
-        tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
+    let (stream, protocol, public_key) = tokio::time::timeout(HANDSHAKE_TIMEOUT, acceptor.accept(stream)).await??;
     if protocol == robot::PROTOCOL {
         let handler = shared
             .robot_handler
             .read()
             .clone()
             .ok_or_else(|| io::Error::other("the node does not accept robots now"))?;
-        handler(RobotConnection {
-            stream,
-            public_key,
-            remote_address: remote_address.to_owned(),
-        });
+        handler(RobotConnection { stream, public_key, remote_address: remote_address.to_owned() });
         return Ok(());
     }
-    let peer = shared
-        .peers
-        .read()
-        .values()
-        .find(|peer| peer.public_keys.contains(&public_key))
-        .map(|peer| peer.id);
-    let caller = peer
-        .ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
+    let peer = shared.peers.read().values().find(|peer| peer.public_keys.contains(&public_key)).map(|peer| peer.id);
+    let caller = peer.ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
     let serving = serve_calls(shared.clone(), caller, public_key, stream);
     shared.tasks.spawn(async move {
         let Err(error) = serving.await;
@@ -100,30 +87,16 @@ async fn serve_calls(
         loop {
             let length = tokio::time::timeout(IDLE_TIMEOUT, reader.peek_length()).await??;
             let cost = length.clamp(MIN_REQUEST_COST_BYTES, MAX_UNANSWERED_BYTES) as u32;
-            let permit = budget
-                .clone()
-                .acquire_many_owned(cost)
-                .await
-                .map_err(io::Error::other)?;
+            let permit = budget.clone().acquire_many_owned(cost).await.map_err(io::Error::other)?;
             let frame = tokio::time::timeout(IDLE_TIMEOUT, reader.read_frame()).await??;
-            if !shared
-                .peers
-                .read()
-                .get(&caller)
-                .is_some_and(|peer| peer.public_keys.contains(&public_key))
-            {
+            if !shared.peers.read().get(&caller).is_some_and(|peer| peer.public_keys.contains(&public_key)) {
                 return Err(io::Error::other("the peer's key was removed"));
             }
-            let RequestHeader {
-                call_id,
-                method,
-                body,
-            } = postcard::from_bytes(&frame.message).map_err(io::Error::other)?;
+            let RequestHeader { call_id, method, body } =
+                postcard::from_bytes(&frame.message).map_err(io::Error::other)?;
             let handling = shared.dispatch(caller, method, body, frame.attachment);
             let response_sender = response_sender.clone();
-            shared.tasks.spawn(async move {
-                drop(response_sender.send((call_id, handling.await, permit)))
-            });
+            shared.tasks.spawn(async move { drop(response_sender.send((call_id, handling.await, permit))) });
         }
     };
     let sending = async {
@@ -132,18 +105,9 @@ async fn serve_calls(
         loop {
             responses.recv_many(&mut batch, usize::MAX).await;
             for (call_id, result, _) in &batch {
-                let body = result
-                    .as_ref()
-                    .map(|(body, _)| body.clone())
-                    .map_err(String::clone);
+                let body = result.as_ref().map(|(body, _)| body.clone()).map_err(String::clone);
                 let attachment = result.iter().flat_map(|(_, parts)| parts.iter().cloned());
-                writer.queue_frame(
-                    &ResponseHeader {
-                        call_id: *call_id,
-                        body,
-                    },
-                    attachment,
-                );
+                writer.queue_frame(&ResponseHeader { call_id: *call_id, body }, attachment);
             }
             tokio::time::timeout(IDLE_TIMEOUT, writer.flush()).await??;
             batch.clear();

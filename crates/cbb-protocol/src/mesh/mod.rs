@@ -115,17 +115,13 @@ impl Shared {
         let handler = self.handlers.read().get(method).cloned();
         match handler {
             Some(handler) => handler(caller, body, attachment),
-            None => {
-                std::future::ready(Err(format!("it does not serve method {method} now"))).boxed()
-            }
+            None => std::future::ready(Err(format!("it does not serve method {method} now"))).boxed(),
         }
     }
 }
 
 fn encode_body(value: &impl Serialize) -> Bytes {
-    postcard::to_stdvec(value)
-        .expect("serialization to a Vec cannot fail")
-        .into()
+    postcard::to_stdvec(value).expect("serialization to a Vec cannot fail").into()
 }
 
 /// A node's endpoint. Clones share it.
@@ -134,12 +130,7 @@ pub struct Mesh(Arc<Shared>);
 
 impl Mesh {
     /// Starts listening at `listen_address`.
-    pub async fn start(
-        platform: Platform,
-        node_id: NodeId,
-        key: SigningKey,
-        listen_address: &str,
-    ) -> io::Result<Self> {
+    pub async fn start(platform: Platform, node_id: NodeId, key: SigningKey, listen_address: &str) -> io::Result<Self> {
         let listener = platform.network.listen(listen_address).await?;
         let shared = Arc::new(Shared {
             platform,
@@ -152,9 +143,7 @@ impl Mesh {
             links: Mutex::default(),
             tasks: TaskGroup::default(),
         });
-        shared
-            .tasks
-            .spawn(listener::accept_connections(shared.clone(), listener));
+        shared.tasks.spawn(listener::accept_connections(shared.clone(), listener));
         Ok(Self(shared))
     }
 
@@ -209,23 +198,16 @@ impl Mesh {
 
     /// As [`Mesh::register`], with raw bytes beside the request and the response. `handler` is called
     /// in the order in which a connection's requests were sent; its futures run concurrently.
-    pub fn register_with_attachment<R: Rpc, F>(
-        &self,
-        handler: impl Fn(NodeId, R, Bytes) -> F + Send + Sync + 'static,
-    ) where
+    pub fn register_with_attachment<R: Rpc, F>(&self, handler: impl Fn(NodeId, R, Bytes) -> F + Send + Sync + 'static)
+    where
         F: Future<Output = (R::Response, Vec<Bytes>)> + Send + 'static,
     {
-        let handler: Handler = Arc::new(
-            move |caller, body, attachment| match postcard::from_bytes(body) {
-                Ok(request) => handler(caller, request, attachment)
-                    .map(|(response, parts)| Ok((encode_body(&response), parts)))
-                    .boxed(),
-                Err(error) => {
-                    std::future::ready(Err(format!("malformed {} request: {error}", R::METHOD)))
-                        .boxed()
-                }
-            },
-        );
+        let handler: Handler = Arc::new(move |caller, body, attachment| match postcard::from_bytes(body) {
+            Ok(request) => handler(caller, request, attachment)
+                .map(|(response, parts)| Ok((encode_body(&response), parts)))
+                .boxed(),
+            Err(error) => std::future::ready(Err(format!("malformed {} request: {error}", R::METHOD))).boxed(),
+        });
         self.0.handlers.write().insert(R::METHOD, handler);
     }
 
@@ -236,8 +218,7 @@ impl Mesh {
         request: &R,
         timeout: Duration,
     ) -> impl Future<Output = Result<R::Response, RpcError>> + Send + use<R> {
-        self.call_with_attachment(node, request, Vec::new(), timeout)
-            .map(|result| result.map(|(response, _)| response))
+        self.call_with_attachment(node, request, Vec::new(), timeout).map(|result| result.map(|(response, _)| response))
     }
 
     /// As [`Mesh::call`]. The handler receives the concatenation of `attachment`.
@@ -275,14 +256,10 @@ impl Mesh {
         let (sender, receiver) = tokio::sync::oneshot::channel();
         let handling = self.0.dispatch(node, method, body, concatenate(attachment));
         // As for a remote call, the handler runs to completion even if the caller stops waiting.
-        self.0
-            .tasks
-            .spawn(handling.map(|result| drop(sender.send(result))));
+        self.0.tasks.spawn(handling.map(|result| drop(sender.send(result))));
         let receiving = tokio::time::timeout(timeout, receiver);
         Box::pin(async move {
-            let result = receiving
-                .await
-                .map_err(|_| RpcError::Timeout { node, timeout })?;
+            let result = receiving.await.map_err(|_| RpcError::Timeout { node, timeout })?;
             let result = result.unwrap_or_else(|_| Err("it is shutting down".into()));
             let (body, parts) = result.map_err(|cause| RpcError::Rejected { node, cause })?;
             Ok((body, concatenate(parts)))
@@ -291,9 +268,5 @@ impl Mesh {
 }
 
 fn concatenate(mut parts: Vec<Bytes>) -> Bytes {
-    if parts.len() == 1 {
-        parts.remove(0)
-    } else {
-        parts.concat().into()
-    }
+    if parts.len() == 1 { parts.remove(0) } else { parts.concat().into() }
 }

@@ -23,17 +23,9 @@ impl Rpc for Echo {
 async fn start_node(id: u8) -> (Mesh, Peer) {
     let (node_id, key) = (NodeId(id.into()), SigningKey::from_seed([id; 32]));
     let public_keys = vec![key.get_public_key()];
-    let mesh = Mesh::start(Platform::system(), node_id, key, "127.0.0.1:0")
-        .await
-        .unwrap();
-    mesh.register_with_attachment(|caller, Echo(value), attachment| async move {
-        ((caller, value), vec![attachment])
-    });
-    let peer = Peer {
-        id: node_id,
-        address: mesh.get_address().into(),
-        public_keys,
-    };
+    let mesh = Mesh::start(Platform::system(), node_id, key, "127.0.0.1:0").await.unwrap();
+    mesh.register_with_attachment(|caller, Echo(value), attachment| async move { ((caller, value), vec![attachment]) });
+    let peer = Peer { id: node_id, address: mesh.get_address().into(), public_keys };
     (mesh, peer)
 }
 
@@ -44,16 +36,8 @@ async fn returns_each_response_and_attachment_to_its_caller() {
     second.set_peers([first_peer]);
     for target in [NodeId(1), NodeId(2)] {
         let calls = (0..40).map(|index| {
-            let parts = vec![
-                Bytes::from(vec![index as u8; index * 20_011]),
-                Bytes::new(),
-                Bytes::from_static(b"end"),
-            ];
-            (
-                index as u32,
-                parts.concat(),
-                first.call_with_attachment(target, &Echo(index as u32), parts, TIMEOUT),
-            )
+            let parts = vec![Bytes::from(vec![index as u8; index * 20_011]), Bytes::new(), Bytes::from_static(b"end")];
+            (index as u32, parts.concat(), first.call_with_attachment(target, &Echo(index as u32), parts, TIMEOUT))
         });
         for (index, expected, call) in calls.collect::<Vec<_>>() {
             assert_eq!(call.await.unwrap(), ((NodeId(1), index), expected.into()));
@@ -65,15 +49,9 @@ async fn returns_each_response_and_attachment_to_its_caller() {
 async fn refuses_unregistered_caller_and_unpinned_server() {
     let ((first, first_peer), (second, second_peer)) = (start_node(1).await, start_node(2).await);
     first.set_peers([second_peer.clone()]);
-    assert!(matches!(
-        first.call(NodeId(2), &Echo(0), TIMEOUT).await,
-        Err(RpcError::Unreachable { .. })
-    ));
+    assert!(matches!(first.call(NodeId(2), &Echo(0), TIMEOUT).await, Err(RpcError::Unreachable { .. })));
 
-    second.set_peers([Peer {
-        public_keys: second_peer.public_keys,
-        ..first_peer
-    }]);
+    second.set_peers([Peer { public_keys: second_peer.public_keys, ..first_peer }]);
     let error = second.call(NodeId(1), &Echo(0), TIMEOUT).await.unwrap_err();
     assert!(error.to_string().contains("not pinned"), "{error}");
 }
@@ -84,40 +62,17 @@ async fn identifies_robot_by_its_tls_key() {
     let (sender, mut connections) = tokio::sync::mpsc::unbounded_channel();
     mesh.set_robot_handler(move |connection| drop(sender.send(connection)));
     let key = SigningKey::from_seed([9; 32]);
-    let _halves = robot::connect(
-        &Platform::system(),
-        &TlsIdentity::new(&key),
-        &peer,
-        FleetId::ZERO,
-        Lane::Live,
-    )
-    .await
-    .unwrap();
+    let _halves =
+        robot::connect(&Platform::system(), &TlsIdentity::new(&key), &peer, FleetId::ZERO, Lane::Live).await.unwrap();
 
     let connection = connections.recv().await.unwrap();
     assert_eq!(connection.public_key, key.get_public_key());
-    let frame = robot::split_connection(connection.stream)
-        .0
-        .read_frame()
-        .await
-        .unwrap();
-    assert_eq!(
-        frame.decode::<RobotMessage>().unwrap(),
-        RobotMessage::Hello {
-            fleet: FleetId::ZERO,
-            lane: Lane::Live
-        }
-    );
+    let frame = robot::split_connection(connection.stream).0.read_frame().await.unwrap();
+    assert_eq!(frame.decode::<RobotMessage>().unwrap(), RobotMessage::Hello { fleet: FleetId::ZERO, lane: Lane::Live });
 }
 
 #[tokio::test]
 async fn refuses_oversized_frame_before_reading_it() {
-    let error = FrameReader::new(&[0xff; 8][..], 1024)
-        .read_frame()
-        .await
-        .unwrap_err();
-    assert!(
-        error.to_string().contains("above the limit of 1024"),
-        "{error}"
-    );
+    let error = FrameReader::new(&[0xff; 8][..], 1024).read_frame().await.unwrap_err();
+    assert!(error.to_string().contains("above the limit of 1024"), "{error}");
 }

@@ -8,11 +8,7 @@ use crate::{CommandError, ControlState, Node, REPLICA_COUNT, ReplicaSet, Site};
 
 impl ControlState {
     /// Returns the least loaded shard of `site` if `load` fits into it, and otherwise a new shard.
-    pub(crate) fn assign_shard(
-        &mut self,
-        site: SiteId,
-        load: u64,
-    ) -> Result<ShardId, CommandError> {
+    pub(crate) fn assign_shard(&mut self, site: SiteId, load: u64) -> Result<ShardId, CommandError> {
         let limit = self.get_shard_load_limit();
         let lightest = self.shards.iter_site(site).min_by_key(|shard| shard.load);
         match lightest {
@@ -37,11 +33,7 @@ impl ControlState {
             let node = self.choose_node(site, &replicas, |_| true).ok_or_else(|| {
                 CommandError::InsufficientFailureDomains {
                     site: site.name.clone(),
-                    node_count: self
-                        .nodes
-                        .iter()
-                        .filter(|node| node.can_store(site))
-                        .count() as u32,
+                    node_count: self.nodes.iter().filter(|node| node.can_store(site)).count() as u32,
                     domain_count: replicas.len() as u32,
                 }
             })?;
@@ -63,32 +55,20 @@ impl ControlState {
         others: &[NodeId],
         is_candidate: impl Fn(&Node) -> bool,
     ) -> Option<NodeId> {
-        let used_domains: BTreeSet<&str> = others
-            .iter()
-            .filter_map(|id| self.nodes.get(*id))
-            .map(|node| node.failure_domain.as_str())
-            .collect();
-        let site_nodes: BTreeSet<NodeId> = self
-            .shards
-            .iter_site(site.id)
-            .flat_map(|shard| shard.replicas)
-            .collect();
+        let used_domains: BTreeSet<&str> =
+            others.iter().filter_map(|id| self.nodes.get(*id)).map(|node| node.failure_domain.as_str()).collect();
+        let site_nodes: BTreeSet<NodeId> = self.shards.iter_site(site.id).flat_map(|shard| shard.replicas).collect();
         // A shard counts for more than its present load because enrolment may still fill it, and a
         // node that stores the site already counts for more so that a storm reaches many nodes.
         let surcharge = self.get_shard_load_limit() / 2;
         self.nodes
             .iter()
-            .filter(|node| {
-                node.can_store(site) && !used_domains.contains(node.failure_domain.as_str())
-            })
+            .filter(|node| node.can_store(site) && !used_domains.contains(node.failure_domain.as_str()))
             .filter(|node| is_candidate(node))
             .min_by_key(|node| {
                 let load = self.shards.get_node_load(node.id);
                 let surcharge_count = load.shard_count + u64::from(site_nodes.contains(&node.id));
-                (
-                    node.down_since.is_some(),
-                    load.replica_load + surcharge_count * surcharge,
-                )
+                (node.down_since.is_some(), load.replica_load + surcharge_count * surcharge)
             })
             .map(|node| node.id)
     }

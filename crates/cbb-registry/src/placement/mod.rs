@@ -44,17 +44,11 @@ impl Default for PlacementSettings {
 impl PlacementSettings {
     pub(crate) fn validate(&self) -> Result<(), CommandError> {
         if self.min_shard_load == 0 || self.min_shard_load > self.max_shard_load {
-            let reason = format!(
-                "{} is not between 1 and max_shard_load {}",
-                self.min_shard_load, self.max_shard_load
-            );
+            let reason = format!("{} is not between 1 and max_shard_load {}", self.min_shard_load, self.max_shard_load);
             return Err(CommandError::invalid("min_shard_load", reason));
         }
         if self.max_copies_per_node == 0 {
-            return Err(CommandError::invalid(
-                "max_copies_per_node",
-                "must be at least 1",
-            ));
+            return Err(CommandError::invalid("max_copies_per_node", "must be at least 1"));
         }
         Ok(())
     }

@@ -29,38 +29,17 @@ pub struct ClusterHealth {
 pub fn plan_changes(state: &ControlState, health: &ClusterHealth) -> Vec<Command> {
     let mut copy_counts = BTreeMap::new();
     for shard in state.shards.iter() {
-        for node in shard
-            .replicas
-            .iter()
-            .filter(|node| !shard.copied_by.contains(node))
-        {
+        for node in shard.replicas.iter().filter(|node| !shard.copied_by.contains(node)) {
             *copy_counts.entry(*node).or_default() += 1;
         }
     }
-    let mut planner = Planner {
-        state: state.clone(),
-        health,
-        copy_counts,
-        changed: BTreeSet::new(),
-        commands: Vec::new(),
-    };
-    state
-        .shards
-        .iter()
-        .for_each(|shard| planner.replace_failed_replica(shard));
-    state
-        .shards
-        .iter()
-        .for_each(|shard| planner.move_misplaced_replica(shard));
-    state
-        .shards
-        .iter()
-        .for_each(|shard| planner.split_overloaded_shard(shard));
+    let mut planner =
+        Planner { state: state.clone(), health, copy_counts, changed: BTreeSet::new(), commands: Vec::new() };
+    state.shards.iter().for_each(|shard| planner.replace_failed_replica(shard));
+    state.shards.iter().for_each(|shard| planner.move_misplaced_replica(shard));
+    state.shards.iter().for_each(|shard| planner.split_overloaded_shard(shard));
     planner.balance_replicas();
-    state
-        .shards
-        .iter()
-        .for_each(|shard| planner.balance_steward(shard));
+    state.shards.iter().for_each(|shard| planner.balance_steward(shard));
     planner.commands
 }
 
@@ -77,17 +56,8 @@ struct Planner<'a> {
 impl Planner<'_> {
     /// Restores the third copy without waiting for running copies, because redundancy comes first.
     fn replace_failed_replica(&mut self, shard: &Shard) {
-        let is_lost = |id: &NodeId| {
-            self.state
-                .nodes
-                .get(*id)
-                .is_some_and(|node| node.status.is_gone())
-        };
-        let live_count = shard
-            .replicas
-            .iter()
-            .filter(|id| self.health.live.contains(id))
-            .count();
+        let is_lost = |id: &NodeId| self.state.nodes.get(*id).is_some_and(|node| node.status.is_gone());
+        let live_count = shard.replicas.iter().filter(|id| self.health.live.contains(id)).count();
         // Without a live quorum the old set cannot be fenced, so only an operator may decide.
         let failed = shard
             .replicas
@@ -105,16 +75,9 @@ impl Planner<'_> {
         let Some(site) = self.state.sites.get(shard.site) else {
             return;
         };
-        let nodes: Vec<_> = shard
-            .replicas
-            .iter()
-            .filter_map(|id| self.state.nodes.get(*id))
-            .collect();
+        let nodes: Vec<_> = shard.replicas.iter().filter_map(|id| self.state.nodes.get(*id)).collect();
         let misplaced = nodes.iter().enumerate().find(|(index, node)| {
-            !node.can_store(site)
-                || nodes[..*index]
-                    .iter()
-                    .any(|other| other.failure_domain == node.failure_domain)
+            !node.can_store(site) || nodes[..*index].iter().any(|other| other.failure_domain == node.failure_domain)
         });
         if let Some(source) = misplaced.map(|(_, node)| node.id)
             && self.is_settled(shard)
@@ -127,13 +90,7 @@ impl Planner<'_> {
     }
 
     fn split_overloaded_shard(&mut self, shard: &Shard) {
-        if shard.load
-            > self
-                .state
-                .get_shard_load_limit()
-                .saturating_mul(SPLIT_FACTOR)
-            && self.is_settled(shard)
-        {
+        if shard.load > self.state.get_shard_load_limit().saturating_mul(SPLIT_FACTOR) && self.is_settled(shard) {
             self.push(shard.id, Command::SplitShard { shard: shard.id });
         }
     }
@@ -148,8 +105,7 @@ impl Planner<'_> {
         let Some(min_load) = nodes.last().map(|node| self.get_load(*node)) else {
             return;
         };
-        let mean_load =
-            nodes.iter().map(|node| self.get_load(*node)).sum::<u64>() / nodes.len() as u64;
+        let mean_load = nodes.iter().map(|node| self.get_load(*node)).sum::<u64>() / nodes.len() as u64;
         let threshold = mean_load * IMBALANCE_PERCENT / 100;
         for &source in &nodes {
             let source_load = self.get_load(source);
@@ -168,9 +124,7 @@ impl Planner<'_> {
                 if source_load <= min_load + min_gap {
                     return None;
                 }
-                let is_light = |node: &Node| {
-                    self.get_load(node.id) + min_gap < source_load && self.can_copy(node.id)
-                };
+                let is_light = |node: &Node| self.get_load(node.id) + min_gap < source_load && self.can_copy(node.id);
                 Some((shard, self.choose_target(shard, source, is_light)?))
             });
             if let Some((shard, target)) = found {
@@ -181,29 +135,15 @@ impl Planner<'_> {
 
     /// Hands the deferred work of a shard to a replica that has clearly less of it. No data moves.
     fn balance_steward(&mut self, shard: &Shard) {
-        let get_steward_load = |index: &usize| {
-            self.state
-                .shards
-                .get_node_load(shard.replicas[*index])
-                .steward_load
-        };
-        let lightest = (0..shard.replicas.len())
-            .min_by_key(get_steward_load)
-            .unwrap_or(0);
+        let get_steward_load = |index: &usize| self.state.shards.get_node_load(shard.replicas[*index]).steward_load;
+        let lightest = (0..shard.replicas.len()).min_by_key(get_steward_load).unwrap_or(0);
         if shard.load > 0
             && get_steward_load(&0) > get_steward_load(&lightest) + shard.load + shard.load / 2
             && self.is_settled(shard)
         {
             let mut replicas = shard.replicas;
             replicas.swap(0, lightest);
-            self.push(
-                shard.id,
-                Command::SetShardReplicas {
-                    shard: shard.id,
-                    expected_epoch: shard.epoch,
-                    replicas,
-                },
-            );
+            self.push(shard.id, Command::SetShardReplicas { shard: shard.id, expected_epoch: shard.epoch, replicas });
         }
     }
 
@@ -212,36 +152,21 @@ impl Planner<'_> {
     }
 
     fn can_copy(&self, node: NodeId) -> bool {
-        self.copy_counts
-            .get(&node)
-            .is_none_or(|count| *count < self.state.settings.max_copies_per_node)
+        self.copy_counts.get(&node).is_none_or(|count| *count < self.state.settings.max_copies_per_node)
     }
 
     /// Whether `shard` has three complete, live copies and is not yet part of the plan.
     fn is_settled(&self, shard: &Shard) -> bool {
         shard.is_fully_copied()
             && !self.changed.contains(&shard.id)
-            && shard
-                .replicas
-                .iter()
-                .all(|node| self.health.live.contains(node))
+            && shard.replicas.iter().all(|node| self.health.live.contains(node))
     }
 
-    fn choose_target(
-        &self,
-        shard: &Shard,
-        source: NodeId,
-        accept: impl Fn(&Node) -> bool,
-    ) -> Option<NodeId> {
-        let others: Vec<NodeId> = shard
-            .replicas
-            .into_iter()
-            .filter(|node| *node != source)
-            .collect();
-        self.state
-            .choose_node(self.state.sites.get(shard.site)?, &others, |node| {
-                node.id != source && self.health.live.contains(&node.id) && accept(node)
-            })
+    fn choose_target(&self, shard: &Shard, source: NodeId, accept: impl Fn(&Node) -> bool) -> Option<NodeId> {
+        let others: Vec<NodeId> = shard.replicas.into_iter().filter(|node| *node != source).collect();
+        self.state.choose_node(self.state.sites.get(shard.site)?, &others, |node| {
+            node.id != source && self.health.live.contains(&node.id) && accept(node)
+        })
     }
 
     fn replace_replica(&mut self, shard: &Shard, source: NodeId, target: NodeId) {
@@ -249,22 +174,14 @@ impl Planner<'_> {
         let mut replicas = shard.replicas;
         replicas.sort_by_key(|node| *node == source);
         let replicas = replicas.map(|node| if node == source { target } else { node });
-        if self.push(
-            shard.id,
-            Command::SetShardReplicas {
-                shard: shard.id,
-                expected_epoch: shard.epoch,
-                replicas,
-            },
-        ) {
+        if self.push(shard.id, Command::SetShardReplicas { shard: shard.id, expected_epoch: shard.epoch, replicas }) {
             *self.copy_counts.entry(target).or_default() += 1;
         }
     }
 
     /// Adds `command` to the plan if there is room and the state accepts it.
     fn push(&mut self, shard: ShardId, command: Command) -> bool {
-        let is_accepted =
-            self.commands.len() < MAX_PLAN_LENGTH && self.state.apply(command.clone()).is_ok();
+        let is_accepted = self.commands.len() < MAX_PLAN_LENGTH && self.state.apply(command.clone()).is_ok();
         if is_accepted {
             self.changed.insert(shard);
             self.commands.push(command);

@@ -11,11 +11,7 @@ pub fn derive_key(index: u64) -> PublicKey {
 
 /// Returns a state with `node_count` nodes that take turns among `domain_count` failure domains.
 pub fn create_state(node_count: u32, domain_count: u32) -> ControlState {
-    let mut state = ControlState::new(Fleet {
-        name: "test".into(),
-        id: FleetId([1; 16]),
-        secret_seed: [2; 32],
-    });
+    let mut state = ControlState::new(Fleet { name: "test".into(), id: FleetId([1; 16]), secret_seed: [2; 32] });
     for index in 0..node_count {
         add_node(&mut state, index % domain_count, Labels::new());
     }
@@ -38,9 +34,7 @@ pub fn add_node(state: &mut ControlState, domain: u32, labels: Labels) -> NodeId
 }
 
 pub fn create_site(state: &mut ControlState, site: NewSite) -> SiteId {
-    let Ok(Outcome::Site(site)) = state.apply(Command::CreateSite(site)) else {
-        panic!("cannot create the site")
-    };
+    let Ok(Outcome::Site(site)) = state.apply(Command::CreateSite(site)) else { panic!("cannot create the site") };
     site
 }
 
@@ -57,31 +51,17 @@ pub fn build_enrollment(site: SiteId, index: u64) -> Enrollment {
 
 pub fn enroll_robot(state: &mut ControlState, site: SiteId) -> RobotId {
     let enrollment = build_enrollment(site, state.robots.count_enrolled() as u64);
-    let Outcome::Robot(robot) = state.apply(Command::EnrollRobot(enrollment)).unwrap() else {
-        unreachable!()
-    };
+    let Outcome::Robot(robot) = state.apply(Command::EnrollRobot(enrollment)).unwrap() else { unreachable!() };
     robot
 }
 
 /// Adds a site with `robot_count` robots.
 pub fn populate_site(state: &mut ControlState, robot_count: usize) -> SiteId {
-    let site = create_site(
-        state,
-        NewSite::new(format!("site-{}", state.sites.iter().len())),
-    );
+    let site = create_site(state, NewSite::new(format!("site-{}", state.sites.iter().len())));
     (0..robot_count).for_each(|_| _ = enroll_robot(state, site));
     site
 }
 
-pub fn set_status(
-    state: &mut ControlState,
-    node: NodeId,
-    status: NodeStatus,
-) -> Result<Outcome, CommandError> {
-    state.apply(Command::SetNodeStatus {
-        node,
-        status,
-        time: 0,
-        actor: "alice".into(),
-    })
+pub fn set_status(state: &mut ControlState, node: NodeId, status: NodeStatus) -> Result<Outcome, CommandError> {
+    state.apply(Command::SetNodeStatus { node, status, time: 0, actor: "alice".into() })
 }

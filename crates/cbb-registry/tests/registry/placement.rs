@@ -9,19 +9,12 @@ use proptest::prelude::*;
 
 use crate::fixtures::*;
 
-const SITE_SIZES: [usize; 15] = [
-    1200, 900, 700, 550, 450, 400, 350, 300, 270, 240, 200, 160, 120, 100, 60,
-];
+const SITE_SIZES: [usize; 15] = [1200, 900, 700, 550, 450, 400, 350, 300, 270, 240, 200, 160, 120, 100, 60];
 
 fn assess_health(state: &ControlState, dead: &[NodeId]) -> ClusterHealth {
     let dead: BTreeSet<NodeId> = dead.iter().copied().collect();
     ClusterHealth {
-        live: state
-            .nodes
-            .iter_members()
-            .map(|node| node.id)
-            .filter(|id| !dead.contains(id))
-            .collect(),
+        live: state.nodes.iter_members().map(|node| node.id).filter(|id| !dead.contains(id)).collect(),
         dead,
     }
 }
@@ -34,23 +27,11 @@ fn settle(state: &mut ControlState, dead: &[NodeId]) -> usize {
         if plan.is_empty() {
             return copy_count;
         }
-        plan.into_iter()
-            .for_each(|command| _ = state.apply(command).unwrap());
-        for shard in state
-            .clone()
-            .shards
-            .iter()
-            .filter(|shard| !shard.is_fully_copied())
-        {
+        plan.into_iter().for_each(|command| _ = state.apply(command).unwrap());
+        for shard in state.clone().shards.iter().filter(|shard| !shard.is_fully_copied()) {
             copy_count += 1;
             for node in shard.replicas {
-                state
-                    .apply(Command::ShardCopied {
-                        shard: shard.id,
-                        epoch: shard.epoch,
-                        node,
-                    })
-                    .unwrap();
+                state.apply(Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node }).unwrap();
             }
         }
     }
@@ -61,45 +42,20 @@ fn settle(state: &mut ControlState, dead: &[NodeId]) -> usize {
 fn assert_valid_layout(state: &ControlState) {
     for shard in state.shards.iter() {
         let nodes = shard.replicas.map(|id| state.nodes.get(id).unwrap());
-        assert_eq!(
-            nodes
-                .iter()
-                .map(|node| &node.failure_domain)
-                .collect::<BTreeSet<_>>()
-                .len(),
-            3
-        );
-        assert!(
-            nodes
-                .iter()
-                .all(|node| node.can_store(state.sites.get(shard.site).unwrap()))
-        );
-        assert_eq!(
-            shard.load,
-            state
-                .robots
-                .iter_shard(shard.id)
-                .map(|robot| u64::from(robot.load))
-                .sum::<u64>()
-        );
+        assert_eq!(nodes.iter().map(|node| &node.failure_domain).collect::<BTreeSet<_>>().len(), 3);
+        assert!(nodes.iter().all(|node| node.can_store(state.sites.get(shard.site).unwrap())));
+        assert_eq!(shard.load, state.robots.iter_shard(shard.id).map(|robot| u64::from(robot.load)).sum::<u64>());
     }
     for node in state.nodes.iter() {
-        let load: u64 = state
-            .shards
-            .iter_node(node.id)
-            .map(|shard| shard.load)
-            .sum();
+        let load: u64 = state.shards.iter_node(node.id).map(|shard| shard.load).sum();
         assert_eq!(state.shards.get_node_load(node.id).replica_load, load);
     }
 }
 
 /// Returns the highest node load as a multiple of the mean.
 fn compute_imbalance(state: &ControlState, get_load: fn(NodeLoad) -> u64) -> f64 {
-    let loads: Vec<u64> = state
-        .nodes
-        .iter_members()
-        .map(|node| get_load(state.shards.get_node_load(node.id)))
-        .collect();
+    let loads: Vec<u64> =
+        state.nodes.iter_members().map(|node| get_load(state.shards.get_node_load(node.id))).collect();
     (loads.iter().max().unwrap() * loads.len() as u64) as f64 / loads.iter().sum::<u64>() as f64
 }
 
@@ -108,17 +64,8 @@ fn refuses_robots_without_three_failure_domains() {
     for (node_count, domain_count) in [(1, 1), (2, 2), (6, 2)] {
         let mut state = create_state(node_count, domain_count);
         let site = populate_site(&mut state, 0);
-        let error = state
-            .apply(Command::EnrollRobot(build_enrollment(site, 0)))
-            .unwrap_err();
-        assert_eq!(
-            error,
-            CommandError::InsufficientFailureDomains {
-                site: "site-0".into(),
-                node_count,
-                domain_count
-            }
-        );
+        let error = state.apply(Command::EnrollRobot(build_enrollment(site, 0))).unwrap_err();
+        assert_eq!(error, CommandError::InsufficientFailureDomains { site: "site-0".into(), node_count, domain_count });
     }
 }
 
@@ -131,19 +78,10 @@ fn uneven_sites_load_any_number_of_nodes_evenly() {
         assert_valid_layout(&state);
         let replica_imbalance = compute_imbalance(&state, |load| load.replica_load);
         let steward_imbalance = compute_imbalance(&state, |load| load.steward_load);
-        let summary = format!(
-            "{node_count} nodes: {replica_imbalance}, {steward_imbalance}, {copy_count} copies"
-        );
-        assert!(
-            replica_imbalance < 1.2 && steward_imbalance < 1.7,
-            "{summary}"
-        );
+        let summary = format!("{node_count} nodes: {replica_imbalance}, {steward_imbalance}, {copy_count} copies");
+        assert!(replica_imbalance < 1.2 && steward_imbalance < 1.7, "{summary}");
         assert!(copy_count <= state.shards.iter().len() / 10, "{summary}");
-        let storm_nodes: BTreeSet<_> = state
-            .shards
-            .iter_site(sites[0])
-            .flat_map(|shard| shard.replicas)
-            .collect();
+        let storm_nodes: BTreeSet<_> = state.shards.iter_site(sites[0]).flat_map(|shard| shard.replicas).collect();
         assert_eq!(storm_nodes.len(), node_count as usize);
     }
 }
@@ -151,10 +89,7 @@ fn uneven_sites_load_any_number_of_nodes_evenly() {
 #[test]
 fn growing_from_3_to_24_nodes_splits_and_spreads_the_shards() {
     let mut state = create_state(3, 3);
-    SITE_SIZES
-        .iter()
-        .rev()
-        .for_each(|robot_count| _ = populate_site(&mut state, *robot_count));
+    SITE_SIZES.iter().rev().for_each(|robot_count| _ = populate_site(&mut state, *robot_count));
     (3..24).for_each(|index| _ = add_node(&mut state, index % 3, Labels::new()));
     settle(&mut state, &[]);
     assert_valid_layout(&state);
@@ -167,23 +102,12 @@ fn split_keeps_the_replicas_and_the_epoch() {
     let mut state = create_state(3, 3);
     let site = populate_site(&mut state, 10);
     for robot in state.clone().robots.iter_site(site) {
-        state
-            .apply(Command::SetRobotLoad {
-                robot: robot.id,
-                load: 2000,
-            })
-            .unwrap();
+        state.apply(Command::SetRobotLoad { robot: robot.id, load: 2000 }).unwrap();
     }
     assert_eq!(settle(&mut state, &[]), 0);
     let shards: Vec<_> = state.shards.iter().collect();
-    assert_eq!(
-        shards.iter().map(|shard| shard.load).collect::<Vec<_>>(),
-        [10_000, 10_000]
-    );
-    assert_eq!(
-        (shards[1].parent, shards[1].epoch),
-        (Some(shards[0].id), shards[0].epoch)
-    );
+    assert_eq!(shards.iter().map(|shard| shard.load).collect::<Vec<_>>(), [10_000, 10_000]);
+    assert_eq!((shards[1].parent, shards[1].epoch), (Some(shards[0].id), shards[0].epoch));
     assert_eq!(shards[1].list_nodes(), shards[0].list_nodes());
 }
 
@@ -192,14 +116,8 @@ fn placement_labels_confine_and_move_a_site() {
     let mut state = create_state(3, 3);
     let site = populate_site(&mut state, 200);
     let labels = Labels::from([("location".to_owned(), "hamburg".to_owned())]);
-    let update = Command::UpdateSite(SiteUpdate {
-        placement_labels: Some(labels.clone()),
-        ..SiteUpdate::new(site)
-    });
-    assert!(matches!(
-        state.apply(update.clone()),
-        Err(CommandError::InsufficientFailureDomains { .. })
-    ));
+    let update = Command::UpdateSite(SiteUpdate { placement_labels: Some(labels.clone()), ..SiteUpdate::new(site) });
+    assert!(matches!(state.apply(update.clone()), Err(CommandError::InsufficientFailureDomains { .. })));
     (0..3).for_each(|domain| _ = add_node(&mut state, domain, labels.clone()));
     state.apply(update).unwrap();
     settle(&mut state, &[]);
@@ -234,10 +152,7 @@ fn voters_span_the_failure_domains_and_avoid_dead_nodes() {
 
     let state = create_state(3, 3);
     let current = (1..=3).map(NodeId).collect();
-    assert_eq!(
-        choose_voters(&state, &assess_health(&state, &[NodeId(2)]), &current),
-        current
-    );
+    assert_eq!(choose_voters(&state, &assess_health(&state, &[NodeId(2)]), &current), current);
 }
 
 proptest! {

@@ -31,9 +31,7 @@ struct Pacer {
 
 impl Pacer {
     fn new() -> Self {
-        Self {
-            paid_until: Instant::now(),
-        }
+        Self { paid_until: Instant::now() }
     }
 
     fn get_debt(&self) -> Duration {
@@ -54,10 +52,7 @@ pub(super) struct Budget {
 
 impl Budget {
     fn new(capacity: usize) -> Self {
-        Self {
-            semaphore: Arc::new(Semaphore::new(capacity)),
-            capacity,
-        }
+        Self { semaphore: Arc::new(Semaphore::new(capacity)), capacity }
     }
 
     /// Whether more than half of the budget is in use.
@@ -67,11 +62,7 @@ impl Budget {
 
     pub async fn reserve(&self, length: usize) -> OwnedSemaphorePermit {
         let cost = get_cost(length).min(self.capacity) as u32;
-        self.semaphore
-            .clone()
-            .acquire_many_owned(cost)
-            .await
-            .expect("the semaphore is never closed")
+        self.semaphore.clone().acquire_many_owned(cost).await.expect("the semaphore is never closed")
     }
 }
 
@@ -106,53 +97,33 @@ impl Admission {
 
     /// Admits a live segment of a connection that has `connection_bytes` in progress. Past the
     /// budget only connections within an equal share are admitted, and past twice the budget none.
-    pub fn admit_live(
-        &self,
-        length: usize,
-        connection_bytes: usize,
-        connection_count: usize,
-    ) -> bool {
-        let (total_bytes, budget) = (
-            self.live_bytes.load(Ordering::Relaxed),
-            self.live_budget_bytes,
-        );
-        let is_admitted = total_bytes < budget
-            || (total_bytes < 2 * budget && connection_bytes <= budget / connection_count.max(1));
+    pub fn admit_live(&self, length: usize, connection_bytes: usize, connection_count: usize) -> bool {
+        let (total_bytes, budget) = (self.live_bytes.load(Ordering::Relaxed), self.live_budget_bytes);
+        let is_admitted =
+            total_bytes < budget || (total_bytes < 2 * budget && connection_bytes <= budget / connection_count.max(1));
         if is_admitted {
-            self.live_bytes
-                .fetch_add(get_cost(length), Ordering::Relaxed);
+            self.live_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
         }
         is_admitted
     }
 
     pub fn release_live(&self, length: usize) {
-        self.live_bytes
-            .fetch_sub(get_cost(length), Ordering::Relaxed);
+        self.live_bytes.fetch_sub(get_cost(length), Ordering::Relaxed);
     }
 
     /// Returns the credit of one of `connection_count` backlog connections. Powers of two keep it
     /// from changing with every connection.
     pub fn compute_window(&self, connection_count: usize) -> usize {
-        (self.backlog.capacity / connection_count.max(1))
-            .next_power_of_two()
-            .clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        (self.backlog.capacity / connection_count.max(1)).next_power_of_two().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
     }
 
     /// Charges backlog to the budget of the robot's site, which the site's nodes share equally.
     /// Returns how long the connection must wait before it reads these bytes.
-    pub fn charge_site(
-        &self,
-        state: &ControlState,
-        robot: RobotId,
-        length: usize,
-    ) -> Option<Duration> {
+    pub fn charge_site(&self, state: &ControlState, robot: RobotId, length: usize) -> Option<Duration> {
         let site = state.sites.get(state.robots.get(robot)?.get_site()?)?;
         let site_rate = site.backlog_bytes_per_second?;
-        let nodes: std::collections::BTreeSet<_> = state
-            .shards
-            .iter_site(site.id)
-            .flat_map(|shard| shard.replicas)
-            .collect();
+        let nodes: std::collections::BTreeSet<_> =
+            state.shards.iter_site(site.id).flat_map(|shard| shard.replicas).collect();
         let mut pacers = self.site_pacers.lock();
         let pacer = pacers.entry(site.id).or_insert_with(Pacer::new);
         let delay = pacer.get_debt();
@@ -178,10 +149,8 @@ mod tests {
 
     #[test]
     fn refuses_connections_above_their_share_before_the_others() {
-        let admission = Admission::new(&ReplicaOptions {
-            live_budget_bytes: 100_000,
-            ..ReplicaOptions::new("".into())
-        });
+        let admission =
+            Admission::new(&ReplicaOptions { live_budget_bytes: 100_000, ..ReplicaOptions::new("".into()) });
         assert!(admission.admit_live(100_000, 0, 10));
         assert!(!admission.admit_live(3000, 100_000, 10));
         assert!(admission.admit_live(100_000, 10_000, 10));

@@ -4,9 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_format::{
-    Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey,
-};
+use cbb_format::{Finding, FindingKind, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
 use cbb_protocol::robot::Holdings;
 use cbb_registry::QUORUM_SIZE;
 use parking_lot::Mutex;
@@ -41,58 +39,31 @@ struct Stall {
 impl HoleChecker {
     /// Stops believing that the robot holds backlog which it fails to send although the node has
     /// room for it and saves the robot's later entries.
-    fn discount_unserved_backlog(
-        &mut self,
-        context: &Context,
-        robot: RobotId,
-        holdings: &mut Holdings,
-    ) {
-        let stored = context.list_held_sequences(&StreamKey {
-            robot,
-            chain: holdings.chain,
-            class: StreamClass::Sealed,
-        });
+    fn discount_unserved_backlog(&mut self, context: &Context, robot: RobotId, holdings: &mut Holdings) {
+        let stored =
+            context.list_held_sequences(&StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed });
         let Some(head) = stored.get_ranges().last().copied() else {
             return;
         };
         let mut holes = holdings.held.subtract(&stored);
         holes.remove(SequenceRange::new(head.first, u64::MAX));
-        self.stall
-            .take_if(|stall| stall.holes != holes || context.ingest.admission.backlog.is_busy());
+        self.stall.take_if(|stall| stall.holes != holes || context.ingest.admission.backlog.is_busy());
         let stall = self.stall.get_or_insert_with(|| Stall {
             holes,
             sealed_count: holdings.sealed_count,
             since: Instant::now(),
         });
-        if stall.since.elapsed() >= context.options.unserved_backlog_timeout
-            && head.last >= stall.sealed_count
-        {
+        if stall.since.elapsed() >= context.options.unserved_backlog_timeout && head.last >= stall.sealed_count {
             holdings.held = holdings.held.subtract(&stall.holes);
         }
     }
 
-    pub fn check_holdings(
-        &mut self,
-        context: &Arc<Context>,
-        session: &Arc<Session>,
-        mut holdings: Holdings,
-    ) {
-        let backlog_entries = if holdings.backlog_bytes == 0 {
-            0
-        } else {
-            holdings.held.get_count()
-        };
-        session
-            .backlog_entries
-            .store(backlog_entries, Ordering::Relaxed);
-        session
-            .backlog_bytes
-            .store(holdings.backlog_bytes, Ordering::Relaxed);
+    pub fn check_holdings(&mut self, context: &Arc<Context>, session: &Arc<Session>, mut holdings: Holdings) {
+        let backlog_entries = if holdings.backlog_bytes == 0 { 0 } else { holdings.held.get_count() };
+        session.backlog_entries.store(backlog_entries, Ordering::Relaxed);
+        session.backlog_bytes.store(holdings.backlog_bytes, Ordering::Relaxed);
         self.discount_unserved_backlog(context, session.robot, &mut holdings);
-        if context
-            .find_unexplained_sequences(session.robot, &holdings)
-            .is_empty()
-        {
+        if context.find_unexplained_sequences(session.robot, &holdings).is_empty() {
             return;
         }
         let mut queue = self.queue.lock();
@@ -125,25 +96,14 @@ impl HoleChecker {
 impl Context {
     /// Returns the sealed entries that neither the robot nor this node holds, and that no finding names.
     fn find_unexplained_sequences(&self, robot: RobotId, holdings: &Holdings) -> SequenceSet {
-        let sealed: SequenceSet = holdings
-            .sealed_count
-            .checked_sub(1)
-            .map(|last| SequenceRange::new(0, last))
-            .into_iter()
-            .collect();
+        let sealed: SequenceSet =
+            holdings.sealed_count.checked_sub(1).map(|last| SequenceRange::new(0, last)).into_iter().collect();
         let mut missing = sealed.subtract(&holdings.held);
         for class in [StreamClass::Sealed, StreamClass::AfterRevocation] {
-            missing = missing.subtract(&self.list_held_sequences(&StreamKey {
-                robot,
-                chain: holdings.chain,
-                class,
-            }));
+            missing = missing.subtract(&self.list_held_sequences(&StreamKey { robot, chain: holdings.chain, class }));
         }
         let state = self.control.get_state();
-        let findings = state
-            .findings
-            .iter_robot(robot)
-            .map(|record| &record.finding);
+        let findings = state.findings.iter_robot(robot).map(|record| &record.finding);
         findings
             .filter(|finding| {
                 matches!(finding.kind, FindingKind::Gap | FindingKind::RecorderLoss)
@@ -158,46 +118,27 @@ impl Context {
     async fn report_holes(&self, session: &Session, holdings: &Holdings) -> bool {
         let mut missing = self.find_unexplained_sequences(session.robot, holdings);
         let state = self.control.get_state();
-        let Some(shard) = state
-            .get_robot_shard(session.robot)
-            .filter(|_| !missing.is_empty())
-        else {
+        let Some(shard) = state.get_robot_shard(session.robot).filter(|_| !missing.is_empty()) else {
             return true;
         };
         let nodes: Vec<_> = shard.list_nodes().into_iter().collect();
-        let inventories = self
-            .fetch_inventories(&nodes, &state, &[session.robot])
-            .await;
-        let streams = inventories
-            .values()
-            .flat_map(|inventory| &inventory.streams);
-        for stream in streams.filter(|stream| {
-            stream.key.chain == holdings.chain && stream.key.class != StreamClass::Unsealed
-        }) {
-            stream
-                .ranges
-                .iter()
-                .for_each(|range| missing.remove(range.sequences));
+        let inventories = self.fetch_inventories(&nodes, &state, &[session.robot]).await;
+        let streams = inventories.values().flat_map(|inventory| &inventory.streams);
+        for stream in
+            streams.filter(|stream| stream.key.chain == holdings.chain && stream.key.class != StreamClass::Unsealed)
+        {
+            stream.ranges.iter().for_each(|range| missing.remove(range.sequences));
         }
-        let is_up_to_date = |node: &&_| {
-            inventories
-                .get(*node)
-                .is_some_and(|inventory| inventory.is_up_to_date)
-        };
+        let is_up_to_date = |node: &&_| inventories.get(*node).is_some_and(|inventory| inventory.is_up_to_date);
         let has_quorums = shard
             .previous
             .iter()
             .chain([&shard.replicas])
             .all(|replicas| replicas.iter().filter(is_up_to_date).count() >= QUORUM_SIZE);
-        let have_all_answered = nodes
-            .iter()
-            .all(|node| inventories.contains_key(node) || self.control.is_declared_lost(*node));
+        let have_all_answered =
+            nodes.iter().all(|node| inventories.contains_key(node) || self.control.is_declared_lost(*node));
 
-        let stream = StreamKey {
-            robot: session.robot,
-            chain: holdings.chain,
-            class: StreamClass::Sealed,
-        };
+        let stream = StreamKey { robot: session.robot, chain: holdings.chain, class: StreamClass::Sealed };
         let never_acknowledged = missing.subtract(&holdings.acknowledged);
         let acknowledged = missing.subtract(&never_acknowledged);
         let cases = [
@@ -217,19 +158,10 @@ impl Context {
         let mut is_decided = true;
         for (kind, sequences, is_confirmed, detail) in cases {
             is_decided &= is_confirmed || sequences.is_empty();
-            for range in sequences.get_ranges().iter().take(if is_confirmed {
-                MAX_FINDINGS_PER_CHECK
-            } else {
-                0
-            }) {
-                let finding =
-                    self.create_chain_finding(kind, stream, Some(*range), detail.to_owned());
-                is_decided &= self
-                    .report_finding(Finding {
-                        submitted_by: session.description.clone(),
-                        ..finding
-                    })
-                    .await;
+            for range in sequences.get_ranges().iter().take(if is_confirmed { MAX_FINDINGS_PER_CHECK } else { 0 }) {
+                let finding = self.create_chain_finding(kind, stream, Some(*range), detail.to_owned());
+                is_decided &=
+                    self.report_finding(Finding { submitted_by: session.description.clone(), ..finding }).await;
             }
         }
         is_decided

@@ -26,15 +26,7 @@ impl Ingest {
     pub fn new(options: &ReplicaOptions) -> (Self, pipeline::Queues) {
         let (pipelines, queues) = pipeline::Pipelines::new();
         let admission = admission::Admission::new(options);
-        (
-            Self {
-                sessions: Default::default(),
-                admission,
-                pipelines,
-                registrations: Default::default(),
-            },
-            queues,
-        )
+        (Self { sessions: Default::default(), admission, pipelines, registrations: Default::default() }, queues)
     }
 }
 
@@ -44,8 +36,6 @@ pub(crate) fn start(context: &Arc<Context>, queues: pipeline::Queues) {
     session_table::start(context);
     let handler_context = context.clone();
     context.mesh.set_robot_handler(move |connection| {
-        handler_context
-            .tasks
-            .spawn(session::serve_robot(handler_context.clone(), connection));
+        handler_context.tasks.spawn(session::serve_robot(handler_context.clone(), connection));
     });
 }

@@ -71,14 +71,8 @@ impl Upload {
             Refusal::Deferred { .. } => &context.stats.deferred_segments,
         };
         stats::add(counter, 1);
-        let segment = Segment::parse(self.bytes.clone())
-            .ok()
-            .map(|segment| (segment.chain, segment.sequences));
-        self.send_answer(NodeMessage::Refused {
-            index: self.index,
-            segment,
-            refusal,
-        });
+        let segment = Segment::parse(self.bytes.clone()).ok().map(|segment| (segment.chain, segment.sequences));
+        self.send_answer(NodeMessage::Refused { index: self.index, segment, refusal });
     }
 }
 
@@ -99,10 +93,7 @@ impl Pipelines {
         let pipelines = std::array::from_fn(|_| {
             let (sender, receiver) = mpsc::unbounded_channel();
             receivers.push(receiver);
-            Pipeline {
-                sender,
-                has_expedited: Notify::new(),
-            }
+            Pipeline { sender, has_expedited: Notify::new() }
         });
         (Self(pipelines), Queues(receivers))
     }
@@ -118,48 +109,28 @@ impl Pipelines {
 }
 
 pub(super) fn start(context: &Arc<Context>, queues: Queues) {
-    for (class, queue) in [
-        UploadClass::Live,
-        UploadClass::Prioritized,
-        UploadClass::Backlog,
-    ]
-    .into_iter()
-    .zip(queues.0)
+    for (class, queue) in [UploadClass::Live, UploadClass::Prioritized, UploadClass::Backlog].into_iter().zip(queues.0)
     {
-        context
-            .tasks
-            .spawn(collect_batches(context.clone(), class, queue));
+        context.tasks.spawn(collect_batches(context.clone(), class, queue));
     }
 }
 
-async fn collect_batches(
-    context: Arc<Context>,
-    class: UploadClass,
-    mut queue: mpsc::UnboundedReceiver<Upload>,
-) {
-    let interval = if class == UploadClass::Live {
-        context.options.live_batch_interval
-    } else {
-        BACKLOG_BATCH_INTERVAL
-    };
+async fn collect_batches(context: Arc<Context>, class: UploadClass, mut queue: mpsc::UnboundedReceiver<Upload>) {
+    let interval =
+        if class == UploadClass::Live { context.options.live_batch_interval } else { BACKLOG_BATCH_INTERVAL };
     while let Some(first) = queue.recv().await {
-        let expedited = context.ingest.pipelines.0[class as usize]
-            .has_expedited
-            .notified();
+        let expedited = context.ingest.pipelines.0[class as usize].has_expedited.notified();
         let _ = tokio::time::timeout_at(first.arrived_at + interval, expedited).await;
         let mut next = Some(first);
         while next.is_some() {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-            while let Some(upload) =
-                next.take_if(|_| batch.len() < MAX_BATCH_SEGMENTS && batch_bytes < MAX_BATCH_BYTES)
+            while let Some(upload) = next.take_if(|_| batch.len() < MAX_BATCH_SEGMENTS && batch_bytes < MAX_BATCH_BYTES)
             {
                 batch_bytes += upload.bytes.len();
                 batch.push(upload);
                 next = queue.try_recv().ok();
             }
-            context
-                .tasks
-                .spawn(process_batch(context.clone(), class, batch));
+            context.tasks.spawn(process_batch(context.clone(), class, batch));
         }
     }
 }
@@ -172,24 +143,15 @@ async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<U
     };
     let candidates: Vec<_> = uploads
         .iter()
-        .map(|upload| Candidate {
-            robot: upload.session.robot,
-            bytes: upload.bytes.clone(),
-            may_be_unsealed: false,
-        })
+        .map(|upload| Candidate { robot: upload.session.robot, bytes: upload.bytes.clone(), may_be_unsealed: false })
         .collect();
     let (job_context, received_at) = (context.clone(), context.get_receipt_time());
     let verdicts = context
         .platform
-        .run_blocking(work_class, move || {
-            verify_segments(&job_context, &candidates, received_at)
-        })
+        .run_blocking(work_class, move || verify_segments(&job_context, &candidates, received_at))
         .await;
 
-    let (mut accepted, mut records) = (
-        Vec::with_capacity(uploads.len()),
-        Vec::with_capacity(uploads.len()),
-    );
+    let (mut accepted, mut records) = (Vec::with_capacity(uploads.len()), Vec::with_capacity(uploads.len()));
     for (upload, verdict) in uploads.into_iter().zip(verdicts) {
         match context.accept_routine_segment(verdict) {
             Ok(record) => {
@@ -202,17 +164,10 @@ async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<U
                 context.tasks.spawn(async move {
                     let context = task_context;
                     match context
-                        .resolve_verdict(
-                            upload.session.robot,
-                            &upload.bytes,
-                            *verdict,
-                            &upload.session.description,
-                        )
+                        .resolve_verdict(upload.session.robot, &upload.bytes, *verdict, &upload.session.description)
                         .await
                     {
-                        Ok(record) => {
-                            save_uploads(&context, class, vec![upload], vec![record]).await
-                        }
+                        Ok(record) => save_uploads(&context, class, vec![upload], vec![record]).await,
                         Err(refusal) => {
                             upload.refuse(&context, refusal);
                             release_uploads(&context, class, [upload]);
@@ -225,68 +180,37 @@ async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<U
     save_uploads(&context, class, accepted, records).await;
 }
 
-fn release_uploads(
-    context: &Context,
-    class: UploadClass,
-    uploads: impl IntoIterator<Item = Upload>,
-) {
+fn release_uploads(context: &Context, class: UploadClass, uploads: impl IntoIterator<Item = Upload>) {
     if class == UploadClass::Live {
-        uploads
-            .into_iter()
-            .for_each(|upload| context.ingest.admission.release_live(upload.bytes.len()));
+        uploads.into_iter().for_each(|upload| context.ingest.admission.release_live(upload.bytes.len()));
     }
 }
 
-async fn save_uploads(
-    context: &Arc<Context>,
-    class: UploadClass,
-    uploads: Vec<Upload>,
-    records: Vec<StoredRecord>,
-) {
+async fn save_uploads(context: &Arc<Context>, class: UploadClass, uploads: Vec<Upload>, records: Vec<StoredRecord>) {
     let (priority, lane_stats) = match class {
         UploadClass::Live => (Priority::Live, &context.stats.live),
         UploadClass::Prioritized | UploadClass::Backlog => (Priority::Bulk, &context.stats.backlog),
     };
-    let ranges: Vec<_> = records
-        .iter()
-        .map(|record| {
-            (
-                record.get_summary().stream.chain,
-                record.get_summary().range,
-            )
-        })
-        .collect();
+    let ranges: Vec<_> =
+        records.iter().map(|record| (record.get_summary().stream.chain, record.get_summary().range)).collect();
     let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
         let (upload, (chain, range)) = (&uploads[index], ranges[index]);
         match outcome {
             Ok(()) => {
-                lane_stats.count_segment(
-                    range.sequences.get_count(),
-                    upload.bytes.len(),
-                    upload.arrived_at.elapsed(),
-                );
+                lane_stats.count_segment(range.sequences.get_count(), upload.bytes.len(), upload.arrived_at.elapsed());
                 upload.send_answer(NodeMessage::Saved {
                     chain,
                     range,
                     is_forked: context.reporter.is_chain_forked(&chain),
                 });
             }
-            Err(error) => upload.refuse(
-                context,
-                context.create_unavailable_refusal(error.to_string()),
-            ),
+            Err(error) => upload.refuse(context, context.create_unavailable_refusal(error.to_string())),
         }
     };
-    let stragglers = context
-        .write_records(records, priority)
-        .await
-        .wait_for_quorums(answer_upload)
-        .await;
+    let stragglers = context.write_records(records, priority).await.wait_for_quorums(answer_upload).await;
     let mut stragglers = std::pin::pin!(stragglers);
-    let is_complete = class == UploadClass::Backlog
-        && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers)
-            .await
-            .is_ok();
+    let is_complete =
+        class == UploadClass::Backlog && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers).await.is_ok();
     release_uploads(context, class, uploads);
     if !is_complete {
         stragglers.await;
@@ -302,26 +226,16 @@ impl Context {
         submitted_by: &str,
     ) -> Result<ChainRange, SubmitError> {
         let _permit = self.ingest.admission.prioritized.reserve(bytes.len()).await;
-        let candidates = [Candidate {
-            robot,
-            bytes: bytes.clone(),
-            may_be_unsealed: true,
-        }];
+        let candidates = [Candidate { robot, bytes: bytes.clone(), may_be_unsealed: true }];
         let (context, received_at) = (self.clone(), self.get_receipt_time());
         let verdict = self
             .platform
-            .run_blocking(WorkClass::Repair, move || {
-                verify_segments(&context, &candidates, received_at).remove(0)
-            })
+            .run_blocking(WorkClass::Repair, move || verify_segments(&context, &candidates, received_at).remove(0))
             .await;
-        let record = self
-            .resolve_verdict(robot, &bytes, verdict, submitted_by)
-            .await
-            .map_err(|refusal| match refusal {
+        let record =
+            self.resolve_verdict(robot, &bytes, verdict, submitted_by).await.map_err(|refusal| match refusal {
                 Refusal::Invalid { cause } => SubmitError::Invalid(cause),
-                Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. } => {
-                    SubmitError::Unavailable(cause)
-                }
+                Refusal::Unavailable { cause, .. } | Refusal::Deferred { cause, .. } => SubmitError::Unavailable(cause),
             })?;
         let range = record.get_summary().range;
         self.save_records(vec![record]).await?;

@@ -7,8 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_control::ControlError;
 use cbb_format::{
-    ChainId, Finding, FindingKind, KeyId, RobotId, Segment, SequenceRange, SiteId, StoredRecord,
-    StreamClass, StreamKey,
+    ChainId, Finding, FindingKind, KeyId, RobotId, Segment, SequenceRange, SiteId, StoredRecord, StreamClass, StreamKey,
 };
 use cbb_protocol::robot::Refusal;
 use cbb_registry::Command;
@@ -53,21 +52,12 @@ async fn propose_registrations(context: Arc<Context>) {
     let registrations = &context.ingest.registrations;
     loop {
         registrations.has_pending.notified().await;
-        let (pending, time) = (
-            registrations.pending.lock().clone(),
-            context.get_approximate_time(),
-        );
+        let (pending, time) = (registrations.pending.lock().clone(), context.get_approximate_time());
         let create_command = |registration: &Registration| match registration.clone() {
             Registration::Chain(robot, chain) => Command::RegisterChain { robot, chain, time },
-            Registration::Zone(site, zone) => Command::ObserveZones {
-                site,
-                zones: vec![zone],
-            },
+            Registration::Zone(site, zone) => Command::ObserveZones { site, zones: vec![zone] },
         };
-        let results = context
-            .control
-            .propose_all(pending.iter().map(create_command).collect())
-            .await;
+        let results = context.control.propose_all(pending.iter().map(create_command).collect()).await;
         for (registration, result) in pending.iter().zip(results) {
             if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
                 registrations.pending.lock().remove(registration);
@@ -80,31 +70,18 @@ async fn propose_registrations(context: Arc<Context>) {
 }
 
 fn defer(cause: String) -> Refusal {
-    Refusal::Deferred {
-        cause,
-        retry_after_ms: DEFERRAL_MS,
-    }
+    Refusal::Deferred { cause, retry_after_ms: DEFERRAL_MS }
 }
 
 impl Context {
     /// Returns the record if it can be saved without [`Context::resolve_verdict`].
-    pub(super) fn accept_routine_segment(
-        &self,
-        mut verdict: Verdict,
-    ) -> Result<StoredRecord, Box<Verdict>> {
-        for (site, zone) in verdict
-            .iter_mut()
-            .flat_map(|segment| std::mem::take(&mut segment.new_zones))
-        {
-            self.ingest
-                .registrations
-                .add(Registration::Zone(site, zone));
+    pub(super) fn accept_routine_segment(&self, mut verdict: Verdict) -> Result<StoredRecord, Box<Verdict>> {
+        for (site, zone) in verdict.iter_mut().flat_map(|segment| std::mem::take(&mut segment.new_zones)) {
+            self.ingest.registrations.add(Registration::Zone(site, zone));
         }
         match verdict {
             Ok(segment)
-                if segment.is_chain_registered
-                    && segment.new_keys.is_empty()
-                    && !self.is_suspect(&segment.record) =>
+                if segment.is_chain_registered && segment.new_keys.is_empty() && !self.is_suspect(&segment.record) =>
             {
                 Ok(segment.record)
             }
@@ -132,44 +109,21 @@ impl Context {
         match verdict {
             Ok(segment) => self.register_segment(segment, submitted_by).await,
             Err(Defect::Invalid { cause, is_signed }) => {
-                self.report_invalid_segment(robot, bytes, &cause, is_signed, submitted_by)
-                    .await;
+                self.report_invalid_segment(robot, bytes, &cause, is_signed, submitted_by).await;
                 Err(Refusal::Invalid { cause })
             }
             Err(Defect::UnknownKey(key_id)) => {
-                self.report_unknown_key(robot, bytes, key_id, submitted_by)
-                    .await;
-                Err(defer(format!(
-                    "key_id={key_id} is not registered for this robot"
-                )))
+                self.report_unknown_key(robot, bytes, key_id, submitted_by).await;
+                Err(defer(format!("key_id={key_id} is not registered for this robot")))
             }
         }
     }
 
-    async fn register_segment(
-        &self,
-        segment: VerifiedSegment,
-        submitted_by: &str,
-    ) -> Result<StoredRecord, Refusal> {
-        let VerifiedSegment {
-            record,
-            new_keys,
-            is_chain_registered,
-            ..
-        } = segment;
-        let (stream, sequences) = (
-            record.get_summary().stream,
-            record.get_summary().range.sequences,
-        );
-        if self.is_suspect(&record)
-            && !self
-                .ingest
-                .admission
-                .charge_suspect(stream.robot, record.get_length())
-        {
-            return Err(defer(
-                "the quota for a forked chain or a revoked key is used up".to_owned(),
-            ));
+    async fn register_segment(&self, segment: VerifiedSegment, submitted_by: &str) -> Result<StoredRecord, Refusal> {
+        let VerifiedSegment { record, new_keys, is_chain_registered, .. } = segment;
+        let (stream, sequences) = (record.get_summary().stream, record.get_summary().range.sequences);
+        if self.is_suspect(&record) && !self.ingest.admission.charge_suspect(stream.robot, record.get_length()) {
+            return Err(defer("the quota for a forked chain or a revoked key is used up".to_owned()));
         }
         let state = self.control.get_state();
         let has_other_chain = state
@@ -178,33 +132,26 @@ impl Context {
             .is_some_and(|robot| robot.chains.iter().any(|chain| chain.id != stream.chain));
         let finding = match stream.class {
             StreamClass::AfterRevocation => {
-                let detail =
-                    "segments of the chain are sealed with a revoked key, and give no coverage";
+                let detail = "segments of the chain are sealed with a revoked key, and give no coverage";
                 let streams = self.store.get_ranges(&stream);
-                let first = streams
-                    .first()
-                    .map_or(sequences.first, |range| range.sequences.first);
+                let first = streams.first().map_or(sequences.first, |range| range.sequences.first);
                 Some((FindingKind::AfterRevocation, first, detail))
             }
-            StreamClass::Sealed if !is_chain_registered && has_other_chain => Some((
-                FindingKind::ChainRestart,
-                0,
-                "the robot started a new chain",
-            )),
+            StreamClass::Sealed if !is_chain_registered && has_other_chain => {
+                Some((FindingKind::ChainRestart, 0, "the robot started a new chain"))
+            }
             StreamClass::Unsealed if !is_chain_registered => {
                 return Err(Refusal::Invalid {
-                    cause: format!(
-                        "the unsealed tail belongs to chain {}, which is not registered",
-                        stream.chain
-                    ),
+                    cause: format!("the unsealed tail belongs to chain {}, which is not registered", stream.chain),
                 });
             }
             _ => None,
         };
         let is_recorded = |kind| {
-            state.findings.iter_robot(stream.robot).any(|record| {
-                record.finding.kind == kind && record.finding.chain == Some(stream.chain)
-            })
+            state
+                .findings
+                .iter_robot(stream.robot)
+                .any(|record| record.finding.kind == kind && record.finding.chain == Some(stream.chain))
         };
         if let Some((kind, sequence, detail)) = finding.filter(|(kind, ..)| !is_recorded(*kind)) {
             let finding = Finding {
@@ -218,30 +165,20 @@ impl Context {
                 )
             };
             if !self.report_finding(finding).await {
-                return Err(
-                    self.create_unavailable_refusal("the node cannot record a finding".to_owned())
-                );
+                return Err(self.create_unavailable_refusal("the node cannot record a finding".to_owned()));
             }
         }
         // A chain id is the hash of a genesis entry that names its robot, so only that entry proves ownership.
         if !is_chain_registered && sequences.first == 0 {
-            self.ingest
-                .registrations
-                .add(Registration::Chain(stream.robot, stream.chain));
+            self.ingest.registrations.add(Registration::Chain(stream.robot, stream.chain));
         }
         // The robot discards the key entry once it is acknowledged, so the key must be registered first.
         for public_key in new_keys {
-            let command = Command::AddRobotKey {
-                robot: stream.robot,
-                public_key,
-                time: self.get_approximate_time(),
-            };
+            let command = Command::AddRobotKey { robot: stream.robot, public_key, time: self.get_approximate_time() };
             match tokio::time::timeout(CONTROL_TIMEOUT, self.control.propose(command)).await {
                 Ok(Ok(_)) => {}
                 Ok(Err(error)) => {
-                    return Err(defer(format!(
-                        "cannot register public_key={public_key}: {error}"
-                    )));
+                    return Err(defer(format!("cannot register public_key={public_key}: {error}")));
                 }
                 Err(_) => {
                     return Err(defer(format!(
@@ -263,10 +200,7 @@ impl Context {
     ) {
         let segment = Segment::parse(bytes.clone()).ok();
         let detail = match self.quarantine_segment(robot, bytes.clone()).await {
-            Some(name) => format!(
-                "{cause}; node {} quarantined the segment as {name}",
-                self.node_id
-            ),
+            Some(name) => format!("{cause}; node {} quarantined the segment as {name}", self.node_id),
             None => cause.to_owned(),
         };
         let finding = Finding {
@@ -283,26 +217,12 @@ impl Context {
     }
 
     /// Reports the key unless a key entry that introduces it could still arrive or be registered.
-    async fn report_unknown_key(
-        &self,
-        robot: RobotId,
-        bytes: &Bytes,
-        key_id: KeyId,
-        submitted_by: &str,
-    ) {
+    async fn report_unknown_key(&self, robot: RobotId, bytes: &Bytes, key_id: KeyId, submitted_by: &str) {
         let Ok(segment) = Segment::parse(bytes.clone()) else {
             return;
         };
-        let stream = StreamKey {
-            robot,
-            chain: segment.chain,
-            class: StreamClass::Sealed,
-        };
-        let earlier_entries = segment
-            .sequences
-            .first
-            .checked_sub(1)
-            .map(|last| SequenceRange::new(0, last));
+        let stream = StreamKey { robot, chain: segment.chain, class: StreamClass::Sealed };
+        let earlier_entries = segment.sequences.first.checked_sub(1).map(|last| SequenceRange::new(0, last));
         if earlier_entries.is_some_and(|range| !self.list_held_sequences(&stream).covers(range)) {
             return;
         }
@@ -310,12 +230,7 @@ impl Context {
             .await
             .is_ok_and(|result| result.is_ok());
         if is_confirmed
-            && self
-                .control
-                .get_state()
-                .robots
-                .get(robot)
-                .is_some_and(|robot| robot.get_key(key_id).is_none())
+            && self.control.get_state().robots.get(robot).is_some_and(|robot| robot.get_key(key_id).is_none())
         {
             let finding = Finding {
                 discriminator: u64::from_le_bytes(key_id.0),

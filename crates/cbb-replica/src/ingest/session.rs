@@ -8,9 +8,7 @@ use std::time::Duration;
 
 use cbb_format::{Finding, FindingKind, PublicKey};
 use cbb_protocol::RobotConnection;
-use cbb_protocol::robot::{
-    self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer,
-};
+use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use cbb_registry::Robot;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
 use tokio::time::Instant;
@@ -29,19 +27,11 @@ const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_UNANSWERED_BYTES: usize = 8 << 20;
 
 pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
-    let RobotConnection {
-        stream,
-        public_key,
-        remote_address,
-    } = connection;
+    let RobotConnection { stream, public_key, remote_address } = connection;
     let (mut reader, mut writer) = robot::split_connection(stream);
     let error = match authenticate(&context, &mut reader, public_key, &remote_address).await {
         Ok((robot, lane)) => {
-            let (session, outbound) = Session::new(
-                robot.id,
-                lane,
-                format!("robot {} at {remote_address}", robot.name),
-            );
+            let (session, outbound) = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
             context.ingest.sessions.insert(session.clone());
             session.update_placement(&context.control.get_state());
             let connection = Connection::new(context.clone(), session.clone());
@@ -57,16 +47,8 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         Err(error) => error,
     };
     tracing::debug!(%error, remote_address, "robot connection ended");
-    if matches!(
-        error.kind(),
-        io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied
-    ) {
-        writer.queue_frame(
-            &NodeMessage::Rejected {
-                cause: error.to_string(),
-            },
-            None,
-        );
+    if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied) {
+        writer.queue_frame(&NodeMessage::Rejected { cause: error.to_string() }, None);
         let _ = tokio::time::timeout(HELLO_TIMEOUT, writer.flush()).await;
     }
 }
@@ -93,12 +75,7 @@ async fn authenticate(
         let detail = format!("a connection used public_key={public_key}, which is not enrolled");
         // A node with a stale registry would report every newly enrolled robot.
         if context.control.confirm_version().await.is_ok()
-            && context
-                .control
-                .get_state()
-                .robots
-                .get_by_public_key(&public_key)
-                .is_none()
+            && context.control.get_state().robots.get_by_public_key(&public_key).is_none()
         {
             let finding = Finding {
                 discriminator: u64::from_le_bytes(public_key.get_id().0),
@@ -110,19 +87,13 @@ async fn authenticate(
         }
         return Err(create_error(io::ErrorKind::PermissionDenied, detail));
     };
-    match tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame())
-        .await??
-        .decode()?
-    {
+    match tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame()).await??.decode()? {
         RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => Ok((robot.clone(), lane)),
         RobotMessage::Hello { fleet, .. } => Err(create_error(
             io::ErrorKind::PermissionDenied,
             format!("the robot belongs to fleet {fleet}, not {}", state.fleet.id),
         )),
-        _ => Err(create_error(
-            io::ErrorKind::InvalidData,
-            "the first message must be Hello".to_owned(),
-        )),
+        _ => Err(create_error(io::ErrorKind::InvalidData, "the first message must be Hello".to_owned())),
     }
 }
 
@@ -154,9 +125,7 @@ impl Connection {
     async fn detect_silence(&self) -> io::Result<Infallible> {
         loop {
             tokio::time::sleep(IDLE_TIMEOUT).await;
-            if !self.has_received.swap(false, Ordering::Relaxed)
-                && !self.is_throttled.load(Ordering::Relaxed)
-            {
+            if !self.has_received.swap(false, Ordering::Relaxed) && !self.is_throttled.load(Ordering::Relaxed) {
                 return Err(io::ErrorKind::TimedOut.into());
             }
         }
@@ -179,22 +148,14 @@ impl Connection {
                 released_bytes += item.released_bytes;
             }
             writer.flush().await?;
-            if self
-                .unanswered_bytes
-                .fetch_sub(released_bytes, Ordering::Relaxed)
-                >= MAX_UNANSWERED_BYTES
-            {
+            if self.unanswered_bytes.fetch_sub(released_bytes, Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
                 self.has_answered.notify_one();
             }
         }
     }
 
     /// Waits until the node has memory for a frame of `length` bytes.
-    async fn reserve_frame(
-        &self,
-        length: usize,
-        is_prioritized: bool,
-    ) -> Option<OwnedSemaphorePermit> {
+    async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Option<OwnedSemaphorePermit> {
         let admission = &self.context.ingest.admission;
         let budget = match self.session.lane {
             _ if length <= MAX_UNRESERVED_FRAME_BYTES => return None,
@@ -204,11 +165,7 @@ impl Connection {
         };
         self.is_throttled.store(true, Ordering::Relaxed);
         if self.session.lane == Lane::Backlog
-            && let Some(delay) = admission.charge_site(
-                &self.context.control.get_state(),
-                self.session.robot,
-                length,
-            )
+            && let Some(delay) = admission.charge_site(&self.context.control.get_state(), self.session.robot, length)
             && !is_prioritized
         {
             tokio::time::sleep(delay).await;
@@ -219,32 +176,20 @@ impl Connection {
     }
 
     async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
-        let Self {
-            context, session, ..
-        } = self;
+        let Self { context, session, .. } = self;
         let mut hole_checker = HoleChecker::default();
         let (mut segment_count, mut window_bytes, mut is_prioritized) = (0, 0, false);
         loop {
             if session.lane == Lane::Backlog {
-                let window = context
-                    .ingest
-                    .admission
-                    .compute_window(context.ingest.sessions.get_count(Lane::Backlog));
+                let window = context.ingest.admission.compute_window(context.ingest.sessions.get_count(Lane::Backlog));
                 if std::mem::replace(&mut window_bytes, window) != window {
-                    session.send(
-                        NodeMessage::Credit {
-                            window_bytes: window as u32,
-                        },
-                        0,
-                    );
+                    session.send(NodeMessage::Credit { window_bytes: window as u32 }, 0);
                 }
             }
             while self.unanswered_bytes.load(Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
                 self.has_answered.notified().await;
             }
-            let permit = self
-                .reserve_frame(reader.peek_length().await?, is_prioritized)
-                .await;
+            let permit = self.reserve_frame(reader.peek_length().await?, is_prioritized).await;
             let frame = reader.read_frame().await?;
             self.has_received.store(true, Ordering::Relaxed);
             match frame.decode()? {
@@ -265,24 +210,15 @@ impl Connection {
                     segment_count += 1;
                 }
                 RobotMessage::TimeRequest { monotonic_time } => {
-                    self.unanswered_bytes
-                        .fetch_add(get_cost(0), Ordering::Relaxed);
+                    self.unanswered_bytes.fetch_add(get_cost(0), Ordering::Relaxed);
                     session.send(
-                        NodeMessage::Time {
-                            request_monotonic_time: monotonic_time,
-                            time: context.issue_time(),
-                        },
+                        NodeMessage::Time { request_monotonic_time: monotonic_time, time: context.issue_time() },
                         get_cost(0),
                     );
                 }
-                RobotMessage::Holdings(holdings) => {
-                    hole_checker.check_holdings(context, session, holdings)
-                }
+                RobotMessage::Holdings(holdings) => hole_checker.check_holdings(context, session, holdings),
                 RobotMessage::Hello { .. } => {
-                    return Err(create_error(
-                        io::ErrorKind::InvalidData,
-                        "Hello was sent twice".to_owned(),
-                    ));
+                    return Err(create_error(io::ErrorKind::InvalidData, "Hello was sent twice".to_owned()));
                 }
             }
         }
@@ -291,35 +227,24 @@ impl Connection {
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
         let ingest = &self.context.ingest;
         let length = upload.bytes.len();
-        let unanswered_bytes = self
-            .unanswered_bytes
-            .fetch_add(get_cost(length), Ordering::Relaxed);
+        let unanswered_bytes = self.unanswered_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
         let class = match self.session.lane {
             Lane::Live
-                if ingest.admission.admit_live(
-                    length,
-                    unanswered_bytes,
-                    ingest.sessions.get_count(Lane::Live),
-                ) =>
+                if ingest.admission.admit_live(length, unanswered_bytes, ingest.sessions.get_count(Lane::Live)) =>
             {
                 UploadClass::Live
             }
             Lane::Live => {
                 return upload.refuse(
                     &self.context,
-                    self.context
-                        .create_unavailable_refusal("the node is overloaded".to_owned()),
+                    self.context.create_unavailable_refusal("the node is overloaded".to_owned()),
                 );
             }
             Lane::Backlog if is_expedited => UploadClass::Prioritized,
             Lane::Backlog => UploadClass::Backlog,
         };
         if upload.permit.is_none() && class != UploadClass::Live {
-            let budget = if is_expedited {
-                &ingest.admission.prioritized
-            } else {
-                &ingest.admission.backlog
-            };
+            let budget = if is_expedited { &ingest.admission.prioritized } else { &ingest.admission.backlog };
             upload.permit = Some(budget.reserve(length).await);
         }
         ingest.pipelines.submit(class, upload, is_expedited);
@@ -329,9 +254,6 @@ impl Connection {
 impl Context {
     /// The retry time is random, so that refused robots do not return together.
     pub(super) fn create_unavailable_refusal(&self, cause: String) -> Refusal {
-        Refusal::Unavailable {
-            cause,
-            retry_after_ms: 100 + self.platform.generate_random::<u32>() % 200,
-        }
+        Refusal::Unavailable { cause, retry_after_ms: 100 + self.platform.generate_random::<u32>() % 200 }
     }
 }

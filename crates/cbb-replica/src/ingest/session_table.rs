@@ -54,11 +54,7 @@ pub(super) struct Session {
 }
 
 impl Session {
-    pub fn new(
-        robot: RobotId,
-        lane: Lane,
-        description: String,
-    ) -> (Arc<Self>, mpsc::UnboundedReceiver<Outbound>) {
+    pub fn new(robot: RobotId, lane: Lane, description: String) -> (Arc<Self>, mpsc::UnboundedReceiver<Outbound>) {
         let (outbound, receiver) = mpsc::unbounded_channel();
         let session = Self {
             robot,
@@ -74,10 +70,7 @@ impl Session {
 
     /// Queues `message`. It is dropped if the connection has closed.
     pub fn send(&self, message: NodeMessage, released_bytes: usize) {
-        let _ = self.outbound.send(Outbound {
-            message,
-            released_bytes,
-        });
+        let _ = self.outbound.send(Outbound { message, released_bytes });
     }
 
     /// Tells the robot its replicas if they have changed. Robots start at different replicas, which
@@ -89,17 +82,10 @@ impl Session {
         let mut nodes = shard.replicas;
         nodes.sort_unstable();
         // Consecutive ids alternate between shards, so the id itself would not be uniform within one.
-        let rotation = (u64::from(self.robot.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize
-            % nodes.len();
+        let rotation = (u64::from(self.robot.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % nodes.len();
         nodes.rotate_left(rotation);
-        let replicas = nodes
-            .iter()
-            .filter_map(|id| state.nodes.get(*id))
-            .map(|node| cbb_control::get_contact(node));
-        let message = NodeMessage::Placement {
-            epoch: shard.epoch,
-            replicas: replicas.collect(),
-        };
+        let replicas = nodes.iter().filter_map(|id| state.nodes.get(*id)).map(|node| cbb_control::get_contact(node));
+        let message = NodeMessage::Placement { epoch: shard.epoch, replicas: replicas.collect() };
         if self.placement.lock().replace(message.clone()).as_ref() != Some(&message) {
             self.send(message, 0);
         }
@@ -123,22 +109,12 @@ impl SessionTable {
         self.counts[session.lane as usize].fetch_add(1, Ordering::Relaxed);
         let mut robots = self.robots.lock();
         let robot = robots.entry(session.robot).or_default();
-        robot
-            .prioritized_windows
-            .retain(|(_, requested_at)| requested_at.elapsed() < WINDOW_LIFETIME);
-        robot
-            .prioritized_windows
-            .iter()
-            .for_each(|&(window, _)| session.send(NodeMessage::Prioritize { window }, 0));
+        robot.prioritized_windows.retain(|(_, requested_at)| requested_at.elapsed() < WINDOW_LIFETIME);
+        robot.prioritized_windows.iter().for_each(|&(window, _)| session.send(NodeMessage::Prioritize { window }, 0));
         robot.sessions.push(session);
         if robot.sessions.len() > MAX_SESSIONS_PER_ROBOT {
-            let cause = format!(
-                "the robot has more than {MAX_SESSIONS_PER_ROBOT} connections to this node"
-            );
-            robot
-                .sessions
-                .remove(0)
-                .send(NodeMessage::Rejected { cause }, 0);
+            let cause = format!("the robot has more than {MAX_SESSIONS_PER_ROBOT} connections to this node");
+            robot.sessions.remove(0).send(NodeMessage::Rejected { cause }, 0);
         }
     }
 
@@ -162,10 +138,7 @@ impl SessionTable {
                     .iter()
                     .map(|session| session.backlog_entries.load(Ordering::Relaxed))
                     .max()?,
-                backlog_bytes: sessions
-                    .iter()
-                    .map(|session| session.backlog_bytes.load(Ordering::Relaxed))
-                    .max()?,
+                backlog_bytes: sessions.iter().map(|session| session.backlog_bytes.load(Ordering::Relaxed)).max()?,
             })
         };
         robots.iter().filter_map(summarize).collect()
@@ -174,17 +147,12 @@ impl SessionTable {
     fn prioritize(&self, robot: RobotId, window: TimeInterval) {
         let mut robots = self.robots.lock();
         let robot = robots.entry(robot).or_default();
-        robot
-            .prioritized_windows
-            .retain(|(other, _)| *other != window);
+        robot.prioritized_windows.retain(|(other, _)| *other != window);
         if robot.prioritized_windows.len() == MAX_WINDOWS_PER_ROBOT {
             robot.prioritized_windows.remove(0);
         }
         robot.prioritized_windows.push((window, Instant::now()));
-        robot
-            .sessions
-            .iter()
-            .for_each(|session| session.send(NodeMessage::Prioritize { window }, 0));
+        robot.sessions.iter().for_each(|session| session.send(NodeMessage::Prioritize { window }, 0));
     }
 }
 
@@ -202,10 +170,7 @@ impl Rpc for Prioritize {
 
 pub(super) fn start(context: &Arc<Context>) {
     context.register(|context, _, request: Prioritize| async move {
-        request
-            .robots
-            .into_iter()
-            .for_each(|robot| context.ingest.sessions.prioritize(robot, request.window));
+        request.robots.into_iter().for_each(|robot| context.ingest.sessions.prioritize(robot, request.window));
     });
     context.tasks.spawn(announce_placements(context.clone()));
 }
@@ -218,18 +183,9 @@ async fn announce_placements(context: Arc<Context>) {
         if state.shards.ptr_eq(&announced.shards) && state.nodes.ptr_eq(&announced.nodes) {
             continue;
         }
-        let sessions: Vec<_> = context
-            .ingest
-            .sessions
-            .robots
-            .lock()
-            .values()
-            .flat_map(|robot| &robot.sessions)
-            .cloned()
-            .collect();
-        sessions
-            .iter()
-            .for_each(|session| session.update_placement(&state));
+        let sessions: Vec<_> =
+            context.ingest.sessions.robots.lock().values().flat_map(|robot| &robot.sessions).cloned().collect();
+        sessions.iter().for_each(|session| session.update_placement(&state));
         announced = state;
         tokio::time::sleep(PLACEMENT_CHECK_INTERVAL).await;
     }
@@ -241,20 +197,13 @@ impl Context {
         let state = self.control.get_state();
         let mut robots_by_node = BTreeMap::<NodeId, Vec<RobotId>>::new();
         for &robot in robots {
-            for node in state
-                .get_robot_shard(robot)
-                .into_iter()
-                .flat_map(|shard| shard.replicas)
-            {
+            for node in state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas) {
                 robots_by_node.entry(node).or_default().push(robot);
             }
         }
         for (node, robots) in robots_by_node {
             // The request is already queued. If it is lost, the backlog only arrives later.
-            drop(
-                self.mesh
-                    .call(node, &Prioritize { robots, window }, PRIORITIZE_TIMEOUT),
-            );
+            drop(self.mesh.call(node, &Prioritize { robots, window }, PRIORITIZE_TIMEOUT));
         }
     }
 }

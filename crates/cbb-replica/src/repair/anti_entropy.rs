@@ -31,9 +31,7 @@ pub(super) fn start(context: &Arc<Context>) {
 }
 
 fn has_range(inventory: Option<&Arc<Inventory>>, key: &StreamKey, range: &ChainRange) -> bool {
-    inventory
-        .and_then(|inventory| inventory.find_stream(key))
-        .is_some_and(|stream| stream.ranges.contains(range))
+    inventory.and_then(|inventory| inventory.find_stream(key)).is_some_and(|stream| stream.ranges.contains(range))
 }
 
 async fn run_rounds(context: Arc<Context>) {
@@ -48,22 +46,12 @@ async fn run_rounds(context: Arc<Context>) {
         let mut compared = BTreeMap::new();
         for ((shard, peer), inventory) in inventories {
             // A range is compared once, in the round in which it has stopped growing.
-            let [previous, earlier] = history
-                .each_ref()
-                .map(|inventories| inventories.get(&(shard, peer)));
-            let should_compare =
-                |key: &StreamKey, range: &ChainRange| match has_range(previous, key, range) {
-                    true => !has_range(earlier, key, range),
-                    false => key
-                        .robot
-                        .0
-                        .wrapping_add(round)
-                        .is_multiple_of(GROWING_RANGE_COMPARISON_PERIOD),
-                };
-            match context
-                .fetch_inventory(peer, &inventory, should_compare)
-                .await
-            {
+            let [previous, earlier] = history.each_ref().map(|inventories| inventories.get(&(shard, peer)));
+            let should_compare = |key: &StreamKey, range: &ChainRange| match has_range(previous, key, range) {
+                true => !has_range(earlier, key, range),
+                false => key.robot.0.wrapping_add(round).is_multiple_of(GROWING_RANGE_COMPARISON_PERIOD),
+            };
+            match context.fetch_inventory(peer, &inventory, should_compare).await {
                 Ok(()) => drop(compared.insert((shard, peer), inventory)),
                 Err(error) => tracing::info!(%error, %peer, %shard, "cannot repair from a peer"),
             }
@@ -76,11 +64,7 @@ async fn run_rounds(context: Arc<Context>) {
 
 impl Context {
     fn list_current_shards<'a>(&self, state: &'a ControlState) -> Vec<&'a Arc<Shard>> {
-        state
-            .shards
-            .iter_node(self.node_id)
-            .filter(|shard| shard.replicas.contains(&self.node_id))
-            .collect()
+        state.shards.iter_node(self.node_id).filter(|shard| shard.replicas.contains(&self.node_id)).collect()
     }
 
     /// Returns and caches the inventories of the other replicas that answer.
@@ -92,14 +76,8 @@ impl Context {
         let mut fetches = Vec::new();
         for shard in shards {
             fetches.push(async move {
-                let peers: Vec<_> = shard
-                    .replicas
-                    .into_iter()
-                    .filter(|node| *node != self.node_id)
-                    .collect();
-                let inventories = self
-                    .fetch_inventories(&peers, state, &list_robots(state, shard))
-                    .await;
+                let peers: Vec<_> = shard.replicas.into_iter().filter(|node| *node != self.node_id).collect();
+                let inventories = self.fetch_inventories(&peers, state, &list_robots(state, shard)).await;
                 inventories
                     .into_iter()
                     .map(|(peer, inventory)| ((shard.id, peer), Arc::new(inventory)))
@@ -109,11 +87,10 @@ impl Context {
         let inventories = futures::future::join_all(fetches).await.concat();
         let mut cache = self.repair.last_inventories.0.lock();
         cache.retain(|(shard, peer), _| {
-            state.shards.get(*shard).is_some_and(|shard| {
-                [*peer, self.node_id]
-                    .iter()
-                    .all(|node| shard.replicas.contains(node))
-            })
+            state
+                .shards
+                .get(*shard)
+                .is_some_and(|shard| [*peer, self.node_id].iter().all(|node| shard.replicas.contains(node)))
         });
         cache.extend(inventories.iter().cloned());
         inventories
@@ -122,10 +99,8 @@ impl Context {
     /// Reports the forks whose finding was lost to a crash between the write and the report.
     async fn report_stored_forks(&self, state: &ControlState, shards: &[&Arc<Shard>]) {
         let robots = shards.iter().flat_map(|shard| list_robots(state, shard));
-        let streams: Vec<_> = robots
-            .flat_map(|robot| self.store.list_streams(robot))
-            .filter(|stream| stream.is_forked)
-            .collect();
+        let streams: Vec<_> =
+            robots.flat_map(|robot| self.store.list_streams(robot)).filter(|stream| stream.is_forked).collect();
         for stream in streams {
             if !self.reporter.is_chain_forked(&stream.key.chain)
                 && let Ok(Some(fork)) = self.store.find_fork(&stream.key).await
@@ -140,31 +115,18 @@ impl Context {
     pub async fn count_missing_copies(&self) -> MissingCopies {
         let state = self.control.get_state();
         let shards = self.list_current_shards(&state);
-        let local_streams: Vec<_> = shards
-            .iter()
-            .map(|shard| self.list_streams(&list_robots(&state, shard)))
-            .collect();
-        let answers: BTreeMap<_, _> = self
-            .refresh_inventories(&state, &shards)
-            .await
-            .into_iter()
-            .collect();
+        let local_streams: Vec<_> = shards.iter().map(|shard| self.list_streams(&list_robots(&state, shard))).collect();
+        let answers: BTreeMap<_, _> = self.refresh_inventories(&state, &shards).await.into_iter().collect();
         let cache = self.repair.last_inventories.0.lock().clone();
         let mut missing = MissingCopies::default();
         for (shard, streams) in shards.iter().zip(local_streams) {
             for stream in streams {
                 let mut counted = stream.list_sequences();
                 let mut everywhere = counted.clone();
-                for peer in shard
-                    .replicas
-                    .into_iter()
-                    .filter(|node| *node != self.node_id)
-                {
-                    let peer_stream = cache
-                        .get(&(shard.id, peer))
-                        .and_then(|inventory| inventory.find_stream(&stream.key));
-                    let held = peer_stream
-                        .map_or_else(SequenceSet::default, |stream| stream.list_sequences());
+                for peer in shard.replicas.into_iter().filter(|node| *node != self.node_id) {
+                    let peer_stream =
+                        cache.get(&(shard.id, peer)).and_then(|inventory| inventory.find_stream(&stream.key));
+                    let held = peer_stream.map_or_else(SequenceSet::default, |stream| stream.list_sequences());
                     everywhere = everywhere.intersect(&held);
                     if peer < self.node_id && answers.contains_key(&(shard.id, peer)) {
                         counted = counted.subtract(&held);

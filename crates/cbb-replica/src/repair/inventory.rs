@@ -39,10 +39,7 @@ pub(crate) struct Inventory {
 
 impl Inventory {
     pub fn find_stream(&self, key: &StreamKey) -> Option<&StreamInventory> {
-        self.streams
-            .binary_search_by_key(key, |stream| stream.key)
-            .ok()
-            .map(|index| &self.streams[index])
+        self.streams.binary_search_by_key(key, |stream| stream.key).ok().map(|index| &self.streams[index])
     }
 }
 
@@ -64,10 +61,7 @@ pub(super) fn start(context: &Arc<Context>) {
     context.register(|context, _, request: ListInventory| async move {
         let state = context.wait_for_version(request.epoch).await;
         if state.version < request.epoch {
-            return Err(format!(
-                "the node is at version {}, before epoch {}",
-                state.version, request.epoch
-            ));
+            return Err(format!("the node is at version {}, before epoch {}", state.version, request.epoch));
         }
         let shards: BTreeMap<_, _> = request
             .robots
@@ -75,53 +69,29 @@ pub(super) fn start(context: &Arc<Context>) {
             .filter_map(|robot| state.get_robot_shard(*robot))
             .map(|shard| (shard.id, shard.epoch))
             .collect();
-        if let Some(epoch) = shards
-            .values()
-            .find(|epoch| **epoch > request.caller_version)
-        {
+        if let Some(epoch) = shards.values().find(|epoch| **epoch > request.caller_version) {
             return Err(format!("the caller does not know epoch {epoch}"));
         }
-        let is_up_to_date = || {
-            !shards.is_empty()
-                && shards
-                    .keys()
-                    .all(|shard| context.is_up_to_date(&state, *shard))
-        };
+        let is_up_to_date = || !shards.is_empty() && shards.keys().all(|shard| context.is_up_to_date(&state, *shard));
         let was_up_to_date = is_up_to_date();
-        context
-            .wait_for_accepted_writes()
-            .await
-            .map_err(|error| error.to_string())?;
+        context.wait_for_accepted_writes().await.map_err(|error| error.to_string())?;
         let streams = context.list_streams(&request.robots);
-        Ok(Inventory {
-            is_up_to_date: was_up_to_date && is_up_to_date(),
-            streams,
-        })
+        Ok(Inventory { is_up_to_date: was_up_to_date && is_up_to_date(), streams })
     });
 }
 
 /// Returns the robots of `shard`, its recorder robot included.
 pub(super) fn list_robots(state: &ControlState, shard: &Shard) -> Vec<RobotId> {
-    state
-        .robots
-        .iter_shard(shard.id)
-        .map(|robot| robot.id)
-        .collect()
+    state.robots.iter_shard(shard.id).map(|robot| robot.id).collect()
 }
 
 impl Context {
     pub fn list_held_sequences(&self, stream: &StreamKey) -> SequenceSet {
-        self.store
-            .get_ranges(stream)
-            .iter()
-            .map(|range| range.sequences)
-            .collect()
+        self.store.get_ranges(stream).iter().map(|range| range.sequences).collect()
     }
 
     pub(super) fn list_streams(&self, robots: &[RobotId]) -> Vec<StreamInventory> {
-        let streams = robots
-            .iter()
-            .flat_map(|robot| self.store.list_streams(*robot));
+        let streams = robots.iter().flat_map(|robot| self.store.list_streams(*robot));
         let mut streams: Vec<_> = streams
             .map(|stream| StreamInventory {
                 key: stream.key,
@@ -141,27 +111,12 @@ impl Context {
         state: &ControlState,
         robots: &[RobotId],
     ) -> BTreeMap<NodeId, Inventory> {
-        let epoch = robots
-            .iter()
-            .filter_map(|robot| state.get_robot_shard(*robot))
-            .map(|shard| shard.epoch)
-            .max()
-            .unwrap_or(0);
-        let request = ListInventory {
-            caller_version: state.version,
-            epoch,
-            robots: robots.to_vec(),
-        };
-        let replies = futures::future::join_all(
-            nodes
-                .iter()
-                .map(|node| self.mesh.call(*node, &request, INVENTORY_TIMEOUT)),
-        )
-        .await;
-        nodes
-            .iter()
-            .zip(replies)
-            .filter_map(|(node, reply)| Some((*node, reply.ok()?.ok()?)))
-            .collect()
+        let epoch =
+            robots.iter().filter_map(|robot| state.get_robot_shard(*robot)).map(|shard| shard.epoch).max().unwrap_or(0);
+        let request = ListInventory { caller_version: state.version, epoch, robots: robots.to_vec() };
+        let replies =
+            futures::future::join_all(nodes.iter().map(|node| self.mesh.call(*node, &request, INVENTORY_TIMEOUT)))
+                .await;
+        nodes.iter().zip(replies).filter_map(|(node, reply)| Some((*node, reply.ok()?.ok()?))).collect()
     }
 }

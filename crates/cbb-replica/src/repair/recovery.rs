@@ -42,9 +42,7 @@ impl RecoveryState {
             match shard.parent.and_then(|parent| state.shards.get(parent)) {
                 Some(parent) => shard = parent,
                 None => {
-                    return self
-                        .confirmed_version
-                        .is_some_and(|version| version < shard.created_version);
+                    return self.confirmed_version.is_some_and(|version| version < shard.created_version);
                 }
             }
         }
@@ -76,23 +74,14 @@ async fn handle_damage(context: Arc<Context>) {
     while let Some(report) = reports.recv().await {
         {
             let mut recovery = context.repair.recovery.write();
-            *recovery = RecoveryState {
-                generation: recovery.generation + 1,
-                ..RecoveryState::default()
-            };
+            *recovery = RecoveryState { generation: recovery.generation + 1, ..RecoveryState::default() };
         }
         context.repair.branches.clear();
         context.repair.needs_recovery.notify_one();
         context.tasks.spawn(confirm_version(context.clone()));
-        let detail = format!(
-            "node {} found damage in {}: {}",
-            context.node_id, report.path, report.reason
-        );
+        let detail = format!("node {} found damage in {}: {}", context.node_id, report.path, report.reason);
         let discriminator = cbb_format::codec::compute_checksum(detail.as_bytes()).into();
-        let finding = Finding {
-            discriminator,
-            ..context.create_finding(FindingKind::StorageDamage, detail)
-        };
+        let finding = Finding { discriminator, ..context.create_finding(FindingKind::StorageDamage, detail) };
         let task_context = context.clone();
         context.tasks.spawn(async move {
             task_context.report_finding(finding).await;
@@ -105,11 +94,8 @@ async fn recover_shards(context: Arc<Context>) {
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
         let state = context.control.get_state();
-        let peers: BTreeSet<_> = context
-            .list_unrecovered_shards(&state)
-            .iter()
-            .flat_map(|shard| shard.list_nodes())
-            .collect();
+        let peers: BTreeSet<_> =
+            context.list_unrecovered_shards(&state).iter().flat_map(|shard| shard.list_nodes()).collect();
         if peers.is_empty() {
             retry_interval = MIN_RETRY_INTERVAL;
             tokio::select! {
@@ -128,10 +114,8 @@ async fn recover_shards(context: Arc<Context>) {
 impl Context {
     /// Whether this node holds everything of `shard` that it ever confirmed.
     pub fn is_up_to_date(&self, state: &ControlState, shard: ShardId) -> bool {
-        let is_recovered =
-            |shard: &Arc<Shard>| self.repair.recovery.read().is_recovered(state, shard);
-        self.store.get_health() != DiskHealth::Failed
-            && state.shards.get(shard).is_some_and(is_recovered)
+        let is_recovered = |shard: &Arc<Shard>| self.repair.recovery.read().is_recovered(state, shard);
+        self.store.get_health() != DiskHealth::Failed && state.shards.get(shard).is_some_and(is_recovered)
     }
 
     /// Makes `shard` unknown here before its data is removed. Shards that were split from it keep
@@ -139,13 +123,9 @@ impl Context {
     pub(super) fn forget_shard(&self, state: &ControlState, shard: ShardId) {
         let mut recovery = self.repair.recovery.write();
         if recovery.shards.get(&shard) != Some(&None) {
-            let recovered_shards = state
-                .shards
-                .iter_node(self.node_id)
-                .filter(|shard| recovery.is_recovered(state, shard));
-            let recovered_shards: Vec<_> = recovered_shards
-                .map(|shard| (shard.id, Some(state.version)))
-                .collect();
+            let recovered_shards =
+                state.shards.iter_node(self.node_id).filter(|shard| recovery.is_recovered(state, shard));
+            let recovered_shards: Vec<_> = recovered_shards.map(|shard| (shard.id, Some(state.version))).collect();
             recovery.shards.extend(recovered_shards);
             recovery.shards.insert(shard, None);
         }
@@ -159,24 +139,17 @@ impl Context {
     pub(crate) fn has_recovered_fences(&self, state: &ControlState, shard: &Shard) -> bool {
         let recovery = self.repair.recovery.read();
         state.nodes.count_members() <= shard.replicas.len()
-            || recovery
-                .confirmed_version
-                .is_some_and(|version| version <= state.version)
+            || recovery.confirmed_version.is_some_and(|version| version <= state.version)
             || recovery.is_recovered(state, shard)
     }
 
     pub(super) fn needs_recovery(&self, state: &ControlState, shard: &Shard) -> bool {
-        let needs_copy =
-            shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id);
+        let needs_copy = shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id);
         needs_copy || !self.is_up_to_date(state, shard.id)
     }
 
     fn list_unrecovered_shards<'a>(&self, state: &'a ControlState) -> Vec<&'a Arc<Shard>> {
-        state
-            .shards
-            .iter_node(self.node_id)
-            .filter(|shard| self.needs_recovery(state, shard))
-            .collect()
+        state.shards.iter_node(self.node_id).filter(|shard| self.needs_recovery(state, shard)).collect()
     }
 
     /// Announces this incarnation to every peer before it lists any. A coordinator then either has
@@ -184,28 +157,21 @@ impl Context {
     async fn recover_from_peers(self: &Arc<Self>, mut peers: BTreeSet<NodeId>) {
         peers.remove(&self.node_id);
         let generation = self.repair.recovery.read().generation;
-        let versions =
-            futures::future::join_all(peers.iter().map(|peer| self.fence_peer(*peer, 0))).await;
+        let versions = futures::future::join_all(peers.iter().map(|peer| self.fence_peer(*peer, 0))).await;
         // An old disk has an old registry too, which lacks robots and epochs.
         let latest_version = versions.iter().flatten().copied().max().unwrap_or(0);
         let state = self.wait_for_version(latest_version).await;
         if state.version < latest_version {
             return;
         }
-        let announced_peers: BTreeSet<_> = peers
-            .iter()
-            .zip(versions)
-            .filter_map(|(peer, version)| version.map(|_| *peer))
-            .collect();
+        let announced_peers: BTreeSet<_> =
+            peers.iter().zip(versions).filter_map(|(peer, version)| version.map(|_| *peer)).collect();
         let recoveries: Vec<_> = self
             .list_unrecovered_shards(&state)
             .into_iter()
             .map(|shard| self.recover_shard(&state, shard, &announced_peers, generation))
             .collect();
-        futures::stream::iter(recoveries)
-            .buffer_unordered(CONCURRENT_SHARD_COUNT)
-            .count()
-            .await;
+        futures::stream::iter(recoveries).buffer_unordered(CONCURRENT_SHARD_COUNT).count().await;
     }
 
     async fn recover_shard(
@@ -223,22 +189,13 @@ impl Context {
         if self.wait_for_accepted_writes().await.is_err() {
             return;
         }
-        let mut peers: Vec<_> = shard
-            .list_nodes()
-            .intersection(announced_peers)
-            .copied()
-            .collect();
-        let mut inventories = self
-            .fetch_inventories(&peers, state, &list_robots(state, shard))
-            .await;
+        let mut peers: Vec<_> = shard.list_nodes().intersection(announced_peers).copied().collect();
+        let mut inventories = self.fetch_inventories(&peers, state, &list_robots(state, shard)).await;
         // Shards start with different peers, which spreads the reads.
         let rotation = shard.id.0 as usize % peers.len().max(1);
         peers.rotate_left(rotation);
         let mut sources = BTreeMap::new();
-        for (peer, inventory) in peers
-            .into_iter()
-            .filter_map(|peer| inventories.remove_entry(&peer))
-        {
+        for (peer, inventory) in peers.into_iter().filter_map(|peer| inventories.remove_entry(&peer)) {
             match self.fetch_inventory(peer, &inventory, |_, _| true).await {
                 Ok(()) => drop(sources.insert(peer, inventory.is_up_to_date)),
                 Err(error) => {
@@ -250,14 +207,8 @@ impl Context {
 
         // A set is covered by a quorum that has forgotten nothing, or else by all that remain of it.
         let is_covered = |replicas: &ReplicaSet| {
-            replicas
-                .iter()
-                .filter(|node| sources.get(node) == Some(&true))
-                .count()
-                >= QUORUM_SIZE
-                || replicas
-                    .iter()
-                    .all(|node| sources.contains_key(node) || self.control.is_declared_lost(*node))
+            replicas.iter().filter(|node| sources.get(node) == Some(&true)).count() >= QUORUM_SIZE
+                || replicas.iter().all(|node| sources.contains_key(node) || self.control.is_declared_lost(*node))
         };
         let is_past_covered = shard.previous.iter().all(is_covered);
         let is_present_covered = is_covered(&shard.replicas);
@@ -270,20 +221,9 @@ impl Context {
                 recovery.shards.insert(shard.id, Some(state.version));
             }
         }
-        let is_copied = if shard.previous.is_empty() {
-            is_present_covered
-        } else {
-            is_past_covered
-        };
-        if is_copied
-            && shard.replicas.contains(&self.node_id)
-            && !shard.copied_by.contains(&self.node_id)
-        {
-            let command = Command::ShardCopied {
-                shard: shard.id,
-                epoch: shard.epoch,
-                node: self.node_id,
-            };
+        let is_copied = if shard.previous.is_empty() { is_present_covered } else { is_past_covered };
+        if is_copied && shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id) {
+            let command = Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node: self.node_id };
             if let Err(error) = self.control.propose(command).await {
                 tracing::info!(%error, shard = %shard.id, "cannot report a copied shard");
             }

@@ -60,14 +60,12 @@ impl BranchCache {
 
 pub(super) fn start(context: &Arc<Context>) {
     let handler_context = context.clone();
-    context
-        .mesh
-        .register_with_attachment(move |_, FetchRecords { spans }, _| {
-            read_spans(handler_context.clone(), spans).map(|result| match result {
-                Ok((remaining, records)) => (Ok(remaining), encode_records(&records)),
-                Err(error) => (Err(error.to_string()), Vec::new()),
-            })
-        });
+    context.mesh.register_with_attachment(move |_, FetchRecords { spans }, _| {
+        read_spans(handler_context.clone(), spans).map(|result| match result {
+            Ok((remaining, records)) => (Ok(remaining), encode_records(&records)),
+            Err(error) => (Err(error.to_string()), Vec::new()),
+        })
+    });
 }
 
 async fn read_spans(
@@ -78,15 +76,8 @@ async fn read_spans(
     while length < MAX_FETCH_BYTES
         && let Some((stream, sequences)) = spans.pop_front()
     {
-        let page = context
-            .store
-            .read_records(&stream, sequences, MAX_FETCH_BYTES - length)
-            .await?;
-        length += page
-            .records
-            .iter()
-            .map(StoredRecord::get_length)
-            .sum::<usize>();
+        let page = context.store.read_records(&stream, sequences, MAX_FETCH_BYTES - length).await?;
+        length += page.records.iter().map(StoredRecord::get_length).sum::<usize>();
         records.extend(page.records);
         if let Some(next_sequence) = page.next_sequence {
             spans.push_front((stream, SequenceRange::new(next_sequence, sequences.last)));
@@ -97,40 +88,25 @@ async fn read_spans(
 
 impl Context {
     /// Fetches `spans` from `peer`, and returns whether any record was new.
-    async fn fetch_spans(
-        self: &Arc<Self>,
-        peer: NodeId,
-        mut spans: VecDeque<Span>,
-    ) -> Result<bool, TransferError> {
+    async fn fetch_spans(self: &Arc<Self>, peer: NodeId, mut spans: VecDeque<Span>) -> Result<bool, TransferError> {
         let mut has_new_record = false;
         while !spans.is_empty() {
-            let (remaining, attachment) = self
-                .mesh
-                .call_with_attachment(peer, &FetchRecords { spans }, Vec::new(), FETCH_TIMEOUT)
-                .await?;
+            let (remaining, attachment) =
+                self.mesh.call_with_attachment(peer, &FetchRecords { spans }, Vec::new(), FETCH_TIMEOUT).await?;
             spans = remaining.map_err(TransferError::Peer)?;
-            let records = StoredRecord::parse_all(&attachment)
-                .map_err(|error| TransferError::Peer(error.to_string()))?;
+            let records =
+                StoredRecord::parse_all(&attachment).map_err(|error| TransferError::Peer(error.to_string()))?;
             stats::add(&self.stats.repaired_segments, records.len() as u64);
             stats::add(&self.stats.repaired_bytes, attachment.len() as u64);
-            has_new_record |= self
-                .insert_copies(records)
-                .await?
-                .iter()
-                .any(|outcome| !matches!(outcome, InsertOutcome::Duplicate));
+            has_new_record |=
+                self.insert_copies(records).await?.iter().any(|outcome| !matches!(outcome, InsertOutcome::Duplicate));
         }
         Ok(has_new_record)
     }
 
     fn list_missing_spans(&self, stream: &StreamInventory) -> Vec<Span> {
-        let missing = stream
-            .list_sequences()
-            .subtract(&self.list_held_sequences(&stream.key));
-        missing
-            .get_ranges()
-            .iter()
-            .map(|range| (stream.key, *range))
-            .collect()
+        let missing = stream.list_sequences().subtract(&self.list_held_sequences(&stream.key));
+        missing.get_ranges().iter().map(|range| (stream.key, *range)).collect()
     }
 
     /// Fetches everything in `inventory` that this node lacks. Sequence numbers alone cannot reveal
@@ -141,19 +117,10 @@ impl Context {
         inventory: &Inventory,
         should_compare: impl Fn(&StreamKey, &ChainRange) -> bool,
     ) -> Result<(), TransferError> {
-        let streams = inventory
-            .streams
-            .iter()
-            .filter(|stream| !stream.archived.is_empty());
-        let archived: Vec<_> = streams
-            .map(|stream| (stream.key, stream.archived.clone()))
-            .collect();
+        let streams = inventory.streams.iter().filter(|stream| !stream.archived.is_empty());
+        let archived: Vec<_> = streams.map(|stream| (stream.key, stream.archived.clone())).collect();
         self.store.catch_up_with_archive(&archived).await?;
-        let spans: Vec<_> = inventory
-            .streams
-            .iter()
-            .flat_map(|stream| self.list_missing_spans(stream))
-            .collect();
+        let spans: Vec<_> = inventory.streams.iter().flat_map(|stream| self.list_missing_spans(stream)).collect();
         let fetches: Vec<_> = spans
             .chunks(SPANS_PER_FETCH)
             .map(|chunk| self.fetch_spans(peer, chunk.iter().copied().collect()))
@@ -165,17 +132,10 @@ impl Context {
         // The peer may have lost a range to damage since it listed it.
         let is_incomplete = |(key, range): &&Span| !self.list_held_sequences(key).covers(*range);
         if let Some((key, range)) = spans.iter().find(is_incomplete) {
-            return Err(TransferError::Peer(format!(
-                "it no longer holds {range} of chain {}",
-                key.chain
-            )));
+            return Err(TransferError::Peer(format!("it no longer holds {range} of chain {}", key.chain)));
         }
         for stream in &inventory.streams {
-            for range in stream
-                .ranges
-                .iter()
-                .filter(|range| stream.is_forked || should_compare(&stream.key, range))
-            {
+            for range in stream.ranges.iter().filter(|range| stream.is_forked || should_compare(&stream.key, range)) {
                 self.fetch_branch(peer, stream, range).await?;
             }
         }
@@ -194,10 +154,7 @@ impl Context {
         }
         let SequenceRange { first, last } = range.sequences;
         let cache_key = (peer, stream.key, range.previous_hash);
-        let has_last_entry = self
-            .store
-            .contains(&stream.key, last, &range.last_hash)
-            .await?;
+        let has_last_entry = self.store.contains(&stream.key, last, &range.last_hash).await?;
         let fetched_sequence = self.repair.branches.0.lock().get(&cache_key).copied();
         if has_last_entry && (!stream.is_forked || fetched_sequence >= Some(last)) {
             return Ok(());
@@ -207,19 +164,10 @@ impl Context {
         let (mut end, mut length) = (last, INITIAL_SEARCH_LENGTH);
         loop {
             let start = end.saturating_sub(length).max(first);
-            let has_new_record = self
-                .fetch_spans(peer, [(stream.key, SequenceRange::new(start, end))].into())
-                .await?;
-            let fork_sequence = self
-                .store
-                .find_fork(&stream.key)
-                .await?
-                .map(|fork| fork.sequence);
+            let has_new_record = self.fetch_spans(peer, [(stream.key, SequenceRange::new(start, end))].into()).await?;
+            let fork_sequence = self.store.find_fork(&stream.key).await?.map(|fork| fork.sequence);
             if start == first
-                || (!has_new_record
-                    && resume_sequence
-                        .or(fork_sequence)
-                        .is_some_and(|sequence| start <= sequence))
+                || (!has_new_record && resume_sequence.or(fork_sequence).is_some_and(|sequence| start <= sequence))
             {
                 break;
             }

@@ -9,17 +9,12 @@ use stateright::{Checker, HasDiscoveries, Model};
 
 const NO_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2])];
 const ONE_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2]), NodeSet::new([0, 1, 3])];
-const TWO_MOVES: &[NodeSet] = &[
-    NodeSet::new([0, 1, 2]),
-    NodeSet::new([0, 1, 3]),
-    NodeSet::new([0, 2, 3]),
-];
+const TWO_MOVES: &[NodeSet] = &[NodeSet::new([0, 1, 2]), NodeSet::new([0, 1, 3]), NodeSet::new([0, 2, 3])];
 
 /// Returns the correct protocol without restarts. `CBB_MODEL_RECOVERIES` raises the bound on
 /// concurrent recoveries, which multiplies the states.
 fn create_model(replica_sets: &'static [NodeSet]) -> Protocol {
-    let bound =
-        std::env::var("CBB_MODEL_RECOVERIES").map_or(1, |text| text.parse().expect("a number"));
+    let bound = std::env::var("CBB_MODEL_RECOVERIES").map_or(1, |text| text.parse().expect("a number"));
     Protocol {
         replica_sets,
         max_restart_count: 0,
@@ -31,43 +26,24 @@ fn create_model(replica_sets: &'static [NodeSet]) -> Protocol {
 }
 
 fn create_rollback_model(replica_sets: &'static [NodeSet]) -> Protocol {
-    Protocol {
-        max_restart_count: 1,
-        has_slow_sync: false,
-        ..create_model(replica_sets)
-    }
+    Protocol { max_restart_count: 1, has_slow_sync: false, ..create_model(replica_sets) }
 }
 
 fn check_model(model: Protocol) {
-    let thread_count = std::thread::available_parallelism()
-        .map_or(1, usize::from)
-        .min(8);
-    let checker = model
-        .checker()
-        .threads(thread_count)
-        .finish_when(HasDiscoveries::AnyFailures)
-        .spawn_dfs()
-        .join();
+    let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
+    let checker = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn writes_survive_three_restarts_with_a_disk_fault() {
-    check_model(Protocol {
-        max_restart_count: 3,
-        allows_loss: true,
-        ..create_model(NO_MOVE)
-    });
+    check_model(Protocol { max_restart_count: 3, allows_loss: true, ..create_model(NO_MOVE) });
 }
 
 #[test]
 fn writes_survive_a_move_and_a_lost_node() {
-    check_model(Protocol {
-        allows_loss: true,
-        max_concurrent_recoveries: 4,
-        ..create_model(ONE_MOVE)
-    });
+    check_model(Protocol { allows_loss: true, max_concurrent_recoveries: 4, ..create_model(ONE_MOVE) });
 }
 
 #[test]
@@ -77,10 +53,7 @@ fn writes_survive_a_move_and_a_rollback() {
 
 #[test]
 fn writes_survive_two_moves() {
-    check_model(Protocol {
-        has_slow_sync: false,
-        ..create_model(TWO_MOVES)
-    });
+    check_model(Protocol { has_slow_sync: false, ..create_model(TWO_MOVES) });
 }
 
 #[test]
@@ -95,33 +68,14 @@ fn finds_every_planted_defect() {
         (Defect::ListWithoutBarrier, create_model(ONE_MOVE)),
         (Defect::ReadCurrentSetOnly, create_model(ONE_MOVE)),
         (Defect::AcknowledgeWithoutFence, create_model(ONE_MOVE)),
-        (
-            Defect::AcceptWithOldRegistry,
-            create_rollback_model(ONE_MOVE),
-        ),
-        (
-            Defect::RecoverWithOldRegistry,
-            create_rollback_model(ONE_MOVE),
-        ),
+        (Defect::AcceptWithOldRegistry, create_rollback_model(ONE_MOVE)),
+        (Defect::RecoverWithOldRegistry, create_rollback_model(ONE_MOVE)),
         (Defect::DropWithoutHandOff, create_rollback_model(ONE_MOVE)),
     ];
     for (defect, model) in cases {
-        let model = Protocol {
-            defect: Some(defect),
-            ..model
-        };
-        let checker = model
-            .checker()
-            .finish_when(HasDiscoveries::AnyFailures)
-            .spawn_bfs()
-            .join();
-        let path = checker
-            .discovery(IS_DURABLE)
-            .or_else(|| checker.discovery(IS_VISIBLE));
-        println!(
-            "{defect:?}: {:?}",
-            path.unwrap_or_else(|| panic!("{defect:?} violates no property"))
-                .into_actions()
-        );
+        let model = Protocol { defect: Some(defect), ..model };
+        let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let path = checker.discovery(IS_DURABLE).or_else(|| checker.discovery(IS_VISIBLE));
+        println!("{defect:?}: {:?}", path.unwrap_or_else(|| panic!("{defect:?} violates no property")).into_actions());
     }
 }

@@ -76,97 +76,54 @@ impl Protocol {
         let replicas = *self.replica_sets.get(usize::from(state.move_count))?;
         let mut old_sets = state.get_latest_shard().iter_sets();
         let previous = [old_sets.next(), old_sets.next()];
-        state.commit_version(Shard {
-            epoch: state.latest_version + 1,
-            replicas,
-            previous,
-            ..Shard::default()
-        });
+        state.commit_version(Shard { epoch: state.latest_version + 1, replicas, previous, ..Shard::default() });
         state.copied_by = NodeSet::default();
         Some(())
     }
 
     /// `fence_peer`.
     fn fence_peer(&self, state: &mut State, peer: usize) -> Option<()> {
-        let Write::Fencing {
-            coordinator,
-            version,
-            fenced,
-        } = state.write
-        else {
+        let Write::Fencing { coordinator, version, fenced } = state.write else {
             return None;
         };
         let shard = state.get_shard(version);
-        require(
-            shard.iter_previous().any(|set| set.contains(peer))
-                && state.nodes[peer].version >= shard.epoch,
-        )?;
-        state.write = Write::Fencing {
-            coordinator,
-            version,
-            fenced: fenced.with(peer),
-        };
+        require(shard.iter_previous().any(|set| set.contains(peer)) && state.nodes[peer].version >= shard.epoch)?;
+        state.write = Write::Fencing { coordinator, version, fenced: fenced.with(peer) };
         Some(())
     }
 
     /// `write_records`, once `is_shard_fenced` holds.
     fn send_record(&self, state: &mut State) -> Option<()> {
-        let Write::Fencing {
-            coordinator,
-            version,
-            fenced,
-        } = state.write
-        else {
+        let Write::Fencing { coordinator, version, fenced } = state.write else {
             return None;
         };
         let shard = state.get_shard(version);
-        let is_fenced = |set: NodeSet| {
-            set.has_quorum(|node| fenced.contains(node) || state.nodes[node].is_lost)
-        };
+        let is_fenced = |set: NodeSet| set.has_quorum(|node| fenced.contains(node) || state.nodes[node].is_lost);
         require(shard.iter_previous().all(is_fenced) || self.has(Defect::AcknowledgeWithoutFence))?;
-        let targets = std::array::from_fn(|node| {
-            if shard.replicas.contains(node) {
-                Target::Sent
-            } else {
-                Target::Absent
-            }
-        });
+        let targets =
+            std::array::from_fn(|node| if shard.replicas.contains(node) { Target::Sent } else { Target::Absent });
         // Receivers compare only epochs, so the epoch stands for the version.
-        state.write = Write::Replicating {
-            coordinator: coordinator,
-            version: shard.epoch,
-            targets,
-        };
+        state.write = Write::Replicating { coordinator: coordinator, version: shard.epoch, targets };
         Some(())
     }
 
     /// `insert_records`. A refusal is the same as a message that never arrives.
     fn insert_record(&self, state: &mut State, node: usize) -> Option<()> {
         // With three nodes there is no other epoch, and the node does not wait.
-        let may_have_moved =
-            self.replica_sets.len() > 1 && !self.has(Defect::AcceptWithOldRegistry);
+        let may_have_moved = self.replica_sets.len() > 1 && !self.has(Defect::AcceptWithOldRegistry);
         require(state.nodes[node].is_version_recovered || !may_have_moved)?;
         let shard = state.get_known_shard(node);
-        let Write::Replicating {
-            version, targets, ..
-        } = &mut state.write
-        else {
+        let Write::Replicating { version, targets, .. } = &mut state.write else {
             return None;
         };
         let is_accepted = shard.epoch <= *version && shard.replicas.contains(node);
-        require(
-            targets[node] == Target::Sent && (is_accepted || self.has(Defect::AcceptOldEpoch)),
-        )?;
+        require(targets[node] == Target::Sent && (is_accepted || self.has(Defect::AcceptOldEpoch)))?;
         let copy = &mut state.nodes[node].copy;
         if *copy == Storage::Missing {
             *copy = Storage::Unsynced;
         }
         let is_confirmed = *copy == Storage::Durable || self.has(Defect::ConfirmBeforeSync);
-        targets[node] = if is_confirmed {
-            Target::Confirmed
-        } else {
-            Target::Accepted
-        };
+        targets[node] = if is_confirmed { Target::Confirmed } else { Target::Accepted };
         if !self.has_slow_sync {
             sync_copy(state, node);
         }
@@ -175,14 +132,10 @@ impl Protocol {
 
     /// `wait_for_quorums` and `count_copies`.
     fn acknowledge(&self, state: &mut State) -> Option<()> {
-        let Write::Replicating {
-            version, targets, ..
-        } = state.write
-        else {
+        let Write::Replicating { version, targets, .. } = state.write else {
             return None;
         };
-        let is_counted =
-            |target: &&Target| matches!(target, Target::Confirmed | Target::ConfirmedBeforeRestart);
+        let is_counted = |target: &&Target| matches!(target, Target::Confirmed | Target::ConfirmedBeforeRestart);
         require(targets.iter().filter(is_counted).count() >= 2)?;
         state.write = Write::Acknowledged { epoch: version };
         Some(())
@@ -201,26 +154,14 @@ impl Protocol {
     fn announce(&self, state: &mut State, node: usize, peer: usize) -> Option<()> {
         let (announced, latest_version) = match state.nodes[node].recovery {
             Recovery::Idle => (NodeSet::default(), 0),
-            Recovery::Announcing {
-                announced,
-                latest_version,
-            } => (announced, latest_version),
+            Recovery::Announcing { announced, latest_version } => (announced, latest_version),
             Recovery::Listing { .. } => return None,
         };
         require(!state.nodes[node].is_up_to_date && self.needs_recovery(state, node))?;
-        require(
-            state.get_known_shard(node).list_nodes().contains(peer) && !announced.contains(peer),
-        )?;
+        require(state.get_known_shard(node).list_nodes().contains(peer) && !announced.contains(peer))?;
         let latest_version = latest_version.max(state.nodes[peer].version);
-        state.nodes[node].recovery = Recovery::Announcing {
-            announced: announced.with(peer),
-            latest_version,
-        };
-        if let Write::Replicating {
-            coordinator,
-            targets,
-            ..
-        } = &mut state.write
+        state.nodes[node].recovery = Recovery::Announcing { announced: announced.with(peer), latest_version };
+        if let Write::Replicating { coordinator, targets, .. } = &mut state.write
             && (*coordinator, targets[node]) == (peer as u8, Target::ConfirmedBeforeRestart)
             && !self.has(Defect::CountOldIncarnation)
         {
@@ -231,61 +172,33 @@ impl Protocol {
 
     /// The start of `recover_shard`. An up-to-date node has nothing to announce, so it skips that.
     fn start_listing(&self, state: &mut State, node: usize) -> Option<()> {
-        let Node {
-            version,
-            copy,
-            is_up_to_date,
-            recovery,
-            ..
-        } = state.nodes[node];
+        let Node { version, copy, is_up_to_date, recovery, .. } = state.nodes[node];
         let peers = state.get_known_shard(node).list_nodes().without(node);
         let unlisted = match recovery {
             Recovery::Idle if is_up_to_date => peers,
-            Recovery::Announcing {
-                announced,
-                latest_version,
-            } => {
+            Recovery::Announcing { announced, latest_version } => {
                 require(version >= latest_version || self.has(Defect::RecoverWithOldRegistry))?;
-                peers
-                    .iter()
-                    .filter(|peer| announced.contains(*peer))
-                    .collect()
+                peers.iter().filter(|peer| announced.contains(*peer)).collect()
             }
             _ => return None,
         };
         require(
-            self.needs_recovery(state, node)
-                && (copy != Storage::Unsynced || self.has(Defect::ListWithoutBarrier)),
+            self.needs_recovery(state, node) && (copy != Storage::Unsynced || self.has(Defect::ListWithoutBarrier)),
         )?;
         let sources = NodeSet::default().with(node);
-        let up_to_date_sources = if is_up_to_date {
-            sources
-        } else {
-            NodeSet::default()
-        };
-        state.nodes[node].recovery = Recovery::Listing {
-            version,
-            unlisted,
-            sources,
-            up_to_date_sources,
-        };
+        let up_to_date_sources = if is_up_to_date { sources } else { NodeSet::default() };
+        state.nodes[node].recovery = Recovery::Listing { version, unlisted, sources, up_to_date_sources };
         Some(())
     }
 
     /// The `ListInventory` handler, followed by `fetch_inventory`.
     fn fetch_inventory(&self, state: &mut State, node: usize, peer: usize) -> Option<()> {
-        let Recovery::Listing {
-            version,
-            unlisted,
-            sources,
-            up_to_date_sources,
-        } = state.nodes[node].recovery
-        else {
+        let Recovery::Listing { version, unlisted, sources, up_to_date_sources } = state.nodes[node].recovery else {
             return None;
         };
         let source = state.nodes[peer];
-        let is_same_epoch = source.version >= state.get_shard(version).epoch
-            && state.get_known_shard(peer).epoch <= version;
+        let is_same_epoch =
+            source.version >= state.get_shard(version).epoch && state.get_known_shard(peer).epoch <= version;
         require(unlisted.contains(peer) && (is_same_epoch || self.has(Defect::ListWithoutFence)))?;
         require(source.copy != Storage::Unsynced || self.has(Defect::ListWithoutBarrier))?;
         if source.copy == Storage::Durable {
@@ -295,50 +208,26 @@ impl Protocol {
             version,
             unlisted: unlisted.without(peer),
             sources: sources.with(peer),
-            up_to_date_sources: if source.is_up_to_date {
-                up_to_date_sources.with(peer)
-            } else {
-                up_to_date_sources
-            },
+            up_to_date_sources: if source.is_up_to_date { up_to_date_sources.with(peer) } else { up_to_date_sources },
         };
         Some(())
     }
 
     /// The end of `recover_shard`, and `Command::ShardCopied`, if the listed sources suffice for either.
     fn finish_recovery(&self, state: &mut State, node: usize) {
-        let Recovery::Listing {
-            version,
-            sources,
-            up_to_date_sources,
-            ..
-        } = state.nodes[node].recovery
-        else {
+        let Recovery::Listing { version, sources, up_to_date_sources, .. } = state.nodes[node].recovery else {
             return;
         };
         let shard = state.get_shard(version);
         let is_covered = |set: NodeSet| {
-            let trusted = if self.has(Defect::RecoverFromOnePeer) {
-                sources
-            } else {
-                up_to_date_sources
-            };
+            let trusted = if self.has(Defect::RecoverFromOnePeer) { sources } else { up_to_date_sources };
             set.has_quorum(|node| trusted.contains(node))
-                || set
-                    .iter()
-                    .all(|node| sources.contains(node) || state.nodes[node].is_lost)
+                || set.iter().all(|node| sources.contains(node) || state.nodes[node].is_lost)
         };
-        let (is_past_covered, is_present_covered) = (
-            shard.iter_previous().all(is_covered),
-            is_covered(shard.replicas),
-        );
-        let is_recovered =
-            !state.nodes[node].is_up_to_date && is_past_covered && is_present_covered;
+        let (is_past_covered, is_present_covered) = (shard.iter_previous().all(is_covered), is_covered(shard.replicas));
+        let is_recovered = !state.nodes[node].is_up_to_date && is_past_covered && is_present_covered;
         let latest = state.get_latest_shard();
-        let is_copied = if shard.previous[0].is_none() {
-            is_present_covered
-        } else {
-            is_past_covered
-        };
+        let is_copied = if shard.previous[0].is_none() { is_present_covered } else { is_past_covered };
         let is_reported = is_copied
             && latest.epoch == shard.epoch
             && latest.replicas.contains(node)
@@ -349,10 +238,7 @@ impl Protocol {
         if is_reported {
             state.copied_by = state.copied_by.with(node);
             if state.copied_by.has_quorum(|_| true) && latest.previous[0].is_some() {
-                state.commit_version(Shard {
-                    previous: [None; 2],
-                    ..latest
-                });
+                state.commit_version(Shard { previous: [None; 2], ..latest });
             }
         }
         if is_recovered || is_reported {
@@ -365,27 +251,12 @@ impl Protocol {
         let shard = state.get_known_shard(node);
         require(state.nodes[node].copy == Storage::Durable && !shard.replicas.contains(node))?;
         if !self.has(Defect::DropWithoutHandOff) {
-            require(
-                state.copied_by == shard.replicas
-                    && state.nodes[node].version == state.latest_version,
-            )?;
-            require(
-                shard
-                    .replicas
-                    .iter()
-                    .all(|replica| !state.nodes[replica].is_lost),
-            )?;
-            shard
-                .replicas
-                .iter()
-                .for_each(|replica| sync_copy(state, replica));
+            require(state.copied_by == shard.replicas && state.nodes[node].version == state.latest_version)?;
+            require(shard.replicas.iter().all(|replica| !state.nodes[replica].is_lost))?;
+            shard.replicas.iter().for_each(|replica| sync_copy(state, replica));
         }
-        state.nodes[node] = Node {
-            copy: Storage::Missing,
-            is_up_to_date: false,
-            recovery: Recovery::Idle,
-            ..state.nodes[node]
-        };
+        state.nodes[node] =
+            Node { copy: Storage::Missing, is_up_to_date: false, recovery: Recovery::Idle, ..state.nodes[node] };
         Some(())
     }
 
@@ -407,16 +278,9 @@ impl Protocol {
             }
 
             Action::StartWrite { node } => {
-                require(
-                    state.write == Write::NotStarted
-                        && state.get_known_shard(node).replicas.contains(node),
-                )?;
+                require(state.write == Write::NotStarted && state.get_known_shard(node).replicas.contains(node))?;
                 let (coordinator, fenced) = (node as u8, NodeSet::default().with(node));
-                state.write = Write::Fencing {
-                    coordinator,
-                    version: state.nodes[node].version,
-                    fenced,
-                };
+                state.write = Write::Fencing { coordinator, version: state.nodes[node].version, fenced };
             }
             Action::FencePeer { peer } => self.fence_peer(state, peer)?,
             Action::SendRecord => self.send_record(state)?,
@@ -438,21 +302,12 @@ impl Protocol {
             Action::RollBack { node, version } => {
                 require(!std::mem::replace(&mut state.has_disk_fault, true))?;
                 self.restart(state, node)?;
-                state.nodes[node] = Node {
-                    version,
-                    copy: Storage::Missing,
-                    ..state.nodes[node]
-                };
+                state.nodes[node] = Node { version, copy: Storage::Missing, ..state.nodes[node] };
             }
             Action::Lose { node } => {
                 require(self.allows_loss && !std::mem::replace(&mut state.has_disk_fault, true))?;
                 stop_node(state, node)?;
-                state.nodes[node] = Node {
-                    version: 0,
-                    copy: Storage::Missing,
-                    is_lost: true,
-                    ..state.nodes[node]
-                };
+                state.nodes[node] = Node { version: 0, copy: Storage::Missing, is_lost: true, ..state.nodes[node] };
             }
         }
         Some(())
@@ -462,11 +317,7 @@ impl Protocol {
     fn has_denying_quorum(&self, state: &State) -> bool {
         state.versions.iter().any(|shard| {
             let denies = |set: NodeSet| set.has_quorum(|node| shard.deniers.contains(node));
-            if self.has(Defect::ReadCurrentSetOnly) {
-                denies(shard.replicas)
-            } else {
-                shard.iter_sets().all(denies)
-            }
+            if self.has(Defect::ReadCurrentSetOnly) { denies(shard.replicas) } else { shard.iter_sets().all(denies) }
         })
     }
 }
@@ -514,10 +365,8 @@ fn record_deniers(state: &mut State) {
     for (index, node) in state.nodes.into_iter().enumerate() {
         if state.is_acknowledged() && node.is_up_to_date && node.copy != Storage::Durable {
             let epoch = state.get_known_shard(index).epoch;
-            for shard in state
-                .versions
-                .iter_mut()
-                .filter(|shard| shard.epoch == epoch && shard.list_nodes().contains(index))
+            for shard in
+                state.versions.iter_mut().filter(|shard| shard.epoch == epoch && shard.list_nodes().contains(index))
             {
                 shard.deniers = shard.deniers.with(index);
             }
@@ -557,11 +406,7 @@ impl Model for Protocol {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
         actions.extend([MoveShard, SendRecord, Acknowledge]);
-        let used_nodes: NodeSet = self
-            .replica_sets
-            .iter()
-            .flat_map(|set| set.iter())
-            .collect();
+        let used_nodes: NodeSet = self.replica_sets.iter().flat_map(|set| set.iter()).collect();
         let running = || used_nodes.iter().filter(|node| !state.nodes[*node].is_lost);
         for node in running() {
             actions.extend([
@@ -572,8 +417,7 @@ impl Model for Protocol {
             ]);
             actions.extend([Sync { node }, StartListing { node }, HandOff { node }]);
             actions.extend([Restart { node }, Lose { node }]);
-            actions
-                .extend((0..=state.nodes[node].version).map(|version| RollBack { node, version }));
+            actions.extend((0..=state.nodes[node].version).map(|version| RollBack { node, version }));
             for peer in running().filter(|peer| *peer != node) {
                 actions.extend([Announce { node, peer }, FetchInventory { node, peer }]);
             }
@@ -588,11 +432,7 @@ impl Model for Protocol {
             // `confirm_version` succeeds at the first moment at which it may.
             node.is_version_recovered |= node.version == next.latest_version;
         }
-        let recovery_count = next
-            .nodes
-            .iter()
-            .filter(|node| node.recovery != Recovery::Idle)
-            .count();
+        let recovery_count = next.nodes.iter().filter(|node| node.recovery != Recovery::Idle).count();
         require(recovery_count <= self.max_concurrent_recoveries)?;
         Some(next)
     }
@@ -600,34 +440,22 @@ impl Model for Protocol {
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::<Self>::always(IS_DURABLE, |_, state| {
-                !state.is_acknowledged()
-                    || state.nodes.iter().any(|node| node.copy == Storage::Durable)
+                !state.is_acknowledged() || state.nodes.iter().any(|node| node.copy == Storage::Durable)
             }),
             Property::<Self>::always(IS_VISIBLE, |model, state| !model.has_denying_quorum(state)),
         ];
         // These fail if a mistake in the model blocks the protocol, which would make it trivially safe.
-        properties.push(Property::<Self>::sometimes(
-            "a write is acknowledged in the last epoch",
-            |model, state| {
-                usize::from(state.move_count) + 1 == model.replica_sets.len()
-                    && state.write
-                        == Write::Acknowledged {
-                            epoch: state.get_latest_shard().epoch,
-                        }
-            },
-        ));
-        properties.push(Property::<Self>::sometimes(
-            "the record ends on exactly the last replicas",
-            |model, state| {
-                let holders = (0..NODE_COUNT)
-                    .filter(|node| state.nodes[*node].copy == Storage::Durable)
-                    .collect();
-                state.write == Write::Acknowledged { epoch: 0 }
-                    && state.has_disk_fault == (model.max_restart_count > 0)
-                    && model.replica_sets.last() == Some(&holders)
-                    && holders.iter().all(|node| state.nodes[node].is_up_to_date)
-            },
-        ));
+        properties.push(Property::<Self>::sometimes("a write is acknowledged in the last epoch", |model, state| {
+            usize::from(state.move_count) + 1 == model.replica_sets.len()
+                && state.write == Write::Acknowledged { epoch: state.get_latest_shard().epoch }
+        }));
+        properties.push(Property::<Self>::sometimes("the record ends on exactly the last replicas", |model, state| {
+            let holders = (0..NODE_COUNT).filter(|node| state.nodes[*node].copy == Storage::Durable).collect();
+            state.write == Write::Acknowledged { epoch: 0 }
+                && state.has_disk_fault == (model.max_restart_count > 0)
+                && model.replica_sets.last() == Some(&holders)
+                && holders.iter().all(|node| state.nodes[node].is_up_to_date)
+        }));
         properties
     }
 }

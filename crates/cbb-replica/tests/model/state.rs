@@ -79,16 +79,8 @@ pub enum Storage {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Recovery {
     Idle,
-    Announcing {
-        announced: NodeSet,
-        latest_version: u8,
-    },
-    Listing {
-        version: u8,
-        unlisted: NodeSet,
-        sources: NodeSet,
-        up_to_date_sources: NodeSet,
-    },
+    Announcing { announced: NodeSet, latest_version: u8 },
+    Listing { version: u8, unlisted: NodeSet, sources: NodeSet, up_to_date_sources: NodeSet },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -122,19 +114,9 @@ pub enum Target {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Write {
     NotStarted,
-    Fencing {
-        coordinator: u8,
-        version: u8,
-        fenced: NodeSet,
-    },
-    Replicating {
-        coordinator: u8,
-        version: u8,
-        targets: [Target; NODE_COUNT],
-    },
-    Acknowledged {
-        epoch: u8,
-    },
+    Fencing { coordinator: u8, version: u8, fenced: NodeSet },
+    Replicating { coordinator: u8, version: u8, targets: [Target; NODE_COUNT] },
+    Acknowledged { epoch: u8 },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -173,9 +155,6 @@ impl State {
 
     pub fn commit_version(&mut self, shard: Shard) {
         self.latest_version += 1;
-        self.versions[usize::from(self.latest_version)] = Shard {
-            deniers: NodeSet::default(),
-            ..shard
-        };
+        self.versions[usize::from(self.latest_version)] = Shard { deniers: NodeSet::default(), ..shard };
     }
 }

@@ -43,15 +43,7 @@ fn build_signed_message(hash: &Hash) -> Vec<u8> {
 
 /// Returns the head of a chain without entries.
 pub(super) fn build_empty_head(chain: Hash, node: NodeId) -> AuditHead {
-    AuditHead {
-        chain,
-        node,
-        entry_count: 0,
-        byte_count: 0,
-        last_hash: chain,
-        min_time: i64::MAX,
-        max_time: i64::MIN,
-    }
+    AuditHead { chain, node, entry_count: 0, byte_count: 0, last_hash: chain, min_time: i64::MAX, max_time: i64::MIN }
 }
 
 fn advance_head(head: &mut AuditHead, entry: &Entry, hash: Hash, line_length: usize) {
@@ -64,13 +56,7 @@ fn advance_head(head: &mut AuditHead, entry: &Entry, hash: Hash, line_length: us
 }
 
 /// Appends an entry to `bytes`, the chain that ends at `head`.
-pub(super) fn append_entry(
-    bytes: &mut Vec<u8>,
-    head: &mut AuditHead,
-    key: &SigningKey,
-    time: i64,
-    act: Act,
-) {
+pub(super) fn append_entry(bytes: &mut Vec<u8>, head: &mut AuditHead, key: &SigningKey, time: i64, act: Act) {
     let entry = Entry {
         sequence: head.entry_count,
         previous_hash: head.last_hash,
@@ -95,10 +81,7 @@ pub(super) struct VerifiedChain {
 impl VerifiedChain {
     /// Checks the links and signatures of `bytes`, and stops at the first line that fails.
     pub(super) fn verify(chain: Hash, bytes: &[u8], state: &ControlState) -> Self {
-        let mut verified = Self {
-            head: build_empty_head(chain, NodeId::default()),
-            entries: Vec::new(),
-        };
+        let mut verified = Self { head: build_empty_head(chain, NodeId::default()), entries: Vec::new() };
         for line in bytes.split_inclusive(|&byte| byte == b'\n') {
             let Some((entry, hash)) = verify_line(line, &verified.head, state) else {
                 break;
@@ -111,31 +94,16 @@ impl VerifiedChain {
 
     /// Returns whether this copy has every entry up to `head`.
     pub(super) fn contains_head(&self, head: &AuditHead) -> bool {
-        let last_entry = self
-            .entries
-            .get((head.entry_count as usize).wrapping_sub(1));
+        let last_entry = self.entries.get((head.entry_count as usize).wrapping_sub(1));
         last_entry.is_some_and(|(_, hash)| *hash == head.last_hash)
     }
 }
 
 fn verify_line(line: &[u8], previous: &AuditHead, state: &ControlState) -> Option<(Entry, Hash)> {
-    let (signature, json) = str::from_utf8(line)
-        .ok()?
-        .strip_suffix('\n')?
-        .split_once(' ')?;
-    let (signature, entry): (Signature, Entry) =
-        (signature.parse().ok()?, serde_json::from_str(json).ok()?);
-    let key = state
-        .nodes
-        .get(entry.node)?
-        .iter_keys()
-        .find(|key| key.public_key.get_id() == entry.key)?;
+    let (signature, json) = str::from_utf8(line).ok()?.strip_suffix('\n')?.split_once(' ')?;
+    let (signature, entry): (Signature, Entry) = (signature.parse().ok()?, serde_json::from_str(json).ok()?);
+    let key = state.nodes.get(entry.node)?.iter_keys().find(|key| key.public_key.get_id() == entry.key)?;
     let hash = hash_entry(json.as_bytes());
-    let is_linked =
-        (entry.sequence, entry.previous_hash) == (previous.entry_count, previous.last_hash);
-    (is_linked
-        && key
-            .public_key
-            .verify(&build_signed_message(&hash), &signature))
-    .then_some((entry, hash))
+    let is_linked = (entry.sequence, entry.previous_hash) == (previous.entry_count, previous.last_hash);
+    (is_linked && key.public_key.verify(&build_signed_message(&hash), &signature)).then_some((entry, hash))
 }

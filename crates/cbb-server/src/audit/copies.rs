@@ -64,11 +64,7 @@ pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) ->
     let mut members: Vec<_> = state.nodes.iter_members().collect();
     members.sort_by_cached_key(|node| {
         let rank = sha256(&[&chain.0, &node.id.0.to_le_bytes()]);
-        (
-            node.id != writer,
-            Some(&node.failure_domain) == writer_domain,
-            rank,
-        )
+        (node.id != writer, Some(&node.failure_domain) == writer_domain, rank)
     });
     members.iter().map(|node| node.id).collect()
 }
@@ -86,10 +82,7 @@ fn append_to_file(
     }
     let file = file_system.open(path, OpenMode::Write)?;
     let length = file.get_length()?;
-    let missing = length
-        .checked_sub(offset)
-        .and_then(|start| bytes.get(start as usize..))
-        .unwrap_or_default();
+    let missing = length.checked_sub(offset).and_then(|start| bytes.get(start as usize..)).unwrap_or_default();
     file.write_all_at(missing, length)?;
     file.sync()?;
     if length == 0 {
@@ -111,12 +104,7 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    pub(super) fn start(
-        platform: Platform,
-        mesh: Mesh,
-        control: Control,
-        directory: PathBuf,
-    ) -> Arc<Self> {
+    pub(super) fn start(platform: Platform, mesh: Mesh, control: Control, directory: PathBuf) -> Arc<Self> {
         let copies = Arc::new(Self {
             platform,
             mesh,
@@ -128,12 +116,7 @@ impl Copies {
         let handler_copies = copies.clone();
         copies.mesh.register(move |_, request: AppendToChain| {
             let copies = handler_copies.clone();
-            async move {
-                copies
-                    .append_locally(request)
-                    .await
-                    .map_err(|error| error.to_string())
-            }
+            async move { copies.append_locally(request).await.map_err(|error| error.to_string()) }
         });
         let handler_copies = copies.clone();
         copies.mesh.register(move |_, ReadChain(chain)| {
@@ -141,9 +124,9 @@ impl Copies {
             async move { copies.read_local_copy(chain).await }
         });
         let handler_copies = copies.clone();
-        copies.mesh.register(move |_, ListUncommittedHeads| {
-            std::future::ready(handler_copies.list_uncommitted_heads())
-        });
+        copies
+            .mesh
+            .register(move |_, ListUncommittedHeads| std::future::ready(handler_copies.list_uncommitted_heads()));
         copies
     }
 
@@ -156,25 +139,14 @@ impl Copies {
         job: impl FnOnce(&dyn FileSystem) -> T + Send + 'static,
     ) -> impl Future<Output = T> {
         let file_system = self.platform.file_system.clone();
-        self.platform
-            .run_blocking(WorkClass::Disk, move || job(&*file_system))
+        self.platform.run_blocking(WorkClass::Disk, move || job(&*file_system))
     }
 
-    pub(super) async fn append_locally(
-        &self,
-        AppendToChain {
-            head,
-            offset,
-            bytes,
-        }: AppendToChain,
-    ) -> io::Result<u64> {
+    pub(super) async fn append_locally(&self, AppendToChain { head, offset, bytes }: AppendToChain) -> io::Result<u64> {
         let _guard = self.replacement_lock.read().await;
         let (directory, path) = (self.directory.clone(), self.get_path(head.chain));
-        let length = self
-            .run_on_disk(move |file_system| {
-                append_to_file(file_system, &directory, &path, offset, &bytes)
-            })
-            .await?;
+        let length =
+            self.run_on_disk(move |file_system| append_to_file(file_system, &directory, &path, offset, &bytes)).await?;
         if length >= head.byte_count {
             self.note_durable_head(head);
         }
@@ -182,12 +154,7 @@ impl Copies {
     }
 
     /// Replaces the local copy by `bytes`, unless it has grown beyond `observed_length` since it was read.
-    pub(super) async fn replace_local_copy(
-        &self,
-        chain: Hash,
-        bytes: Bytes,
-        observed_length: u64,
-    ) -> io::Result<()> {
+    pub(super) async fn replace_local_copy(&self, chain: Hash, bytes: Bytes, observed_length: u64) -> io::Result<()> {
         let _guard = self.replacement_lock.write().await;
         if self.get_local_length(chain).await > observed_length {
             return Ok(());
@@ -203,30 +170,20 @@ impl Copies {
     /// Returns 0 for a missing or unreadable copy, which repair then fetches.
     pub(super) async fn get_local_length(&self, chain: Hash) -> u64 {
         let path = self.get_path(chain);
-        let length = self
-            .run_on_disk(move |file_system| file_system.open(&path, OpenMode::Read)?.get_length());
+        let length = self.run_on_disk(move |file_system| file_system.open(&path, OpenMode::Read)?.get_length());
         length.await.unwrap_or(0)
     }
 
     /// Returns no bytes for a missing or unreadable copy, which fails verification against its head.
     pub(super) async fn read_local_copy(&self, chain: Hash) -> Bytes {
         let path = self.get_path(chain);
-        self.run_on_disk(move |file_system| file_system.read_file(&path))
-            .await
-            .unwrap_or_default()
-            .into()
+        self.run_on_disk(move |file_system| file_system.read_file(&path)).await.unwrap_or_default().into()
     }
 
     pub(super) async fn list_local_chains(&self) -> Vec<Hash> {
         let directory = self.directory.clone();
-        let names = self
-            .run_on_disk(move |file_system| file_system.list_directory(&directory))
-            .await;
-        names
-            .unwrap_or_default()
-            .iter()
-            .filter_map(|name| name.strip_suffix(FILE_EXTENSION)?.parse().ok())
-            .collect()
+        let names = self.run_on_disk(move |file_system| file_system.list_directory(&directory)).await;
+        names.unwrap_or_default().iter().filter_map(|name| name.strip_suffix(FILE_EXTENSION)?.parse().ok()).collect()
     }
 
     pub(super) fn note_durable_head(&self, head: AuditHead) {
@@ -240,43 +197,23 @@ impl Copies {
         let committed = &self.control.get_state().access.audit_heads;
         let mut heads = self.uncommitted_heads.lock();
         heads.retain(|chain, head| {
-            committed
-                .get(chain)
-                .is_none_or(|committed| committed.entry_count < head.entry_count)
+            committed.get(chain).is_none_or(|committed| committed.entry_count < head.entry_count)
         });
         heads.values().cloned().collect()
     }
 
-    pub(super) async fn verify_copy(
-        &self,
-        chain: Hash,
-        bytes: Bytes,
-        class: WorkClass,
-    ) -> VerifiedChain {
+    pub(super) async fn verify_copy(&self, chain: Hash, bytes: Bytes, class: WorkClass) -> VerifiedChain {
         let state = self.control.get_state();
-        self.platform
-            .run_blocking(class, move || VerifiedChain::verify(chain, &bytes, &state))
-            .await
+        self.platform.run_blocking(class, move || VerifiedChain::verify(chain, &bytes, &state)).await
     }
 
     /// Returns a copy that reaches `head`, with its authentic bytes, or else the longest authentic prefix that any node has.
-    pub(super) async fn fetch_best_copy(
-        &self,
-        head: &AuditHead,
-        class: WorkClass,
-    ) -> (VerifiedChain, Bytes) {
+    pub(super) async fn fetch_best_copy(&self, head: &AuditHead, class: WorkClass) -> (VerifiedChain, Bytes) {
         let mut nodes = rank_holders(&self.control.get_state(), head.chain, head.node);
         nodes.sort_by_key(|node| !self.control.is_node_live(*node));
-        let mut best = (
-            self.verify_copy(head.chain, Bytes::new(), class).await,
-            Bytes::new(),
-        );
+        let mut best = (self.verify_copy(head.chain, Bytes::new(), class).await, Bytes::new());
         for node in nodes {
-            let Ok(bytes) = self
-                .mesh
-                .call(node, &ReadChain(head.chain), CALL_TIMEOUT)
-                .await
-            else {
+            let Ok(bytes) = self.mesh.call(node, &ReadChain(head.chain), CALL_TIMEOUT).await else {
                 continue;
             };
             let verified = self.verify_copy(head.chain, bytes.clone(), class).await;

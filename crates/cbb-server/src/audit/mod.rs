@@ -33,9 +33,7 @@ const MAX_DETAILS_BYTES: usize = 256 << 10;
 #[derive(Clone, Debug, thiserror::Error)]
 pub enum AuditError {
     /// The queue is full, or the node is stopping.
-    #[error(
-        "the audit log is overloaded or stopped; the limit is {MAX_QUEUED_ACTS} queued entries"
-    )]
+    #[error("the audit log is overloaded or stopped; the limit is {MAX_QUEUED_ACTS} queued entries")]
     Overloaded,
     /// Neither this node nor a peer could store the entry.
     #[error("cannot write the audit log: {0}")]
@@ -76,12 +74,11 @@ impl AuditLog {
         let details = act.details.to_string();
         if details.len() > MAX_DETAILS_BYTES {
             let start = &details[..details.floor_char_boundary(MAX_DETAILS_BYTES / 2)];
-            act.details = serde_json::json!({ "truncated": start, "sha256": cbb_crypto::sha256(&[details.as_bytes()]) });
+            act.details =
+                serde_json::json!({ "truncated": start, "sha256": cbb_crypto::sha256(&[details.as_bytes()]) });
         }
         let (reply, result) = oneshot::channel();
-        self.queue
-            .try_send(QueuedAct { act, reply })
-            .map_err(|_| AuditError::Overloaded)?;
+        self.queue.try_send(QueuedAct { act, reply }).map_err(|_| AuditError::Overloaded)?;
         result.await.map_err(|_| AuditError::Overloaded)?
     }
 

@@ -19,21 +19,11 @@ const VERIFICATION_PAUSE: Duration = Duration::from_millis(100);
 /// Proposes the heads of this node's copies, also those of a writer that has died.
 pub(super) async fn commit_heads(copies: Arc<Copies>) {
     for chain in copies.list_local_chains().await {
-        let committed_length = copies
-            .control
-            .get_state()
-            .access
-            .audit_heads
-            .get(&chain)
-            .map_or(0, |head| head.byte_count);
+        let committed_length =
+            copies.control.get_state().access.audit_heads.get(&chain).map_or(0, |head| head.byte_count);
         if copies.get_local_length(chain).await > committed_length {
             let bytes = copies.read_local_copy(chain).await;
-            copies.note_durable_head(
-                copies
-                    .verify_copy(chain, bytes, WorkClass::Repair)
-                    .await
-                    .head,
-            );
+            copies.note_durable_head(copies.verify_copy(chain, bytes, WorkClass::Repair).await.head);
         }
     }
     let mut previous_heads = Vec::new();
@@ -41,13 +31,9 @@ pub(super) async fn commit_heads(copies: Arc<Copies>) {
         sleep(COMMIT_INTERVAL).await;
         let heads = copies.list_uncommitted_heads();
         // A peer steps in only when the writer has left the same head uncommitted for an interval.
-        let is_due = |head: &&AuditHead| {
-            head.node == copies.control.get_node_id() || previous_heads.contains(*head)
-        };
-        let commands = heads
-            .iter()
-            .filter(is_due)
-            .map(|head| Command::Access(AccessCommand::AdvanceAuditHead(head.clone())));
+        let is_due = |head: &&AuditHead| head.node == copies.control.get_node_id() || previous_heads.contains(*head);
+        let commands =
+            heads.iter().filter(is_due).map(|head| Command::Access(AccessCommand::AdvanceAuditHead(head.clone())));
         // Without a majority the heads stay uncommitted, and are proposed again.
         copies.control.propose_all(commands.collect()).await;
         previous_heads = heads;
@@ -73,8 +59,7 @@ pub(super) async fn repair_copies(copies: Arc<Copies>) {
             if !is_holder() {
                 continue;
             }
-            let has_grown = intact_length.is_some()
-                && copies.get_local_length(head.chain).await >= head.byte_count;
+            let has_grown = intact_length.is_some() && copies.get_local_length(head.chain).await >= head.byte_count;
             if has_grown || repair_copy(&copies, head).await {
                 intact_lengths.insert(head.chain, head.byte_count);
             }
@@ -88,9 +73,7 @@ async fn repair_copy(copies: &Copies, head: &AuditHead) -> bool {
     sleep(VERIFICATION_PAUSE).await;
     let bytes = copies.read_local_copy(head.chain).await;
     let observed_length = bytes.len() as u64;
-    let local = copies
-        .verify_copy(head.chain, bytes, WorkClass::Background)
-        .await;
+    let local = copies.verify_copy(head.chain, bytes, WorkClass::Background).await;
     if local.contains_head(head) {
         return true;
     }
@@ -102,10 +85,7 @@ async fn repair_copy(copies: &Copies, head: &AuditHead) -> bool {
     if !fetched.contains_head(head) {
         return false;
     }
-    if let Err(error) = copies
-        .replace_local_copy(head.chain, bytes, observed_length)
-        .await
-    {
+    if let Err(error) = copies.replace_local_copy(head.chain, bytes, observed_length).await {
         tracing::error!(%error, chain = %head.chain, "cannot restore an audit chain");
     }
     // The next pass verifies what is now on disk.
@@ -118,18 +98,11 @@ async fn report_damage(copies: &Copies, head: &AuditHead, intact_count: u64) {
         "the copy of audit chain {} on node {node} does not match its committed head; {intact_count} of its entries have valid signatures",
         head.chain
     );
-    let discriminator = cbb_crypto::sha256(&[detail.as_bytes()])
-        .0
-        .first_chunk()
-        .map_or(0, |bytes| u64::from_le_bytes(*bytes));
+    let discriminator =
+        cbb_crypto::sha256(&[detail.as_bytes()]).0.first_chunk().map_or(0, |bytes| u64::from_le_bytes(*bytes));
     let finding = Finding {
         discriminator,
-        ..Finding::new(
-            FindingKind::StorageDamage,
-            node,
-            copies.platform.clock.get_wall_time(),
-            detail,
-        )
+        ..Finding::new(FindingKind::StorageDamage, node, copies.platform.clock.get_wall_time(), detail)
     };
     if let Err(error) = copies.control.report_finding(finding).await {
         tracing::error!(%error, chain = %head.chain, "cannot report a damaged audit chain");

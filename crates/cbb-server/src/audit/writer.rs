@@ -30,50 +30,26 @@ struct OpenChain {
 
 impl OpenChain {
     fn new(copies: &Copies) -> Self {
-        let head = build_empty_head(
-            Hash(copies.platform.generate_random()),
-            copies.control.get_node_id(),
-        );
-        Self {
-            head,
-            bytes: Vec::new(),
-            peer_lengths: BTreeMap::new(),
-        }
+        let head = build_empty_head(Hash(copies.platform.generate_random()), copies.control.get_node_id());
+        Self { head, bytes: Vec::new(), peer_lengths: BTreeMap::new() }
     }
 
     fn build_request(&self, offset: u64) -> AppendToChain {
         let bytes = Bytes::copy_from_slice(self.bytes.get(offset as usize..).unwrap_or_default());
-        AppendToChain {
-            head: self.head.clone(),
-            offset,
-            bytes,
-        }
+        AppendToChain { head: self.head.clone(), offset, bytes }
     }
 
     /// Sends each idle peer what it lacks, and returns a future of whether one of them has the whole chain.
     fn replicate(&mut self, copies: &Copies) -> impl Future<Output = bool> + use<> {
         let holders = rank_holders(&copies.control.get_state(), self.head.chain, self.head.node);
-        let peers = holders
-            .into_iter()
-            .take(COPY_COUNT)
-            .filter(|node| *node != copies.control.get_node_id());
+        let peers = holders.into_iter().take(COPY_COUNT).filter(|node| *node != copies.control.get_node_id());
         let calls = FuturesUnordered::new();
         for peer in peers.collect::<Vec<_>>() {
-            let Ok(mut length) = self
-                .peer_lengths
-                .entry(peer)
-                .or_default()
-                .clone()
-                .try_lock_owned()
-            else {
+            let Ok(mut length) = self.peer_lengths.entry(peer).or_default().clone().try_lock_owned() else {
                 continue;
             };
-            let (call, expected_length) = (
-                copies
-                    .mesh
-                    .call(peer, &self.build_request(*length), CALL_TIMEOUT),
-                self.head.byte_count,
-            );
+            let (call, expected_length) =
+                (copies.mesh.call(peer, &self.build_request(*length), CALL_TIMEOUT), self.head.byte_count);
             calls.push(tokio::spawn(async move {
                 *length = call.await.ok().and_then(Result::ok).unwrap_or(*length);
                 *length >= expected_length
@@ -83,11 +59,7 @@ impl OpenChain {
     }
 }
 
-pub(super) async fn write_acts(
-    copies: Arc<Copies>,
-    key: SigningKey,
-    mut queue: mpsc::Receiver<QueuedAct>,
-) {
+pub(super) async fn write_acts(copies: Arc<Copies>, key: SigningKey, mut queue: mpsc::Receiver<QueuedAct>) {
     let mut chain = OpenChain::new(&copies);
     let mut batch = Vec::new();
     while queue.recv_many(&mut batch, MAX_BATCH_SIZE).await > 0 {
@@ -100,10 +72,7 @@ pub(super) async fn write_acts(
         let is_replicated = chain.replicate(&copies);
         let local_result = match copies.append_locally(chain.build_request(offset)).await {
             Ok(length) if length == chain.head.byte_count => Ok(()),
-            Ok(length) => Err(format!(
-                "the chain's file has {length} bytes, expected {}",
-                chain.head.byte_count
-            )),
+            Ok(length) => Err(format!("the chain's file has {length} bytes, expected {}", chain.head.byte_count)),
             Err(error) => Err(error.to_string()),
         };
         let result = match &local_result {
@@ -112,10 +81,7 @@ pub(super) async fn write_acts(
                 Ok(())
             }
             // A full or failed disk on this node need not stop investigations.
-            Err(cause) => is_replicated
-                .await
-                .then_some(())
-                .ok_or_else(|| AuditError::Storage(cause.clone())),
+            Err(cause) => is_replicated.await.then_some(()).ok_or_else(|| AuditError::Storage(cause.clone())),
         };
         for reply in replies {
             let _ = reply.send(result.clone());

@@ -56,35 +56,15 @@ impl ArchiveConfig {
         }
         let refuse = |key: &str, message: String| Err(NodeConfigError::for_key(key, message));
         if self.directory.is_some() && self.s3.is_some() {
-            return refuse(
-                "archive.directory",
-                "conflicts with `[archive.s3]`; keep one".into(),
-            );
+            return refuse("archive.directory", "conflicts with `[archive.s3]`; keep one".into());
         }
-        if self
-            .object_mib
-            .is_some_and(|mib| mib.get() > MAX_OBJECT_MIB)
-        {
-            return refuse(
-                "archive.object_mib",
-                format!("objects are built in memory; use at most {MAX_OBJECT_MIB}"),
-            );
+        if self.object_mib.is_some_and(|mib| mib.get() > MAX_OBJECT_MIB) {
+            return refuse("archive.object_mib", format!("objects are built in memory; use at most {MAX_OBJECT_MIB}"));
         }
-        if self
-            .compression_level
-            .is_some_and(|level| !(1..=MAX_COMPRESSION_LEVEL).contains(&level))
-        {
-            return refuse(
-                "archive.compression_level",
-                format!("use 1 to {MAX_COMPRESSION_LEVEL}"),
-            );
+        if self.compression_level.is_some_and(|level| !(1..=MAX_COMPRESSION_LEVEL).contains(&level)) {
+            return refuse("archive.compression_level", format!("use 1 to {MAX_COMPRESSION_LEVEL}"));
         }
-        match self
-            .s3
-            .as_ref()
-            .and_then(|s3| s3.endpoint.as_deref())
-            .map(parse_secure_url)
-        {
+        match self.s3.as_ref().and_then(|s3| s3.endpoint.as_deref()).map(parse_secure_url) {
             Some(Err(cause)) => refuse("archive.s3.endpoint", cause.to_string()),
             _ => Ok(()),
         }
@@ -95,40 +75,25 @@ impl ArchiveConfig {
         let convert = |seconds: u32| Duration::from_secs(seconds.into());
         let is_enabled = self.directory.is_some() || self.s3.is_some() || self.local_compaction;
         ArchiveOptions {
-            hot_period: self
-                .hot_period_s
-                .map(convert)
-                .or(defaults.hot_period)
-                .filter(|_| is_enabled),
-            interval: self
-                .interval_s
-                .map_or(defaults.interval, |seconds| convert(seconds.get())),
+            hot_period: self.hot_period_s.map(convert).or(defaults.hot_period).filter(|_| is_enabled),
+            interval: self.interval_s.map_or(defaults.interval, |seconds| convert(seconds.get())),
             retention_interval: (self.retention_interval_s)
-                .map_or(defaults.retention_interval, |seconds| {
-                    convert(seconds.get())
-                }),
-            object_bytes: self
-                .object_mib
-                .map_or(defaults.object_bytes, |mib| (mib.get() as usize) << 20),
+                .map_or(defaults.retention_interval, |seconds| convert(seconds.get())),
+            object_bytes: self.object_mib.map_or(defaults.object_bytes, |mib| (mib.get() as usize) << 20),
             compression_level: self.compression_level.unwrap_or(defaults.compression_level),
         }
     }
 
     /// Each fleet has its own prefix, so that two clusters cannot mix their objects.
-    pub(crate) fn create_backend(
-        &self,
-        data_directory: &Path,
-        fleet: FleetId,
-    ) -> Result<Backend, ArchiveError> {
+    pub(crate) fn create_backend(&self, data_directory: &Path, fleet: FleetId) -> Result<Backend, ArchiveError> {
         let Some(s3) = &self.s3 else {
             return match &self.directory {
                 Some(directory) => Backend::new_directory(directory, &fleet.to_string()),
                 None => Ok(Backend::new_private(data_directory.join("cold"))),
             };
         };
-        let secret = cbb_api::read_secret_file(&s3.secret_access_key_file).map_err(|error| {
-            ArchiveError::Config(format!("`archive.s3.secret_access_key_file`: {error}"))
-        })?;
+        let secret = cbb_api::read_secret_file(&s3.secret_access_key_file)
+            .map_err(|error| ArchiveError::Config(format!("`archive.s3.secret_access_key_file`: {error}")))?;
         let options = S3Options {
             endpoint: s3.endpoint.clone(),
             region: s3.region.clone(),

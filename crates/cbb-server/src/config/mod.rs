@@ -163,8 +163,7 @@ pub struct WebhookConfig {
 
 impl WebhookConfig {
     pub(crate) fn parse_url(&self) -> Result<Url, NodeConfigError> {
-        parse_secure_url(self.url.expose_text())
-            .map_err(|cause| NodeConfigError::for_key("webhook.url", cause))
+        parse_secure_url(self.url.expose_text()).map_err(|cause| NodeConfigError::for_key("webhook.url", cause))
     }
 }
 
@@ -217,34 +216,22 @@ pub enum NodeConfigError {
 }
 
 impl NodeConfigError {
-    pub(crate) fn for_listener(
-        key: &str,
-        address: SocketAddr,
-        cause: impl std::fmt::Display,
-    ) -> Self {
+    pub(crate) fn for_listener(key: &str, address: SocketAddr, cause: impl std::fmt::Display) -> Self {
         Self::for_key(
             key,
-            format!(
-                "cannot listen on {address}: {cause}; choose a free port on an address of this machine"
-            ),
+            format!("cannot listen on {address}: {cause}; choose a free port on an address of this machine"),
         )
     }
 
     pub(crate) fn for_key(key: &str, message: impl ToString) -> Self {
-        Self::Key {
-            key: key.to_owned(),
-            message: message.to_string(),
-        }
+        Self::Key { key: key.to_owned(), message: message.to_string() }
     }
 }
 
 impl NodeConfig {
     /// Reads and validates the file at `path`.
     pub fn load(path: &Path) -> Result<Self, NodeConfigError> {
-        let build_error = |cause| NodeConfigError::Read {
-            path: path.to_owned(),
-            cause,
-        };
+        let build_error = |cause| NodeConfigError::Read { path: path.to_owned(), cause };
         let text = std::fs::read_to_string(path).map_err(build_error)?;
         let path = std::path::absolute(path).map_err(build_error)?;
         Self::parse(&text, path.parent().unwrap_or(&path))
@@ -252,11 +239,10 @@ impl NodeConfig {
 
     /// Parses and validates `text`, and resolves relative paths against `base_directory`.
     pub fn parse(text: &str, base_directory: &Path) -> Result<Self, NodeConfigError> {
-        let deserializer =
-            toml::Deserializer::parse(text).map_err(|error| NodeConfigError::Syntax {
-                line_number: cbb_api::find_line_number(text, &error),
-                message: error.message().to_owned(),
-            })?;
+        let deserializer = toml::Deserializer::parse(text).map_err(|error| NodeConfigError::Syntax {
+            line_number: cbb_api::find_line_number(text, &error),
+            message: error.message().to_owned(),
+        })?;
         let mut config: Self = serde_path_to_error::deserialize(deserializer).map_err(|error| {
             let key = error.path().to_string();
             let key = if key == "." { "top level" } else { &key };
@@ -268,10 +254,7 @@ impl NodeConfig {
             NodeConfigError::for_key(key, format!("{}{fix}", error.inner().message()))
         })?;
         let required_paths = [&mut config.identity_file, &mut config.data_directory];
-        let webhook_secret_file = config
-            .webhook
-            .as_mut()
-            .and_then(|webhook| webhook.secret_file.as_mut());
+        let webhook_secret_file = config.webhook.as_mut().and_then(|webhook| webhook.secret_file.as_mut());
         for path in required_paths
             .into_iter()
             .chain(&mut config.pid_file)
@@ -297,17 +280,10 @@ impl NodeConfig {
                 "is inside `data_directory`; move it out, so that the node can rejoin after losing that disk",
             ));
         }
-        self.webhook
-            .as_ref()
-            .map(WebhookConfig::parse_url)
-            .transpose()?;
+        self.webhook.as_ref().map(WebhookConfig::parse_url).transpose()?;
         if let Some(oidc) = &self.oidc {
-            parse_secure_url(&oidc.issuer)
-                .map_err(|cause| NodeConfigError::for_key("oidc.issuer", cause))?;
-            if let Some(index) = oidc
-                .grants
-                .iter()
-                .position(|grant| grant.groups.is_empty() && grant.users.is_empty())
+            parse_secure_url(&oidc.issuer).map_err(|cause| NodeConfigError::for_key("oidc.issuer", cause))?;
+            if let Some(index) = oidc.grants.iter().position(|grant| grant.groups.is_empty() && grant.users.is_empty())
             {
                 return Err(NodeConfigError::for_key(
                     &format!("oidc.grants[{index}]"),
@@ -344,9 +320,7 @@ mod tests {
         listen_address = '0.0.0.0:7400'\n[http]\nlisten_address = '0.0.0.0:7443'\n";
 
     fn get_error_message(text: &str) -> String {
-        NodeConfig::parse(text, Path::new("/etc/cbb"))
-            .unwrap_err()
-            .to_string()
+        NodeConfig::parse(text, Path::new("/etc/cbb")).unwrap_err().to_string()
     }
 
     #[test]
@@ -359,71 +333,34 @@ mod tests {
     #[test]
     fn documented_example_is_valid_with_and_without_its_commented_keys() {
         let text = include_str!("../../../../deploy/node.toml");
-        let uncomment = |line: &'static str| {
-            line.strip_prefix('#')
-                .filter(|rest| !rest.starts_with(' '))
-                .unwrap_or(line)
-        };
+        let uncomment =
+            |line: &'static str| line.strip_prefix('#').filter(|rest| !rest.starts_with(' ')).unwrap_or(line);
         let complete_text = text.lines().map(uncomment).collect::<Vec<_>>().join("\n");
-        let [minimal, complete] = [text, &complete_text]
-            .map(|text| NodeConfig::parse(text, Path::new("/etc/cbb")).unwrap());
+        let [minimal, complete] =
+            [text, &complete_text].map(|text| NodeConfig::parse(text, Path::new("/etc/cbb")).unwrap());
         assert!(minimal.oidc.is_none() && complete.oidc.is_some());
     }
 
     #[test]
     fn errors_name_the_key_and_the_fix() {
         let cases = [
-            (
-                format!("{VALID}loopback_adress = 1"),
-                "`http.loopback_adress`",
-                "`loopback_address`",
-            ),
-            (
-                format!("{VALID}loopback_address = '10.0.0.1:80'"),
-                "`http.loopback_address`",
-                "127.0.0.1:80",
-            ),
-            (
-                format!("{VALID}limits.connections = 0"),
-                "`http.limits.connections`",
-                "nonzero",
-            ),
-            (
-                VALID.replace("0.0.0.0:7400", "7400"),
-                "`listen_address`",
-                "IP address and a port",
-            ),
-            (
-                VALID.replace("7443", "7400"),
-                "`http.listen_address`",
-                "another port",
-            ),
-            (
-                VALID.replace("identity.json", "data/id"),
-                "`identity_file`",
-                "move it out",
-            ),
-            (
-                VALID.replace("data_directory = 'data'", ""),
-                "`data_directory`",
-                "missing",
-            ),
+            (format!("{VALID}loopback_adress = 1"), "`http.loopback_adress`", "`loopback_address`"),
+            (format!("{VALID}loopback_address = '10.0.0.1:80'"), "`http.loopback_address`", "127.0.0.1:80"),
+            (format!("{VALID}limits.connections = 0"), "`http.limits.connections`", "nonzero"),
+            (VALID.replace("0.0.0.0:7400", "7400"), "`listen_address`", "IP address and a port"),
+            (VALID.replace("7443", "7400"), "`http.listen_address`", "another port"),
+            (VALID.replace("identity.json", "data/id"), "`identity_file`", "move it out"),
+            (VALID.replace("data_directory = 'data'", ""), "`data_directory`", "missing"),
         ];
         for (text, expected_key, expected_fix) in cases {
             let message = get_error_message(&text);
-            assert!(
-                message.contains(expected_key) && message.contains(expected_fix),
-                "{message}"
-            );
+            assert!(message.contains(expected_key) && message.contains(expected_fix), "{message}");
         }
     }
 
     #[test]
     fn syntax_error_omits_the_line_text() {
         let message = get_error_message(&format!("{VALID}secret = hunter2"));
-        assert!(
-            message.contains("line 6") && !message.contains("hunter2"),
-            "{message}"
-        );
+        assert!(message.contains("line 6") && !message.contains("hunter2"), "{message}");
     }
 }

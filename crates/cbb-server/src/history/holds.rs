@@ -28,10 +28,7 @@ pub(crate) fn convert_hold(state: &ControlState, hold: &HoldSelection) -> Select
 
 /// Returns every entry that the query read: also brackets, anchors, retained and cited entries.
 fn list_loaded_ranges(answer: &Answer) -> Vec<(ChainId, SequenceRange)> {
-    let mut entries: Vec<_> = answer
-        .loaded_events()
-        .map(|event| (event.chain(), event.sequence()))
-        .collect();
+    let mut entries: Vec<_> = answer.loaded_events().map(|event| (event.chain(), event.sequence())).collect();
     entries.sort_unstable();
     entries
         .chunk_by(|left, right| left.0 == right.0 && right.1 <= left.1 + 1)
@@ -48,29 +45,17 @@ pub(super) async fn protect_hold(
 ) -> Result<(), String> {
     let selection = convert_hold(state, hold);
     // A bundle also has the seals of the robots that were elsewhere.
-    let robots = (state.robots.iter_site(hold.site)).filter(|robot| {
-        robot.was_in_site(hold.site, hold.from, hold.to) && selection.accepts_robot(&robot.name)
-    });
+    let robots = (state.robots.iter_site(hold.site))
+        .filter(|robot| robot.was_in_site(hold.site, hold.from, hold.to) && selection.accepts_robot(&robot.name));
     for robot in robots {
-        plan.held_windows
-            .entry(robot.id)
-            .or_default()
-            .push(TimeInterval {
-                earliest: hold.from.saturating_sub(WINDOW_MARGIN_NS),
-                latest: hold.to.saturating_add(WINDOW_MARGIN_NS),
-            });
+        plan.held_windows.entry(robot.id).or_default().push(TimeInterval {
+            earliest: hold.from.saturating_sub(WINDOW_MARGIN_NS),
+            latest: hold.to.saturating_add(WINDOW_MARGIN_NS),
+        });
     }
     let mut slices = vec![(hold.from, hold.to)];
     while let Some((from, to)) = slices.pop() {
-        let result = match node
-            .queries
-            .run_query(Selection {
-                from,
-                to,
-                ..selection.clone()
-            })
-            .await
-        {
+        let result = match node.queries.run_query(Selection { from, to, ..selection.clone() }).await {
             Err(QueryError::TooLarge { .. }) if from.abs_diff(to) > MIN_SLICE_NS => {
                 slices.extend([(from, from.midpoint(to)), (from.midpoint(to), to)]);
                 continue;
@@ -81,15 +66,8 @@ pub(super) async fn protect_hold(
             return Err("too few replicas answered".into());
         }
         let list = move || list_loaded_ranges(result.get_answer());
-        for (chain, sequences) in node
-            .platform
-            .run_blocking(WorkClass::Background, list)
-            .await
-        {
-            plan.held_sequences
-                .entry(chain)
-                .or_default()
-                .insert(sequences);
+        for (chain, sequences) in node.platform.run_blocking(WorkClass::Background, list).await {
+            plan.held_sequences.entry(chain).or_default().insert(sequences);
         }
     }
     Ok(())

@@ -47,59 +47,38 @@ impl Rpc for PollJob {
 
 pub(super) fn register_handler(node: &Arc<Node>) {
     crate::operations::register(node, |node, request: PollJob| async move {
-        Ok(
-            poll_local_job(&node, request).unwrap_or_else(|error| NodeJobStatus {
-                finished: true,
-                error: Some(error),
-                ..NodeJobStatus::default()
-            }),
-        )
+        Ok(poll_local_job(&node, request).unwrap_or_else(|error| NodeJobStatus {
+            finished: true,
+            error: Some(error),
+            ..NodeJobStatus::default()
+        }))
     });
 }
 
 /// Polls the job `id` on every node, and starts it there if `kind` is given.
 pub(crate) async fn poll_job(node: &Node, id: u64, kind: Option<JobKind>) -> JobStatus {
     let (state, request) = (node.control.get_state(), PollJob { id, kind });
-    let members = state
-        .nodes
-        .iter()
-        .filter(|member| member.status != NodeStatus::Removed);
+    let members = state.nodes.iter().filter(|member| member.status != NodeStatus::Removed);
     let polls = members.map(|member| async {
         let reply = node.mesh.call(member.id, &request, CALL_TIMEOUT).await;
         let status = reply.map_err(|error| error.to_string()).flatten();
         NodeJobStatus {
             node: member.name.clone(),
-            ..status.unwrap_or_else(|error| NodeJobStatus {
-                error: Some(error),
-                ..NodeJobStatus::default()
-            })
+            ..status.unwrap_or_else(|error| NodeJobStatus { error: Some(error), ..NodeJobStatus::default() })
         }
     });
     let polls: Vec<_> = polls.collect();
-    JobStatus {
-        shared_archive: node.history.archive.is_shared(),
-        nodes: join_all(polls).await,
-    }
+    JobStatus { shared_archive: node.history.archive.is_shared(), nodes: join_all(polls).await }
 }
 
-fn poll_local_job(
-    node: &Arc<Node>,
-    PollJob { id, kind }: PollJob,
-) -> Result<NodeJobStatus, String> {
+fn poll_local_job(node: &Arc<Node>, PollJob { id, kind }: PollJob) -> Result<NodeJobStatus, String> {
     let mut jobs = node.history.jobs.0.lock();
     if let Some((_, status)) = jobs.iter().find(|(other, _)| *other == id) {
         return Ok(status.lock().clone());
     }
     let kind = kind.ok_or("the node does not know the job; it was down, or has restarted")?;
-    if jobs
-        .iter()
-        .filter(|(_, status)| !status.lock().finished)
-        .count()
-        >= MAX_RUNNING_JOBS
-    {
-        return Err(format!(
-            "{MAX_RUNNING_JOBS} other jobs are running, which is the limit"
-        ));
+    if jobs.iter().filter(|(_, status)| !status.lock().finished).count() >= MAX_RUNNING_JOBS {
+        return Err(format!("{MAX_RUNNING_JOBS} other jobs are running, which is the limit"));
     }
     if jobs.len() >= MAX_REMEMBERED_JOBS
         && let Some(index) = jobs.iter().position(|(_, status)| status.lock().finished)
@@ -140,26 +119,14 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
                 0 => i64::MAX,
                 _ => node.get_wall_time().saturating_sub_unsigned(min_age),
             };
-            return archive
-                .archive_records(received_before, report_progress)
-                .await
-                .map(drop);
+            return archive.archive_records(received_before, report_progress).await.map(drop);
         }
         JobKind::Expire => (None, false),
         JobKind::PreviewExpiry { change } => (change, true),
     };
-    let change = change.map(|change| RetentionChange {
-        types: change.types,
-        max_age_seconds: change.max_age_seconds,
-    });
-    match plan_retention(node, change)
-        .await
-        .map_err(ArchiveError::Retention)?
-    {
-        Some(plan) => archive
-            .apply_retention(plan, is_dry_run, report_progress)
-            .await
-            .map(drop),
+    let change = change.map(|change| RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds });
+    match plan_retention(node, change).await.map_err(ArchiveError::Retention)? {
+        Some(plan) => archive.apply_retention(plan, is_dry_run, report_progress).await.map(drop),
         None => Ok(()),
     }
 }
@@ -167,10 +134,7 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
 fn is_repaired(node: &Node, report: &DamageReport) -> bool {
     let is_held = |(stream, sequences): &_| {
         let ranges = node.store.get_ranges(stream).into_iter();
-        ranges
-            .map(|range| range.sequences)
-            .collect::<SequenceSet>()
-            .covers(*sequences)
+        ranges.map(|range| range.sequences).collect::<SequenceSet>().covers(*sequences)
     };
     report.kind != DamageKind::Archive
         && report.ranges.iter().all(is_held)
@@ -184,8 +148,7 @@ async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveErro
     };
     let mut damage = node.history.archive.scrub(report_progress).await?.damage;
     let deadline = Instant::now() + REPAIR_TIMEOUT;
-    let is_settled =
-        |report: &DamageReport| report.kind == DamageKind::Archive || is_repaired(node, report);
+    let is_settled = |report: &DamageReport| report.kind == DamageKind::Archive || is_repaired(node, report);
     while !damage.iter().all(is_settled) && Instant::now() < deadline {
         tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
     }
@@ -195,10 +158,6 @@ async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveErro
         path: report.path,
         reason: report.reason,
     };
-    status.lock().damage = damage
-        .into_iter()
-        .take(MAX_LISTED_DAMAGE)
-        .map(describe)
-        .collect();
+    status.lock().damage = damage.into_iter().take(MAX_LISTED_DAMAGE).map(describe).collect();
     Ok(())
 }

@@ -34,25 +34,16 @@ impl History {
         store: &Store,
     ) -> Result<Self, ArchiveError> {
         let fleet = control.get_state().fleet.clone();
-        let cluster = Arc::new(NodeCluster {
-            control: control.clone(),
-            node: OnceLock::new(),
-        });
+        let cluster = Arc::new(NodeCluster { control: control.clone(), node: OnceLock::new() });
         let archive = Archive::start(
             platform.clone(),
             store.clone(),
             cluster.clone(),
-            config
-                .archive
-                .create_backend(&config.data_directory, fleet.id)?,
+            config.archive.create_backend(&config.data_directory, fleet.id)?,
             fleet.get_digest_secret(),
             config.archive.to_options(),
         )?;
-        Ok(Self {
-            archive,
-            jobs: jobs::JobTable::default(),
-            cluster,
-        })
+        Ok(Self { archive, jobs: jobs::JobTable::default(), cluster })
     }
 }
 
@@ -69,8 +60,7 @@ struct NodeCluster {
 
 impl NodeCluster {
     fn get_node(&self) -> Result<Arc<Node>, String> {
-        (self.node.get().and_then(Weak::upgrade))
-            .ok_or_else(|| "the node is starting or stopping".into())
+        (self.node.get().and_then(Weak::upgrade)).ok_or_else(|| "the node is starting or stopping".into())
     }
 }
 
@@ -83,30 +73,18 @@ fn list_ancestors(state: &ControlState, shard: ShardId) -> Vec<ShardId> {
 #[async_trait::async_trait]
 impl Cluster for NodeCluster {
     fn list_shards(&self) -> Vec<ShardView> {
-        let (state, node_id, node) = (
-            self.control.get_state(),
-            self.control.get_node_id(),
-            self.get_node(),
-        );
+        let (state, node_id, node) = (self.control.get_state(), self.control.get_node_id(), self.get_node());
         let get_root = |id| list_ancestors(&state, id).pop().unwrap_or(id);
         let create_view = |shard: &Arc<cbb_registry::Shard>| {
-            let mut robots: Vec<_> = state
-                .robots
-                .iter_shard(shard.id)
-                .map(|robot| robot.id)
-                .collect();
+            let mut robots: Vec<_> = state.robots.iter_shard(shard.id).map(|robot| robot.id).collect();
             robots.sort_unstable();
             let site_shards = state.shards.iter_site(shard.site).map(|other| other.id);
             ShardView {
                 id: shard.id,
                 robots,
                 ancestors: list_ancestors(&state, shard.id),
-                relatives: site_shards
-                    .filter(|other| get_root(*other) == get_root(shard.id))
-                    .collect(),
-                is_steward: node
-                    .as_ref()
-                    .is_ok_and(|node| node.replica.is_steward(shard.id)),
+                relatives: site_shards.filter(|other| get_root(*other) == get_root(shard.id)).collect(),
+                is_steward: node.as_ref().is_ok_and(|node| node.replica.is_steward(shard.id)),
             }
         };
         state.shards.iter_node(node_id).map(create_view).collect()
@@ -131,32 +109,19 @@ impl Cluster for NodeCluster {
             catalog_digest: batch.catalog_digest,
         };
         let command = Command::Retention(RetentionCommand::RecordExpiry(expiry));
-        self.control
-            .propose(command)
-            .await
-            .map(drop)
-            .map_err(|error| error.to_string())
+        self.control.propose(command).await.map(drop).map_err(|error| error.to_string())
     }
 
     fn report_damage(&self, report: DamageReport) {
-        let detail = format!(
-            "{} in the archive is damaged: {}",
-            report.path, report.reason
-        );
+        let detail = format!("{} in the archive is damaged: {}", report.path, report.reason);
         tracing::error!(detail, "the archive is damaged");
         let Ok(node) = self.get_node() else { return };
         let finding = Finding {
             discriminator: compute_checksum(report.path.as_bytes()).into(),
-            ..Finding::new(
-                FindingKind::StorageDamage,
-                node.id,
-                node.get_wall_time(),
-                detail,
-            )
+            ..Finding::new(FindingKind::StorageDamage, node.id, node.get_wall_time(), detail)
         };
         let control = self.control.clone();
-        node.tasks
-            .spawn(async move { drop(control.report_finding(finding).await) });
+        node.tasks.spawn(async move { drop(control.report_finding(finding).await) });
     }
 }
 
@@ -165,48 +130,30 @@ pub(crate) async fn plan_retention(
     node: &Node,
     change: Option<RetentionChange>,
 ) -> Result<Option<RetentionPlan>, String> {
-    node.control
-        .confirm_version()
-        .await
-        .map_err(|error| error.to_string())?;
+    node.control.confirm_version().await.map_err(|error| error.to_string())?;
     let state = node.control.get_state();
     let mut rules = (*state.retention.rules).clone();
     if let Some(change) = change {
-        rules
-            .apply_change(&change)
-            .map_err(|error| error.to_string())?;
+        rules.apply_change(&change).map_err(|error| error.to_string())?;
     }
     if rules.is_empty() {
         return Ok(None);
     }
     // One wrong clock must not expire anything early.
-    let now = node
-        .replica
-        .get_time_interval()
-        .ok_or("no two nodes agree on the time")?
-        .earliest;
-    let compute_cutoff = |seconds: u64| {
-        now.saturating_sub_unsigned(seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64))
-    };
+    let now = node.replica.get_time_interval().ok_or("no two nodes agree on the time")?.earliest;
+    let compute_cutoff =
+        |seconds: u64| now.saturating_sub_unsigned(seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64));
     let mut plan = RetentionPlan {
         policy_version: state.retention.get_policy_version(&state.holds),
-        type_cutoffs: (rules.type_max_ages.into_iter())
-            .map(|(name, age)| (name, compute_cutoff(age)))
-            .collect(),
+        type_cutoffs: (rules.type_max_ages.into_iter()).map(|(name, age)| (name, compute_cutoff(age))).collect(),
         default_cutoff: rules.default_max_age.map(compute_cutoff),
         // Their chains hold the transparency log, which later proofs need.
-        exempt_robots: state
-            .robots
-            .iter()
-            .filter(|robot| robot.is_recorder)
-            .map(|robot| robot.id)
-            .collect(),
+        exempt_robots: state.robots.iter().filter(|robot| robot.is_recorder).map(|robot| robot.id).collect(),
         ..RetentionPlan::default()
     };
     for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
-        (holds::protect_hold(node, &state, &hold.selection, &mut plan).await).map_err(|cause| {
-            format!("cannot determine what hold {:?} needs: {cause}", hold.name)
-        })?;
+        (holds::protect_hold(node, &state, &hold.selection, &mut plan).await)
+            .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
     }
     Ok(Some(plan))
 }

@@ -36,24 +36,16 @@ async fn list_audit_entries(
     if let Some(site) = &filter.site {
         principal.authorize_site(Permission::ReadAudit, site)?;
     }
-    let times = parse_time("from", filter.from.as_deref(), i64::MIN)?
-        ..=parse_time("to", filter.to.as_deref(), i64::MAX)?;
+    let times =
+        parse_time("from", filter.from.as_deref(), i64::MIN)?..=parse_time("to", filter.to.as_deref(), i64::MAX)?;
     if times.is_empty() {
         return Err(HttpError::invalid_input("`from` is after `to`"));
     }
     let limit = filter.limit.unwrap_or(DEFAULT_AUDIT_LIMIT);
     if !(1..=MAX_AUDIT_LIMIT).contains(&limit) {
-        return Err(HttpError::invalid_input(format!(
-            "limit is {limit}; expected 1 to {MAX_AUDIT_LIMIT}"
-        )));
+        return Err(HttpError::invalid_input(format!("limit is {limit}; expected 1 to {MAX_AUDIT_LIMIT}")));
     }
     let sites = filter.site.map_or(principal.sites, |site| [site].into());
-    let query = AuditQuery {
-        times,
-        user: filter.user,
-        action: filter.action,
-        sites,
-        limit,
-    };
+    let query = AuditQuery { times, user: filter.user, action: filter.action, sites, limit };
     Ok(Json(state.node.audit.list_entries(&query).await))
 }

@@ -24,59 +24,36 @@ fn build_refusal(message: impl std::fmt::Display) -> HttpError {
 }
 
 fn get_credential(headers: &HeaderMap) -> Result<&str, HttpError> {
-    let value = headers
-        .get(header::AUTHORIZATION)
-        .and_then(|value| value.to_str().ok());
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
     match value.and_then(|value| value.split_once(' ')) {
-        Some((scheme, credential)) if scheme.eq_ignore_ascii_case("bearer") => {
-            Ok(credential.trim())
-        }
-        _ => Err(build_refusal(
-            "no credential: send the header `Authorization: Bearer TOKEN`",
-        )),
+        Some((scheme, credential)) if scheme.eq_ignore_ascii_case("bearer") => Ok(credential.trim()),
+        _ => Err(build_refusal("no credential: send the header `Authorization: Bearer TOKEN`")),
     }
 }
 
 /// Returns the token of `credential` if it is known, unexpired and not revoked.
 async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToken>, HttpError> {
-    let unknown =
-        || build_refusal("unknown token: it is mistyped, expired or from another cluster");
+    let unknown = || build_refusal("unknown token: it is mistyped, expired or from another cluster");
     let (secret, version) = TokenSecret::parse_credential(credential).ok_or_else(unknown)?;
     let control = &state.node.control;
     if !control.get_status().can_vote {
         // A node that has just started may have an old disk, which lacks a revocation.
         state.get_recent_state().await;
     }
-    let find = || {
-        control
-            .get_state()
-            .access
-            .tokens
-            .get(&secret.compute_digest())
-            .cloned()
-    };
+    let find = || control.get_state().access.tokens.get(&secret.compute_digest()).cloned();
     if find().is_none() && control.get_state().version < version {
         // Another node has just created the token, unless the current state lacks it too.
-        let confirmation =
-            tokio::time::timeout(CATCH_UP_TIMEOUT, state.get_confirmed_state()).await;
+        let confirmation = tokio::time::timeout(CATCH_UP_TIMEOUT, state.get_confirmed_state()).await;
         confirmation.map_err(|_| {
-            HttpError::unavailable(
-                "this node does not know the token, and cannot confirm that its state is current",
-            )
+            HttpError::unavailable("this node does not know the token, and cannot confirm that its state is current")
         })??;
     }
     let token = find().ok_or_else(unknown)?;
     if let Some(revoked_at) = token.revoked_at {
-        return Err(build_refusal(format!(
-            "the token was revoked at {}",
-            format_time(revoked_at)
-        )));
+        return Err(build_refusal(format!("the token was revoked at {}", format_time(revoked_at))));
     }
     if state.node.get_wall_time() >= token.expires_at {
-        return Err(build_refusal(format!(
-            "the token expired at {}",
-            format_time(token.expires_at)
-        )));
+        return Err(build_refusal(format!("the token expired at {}", format_time(token.expires_at))));
     }
     Ok(token)
 }
@@ -84,9 +61,7 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
 async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Principal, HttpError> {
     let credential = get_credential(headers)?;
     let node = &state.node;
-    if let Some(node_name) =
-        verify_node_credential(&node.control.get_state(), credential, node.get_wall_time())
-    {
+    if let Some(node_name) = verify_node_credential(&node.control.get_state(), credential, node.get_wall_time()) {
         return Ok(Principal {
             name: format!("node:{node_name}"),
             role: Role::Administrator,
@@ -98,14 +73,8 @@ async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Princi
     }
     let token = find_token(state, credential).await?;
     match &token.grant {
-        Grant::Api { role, sites } => Ok(Principal {
-            name: token.name.clone(),
-            role: *role,
-            sites: sites.clone(),
-        }),
-        _ => Err(build_refusal(
-            "a join or enrolment token is not an API token",
-        )),
+        Grant::Api { role, sites } => Ok(Principal { name: token.name.clone(), role: *role, sites: sites.clone() }),
+        _ => Err(build_refusal("a join or enrolment token is not an API token")),
     }
 }
 
@@ -125,29 +94,17 @@ pub(super) async fn authenticate_request(
     mut request: Request,
     next: Next,
 ) -> Result<Response, HttpError> {
-    let principal = identify_caller(&state, request.headers())
-        .await
-        .map_err(|mut error| {
-            let oidc = state
-                .oidc
-                .as_ref()
-                .filter(|_| error.0.code == ErrorCode::Unauthenticated);
-            error.0.login = oidc.map(|oidc| Box::new(oidc.get_login_settings()));
-            error
-        })?;
+    let principal = identify_caller(&state, request.headers()).await.map_err(|mut error| {
+        let oidc = state.oidc.as_ref().filter(|_| error.0.code == ErrorCode::Unauthenticated);
+        error.0.login = oidc.map(|oidc| Box::new(oidc.get_login_settings()));
+        error
+    })?;
     check_rate(&state, &principal.name)?;
     let route = format!("{} {}", request.method(), request.uri().path());
     request.extensions_mut().insert(principal.clone());
     let response = next.run(request).await;
     if response.status() == StatusCode::FORBIDDEN {
-        state
-            .record_audit(
-                &principal,
-                "access.denied",
-                None,
-                &serde_json::json!({ "route": route }),
-            )
-            .await?;
+        state.record_audit(&principal, "access.denied", None, &serde_json::json!({ "route": route })).await?;
     }
     Ok(response)
 }
@@ -159,10 +116,7 @@ impl OneUseToken {
     /// Returns the caller as the audit log names it.
     pub(super) fn to_principal(&self) -> Principal {
         Principal {
-            name: format!(
-                "token:{}",
-                crate::credentials::format_token_id(&self.0.digest)
-            ),
+            name: format!("token:{}", crate::credentials::format_token_id(&self.0.digest)),
             role: Role::Monitor,
             sites: Default::default(),
         }

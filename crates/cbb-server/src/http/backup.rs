@@ -14,15 +14,8 @@ pub(super) fn build_routes() -> OpenApiRouter<AppState> {
 
 /// Returns a backup file. It holds the private keys of the cluster.
 #[utoipa::path(get, path = "/v1/backup", tag = "operation", responses((status = 200, content_type = "application/octet-stream")))]
-async fn get_backup(
-    State(state): State<AppState>,
-    principal: Principal,
-) -> Result<Vec<u8>, HttpError> {
+async fn get_backup(State(state): State<AppState>, principal: Principal) -> Result<Vec<u8>, HttpError> {
     principal.authorize_all_sites(Permission::Administer)?;
-    state
-        .record_audit(&principal, "backup", None, &serde_json::json!({}))
-        .await?;
-    create_backup(&state.node)
-        .await
-        .map_err(HttpError::unavailable)
+    state.record_audit(&principal, "backup", None, &serde_json::json!({})).await?;
+    create_backup(&state.node).await.map_err(HttpError::unavailable)
 }

@@ -6,12 +6,9 @@ use axum::extract::State;
 use cbb_api::ErrorCode;
 use cbb_api::access::{Permission, RobotPlacement};
 use cbb_api::robots::{
-    EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, MAX_ROBOTS_PER_REQUEST, NewRobot,
-    RobotKeys,
+    EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, MAX_ROBOTS_PER_REQUEST, NewRobot, RobotKeys,
 };
-use cbb_registry::{
-    AccessCommand, Command, CommandError, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Grant,
-};
+use cbb_registry::{AccessCommand, Command, CommandError, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Grant};
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -48,9 +45,7 @@ pub(super) fn authorize_placements<'a>(
         principal.authorize_site(Permission::ManageRobots, site)?;
         cbb_registry::validate_name("robot name", name)?;
         if !names.insert(name) {
-            return Err(HttpError::invalid_input(format!(
-                "robot {name:?} is listed twice"
-            )));
+            return Err(HttpError::invalid_input(format!("robot {name:?} is listed twice")));
         }
     }
     Ok(())
@@ -76,55 +71,26 @@ pub(super) fn check_placement<'a>(
     } else {
         return Ok(Some(robot));
     };
-    Err(HttpError::new(
-        ErrorCode::Conflict,
-        format!("robot {name:?} {cause}"),
-    ))
+    Err(HttpError::new(ErrorCode::Conflict, format!("robot {name:?} {cause}")))
 }
 
-fn build_enroll_command(
-    state: &ControlState,
-    robot: &NewRobot,
-    replace: bool,
-    now: i64,
-) -> Result<Command, HttpError> {
+fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, now: i64) -> Result<Command, HttpError> {
     let RobotKeys { public_key, chain } = robot.keys;
     let owner = state.robots.get_by_public_key(&public_key);
-    if owner
-        .and_then(|owner| owner.get_key(public_key.get_id()))
-        .is_some_and(|key| key.revocation.is_some())
-    {
+    if owner.and_then(|owner| owner.get_key(public_key.get_id())).is_some_and(|key| key.revocation.is_some()) {
         return Err(HttpError::new(
             ErrorCode::Conflict,
-            format!(
-                "key {} is revoked; enroll into a new directory, with --replace",
-                public_key.get_id()
-            ),
+            format!("key {} is revoked; enroll into a new directory, with --replace", public_key.get_id()),
         ));
     }
     let is_repeated = owner.is_some_and(|owner| owner.name == robot.name);
-    if !is_repeated
-        && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)?
-    {
+    if !is_repeated && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)? {
         let (robot, time) = (existing.id, now);
-        let revocations = existing
-            .keys
-            .iter()
-            .filter(|key| key.revocation.is_none())
-            .map(|key| Command::RevokeRobotKey {
-                robot,
-                key: Some(key.id),
-                time,
-                reason: "replaced by a new enrolment".to_owned(),
-            });
-        let additions = [
-            Command::AddRobotKey {
-                robot,
-                public_key,
-                time,
-            },
-            Command::RegisterChain { robot, chain, time },
-        ];
+        let revocations = existing.keys.iter().filter(|key| key.revocation.is_none()).map(|key| {
+            Command::RevokeRobotKey { robot, key: Some(key.id), time, reason: "replaced by a new enrolment".to_owned() }
+        });
+        let additions =
+            [Command::AddRobotKey { robot, public_key, time }, Command::RegisterChain { robot, chain, time }];
         return Ok(Command::Atomic(revocations.chain(additions).collect()));
     }
     Ok(Command::EnrollRobot(Enrollment {
@@ -139,18 +105,9 @@ fn build_enroll_command(
 
 fn describe_enrolled_robot(state: &ControlState, name: &str) -> Result<EnrolledRobot, HttpError> {
     let robot = find_robot(state, name)?;
-    let shard = state
-        .shards
-        .get(robot.shard)
-        .ok_or_else(|| CommandError::not_found("shard", robot.shard))?;
-    let nodes = shard
-        .replicas
-        .iter()
-        .filter_map(|node| state.nodes.get(*node));
-    Ok(EnrolledRobot {
-        id: robot.id,
-        nodes: nodes.map(|node| cbb_control::get_contact(node)).collect(),
-    })
+    let shard = state.shards.get(robot.shard).ok_or_else(|| CommandError::not_found("shard", robot.shard))?;
+    let nodes = shard.replicas.iter().filter_map(|node| state.nodes.get(*node));
+    Ok(EnrolledRobot { id: robot.id, nodes: nodes.map(|node| cbb_control::get_contact(node)).collect() })
 }
 
 /// Enrolls robots whose keys the caller has generated.
@@ -160,63 +117,27 @@ async fn enroll_robots(
     principal: Principal,
     Json(request): Json<EnrollRobots>,
 ) -> Result<Json<EnrolledRobots>, HttpError> {
-    authorize_placements(
-        &principal,
-        request
-            .robots
-            .iter()
-            .map(|robot| (&*robot.name, &*robot.site)),
-    )?;
+    authorize_placements(&principal, request.robots.iter().map(|robot| (&*robot.name, &*robot.site)))?;
     let registry = state.get_confirmed_state().await?;
     let now = state.node.get_wall_time();
-    let commands = request
-        .robots
-        .iter()
-        .map(|robot| build_enroll_command(&registry, robot, request.replace, now));
+    let commands = request.robots.iter().map(|robot| build_enroll_command(&registry, robot, request.replace, now));
     let commands = commands.collect::<Result<Vec<_>, _>>()?;
-    for (robots, commands) in request
-        .robots
-        .chunks(ROBOTS_PER_COMMAND)
-        .zip(commands.chunks(ROBOTS_PER_COMMAND))
-    {
-        let site = robots
-            .iter()
-            .all(|robot| robot.site == robots[0].site)
-            .then_some(&*robots[0].site);
+    for (robots, commands) in request.robots.chunks(ROBOTS_PER_COMMAND).zip(commands.chunks(ROBOTS_PER_COMMAND)) {
+        let site = robots.iter().all(|robot| robot.site == robots[0].site).then_some(&*robots[0].site);
         let details = json!({ "robots": robots, "replace": request.replace });
-        state
-            .propose_audited(
-                &principal,
-                "robot.enroll",
-                site,
-                &details,
-                Command::Atomic(commands.to_vec()),
-            )
-            .await?;
+        state.propose_audited(&principal, "robot.enroll", site, &details, Command::Atomic(commands.to_vec())).await?;
     }
     let registry = state.node.control.get_state();
-    let robots = request
-        .robots
-        .iter()
-        .map(|robot| describe_enrolled_robot(&registry, &robot.name));
-    Ok(Json(EnrolledRobots {
-        robots: robots.collect::<Result<_, _>>()?,
-    }))
+    let robots = request.robots.iter().map(|robot| describe_enrolled_robot(&registry, &robot.name));
+    Ok(Json(EnrolledRobots { robots: robots.collect::<Result<_, _>>()? }))
 }
 
 fn get_enrollment_grant(token: &OneUseToken) -> Result<(RobotPlacement, bool), HttpError> {
     match &token.0.grant {
-        Grant::EnrollRobot { site, replace } => Ok((
-            RobotPlacement {
-                name: token.0.name.clone(),
-                site: site.clone(),
-            },
-            *replace,
-        )),
-        _ => Err(HttpError::new(
-            ErrorCode::Forbidden,
-            "the token is not an enrolment token",
-        )),
+        Grant::EnrollRobot { site, replace } => {
+            Ok((RobotPlacement { name: token.0.name.clone(), site: site.clone() }, *replace))
+        }
+        _ => Err(HttpError::new(ErrorCode::Forbidden, "the token is not an enrolment token")),
     }
 }
 
@@ -227,11 +148,7 @@ async fn get_enrollment_offer(
     token: OneUseToken,
 ) -> Result<Json<EnrollmentOffer>, HttpError> {
     let (robot, replace) = get_enrollment_grant(&token)?;
-    Ok(Json(EnrollmentOffer {
-        fleet: state.node.control.get_state().fleet.id,
-        robot,
-        replace,
-    }))
+    Ok(Json(EnrollmentOffer { fleet: state.node.control.get_state().fleet.id, robot, replace }))
 }
 
 /// Spends an enrolment token on a robot's own key.
@@ -242,23 +159,13 @@ async fn enroll_with_token(
     Json(keys): Json<RobotKeys>,
 ) -> Result<Json<EnrolledRobot>, HttpError> {
     let (RobotPlacement { name, site }, replace) = get_enrollment_grant(&token)?;
-    let robot = NewRobot {
-        name,
-        site,
-        keys,
-        in_service_from_ns: None,
-        events_per_second: None,
-    };
+    let robot = NewRobot { name, site, keys, in_service_from_ns: None, events_per_second: None };
     let registry = state.get_confirmed_state().await?;
-    let use_token = Command::Access(AccessCommand::UseToken {
-        digest: token.0.digest,
-        public_key: keys.public_key,
-    });
+    let use_token = Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key: keys.public_key });
     // A spent token is reported as such, rather than as a name that is taken.
     ControlState::clone(&registry).apply(use_token.clone())?;
     let enroll = build_enroll_command(&registry, &robot, replace, state.node.get_wall_time())?;
-    let details =
-        json!({ "robots": [&robot], "replace": replace, "invited_by": token.0.created_by });
+    let details = json!({ "robots": [&robot], "replace": replace, "invited_by": token.0.created_by });
     state
         .propose_audited(
             &token.to_principal(),

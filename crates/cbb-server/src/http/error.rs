@@ -16,11 +16,7 @@ pub struct HttpError(pub ErrorBody);
 impl HttpError {
     /// Creates an error of class `code`.
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
-        Self(ErrorBody {
-            code,
-            message: message.to_string(),
-            login: None,
-        })
+        Self(ErrorBody { code, message: message.to_string(), login: None })
     }
 
     /// Creates a 400 error.
@@ -69,8 +65,7 @@ impl IntoResponse for HttpError {
         if self.0.code == ErrorCode::Internal {
             tracing::error!(error = %self, "request failed");
         }
-        let status = StatusCode::from_u16(self.0.code.to_http_status())
-            .unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
+        let status = StatusCode::from_u16(self.0.code.to_http_status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
         let header = match self.0.code {
             ErrorCode::Unauthenticated => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
             ErrorCode::RateLimited | ErrorCode::Unavailable => Some([(header::RETRY_AFTER, "1")]),

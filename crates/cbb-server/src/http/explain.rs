@@ -7,8 +7,8 @@ use axum::response::{IntoResponse, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::query::{
-    AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, DEFAULT_SEARCH_LIMIT, ExplainRequest,
-    RelationResponse, SearchRequest, SearchResponse,
+    AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, DEFAULT_SEARCH_LIMIT, ExplainRequest, RelationResponse, SearchRequest,
+    SearchResponse,
 };
 use cbb_evidence::{ExportInfo, Selection};
 use cbb_query::{QueryError, Question, Search};
@@ -20,9 +20,7 @@ use super::query::resolve_selection;
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new()
-        .routes(routes!(explain_events))
-        .routes(routes!(search_events))
+    OpenApiRouter::new().routes(routes!(explain_events)).routes(routes!(search_events))
 }
 
 /// The JSON response to an [`ExplainRequest`].
@@ -36,24 +34,13 @@ enum ExplainResponse {
 
 /// Returns the question that `request` asks.
 pub fn convert_question(request: &ExplainRequest) -> Result<Question, QueryError> {
-    Question::new(
-        &request.event,
-        request.other_event.as_deref(),
-        request.limit.unwrap_or(DEFAULT_ANCESTOR_LIMIT),
-    )
+    Question::new(&request.event, request.other_event.as_deref(), request.limit.unwrap_or(DEFAULT_ANCESTOR_LIMIT))
 }
 
 /// Returns the search that `request` asks for within `selection`.
 pub fn convert_search(request: &SearchRequest, selection: Selection) -> Result<Search, QueryError> {
     let limit = request.limit.unwrap_or(DEFAULT_SEARCH_LIMIT);
-    Search::new(
-        selection,
-        request.text.clone(),
-        &request.fields,
-        request.urgent,
-        limit,
-        request.newest_first,
-    )
+    Search::new(selection, request.text.clone(), &request.fields, request.urgent, limit, request.newest_first)
 }
 
 /// For one event, lists what led to it. For two, says how they are ordered, with the hash path.
@@ -73,29 +60,19 @@ async fn explain_events(
         if principal.can_access_robot(&control_state, robot) {
             return Ok(get_site_name(&control_state, robot.get_site()));
         }
-        Err(HttpError::new(
-            ErrorCode::Forbidden,
-            "the answer involves a robot outside the caller's sites",
-        ))
+        Err(HttpError::new(ErrorCode::Forbidden, "the answer involves a robot outside the caller's sites"))
     };
-    let sites: Vec<&str> = question
-        .list_references()
-        .iter()
-        .map(|it| authorize_robot(&it.robot))
-        .collect::<Result<_, _>>()?;
-    state
-        .record_audit(&principal, "explain", Some(sites[0]), &request)
-        .await?;
+    let sites: Vec<&str> =
+        question.list_references().iter().map(|it| authorize_robot(&it.robot)).collect::<Result<_, _>>()?;
+    state.record_audit(&principal, "explain", Some(sites[0]), &request).await?;
     let (result, list) = state.node.queries.explain(question).await?;
     for id in list.get_ids() {
         authorize_robot(result.get_answer().get_event_by_id(*id).robot())?;
     }
     if !request.proof {
-        return Ok((
-            [(CONTENT_TYPE, "application/json")],
-            Body::from_stream(result.into_event_list(list)),
-        )
-            .into_response());
+        return Ok(
+            ([(CONTENT_TYPE, "application/json")], Body::from_stream(result.into_event_list(list))).into_response()
+        );
     }
     let (&[first, .., last], true) = (list.get_ids(), request.other_event.is_some()) else {
         return Err(HttpError::invalid_input(
@@ -107,11 +84,7 @@ async fn explain_events(
         exported_at: state.node.get_wall_time(),
         ..ExportInfo::default()
     };
-    let (result, log) = state
-        .node
-        .queries
-        .export_path(result, [first, last], &state.node.transparency)
-        .await?;
+    let (result, log) = state.node.queries.export_path(result, [first, last], &state.node.transparency).await?;
     Ok(super::query::respond_with_bundle(result, log, export))
 }
 
@@ -122,26 +95,9 @@ async fn search_events(
     principal: Principal,
     Json(request): Json<SearchRequest>,
 ) -> Result<Response, HttpError> {
-    let selection = resolve_selection(
-        &state,
-        &principal,
-        Permission::Investigate,
-        &request.selection,
-    )
-    .await?;
+    let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let search = convert_search(&request, selection)?;
-    state
-        .record_audit(
-            &principal,
-            "search",
-            Some(&request.selection.site),
-            &request,
-        )
-        .await?;
+    state.record_audit(&principal, "search", Some(&request.selection.site), &request).await?;
     let (result, list) = state.node.queries.search(search).await?;
-    Ok((
-        [(CONTENT_TYPE, "application/json")],
-        Body::from_stream(result.into_event_list(list)),
-    )
-        .into_response())
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(result.into_event_list(list))).into_response())
 }

@@ -18,28 +18,17 @@ use super::{AppState, HttpError, Json, Principal, Query};
 use crate::findings::describe_finding;
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new()
-        .routes(routes!(list_findings))
-        .routes(routes!(annotate_finding))
+    OpenApiRouter::new().routes(routes!(list_findings)).routes(routes!(annotate_finding))
 }
 
-fn concerns_robot(
-    state: &ControlState,
-    finding: &Finding,
-    is_match: impl Fn(&Robot) -> bool,
-) -> bool {
+fn concerns_robot(state: &ControlState, finding: &Finding, is_match: impl Fn(&Robot) -> bool) -> bool {
     let robots = finding.robot.into_iter().chain(finding.other_robot);
-    robots
-        .filter_map(|id| state.robots.get(id))
-        .any(|robot| is_match(robot))
+    robots.filter_map(|id| state.robots.get(id)).any(|robot| is_match(robot))
 }
 
 /// A finding about no robot concerns the whole cluster, so a caller with a site scope does not see it.
 fn can_access_finding(principal: &Principal, state: &ControlState, finding: &Finding) -> bool {
-    principal.sites.is_empty()
-        || concerns_robot(state, finding, |robot| {
-            principal.can_access_robot(state, robot)
-        })
+    principal.sites.is_empty() || concerns_robot(state, finding, |robot| principal.can_access_robot(state, robot))
 }
 
 /// Lists findings, including those that have not reached the control plane yet.
@@ -56,57 +45,28 @@ async fn list_findings(
     if filter.evidence {
         principal.authorize_any_site(Permission::Investigate)?;
         let details = json!({ "robot": filter.robot, "kind": filter.kind });
-        state
-            .record_audit(
-                &principal,
-                "finding.read_evidence",
-                filter.site.as_deref(),
-                &details,
-            )
-            .await?;
+        state.record_audit(&principal, "finding.read_evidence", filter.site.as_deref(), &details).await?;
     }
     let registry = state.get_recent_state().await;
-    let robot_id = filter
-        .robot
-        .as_ref()
-        .map(|name| find_robot(&registry, name).map(|robot| robot.id))
-        .transpose()?;
-    let site_id = filter
-        .site
-        .as_ref()
-        .map(|name| find_site(&registry, name).map(|site| site.id))
-        .transpose()?;
+    let robot_id = filter.robot.as_ref().map(|name| find_robot(&registry, name).map(|robot| robot.id)).transpose()?;
+    let site_id = filter.site.as_ref().map(|name| find_site(&registry, name).map(|site| site.id)).transpose()?;
     let list = state.node.control.list_findings(robot_id).await;
-    let pending = list.pending.into_iter().map(|finding| {
-        Arc::new(FindingRecord {
-            id: finding.get_id(),
-            finding,
-            version: 0,
-            annotations: Vec::new(),
-        })
-    });
+    let pending = list
+        .pending
+        .into_iter()
+        .map(|finding| Arc::new(FindingRecord { id: finding.get_id(), finding, version: 0, annotations: Vec::new() }));
     let records: Vec<_> = list.recorded.into_iter().chain(pending).collect();
     let is_selected = |finding: &Finding| {
         can_access_finding(&principal, &registry, finding)
             && filter.kind.is_none_or(|kind| kind == finding.kind)
-            && site_id.is_none_or(|id| {
-                concerns_robot(&registry, finding, |robot| {
-                    robot.was_in_site(id, i64::MIN, i64::MAX)
-                })
-            })
+            && site_id
+                .is_none_or(|id| concerns_robot(&registry, finding, |robot| robot.was_in_site(id, i64::MIN, i64::MAX)))
     };
-    let findings = records
-        .iter()
-        .filter(|record| is_selected(&record.finding))
-        .map(|record| FindingInfo {
-            evidence_base64: filter
-                .evidence
-                .then(|| BASE64_STANDARD.encode(&record.finding.evidence)),
-            ..describe_finding(&registry, record)
-        });
-    Ok(Json(FindingList {
-        findings: findings.collect(),
-    }))
+    let findings = records.iter().filter(|record| is_selected(&record.finding)).map(|record| FindingInfo {
+        evidence_base64: filter.evidence.then(|| BASE64_STANDARD.encode(&record.finding.evidence)),
+        ..describe_finding(&registry, record)
+    });
+    Ok(Json(FindingList { findings: findings.collect() }))
 }
 
 /// Attaches a note to a finding.
@@ -127,17 +87,9 @@ async fn annotate_finding(
             .ok_or_else(|| CommandError::not_found("finding", request.id))
     };
     describe(&*state.get_confirmed_state().await?)?;
-    let annotation = Annotation {
-        author: principal.name.clone(),
-        time: state.node.get_wall_time(),
-        text: request.text.clone(),
-    };
-    let command = Command::AnnotateFinding {
-        finding: request.id,
-        annotation,
-    };
-    state
-        .propose_audited(&principal, "finding.annotate", None, &request, command)
-        .await?;
+    let annotation =
+        Annotation { author: principal.name.clone(), time: state.node.get_wall_time(), text: request.text.clone() };
+    let command = Command::AnnotateFinding { finding: request.id, annotation };
+    state.propose_audited(&principal, "finding.annotate", None, &request, command).await?;
     Ok(Json(describe(&state.node.control.get_state())?))
 }

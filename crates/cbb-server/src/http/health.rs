@@ -8,9 +8,7 @@ use utoipa_axum::routes;
 use super::{AppState, HttpError};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new()
-        .routes(routes!(get_health))
-        .routes(routes!(get_readiness))
+    OpenApiRouter::new().routes(routes!(get_health)).routes(routes!(get_readiness))
 }
 
 /// Answers whenever the process runs.
@@ -22,9 +20,5 @@ async fn get_health() -> StatusCode {
 /// Answers 200 once the node has caught up with its peers, and 503 until then.
 #[utoipa::path(get, path = "/health/ready", tag = "operation", security(()), responses((status = 200)))]
 async fn get_readiness(State(state): State<AppState>) -> Result<StatusCode, HttpError> {
-    state
-        .node
-        .is_ready()
-        .then_some(StatusCode::OK)
-        .ok_or_else(|| HttpError::unavailable("the node is catching up"))
+    state.node.is_ready().then_some(StatusCode::OK).ok_or_else(|| HttpError::unavailable("the node is catching up"))
 }

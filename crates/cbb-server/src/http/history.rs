@@ -5,16 +5,15 @@ use std::collections::BTreeSet;
 use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::history::{
-    ChangeRetention, CreateHold, CreatedHold, ExpiryInfo, HoldInfo, HoldList, JobId, JobKind,
-    JobStatus, ReleaseHold, RetentionPolicy, StartJob,
+    ChangeRetention, CreateHold, CreatedHold, ExpiryInfo, HoldInfo, HoldList, JobId, JobKind, JobStatus, ReleaseHold,
+    RetentionPolicy, StartJob,
 };
 use cbb_api::query::{Circle, SelectionRequest};
 use cbb_api::window::format_time;
 use cbb_evidence::Reason;
 use cbb_query::QueryError;
 use cbb_registry::{
-    Command, CommandError, ControlState, Hold, HoldCommand, HoldSelection, RetentionChange,
-    RetentionCommand,
+    Command, CommandError, ControlState, Hold, HoldCommand, HoldSelection, RetentionChange, RetentionCommand,
 };
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -39,10 +38,7 @@ fn describe_hold(state: &ControlState, hold: &Hold) -> HoldInfo {
         name: hold.name.clone(),
         selection: SelectionRequest {
             zones: selection.zones,
-            near: hold
-                .selection
-                .near
-                .map(|[x, y, radius]| Circle { x, y, radius }),
+            near: hold.selection.near.map(|[x, y, radius]| Circle { x, y, radius }),
             robots: selection.robots,
             types: selection.types,
             ..SelectionRequest::new(selection.site, selection.from, selection.to)
@@ -55,11 +51,7 @@ fn describe_hold(state: &ControlState, hold: &Hold) -> HoldInfo {
 }
 
 /// Returns the hold `name`, as if it did not exist when the caller has no access to its site.
-fn find_hold(
-    state: &ControlState,
-    principal: &Principal,
-    name: &str,
-) -> Result<HoldInfo, HttpError> {
+fn find_hold(state: &ControlState, principal: &Principal, name: &str) -> Result<HoldInfo, HttpError> {
     let hold = state.holds.get(name).map(|hold| describe_hold(state, hold));
     let hold = hold.filter(|hold| principal.can_access_site(&hold.selection.site));
     Ok(hold.ok_or_else(|| CommandError::not_found("hold", name))?)
@@ -67,20 +59,12 @@ fn find_hold(
 
 /// Lists the holds of the caller's sites.
 #[utoipa::path(get, path = "/v1/holds", tag = "history", responses((status = 200, body = HoldList)))]
-async fn list_holds(
-    State(state): State<AppState>,
-    principal: Principal,
-) -> Result<Json<HoldList>, HttpError> {
+async fn list_holds(State(state): State<AppState>, principal: Principal) -> Result<Json<HoldList>, HttpError> {
     principal.authorize_any_site(Permission::ManageHolds)?;
     let registry = state.get_recent_state().await;
-    let holds = registry
-        .holds
-        .iter()
-        .map(|hold| describe_hold(&registry, hold));
+    let holds = registry.holds.iter().map(|hold| describe_hold(&registry, hold));
     let holds = holds.filter(|hold| principal.can_access_site(&hold.selection.site));
-    Ok(Json(HoldList {
-        holds: holds.collect(),
-    }))
+    Ok(Json(HoldList { holds: holds.collect() }))
 }
 
 /// Keeps a selection, and everything that its bundle needs, whatever the retention rules.
@@ -90,23 +74,16 @@ async fn create_hold(
     principal: Principal,
     Json(request): Json<CreateHold>,
 ) -> Result<Json<CreatedHold>, HttpError> {
-    let selection = resolve_selection(
-        &state,
-        &principal,
-        Permission::ManageHolds,
-        &request.selection,
-    )
-    .await?;
+    let selection = resolve_selection(&state, &principal, Permission::ManageHolds, &request.selection).await?;
     // A hold with a misspelt robot or zone would keep nothing.
-    let expired_robots: BTreeSet<String> =
-        match state.node.queries.run_query(selection.clone()).await {
-            Ok(result) => (result.get_answer().get_summary().incomplete.iter())
-                .filter(|span| span.reason == Reason::Expired)
-                .map(|span| span.robot.clone())
-                .collect(),
-            Err(QueryError::TooLarge { .. }) => BTreeSet::new(),
-            Err(error) => return Err(error.into()),
-        };
+    let expired_robots: BTreeSet<String> = match state.node.queries.run_query(selection.clone()).await {
+        Ok(result) => (result.get_answer().get_summary().incomplete.iter())
+            .filter(|span| span.reason == Reason::Expired)
+            .map(|span| span.robot.clone())
+            .collect(),
+        Err(QueryError::TooLarge { .. }) => BTreeSet::new(),
+        Err(error) => return Err(error.into()),
+    };
     let hold = Hold {
         name: request.name.clone(),
         selection: HoldSelection {
@@ -114,9 +91,7 @@ async fn create_hold(
             from: selection.from,
             to: selection.to,
             zones: selection.zones,
-            near: selection
-                .near
-                .map(|circle| [circle.x, circle.y, circle.radius]),
+            near: selection.near.map(|circle| [circle.x, circle.y, circle.radius]),
             robots: selection.robots,
             types: selection.types,
         },
@@ -126,15 +101,7 @@ async fn create_hold(
         released_at: None,
     };
     let command = Command::Hold(HoldCommand::Create(Box::new(hold)));
-    state
-        .propose_audited(
-            &principal,
-            "hold.create",
-            Some(&selection.site),
-            &request,
-            command,
-        )
-        .await?;
+    state.propose_audited(&principal, "hold.create", Some(&selection.site), &request, command).await?;
     Ok(Json(CreatedHold {
         hold: find_hold(&state.node.control.get_state(), &principal, &request.name)?,
         expired_robots: expired_robots.into_iter().collect(),
@@ -149,23 +116,11 @@ async fn release_hold(
     Json(request): Json<ReleaseHold>,
 ) -> Result<Json<HoldInfo>, HttpError> {
     principal.authorize_any_site(Permission::ManageHolds)?;
-    let site = find_hold(
-        &*state.get_confirmed_state().await?,
-        &principal,
-        &request.name,
-    )?
-    .selection
-    .site;
+    let site = find_hold(&*state.get_confirmed_state().await?, &principal, &request.name)?.selection.site;
     let (name, time) = (request.name.clone(), state.node.get_wall_time());
     let command = Command::Hold(HoldCommand::Release { name, time });
-    state
-        .propose_audited(&principal, "hold.release", Some(&site), &request, command)
-        .await?;
-    Ok(Json(find_hold(
-        &state.node.control.get_state(),
-        &principal,
-        &request.name,
-    )?))
+    state.propose_audited(&principal, "hold.release", Some(&site), &request, command).await?;
+    Ok(Json(find_hold(&state.node.control.get_state(), &principal, &request.name)?))
 }
 
 fn describe_retention(state: &ControlState) -> RetentionPolicy {
@@ -202,14 +157,9 @@ async fn change_retention(
     Json(request): Json<ChangeRetention>,
 ) -> Result<Json<RetentionPolicy>, HttpError> {
     principal.authorize_all_sites(Permission::Administer)?;
-    let change = RetentionChange {
-        types: request.types.clone(),
-        max_age_seconds: request.max_age_seconds,
-    };
+    let change = RetentionChange { types: request.types.clone(), max_age_seconds: request.max_age_seconds };
     let command = Command::Retention(RetentionCommand::ChangeRules(change));
-    state
-        .propose_audited(&principal, "retention.change", None, &request, command)
-        .await?;
+    state.propose_audited(&principal, "retention.change", None, &request, command).await?;
     Ok(Json(describe_retention(&state.node.control.get_state())))
 }
 
@@ -222,26 +172,14 @@ async fn start_job(
 ) -> Result<Json<JobStatus>, HttpError> {
     principal.authorize_all_sites(match request.kind {
         JobKind::Expire | JobKind::PreviewExpiry { .. } => Permission::Administer,
-        JobKind::Scrub | JobKind::Archive { .. } | JobKind::ReleaseCopies => {
-            Permission::ManageNodes
-        }
+        JobKind::Scrub | JobKind::Archive { .. } | JobKind::ReleaseCopies => Permission::ManageNodes,
     })?;
-    if let JobKind::PreviewExpiry {
-        change: Some(change),
-    } = request.kind.clone()
-    {
-        let change = RetentionChange {
-            types: change.types,
-            max_age_seconds: change.max_age_seconds,
-        };
+    if let JobKind::PreviewExpiry { change: Some(change) } = request.kind.clone() {
+        let change = RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds };
         cbb_registry::RetentionRules::default().apply_change(&change)?;
     }
-    state
-        .record_audit(&principal, "storage.start_job", None, &request)
-        .await?;
-    Ok(Json(
-        poll_job(&state.node, request.id, Some(request.kind)).await,
-    ))
+    state.record_audit(&principal, "storage.start_job", None, &request).await?;
+    Ok(Json(poll_job(&state.node, request.id, Some(request.kind)).await))
 }
 
 /// Returns the progress of a job.

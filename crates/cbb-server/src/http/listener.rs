@@ -46,17 +46,10 @@ struct ConnectionPermit {
 
 impl ConnectionPermit {
     /// Returns a permit, or the message of the refusal.
-    fn acquire(
-        counts: &Arc<Mutex<ConnectionCounts>>,
-        address: IpAddr,
-        limits: &HttpLimits,
-    ) -> Result<Self, String> {
+    fn acquire(counts: &Arc<Mutex<ConnectionCounts>>, address: IpAddr, limits: &HttpLimits) -> Result<Self, String> {
         let mut locked = counts.lock();
         if locked.total >= limits.connections.get() {
-            return Err(format!(
-                "too many connections: http.limits.connections={}",
-                limits.connections
-            ));
+            return Err(format!("too many connections: http.limits.connections={}", limits.connections));
         }
         let address_count = locked.by_address.entry(address).or_default();
         if *address_count >= limits.connections_per_address.get() {
@@ -67,10 +60,7 @@ impl ConnectionPermit {
         }
         *address_count += 1;
         locked.total += 1;
-        Ok(Self {
-            counts: counts.clone(),
-            address,
-        })
+        Ok(Self { counts: counts.clone(), address })
     }
 }
 
@@ -156,8 +146,5 @@ async fn serve_requests(
         .timer(TokioTimer::new())
         .header_read_timeout(HEADER_TIMEOUT)
         .serve_connection(TokioIo::new(stream), TowerToHyperService::new(router));
-    watcher
-        .watch(connection)
-        .await
-        .map_err(std::io::Error::other)
+    watcher.watch(connection).await.map_err(std::io::Error::other)
 }

@@ -85,25 +85,18 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         status::build_routes(),
         tokens::build_routes(),
     ];
-    groups
-        .into_iter()
-        .fold(OpenApiRouter::new(), OpenApiRouter::merge)
+    groups.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
 }
 
 fn build_router(node: Arc<Node>) -> Router {
     let request_bytes = node.config.http.limits.request_bytes.get();
     let state = AppState::new(node);
-    let refuse_unknown_route = async |method: Method, uri: Uri| {
-        HttpError::not_found(format!("no route {method} {}", uri.path()))
-    };
-    let set_header =
-        |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
+    let refuse_unknown_route =
+        async |method: Method, uri: Uri| HttpError::not_found(format!("no route {method} {}", uri.path()));
+    let set_header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     Router::from(build_authenticated_routes())
         .fallback(refuse_unknown_route)
-        .layer(middleware::from_fn_with_state(
-            state.clone(),
-            authentication::authenticate_request,
-        ))
+        .layer(middleware::from_fn_with_state(state.clone(), authentication::authenticate_request))
         .merge(build_one_use_token_routes())
         .merge(build_public_routes())
         .layer(DefaultBodyLimit::max(request_bytes))
@@ -111,10 +104,7 @@ fn build_router(node: Arc<Node>) -> Router {
         .layer(CatchPanicLayer::custom(|_| {
             HttpError::internal("the handler panicked; see the node's log").into_response()
         }))
-        .layer(middleware::from_fn_with_state(
-            state.clone(),
-            request_metrics::observe_request,
-        ))
+        .layer(middleware::from_fn_with_state(state.clone(), request_metrics::observe_request))
         .layer(set_header(header::CACHE_CONTROL, "no-store"))
         .layer(set_header(header::X_CONTENT_TYPE_OPTIONS, "nosniff"))
         .with_state(state)

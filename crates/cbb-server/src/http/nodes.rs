@@ -5,8 +5,7 @@ use std::sync::Arc;
 use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::operations::{
-    KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeInfo, NodeList,
-    NodeParameters, StopCheck,
+    KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeInfo, NodeList, NodeParameters, StopCheck,
 };
 use cbb_format::PublicKey;
 use cbb_registry::{Command, CommandError, ControlState, Node, NodeStatus, NodeUpdate};
@@ -30,26 +29,15 @@ pub(super) fn build_routes() -> OpenApiRouter<AppState> {
 
 fn find_node<'a>(state: &'a ControlState, name: &str) -> Result<&'a Arc<Node>, HttpError> {
     let node = state.nodes.get_by_name(name);
-    node.ok_or_else(|| {
-        HttpError::not_found(format!(
-            "unknown node {name:?}; `cbb node list` shows the nodes"
-        ))
-    })
+    node.ok_or_else(|| HttpError::not_found(format!("unknown node {name:?}; `cbb node list` shows the nodes")))
 }
 
 /// Lists the members, with what each reports about its copies.
 #[utoipa::path(get, path = "/v1/nodes", tag = "operation", responses((status = 200, body = NodeList)))]
-async fn list_nodes(
-    State(state): State<AppState>,
-    principal: Principal,
-) -> Result<Json<NodeList>, HttpError> {
+async fn list_nodes(State(state): State<AppState>, principal: Principal) -> Result<Json<NodeList>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
     let registry = state.get_recent_state().await;
-    let mut health = fetch_health(
-        &state.node,
-        registry.nodes.iter_members().map(|node| node.id),
-    )
-    .await;
+    let mut health = fetch_health(&state.node, registry.nodes.iter_members().map(|node| node.id)).await;
     let control = state.node.control.get_status();
     let describe = |node: &Arc<Node>| {
         let is_lost = state.node.control.is_declared_lost(node.id);
@@ -65,13 +53,7 @@ async fn list_nodes(
             api_address: node.api_address.clone(),
             failure_domain: node.failure_domain.clone(),
             labels: node.labels.clone(),
-            membership: if is_lost {
-                NodeStatus::Lost
-            } else {
-                node.status
-            }
-            .as_str()
-            .to_owned(),
+            membership: if is_lost { NodeStatus::Lost } else { node.status }.as_str().to_owned(),
             role: role.to_owned(),
             public_key: node.key.public_key,
             shard_count: registry.shards.iter_node(node.id).count(),
@@ -79,9 +61,7 @@ async fn list_nodes(
             health: health.remove(&node.id),
         }
     };
-    Ok(Json(NodeList {
-        nodes: registry.nodes.iter_members().map(describe).collect(),
-    }))
+    Ok(Json(NodeList { nodes: registry.nodes.iter_members().map(describe).collect() }))
 }
 
 /// Tells whether every shard and the control plane keep a quorum if the node stops now.
@@ -97,14 +77,9 @@ async fn check_stop(
     let target = find_node(&registry, &parameters.node)?.id;
     let mut reasons = list_stop_blockers(&state.node, &registry, target).await;
     if !is_confirmed {
-        reasons.push(
-            "the control plane has no majority, so the shard map cannot be confirmed".to_owned(),
-        );
+        reasons.push("the control plane has no majority, so the shard map cannot be confirmed".to_owned());
     }
-    Ok(Json(StopCheck {
-        is_safe: reasons.is_empty(),
-        reasons,
-    }))
+    Ok(Json(StopCheck { is_safe: reasons.is_empty(), reasons }))
 }
 
 /// Drains, activates or removes a node, or declares it lost.
@@ -131,52 +106,30 @@ async fn change_membership(
         }
         MembershipAction::DeclareLost => {
             state.node.control.check_stopped(node.id).await?;
-            state
-                .record_audit(&principal, "node.declare_lost", None, &change)
-                .await?;
-            state
-                .node
-                .control
-                .declare_lost(node.id, principal.name)
-                .await?;
+            state.record_audit(&principal, "node.declare_lost", None, &change).await?;
+            state.node.control.declare_lost(node.id, principal.name).await?;
             return Ok(Json(()));
         }
     };
     let time = state.node.get_wall_time();
-    let command = Command::SetNodeStatus {
-        node: node.id,
-        status,
-        time,
-        actor: principal.name.clone(),
-    };
-    state
-        .propose_audited(&principal, action, None, &change, command)
-        .await?;
+    let command = Command::SetNodeStatus { node: node.id, status, time, actor: principal.name.clone() };
+    state.propose_audited(&principal, action, None, &change, command).await?;
     Ok(Json(()))
 }
 
 /// The registry refuses to remove a replica. This adds what only the running node knows.
-async fn check_removable(
-    state: &AppState,
-    registry: &ControlState,
-    node: &Node,
-) -> Result<(), CommandError> {
+async fn check_removable(state: &AppState, registry: &ControlState, node: &Node) -> Result<(), CommandError> {
     let name = &node.name;
     let is_voter = state.node.control.get_status().voters.contains(&node.id);
     let message = match fetch_health(&state.node, [node.id]).await.remove(&node.id) {
         _ if registry.shards.iter_node(node.id).next().is_some() => return Ok(()),
         Some(health) if health.foreign_robot_count > 0 => {
-            format!(
-                "node {name} has not yet handed over the data of {} robot(s)",
-                health.foreign_robot_count
-            )
+            format!("node {name} has not yet handed over the data of {} robot(s)", health.foreign_robot_count)
         }
         Some(_) if is_voter => format!("node {name} still votes in the control plane"),
         _ => return Ok(()),
     };
-    Err(CommandError::Conflict(format!(
-        "{message}; `cbb node drain` waits for that"
-    )))
+    Err(CommandError::Conflict(format!("{message}; `cbb node drain` waits for that")))
 }
 
 /// Changes the addresses, the failure domain or the labels of a node.
@@ -187,29 +140,13 @@ async fn update_node(
     Json(change): Json<NodeChange>,
 ) -> Result<Json<()>, HttpError> {
     principal.authorize_all_sites(Permission::ManageNodes)?;
-    let NodeChange {
-        node,
-        address,
-        api_address,
-        failure_domain,
-        labels,
-    } = change.clone();
+    let NodeChange { node, address, api_address, failure_domain, labels } = change.clone();
     for (field, address) in [("address", &address), ("api_address", &api_address)] {
-        address
-            .iter()
-            .try_for_each(|address| validate_address(field, address))?;
+        address.iter().try_for_each(|address| validate_address(field, address))?;
     }
     let node = find_node(&*state.get_confirmed_state().await?, &node)?.id;
-    let command = Command::UpdateNode(NodeUpdate {
-        node,
-        address,
-        api_address,
-        failure_domain,
-        labels,
-    });
-    state
-        .propose_audited(&principal, "node.update", None, &change, command)
-        .await?;
+    let command = Command::UpdateNode(NodeUpdate { node, address, api_address, failure_domain, labels });
+    state.propose_audited(&principal, "node.update", None, &change, command).await?;
     Ok(Json(()))
 }
 
@@ -222,15 +159,8 @@ async fn rotate_node_key(
 ) -> Result<Json<PublicKey>, HttpError> {
     principal.authorize_all_sites(Permission::Administer)?;
     let target = find_node(&*state.get_confirmed_state().await?, &rotation.node)?.id;
-    state
-        .record_audit(&principal, "node.rotate_key", None, &rotation)
-        .await?;
+    state.record_audit(&principal, "node.rotate_key", None, &rotation).await?;
     let new_key = key_rotation::rotate_key(&state.node, target, rotation.old_key).await;
-    let describe = |cause| {
-        CommandError::Conflict(format!(
-            "node {} cannot rotate its key: {cause}",
-            rotation.node
-        ))
-    };
+    let describe = |cause| CommandError::Conflict(format!("node {} cannot rotate its key: {cause}", rotation.node));
     Ok(Json(new_key.map_err(describe)?))
 }

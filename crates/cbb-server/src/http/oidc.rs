@@ -36,9 +36,7 @@ impl KeySet {
     }
 
     fn find_key(&self, key_id: Option<&str>) -> Option<&Jwk> {
-        self.keys
-            .iter()
-            .find(|key| key_id.is_none() || key.common.key_id.as_deref() == key_id)
+        self.keys.iter().find(|key| key_id.is_none() || key.common.key_id.as_deref() == key_id)
     }
 }
 
@@ -50,50 +48,26 @@ pub(super) struct OidcVerifier {
 }
 
 fn build_refusal(cause: impl std::fmt::Display) -> HttpError {
-    HttpError::new(
-        ErrorCode::Unauthenticated,
-        format!("invalid ID token: {cause}; run `cbb login`"),
-    )
+    HttpError::new(ErrorCode::Unauthenticated, format!("invalid ID token: {cause}; run `cbb login`"))
 }
 
 impl OidcVerifier {
     pub(super) fn new(config: OidcConfig) -> Self {
-        Self {
-            config,
-            key_set: ArcSwap::default(),
-            refresh_lock: Default::default(),
-        }
+        Self { config, key_set: ArcSwap::default(), refresh_lock: Default::default() }
     }
 
     pub(super) fn get_login_settings(&self) -> LoginSettings {
-        let OidcConfig {
-            issuer,
-            client_id,
-            scopes,
-            ..
-        } = self.config.clone();
-        LoginSettings {
-            issuer,
-            client_id,
-            scopes,
-        }
+        let OidcConfig { issuer, client_id, scopes, .. } = self.config.clone();
+        LoginSettings { issuer, client_id, scopes }
     }
 
     async fn fetch_keys(&self) -> Result<Vec<Jwk>, Box<dyn std::error::Error + Send + Sync>> {
         let client = ExternalClient::new()?;
         let metadata = client.discover_provider(&self.config.issuer).await?;
-        let document: Map<String, Value> = client
-            .get_json(&parse_secure_url(&metadata.jwks_uri)?)
-            .await?;
-        let keys = document
-            .get("keys")
-            .and_then(Value::as_array)
-            .ok_or("the key set has no `keys`")?;
+        let document: Map<String, Value> = client.get_json(&parse_secure_url(&metadata.jwks_uri)?).await?;
+        let keys = document.get("keys").and_then(Value::as_array).ok_or("the key set has no `keys`")?;
         // A key of a type that this library lacks must not hide the others.
-        Ok(keys
-            .iter()
-            .filter_map(|key| serde_json::from_value(key.clone()).ok())
-            .collect())
+        Ok(keys.iter().filter_map(|key| serde_json::from_value(key.clone()).ok()).collect())
     }
 
     async fn refresh_keys(self: Arc<Self>) {
@@ -107,11 +81,7 @@ impl OidcVerifier {
                     (current.keys.clone(), Some(error.to_string()))
                 }
             };
-            self.key_set.store(Arc::new(KeySet {
-                keys,
-                attempted_at: Some(Instant::now()),
-                error,
-            }));
+            self.key_set.store(Arc::new(KeySet { keys, attempted_at: Some(Instant::now()), error }));
         }
     }
 
@@ -119,33 +89,23 @@ impl OidcVerifier {
         let cached = self.key_set.load_full();
         if cached.find_key(key_id).is_none() || cached.is_older_than(MAX_KEY_AGE) {
             // A task of its own completes the attempt even if the client disconnects.
-            tokio::spawn(self.clone().refresh_keys())
-                .await
-                .map_err(HttpError::internal)?;
+            tokio::spawn(self.clone().refresh_keys()).await.map_err(HttpError::internal)?;
         }
         let key_set = self.key_set.load();
         match (key_set.find_key(key_id), &key_set.error) {
             (Some(key), _) => DecodingKey::from_jwk(key).map_err(build_refusal),
-            (None, Some(error)) => Err(HttpError::unavailable(format!(
-                "cannot fetch the keys of the OIDC provider: {error}"
-            ))),
+            (None, Some(error)) => {
+                Err(HttpError::unavailable(format!("cannot fetch the keys of the OIDC provider: {error}")))
+            }
             (None, None) => Err(build_refusal("its key is not one of the provider's")),
         }
     }
 
     /// Checks the signature, issuer, audience and times of `id_token`, and applies the first grant that matches.
-    pub(super) async fn verify_id_token(
-        self: &Arc<Self>,
-        id_token: &str,
-    ) -> Result<Principal, HttpError> {
+    pub(super) async fn verify_id_token(self: &Arc<Self>, id_token: &str) -> Result<Principal, HttpError> {
         let header = jsonwebtoken::decode_header(id_token).map_err(build_refusal)?;
-        if matches!(
-            header.alg,
-            Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512
-        ) {
-            return Err(build_refusal(
-                "it is not signed with a public key algorithm",
-            ));
+        if matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512) {
+            return Err(build_refusal("it is not signed with a public key algorithm"));
         }
         let mut validation = Validation::new(header.alg);
         validation.set_issuer(&[&self.config.issuer]);
@@ -153,36 +113,30 @@ impl OidcVerifier {
         validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
         (validation.leeway, validation.validate_nbf) = (CLOCK_TOLERANCE_SECONDS, true);
         let key = self.get_key(header.kid.as_deref()).await?;
-        let claims: Value = jsonwebtoken::decode(id_token, &key, &validation)
-            .map_err(build_refusal)?
-            .claims;
+        let claims: Value = jsonwebtoken::decode(id_token, &key, &validation).map_err(build_refusal)?.claims;
 
         let name_claim = &self.config.name_claim;
-        let user = claims[name_claim]
-            .as_str()
-            .ok_or_else(|| build_refusal(format!("it has no claim {name_claim:?}")))?;
-        if name_claim == "email"
-            && claims
-                .get("email_verified")
-                .is_some_and(|value| *value != true && *value != "true")
+        let user =
+            claims[name_claim].as_str().ok_or_else(|| build_refusal(format!("it has no claim {name_claim:?}")))?;
+        if name_claim == "email" && claims.get("email_verified").is_some_and(|value| *value != true && *value != "true")
         {
             return Err(build_refusal("its email address is not verified"));
         }
         let groups = &claims[&self.config.groups_claim];
         let is_member = |group: &String| {
-            groups == group
-                || groups
-                    .as_array()
-                    .is_some_and(|groups| groups.iter().any(|other| other == group))
+            groups == group || groups.as_array().is_some_and(|groups| groups.iter().any(|other| other == group))
         };
-        let grant = self.config.grants.iter().find(|grant| {
-            grant.users.iter().any(|name| name == user) || grant.groups.iter().any(is_member)
-        });
-        let grant = grant.ok_or_else(|| HttpError::new(ErrorCode::Forbidden, format!("{user:?} is signed in, but no entry of oidc.grants names this user or one of their groups")))?;
-        Ok(Principal {
-            name: format!("oidc:{user}"),
-            role: grant.role,
-            sites: grant.sites.clone(),
-        })
+        let grant = self
+            .config
+            .grants
+            .iter()
+            .find(|grant| grant.users.iter().any(|name| name == user) || grant.groups.iter().any(is_member));
+        let grant = grant.ok_or_else(|| {
+            HttpError::new(
+                ErrorCode::Forbidden,
+                format!("{user:?} is signed in, but no entry of oidc.grants names this user or one of their groups"),
+            )
+        })?;
+        Ok(Principal { name: format!("oidc:{user}"), role: grant.role, sites: grant.sites.clone() })
     }
 }

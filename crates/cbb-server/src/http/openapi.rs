@@ -28,31 +28,12 @@ pub fn build_openapi_document() -> OpenApi {
         .merge(super::build_authenticated_routes())
         .into_openapi();
     let scheme = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document
-        .components
-        .get_or_insert_default()
-        .add_security_scheme("bearer", scheme);
-    let content = ContentBuilder::new()
-        .schema(Some(Ref::from_schema_name("ErrorBody")))
-        .build();
-    let refusal = ResponseBuilder::new()
-        .description("A refusal")
-        .content("application/json", content)
-        .build();
+    document.components.get_or_insert_default().add_security_scheme("bearer", scheme);
+    let content = ContentBuilder::new().schema(Some(Ref::from_schema_name("ErrorBody"))).build();
+    let refusal = ResponseBuilder::new().description("A refusal").content("application/json", content).build();
     for item in document.paths.paths.values_mut() {
-        for operation in [
-            &mut item.get,
-            &mut item.post,
-            &mut item.put,
-            &mut item.delete,
-        ]
-        .into_iter()
-        .flatten()
-        {
-            operation
-                .responses
-                .responses
-                .insert("default".to_owned(), refusal.clone().into());
+        for operation in [&mut item.get, &mut item.post, &mut item.put, &mut item.delete].into_iter().flatten() {
+            operation.responses.responses.insert("default".to_owned(), refusal.clone().into());
         }
     }
     document

@@ -57,10 +57,7 @@ impl Principal {
 
     /// Returns whether `robot` is or was at a site in the caller's scope.
     pub fn can_access_robot(&self, state: &ControlState, robot: &Robot) -> bool {
-        let mut sites = robot
-            .site_history
-            .iter()
-            .filter_map(|stay| state.sites.get(stay.site));
+        let mut sites = robot.site_history.iter().filter_map(|stay| state.sites.get(stay.site));
         self.sites.is_empty() || sites.any(|site| self.can_access_site(&site.name))
     }
 

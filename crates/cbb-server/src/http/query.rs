@@ -9,8 +9,7 @@ use axum::response::{IntoResponse, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::query::{
-    ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest, QueryResponse, ResultCounts,
-    SelectionRequest,
+    ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest, QueryResponse, ResultCounts, SelectionRequest,
 };
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, Circle, ExportInfo, Redaction, Selection};
@@ -22,9 +21,7 @@ use super::lookup::find_site;
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new()
-        .routes(routes!(run_query))
-        .routes(routes!(export_bundle))
+    OpenApiRouter::new().routes(routes!(run_query)).routes(routes!(export_bundle))
 }
 
 impl From<QueryError> for HttpError {
@@ -41,21 +38,14 @@ impl From<QueryError> for HttpError {
 }
 
 /// Returns the selection that `request` means in a site with `time_zone`.
-pub fn convert_selection(
-    request: &SelectionRequest,
-    time_zone: &str,
-) -> Result<Selection, WindowError> {
+pub fn convert_selection(request: &SelectionRequest, time_zone: &str) -> Result<Selection, WindowError> {
     let (from, to) = request.resolve_window(time_zone)?;
     Ok(Selection {
         site: request.site.clone(),
         from,
         to,
         zones: request.zones.clone(),
-        near: request.near.map(|circle| Circle {
-            x: circle.x,
-            y: circle.y,
-            radius: circle.radius,
-        }),
+        near: request.near.map(|circle| Circle { x: circle.x, y: circle.y, radius: circle.radius }),
         robots: request.robots.clone(),
         types: request.types.clone(),
         include_system: request.include_system,
@@ -73,8 +63,7 @@ pub fn convert_format(format: QueryFormat) -> JsonLayout {
 /// Counts the events and robots of `answer`.
 pub fn count_result(answer: &Answer) -> ResultCounts {
     let summary = answer.get_summary();
-    let incomplete_robots: BTreeSet<_> =
-        summary.incomplete.iter().map(|span| &span.robot).collect();
+    let incomplete_robots: BTreeSet<_> = summary.incomplete.iter().map(|span| &span.robot).collect();
     ResultCounts {
         event_count: answer.len() as u64,
         covered_count: summary.covered.len() as u64,
@@ -107,17 +96,9 @@ async fn run_query(
     principal: Principal,
     Json(request): Json<QueryRequest>,
 ) -> Result<Response, HttpError> {
-    let selection = resolve_selection(
-        &state,
-        &principal,
-        Permission::Investigate,
-        &request.selection,
-    )
-    .await?;
+    let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let ((), result) = tokio::try_join!(audit, async {
-        Ok(state.node.queries.run_query(selection).await?)
-    })?;
+    let ((), result) = tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?;
     let content_type = match request.format {
         QueryFormat::Json => "application/json",
         QueryFormat::Jsonl => "application/jsonl",
@@ -134,25 +115,10 @@ async fn export_bundle(
     principal: Principal,
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
-    let selection = resolve_selection(
-        &state,
-        &principal,
-        Permission::Investigate,
-        &request.selection,
-    )
-    .await?;
-    let audit = state.record_audit(
-        &principal,
-        "export",
-        Some(&request.selection.site),
-        &request,
-    );
+    let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    let audit = state.record_audit(&principal, "export", Some(&request.selection.site), &request);
     let ((), (result, log)) = tokio::try_join!(audit, async {
-        Ok(state
-            .node
-            .queries
-            .run_export(selection, &state.node.transparency)
-            .await?)
+        Ok(state.node.queries.run_export(selection, &state.node.transparency).await?)
     })?;
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let control_state = state.node.control.get_state();
@@ -162,33 +128,16 @@ async fn export_bundle(
     let export = ExportInfo {
         exported_by: principal.name,
         exported_at: state.node.get_wall_time(),
-        redaction: Redaction {
-            types: request.redacted_types,
-            robots: request.redacted_robots,
-        },
+        redaction: Redaction { types: request.redacted_types, robots: request.redacted_robots },
     };
     Ok(respond_with_bundle(result, log, export))
 }
 
 /// Streams the bundle of `result`, with its counts and any warning in the headers.
-pub(super) fn respond_with_bundle(
-    result: QueryResult,
-    log: LogEvidence,
-    export: ExportInfo,
-) -> Response {
+pub(super) fn respond_with_bundle(result: QueryResult, log: LogEvidence, export: ExportInfo) -> Response {
     let counts = count_result(result.get_answer()).to_headers();
-    let warning = log.warning.map(|text| {
-        [(
-            LOG_WARNING_HEADER,
-            text.replace(|character| !matches!(character, ' '..='~'), "?"),
-        )]
-    });
+    let warning =
+        log.warning.map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
     let body = Body::from_stream(result.into_bundle(export, log.proofs));
-    (
-        [(CONTENT_TYPE, "application/octet-stream")],
-        counts,
-        warning,
-        body,
-    )
-        .into_response()
+    ([(CONTENT_TYPE, "application/octet-stream")], counts, warning, body).into_response()
 }

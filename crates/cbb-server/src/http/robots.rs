@@ -30,16 +30,9 @@ fn describe_robot(state: &ControlState, robot: &Robot) -> RobotInfo {
     let keys = robot.keys.iter().map(|key| RobotKeyInfo {
         id: key.id,
         added_at: format_time(key.added_at),
-        revoked_at: key
-            .revocation
-            .as_ref()
-            .map(|revocation| format_time(revocation.time)),
+        revoked_at: key.revocation.as_ref().map(|revocation| format_time(revocation.time)),
     });
-    let replica_ids = state
-        .shards
-        .get(robot.shard)
-        .into_iter()
-        .flat_map(|shard| shard.replicas);
+    let replica_ids = state.shards.get(robot.shard).into_iter().flat_map(|shard| shard.replicas);
     RobotInfo {
         name: robot.name.clone(),
         site: get_site_name(state, robot.get_site()).to_owned(),
@@ -50,9 +43,7 @@ fn describe_robot(state: &ControlState, robot: &Robot) -> RobotInfo {
         }
         .to_owned(),
         shard: robot.shard.0,
-        replicas: replica_ids
-            .filter_map(|id| Some(state.nodes.get(id)?.name.clone()))
-            .collect(),
+        replicas: replica_ids.filter_map(|id| Some(state.nodes.get(id)?.name.clone())).collect(),
         enrolled_at: format_time(robot.enrolled_at),
         keys: keys.collect(),
     }
@@ -81,15 +72,9 @@ async fn list_robots(
     }
     let robots = registry.robots.iter().filter(|robot| {
         let site = get_site_name(&registry, robot.get_site());
-        !robot.is_recorder
-            && principal.can_access_site(site)
-            && filter.site.as_ref().is_none_or(|name| name == site)
+        !robot.is_recorder && principal.can_access_site(site) && filter.site.as_ref().is_none_or(|name| name == site)
     });
-    Ok(Json(RobotList {
-        robots: robots
-            .map(|robot| describe_robot(&registry, robot))
-            .collect(),
-    }))
+    Ok(Json(RobotList { robots: robots.map(|robot| describe_robot(&registry, robot)).collect() }))
 }
 
 /// Authorizes `principal` at the current site of the robot called `name`, and applies the command built for it.
@@ -105,23 +90,11 @@ async fn change_robot(
     let site = get_site_name(&registry, robot.get_site());
     principal.authorize_site(Permission::ManageRobots, site)?;
     // Another node, with a slightly faster clock, may have made the previous change.
-    let last_change = robot
-        .site_history
-        .last()
-        .map_or(i64::MIN, |stay| stay.since);
-    let command = build_command(
-        &registry,
-        robot,
-        state.node.get_wall_time().max(last_change),
-    )?;
-    state
-        .propose_audited(principal, action, Some(site), details, command)
-        .await?;
+    let last_change = robot.site_history.last().map_or(i64::MIN, |stay| stay.since);
+    let command = build_command(&registry, robot, state.node.get_wall_time().max(last_change))?;
+    state.propose_audited(principal, action, Some(site), details, command).await?;
     let registry = state.node.control.get_state();
-    Ok(Json(describe_robot(
-        &registry,
-        find_robot(&registry, name)?,
-    )))
+    Ok(Json(describe_robot(&registry, find_robot(&registry, name)?)))
 }
 
 /// Places a robot in another site from now on.
@@ -132,18 +105,9 @@ async fn move_robot(
     Json(request): Json<RobotPlacement>,
 ) -> Result<Json<RobotInfo>, HttpError> {
     principal.authorize_site(Permission::ManageRobots, &request.site)?;
-    change_robot(
-        &state,
-        &principal,
-        ("robot.move", &request.name, &request),
-        |registry, robot, time| {
-            Ok(Command::MoveRobot {
-                robot: robot.id,
-                site: find_site(registry, &request.site)?.id,
-                time,
-            })
-        },
-    )
+    change_robot(&state, &principal, ("robot.move", &request.name, &request), |registry, robot, time| {
+        Ok(Command::MoveRobot { robot: robot.id, site: find_site(registry, &request.site)?.id, time })
+    })
     .await
 }
 
@@ -154,19 +118,9 @@ async fn revoke_robot(
     principal: Principal,
     Json(request): Json<RevokeRobot>,
 ) -> Result<Json<RobotInfo>, HttpError> {
-    change_robot(
-        &state,
-        &principal,
-        ("robot.revoke", &request.name, &request),
-        |_, robot, time| {
-            Ok(Command::RevokeRobotKey {
-                robot: robot.id,
-                key: request.key,
-                time,
-                reason: request.reason.clone(),
-            })
-        },
-    )
+    change_robot(&state, &principal, ("robot.revoke", &request.name, &request), |_, robot, time| {
+        Ok(Command::RevokeRobotKey { robot: robot.id, key: request.key, time, reason: request.reason.clone() })
+    })
     .await
 }
 
@@ -177,16 +131,8 @@ async fn retire_robot(
     principal: Principal,
     Json(request): Json<RetireRobot>,
 ) -> Result<Json<RobotInfo>, HttpError> {
-    change_robot(
-        &state,
-        &principal,
-        ("robot.retire", &request.name, &request),
-        |_, robot, time| {
-            Ok(Command::RetireRobot {
-                robot: robot.id,
-                time,
-            })
-        },
-    )
+    change_robot(&state, &principal, ("robot.retire", &request.name, &request), |_, robot, time| {
+        Ok(Command::RetireRobot { robot: robot.id, time })
+    })
     .await
 }

@@ -38,30 +38,16 @@ async fn salvage_segments(
             "segment_count={segment_count} is above the limit of {MAX_SALVAGED_SEGMENTS}"
         )));
     }
-    let segments = (request
-        .segments_base64
-        .iter()
-        .map(|text| BASE64_STANDARD.decode(text)))
-    .collect::<Result<Vec<_>, _>>()
-    .map_err(|error| HttpError::invalid_input(format!("invalid segments_base64: {error}")))?;
+    let segments = (request.segments_base64.iter().map(|text| BASE64_STANDARD.decode(text)))
+        .collect::<Result<Vec<_>, _>>()
+        .map_err(|error| HttpError::invalid_input(format!("invalid segments_base64: {error}")))?;
     let details = json!({ "robot": request.robot, "segment_count": segment_count });
-    state
-        .record_audit(&principal, "robot.salvage", Some(site), &details)
-        .await?;
+    state.record_audit(&principal, "robot.salvage", Some(site), &details).await?;
 
-    let submit = |segment: Vec<u8>| {
-        state
-            .node
-            .replica
-            .submit_segment(robot.id, segment.into(), &principal.name)
-    };
+    let submit = |segment: Vec<u8>| state.node.replica.submit_segment(robot.id, segment.into(), &principal.name);
     let mut segments = segments.into_iter();
     let first_result = stream::iter(segments.next()).then(submit);
-    let results = first_result.chain(
-        stream::iter(segments)
-            .map(submit)
-            .buffered(MAX_CONCURRENT_SEGMENTS),
-    );
+    let results = first_result.chain(stream::iter(segments).map(submit).buffered(MAX_CONCURRENT_SEGMENTS));
     let mut results = std::pin::pin!(results.enumerate());
     let mut refused = Vec::new();
     while let Some((index, result)) = results.next().await {

@@ -23,9 +23,7 @@ use crate::{Node, NodeIdentity, StartError};
 pub(crate) fn parse_host(address: &str) -> Option<String> {
     let authority: axum::http::uri::Authority = address.parse().ok()?;
     let host = authority.host().trim_matches(['[', ']']);
-    let is_valid = authority.port_u16().is_some_and(|port| port != 0)
-        && !host.is_empty()
-        && !address.contains('@');
+    let is_valid = authority.port_u16().is_some_and(|port| port != 0) && !host.is_empty() && !address.contains('@');
     is_valid.then(|| host.to_owned())
 }
 
@@ -44,23 +42,10 @@ impl HttpServer {
         hosts.extend(parse_host(&identity.membership.api_address));
         hosts.extend(config.extra_hosts.iter().cloned());
         let tls = build_server_config(&identity.membership.authority, hosts)?;
-        let mut server = Self {
-            router: Arc::default(),
-            shutdown: CancellationToken::new(),
-            listeners: JoinSet::new(),
-        };
-        server
-            .listen(
-                config,
-                "http.listen_address",
-                config.listen_address,
-                Some(Arc::new(tls).into()),
-            )
-            .await?;
+        let mut server = Self { router: Arc::default(), shutdown: CancellationToken::new(), listeners: JoinSet::new() };
+        server.listen(config, "http.listen_address", config.listen_address, Some(Arc::new(tls).into())).await?;
         if let Some(address) = config.loopback_address {
-            server
-                .listen(config, "http.loopback_address", address, None)
-                .await?;
+            server.listen(config, "http.loopback_address", address, None).await?;
         }
         Ok(server)
     }
@@ -72,23 +57,15 @@ impl HttpServer {
         address: SocketAddr,
         tls: Option<TlsAcceptor>,
     ) -> Result<(), NodeConfigError> {
-        let listener = TcpListener::bind(address)
-            .await
-            .map_err(|error| NodeConfigError::for_listener(key, address, error))?;
+        let listener =
+            TcpListener::bind(address).await.map_err(|error| NodeConfigError::for_listener(key, address, error))?;
         let attached_router = self.router.clone();
-        let router =
-            Router::new().fallback(async move |request: Request| match attached_router.get() {
-                Some(router) => router.clone().oneshot(request).await.into_response(),
-                None if request.uri().path() == "/health" => StatusCode::OK.into_response(),
-                None => HttpError::unavailable("the node is starting").into_response(),
-            });
-        self.listeners.spawn(serve_listener(
-            listener,
-            tls,
-            router,
-            config.limits.clone(),
-            self.shutdown.clone(),
-        ));
+        let router = Router::new().fallback(async move |request: Request| match attached_router.get() {
+            Some(router) => router.clone().oneshot(request).await.into_response(),
+            None if request.uri().path() == "/health" => StatusCode::OK.into_response(),
+            None => HttpError::unavailable("the node is starting").into_response(),
+        });
+        self.listeners.spawn(serve_listener(listener, tls, router, config.limits.clone(), self.shutdown.clone()));
         Ok(())
     }
 

@@ -14,9 +14,7 @@ use super::lookup::find_site;
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new()
-        .routes(routes!(list_sites, create_site))
-        .routes(routes!(update_site))
+    OpenApiRouter::new().routes(routes!(list_sites, create_site)).routes(routes!(update_site))
 }
 
 fn describe_site(state: &ControlState, site: &Site) -> SiteInfo {
@@ -25,27 +23,17 @@ fn describe_site(state: &ControlState, site: &Site) -> SiteInfo {
         name: site.name.clone(),
         time_zone: site.time_zone.clone(),
         zones: site.zones.iter().cloned().collect(),
-        robot_count: robots
-            .filter(|robot| robot.get_site() == Some(site.id) && robot.retired_at.is_none())
-            .count(),
+        robot_count: robots.filter(|robot| robot.get_site() == Some(site.id) && robot.retired_at.is_none()).count(),
     }
 }
 
 /// Lists the sites.
 #[utoipa::path(get, path = "/v1/sites", tag = "registry", responses((status = 200, body = SiteList)))]
-async fn list_sites(
-    State(state): State<AppState>,
-    principal: Principal,
-) -> Result<Json<SiteList>, HttpError> {
+async fn list_sites(State(state): State<AppState>, principal: Principal) -> Result<Json<SiteList>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
     let registry = state.get_recent_state().await;
-    let sites = registry
-        .sites
-        .iter()
-        .filter(|site| principal.can_access_site(&site.name));
-    Ok(Json(SiteList {
-        sites: sites.map(|site| describe_site(&registry, site)).collect(),
-    }))
+    let sites = registry.sites.iter().filter(|site| principal.can_access_site(&site.name));
+    Ok(Json(SiteList { sites: sites.map(|site| describe_site(&registry, site)).collect() }))
 }
 
 /// Registers a site.
@@ -61,9 +49,7 @@ async fn create_site(
     let command = Command::CreateSite(NewSite {
         time_zone: update.time_zone.unwrap_or(defaults.time_zone),
         map: update.map,
-        clock_error_bound_ns: update
-            .clock_error_bound_ns
-            .unwrap_or(defaults.clock_error_bound_ns),
+        clock_error_bound_ns: update.clock_error_bound_ns.unwrap_or(defaults.clock_error_bound_ns),
         backlog_bytes_per_second: update.backlog_bytes_per_second.flatten(),
         placement_labels: update.placement_labels.unwrap_or_default(),
         name: defaults.name,
@@ -81,14 +67,8 @@ async fn update_site(
     principal.authorize_site(Permission::ManageRobots, &settings.name)?;
     let update = parse_settings(&settings, state.node.get_wall_time())?;
     let site = find_site(&*state.get_confirmed_state().await?, &settings.name)?.id;
-    apply_settings(
-        &state,
-        &principal,
-        "site.update",
-        settings,
-        Command::UpdateSite(SiteUpdate { site, ..update }),
-    )
-    .await
+    apply_settings(&state, &principal, "site.update", settings, Command::UpdateSite(SiteUpdate { site, ..update }))
+        .await
 }
 
 async fn apply_settings(
@@ -98,52 +78,29 @@ async fn apply_settings(
     mut settings: SiteSettings,
     command: Command,
 ) -> Result<Json<SiteInfo>, HttpError> {
-    settings.map = settings
-        .map
-        .map(|text| format!("sha256:{}", cbb_crypto::sha256(&[text.as_bytes()])));
-    state
-        .propose_audited(principal, action, Some(&settings.name), &settings, command)
-        .await?;
+    settings.map = settings.map.map(|text| format!("sha256:{}", cbb_crypto::sha256(&[text.as_bytes()])));
+    state.propose_audited(principal, action, Some(&settings.name), &settings, command).await?;
     let registry = state.node.control.get_state();
-    Ok(Json(describe_site(
-        &registry,
-        find_site(&registry, &settings.name)?,
-    )))
+    Ok(Json(describe_site(&registry, find_site(&registry, &settings.name)?)))
 }
 
 /// Validates `settings`. The `site` of the result is a placeholder.
 fn parse_settings(settings: &SiteSettings, time: i64) -> Result<SiteUpdate, HttpError> {
     Ok(SiteUpdate {
         site: Default::default(),
-        time_zone: settings
-            .time_zone
-            .as_deref()
-            .map(parse_time_zone)
-            .transpose()?,
-        map: settings
-            .map
-            .as_deref()
-            .map(|text| parse_map(text, time))
-            .transpose()?,
-        clock_error_bound_ns: settings
-            .clock_error_bound_ms
-            .map(|bound_ms| i64::from(bound_ms) * 1_000_000),
-        backlog_bytes_per_second: settings
-            .backlog_bytes_per_second
-            .map(|limit| (limit > 0).then_some(limit)),
+        time_zone: settings.time_zone.as_deref().map(parse_time_zone).transpose()?,
+        map: settings.map.as_deref().map(|text| parse_map(text, time)).transpose()?,
+        clock_error_bound_ns: settings.clock_error_bound_ms.map(|bound_ms| i64::from(bound_ms) * 1_000_000),
+        backlog_bytes_per_second: settings.backlog_bytes_per_second.map(|limit| (limit > 0).then_some(limit)),
         placement_labels: settings.placement_labels.clone(),
     })
 }
 
 fn parse_time_zone(name: &str) -> Result<String, HttpError> {
     let time_zone = jiff::tz::TimeZone::get(name).ok();
-    let canonical_name = time_zone
-        .as_ref()
-        .and_then(|time_zone| time_zone.iana_name());
+    let canonical_name = time_zone.as_ref().and_then(|time_zone| time_zone.iana_name());
     canonical_name.map(str::to_owned).ok_or_else(|| {
-        HttpError::invalid_input(format!(
-            "unknown time zone {name:?}; expected an IANA name such as \"Europe/Berlin\""
-        ))
+        HttpError::invalid_input(format!("unknown time zone {name:?}; expected an IANA name such as \"Europe/Berlin\""))
     })
 }
 
@@ -165,24 +122,11 @@ fn parse_map(text: &str, since: i64) -> Result<SiteMap, HttpError> {
         )));
     }
     let text = text.trim_start_matches('\u{feff}');
-    let collection: FeatureCollection = serde_json::from_str(text).map_err(|error| {
-        HttpError::invalid_input(format!(
-            "the map is not a GeoJSON FeatureCollection: {error}"
-        ))
-    })?;
+    let collection: FeatureCollection = serde_json::from_str(text)
+        .map_err(|error| HttpError::invalid_input(format!("the map is not a GeoJSON FeatureCollection: {error}")))?;
     let zones = collection.features.iter().filter_map(|feature| {
         let properties = feature.properties.as_ref()?;
-        Some(
-            properties
-                .get("zone")
-                .or(properties.get("name"))?
-                .as_str()?
-                .to_owned(),
-        )
+        Some(properties.get("zone").or(properties.get("name"))?.as_str()?.to_owned())
     });
-    Ok(SiteMap {
-        since,
-        zones: zones.collect::<BTreeSet<_>>(),
-        geojson: text.into(),
-    })
+    Ok(SiteMap { since, zones: zones.collect::<BTreeSet<_>>(), geojson: text.into() })
 }

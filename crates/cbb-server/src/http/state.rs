@@ -33,11 +33,7 @@ impl AppState {
         let quota = Quota::per_second(limits.requests_per_second).allow_burst(limits.request_burst);
         Self {
             rate_limiter: Arc::new(DefaultKeyedRateLimiter::keyed(quota)),
-            oidc: node
-                .config
-                .oidc
-                .clone()
-                .map(|config| Arc::new(OidcVerifier::new(config))),
+            oidc: node.config.oidc.clone().map(|config| Arc::new(OidcVerifier::new(config))),
             request_metrics: Arc::default(),
             node,
         }
@@ -51,8 +47,7 @@ impl AppState {
 
     /// Returns the confirmed control state or, without a Raft majority, the cached one.
     pub async fn get_recent_state(&self) -> Arc<ControlState> {
-        let _ =
-            tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
+        let _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
         self.node.control.get_state()
     }
 
@@ -72,11 +67,7 @@ impl AppState {
             site: site.map(str::to_owned),
             details: serde_json::to_value(details).map_err(HttpError::internal)?,
         };
-        self.node
-            .audit
-            .record_act(act)
-            .await
-            .map_err(HttpError::unavailable)
+        self.node.audit.record_act(act).await.map_err(HttpError::unavailable)
     }
 
     /// Audits and then proposes `command`. A command that the current state refuses is not audited as an act.

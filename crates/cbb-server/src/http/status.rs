@@ -31,14 +31,9 @@ async fn get_cluster_status(
 ) -> Result<Json<ClusterStatus>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
     state.get_recent_state().await;
-    let is_site_visible = |site: Option<&str>| {
-        site.map_or(principal.sites.is_empty(), |site| {
-            principal.can_access_site(site)
-        })
-    };
-    Ok(Json(
-        collect_cluster_status(&state.node, is_site_visible).await,
-    ))
+    let is_site_visible =
+        |site: Option<&str>| site.map_or(principal.sites.is_empty(), |site| principal.can_access_site(site));
+    Ok(Json(collect_cluster_status(&state.node, is_site_visible).await))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]
@@ -58,23 +53,13 @@ async fn get_node_status(
     Query(options): Query<NodeStatusOptions>,
 ) -> Result<Json<NodeStatus>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
-    let missing_copies = if options.copies {
-        Some(count_missing_copies(&state.node).await)
-    } else {
-        None
-    };
-    Ok(Json(NodeStatus {
-        missing_copies,
-        ..collect_node_status(&state.node)
-    }))
+    let missing_copies = if options.copies { Some(count_missing_copies(&state.node).await) } else { None };
+    Ok(Json(NodeStatus { missing_copies, ..collect_node_status(&state.node) }))
 }
 
 /// Returns the metrics of the node that answers, for Prometheus.
 #[utoipa::path(get, path = "/metrics", tag = "operation", responses((status = 200, body = String, content_type = "application/openmetrics-text")))]
-async fn get_metrics(
-    State(state): State<AppState>,
-    principal: Principal,
-) -> Result<impl IntoResponse, HttpError> {
+async fn get_metrics(State(state): State<AppState>, principal: Principal) -> Result<impl IntoResponse, HttpError> {
     principal.authorize_all_sites(Permission::ReadStatus)?;
     let mut registry = prometheus_client::registry::Registry::default();
     registry.register_collector(Box::new(collect_metrics(&state.node).await));
@@ -86,19 +71,9 @@ async fn get_metrics(
 
 /// Writes the logs of the node that answers to indexed files now, and returns its status.
 #[utoipa::path(post, path = "/v1/node/flush", tag = "operation", responses((status = 200, body = NodeStatus)))]
-async fn flush_node(
-    State(state): State<AppState>,
-    principal: Principal,
-) -> Result<Json<NodeStatus>, HttpError> {
+async fn flush_node(State(state): State<AppState>, principal: Principal) -> Result<Json<NodeStatus>, HttpError> {
     principal.authorize_all_sites(Permission::ManageNodes)?;
-    state
-        .record_audit(&principal, "node.flush", None, &())
-        .await?;
-    state
-        .node
-        .store
-        .flush()
-        .await
-        .map_err(HttpError::internal)?;
+    state.record_audit(&principal, "node.flush", None, &()).await?;
+    state.node.store.flush().await.map_err(HttpError::internal)?;
     Ok(Json(collect_node_status(&state.node)))
 }

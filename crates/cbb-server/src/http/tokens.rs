@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use axum::extract::State;
 use cbb_api::access::{
-    CallerInfo, CreateApiToken, CreateEnrollmentTokens, CreateJoinToken, CreatedToken,
-    CreatedTokens, MAX_TOKEN_LIFETIME_SECONDS, Permission, RevokeToken, TokenInfo, TokenList,
+    CallerInfo, CreateApiToken, CreateEnrollmentTokens, CreateJoinToken, CreatedToken, CreatedTokens,
+    MAX_TOKEN_LIFETIME_SECONDS, Permission, RevokeToken, TokenInfo, TokenList,
 };
 use cbb_api::window::format_time;
 use cbb_registry::{AccessCommand, AccessToken, Command, Grant};
@@ -46,13 +46,8 @@ fn describe_token(token: &AccessToken, now: i64) -> TokenInfo {
         Grant::EnrollRobot { .. } => "enrollment",
     };
     let state = match token {
-        AccessToken {
-            used_by: Some(_), ..
-        } => "used",
-        AccessToken {
-            revoked_at: Some(_),
-            ..
-        } => "revoked",
+        AccessToken { used_by: Some(_), .. } => "used",
+        AccessToken { revoked_at: Some(_), .. } => "revoked",
         _ if token.expires_at <= now => "expired",
         _ => "valid",
     };
@@ -75,9 +70,7 @@ fn authorize_token(principal: &Principal, token: &AccessToken) -> Result<(), Htt
     };
     match get_token_sites(token) {
         sites if sites.is_empty() => principal.authorize_all_sites(permission),
-        sites => sites
-            .iter()
-            .try_for_each(|site| principal.authorize_site(permission, site)),
+        sites => sites.iter().try_for_each(|site| principal.authorize_site(permission, site)),
     }
 }
 
@@ -92,43 +85,23 @@ async fn create_tokens(
             "lifetime_seconds is {lifetime_seconds}; expected 1 to {MAX_TOKEN_LIFETIME_SECONDS} (366 days)"
         )));
     }
-    let generate = |(name, grant)| {
-        TokenSecret::generate(
-            &state.node.platform,
-            name,
-            grant,
-            &principal.name,
-            lifetime_seconds,
-        )
-    };
+    let generate =
+        |(name, grant)| TokenSecret::generate(&state.node.platform, name, grant, &principal.name, lifetime_seconds);
     let (secrets, tokens): (Vec<_>, Vec<_>) = grants.into_iter().map(generate).unzip();
-    tokens
-        .iter()
-        .try_for_each(|token| authorize_token(principal, token))?;
+    tokens.iter().try_for_each(|token| authorize_token(principal, token))?;
     let time = state.node.get_wall_time();
     for tokens in tokens.chunks(TOKENS_PER_COMMAND) {
         let details = json!({ "tokens": tokens.iter().map(|token| describe_token(token, time)).collect::<Vec<_>>() });
-        let command = Command::Access(AccessCommand::CreateTokens {
-            tokens: tokens.to_vec(),
-            time,
-        });
-        state
-            .propose_audited(principal, "token.create", None, &details, command)
-            .await?;
+        let command = Command::Access(AccessCommand::CreateTokens { tokens: tokens.to_vec(), time });
+        state.propose_audited(principal, "token.create", None, &details, command).await?;
     }
     let registry = state.node.control.get_state();
-    let created = secrets
-        .iter()
-        .zip(&tokens)
-        .map(|(secret, token)| CreatedToken {
-            id: format_token_id(&token.digest),
-            token: secret.format_credential(registry.version),
-            expires_at: format_time(token.expires_at),
-        });
-    Ok(Json(CreatedTokens {
-        tokens: created.collect(),
-        endpoints: list_endpoints(&registry),
-    }))
+    let created = secrets.iter().zip(&tokens).map(|(secret, token)| CreatedToken {
+        id: format_token_id(&token.digest),
+        token: secret.format_credential(registry.version),
+        expires_at: format_time(token.expires_at),
+    });
+    Ok(Json(CreatedTokens { tokens: created.collect(), endpoints: list_endpoints(&registry) }))
 }
 
 /// Returns the caller's name, role and sites.
@@ -156,17 +129,8 @@ async fn create_api_token(
         principal.authorize_site(Permission::Administer, site)?;
         find_site(&registry, site)?;
     }
-    let grant = Grant::Api {
-        role: request.role,
-        sites: request.sites,
-    };
-    create_tokens(
-        &state,
-        &principal,
-        vec![(&request.name, grant)],
-        request.lifetime_seconds,
-    )
-    .await
+    let grant = Grant::Api { role: request.role, sites: request.sites };
+    create_tokens(&state, &principal, vec![(&request.name, grant)], request.lifetime_seconds).await
 }
 
 /// Creates a token with which one node joins the cluster.
@@ -176,13 +140,7 @@ async fn create_join_token(
     principal: Principal,
     Json(request): Json<CreateJoinToken>,
 ) -> Result<Json<CreatedTokens>, HttpError> {
-    create_tokens(
-        &state,
-        &principal,
-        vec![("node", Grant::JoinNode)],
-        request.lifetime_seconds,
-    )
-    .await
+    create_tokens(&state, &principal, vec![("node", Grant::JoinNode)], request.lifetime_seconds).await
 }
 
 /// Creates one enrolment token per robot.
@@ -192,49 +150,25 @@ async fn create_enrollment_tokens(
     principal: Principal,
     Json(request): Json<CreateEnrollmentTokens>,
 ) -> Result<Json<CreatedTokens>, HttpError> {
-    authorize_placements(
-        &principal,
-        request
-            .robots
-            .iter()
-            .map(|robot| (&*robot.name, &*robot.site)),
-    )?;
+    authorize_placements(&principal, request.robots.iter().map(|robot| (&*robot.name, &*robot.site)))?;
     let registry = state.get_confirmed_state().await?;
     let mut grants = Vec::new();
     for robot in &request.robots {
         check_placement(&registry, &robot.name, &robot.site, request.replace)?;
-        grants.push((
-            &*robot.name,
-            Grant::EnrollRobot {
-                site: robot.site.clone(),
-                replace: request.replace,
-            },
-        ));
+        grants.push((&*robot.name, Grant::EnrollRobot { site: robot.site.clone(), replace: request.replace }));
     }
     create_tokens(&state, &principal, grants, request.lifetime_seconds).await
 }
 
 /// Lists the tokens that the caller could revoke, without their secrets.
 #[utoipa::path(get, path = "/v1/tokens", tag = "access", responses((status = 200, body = TokenList)))]
-async fn list_tokens(
-    State(state): State<AppState>,
-    principal: Principal,
-) -> Result<Json<TokenList>, HttpError> {
+async fn list_tokens(State(state): State<AppState>, principal: Principal) -> Result<Json<TokenList>, HttpError> {
     principal.authorize_any_site(Permission::ManageRobots)?;
     let (registry, now) = (state.get_recent_state().await, state.node.get_wall_time());
-    let mut tokens: Vec<_> = registry
-        .access
-        .tokens
-        .values()
-        .filter(|token| authorize_token(&principal, token).is_ok())
-        .collect();
+    let mut tokens: Vec<_> =
+        registry.access.tokens.values().filter(|token| authorize_token(&principal, token).is_ok()).collect();
     tokens.sort_by_key(|token| token.created_at);
-    Ok(Json(TokenList {
-        tokens: tokens
-            .iter()
-            .map(|token| describe_token(token, now))
-            .collect(),
-    }))
+    Ok(Json(TokenList { tokens: tokens.iter().map(|token| describe_token(token, now)).collect() }))
 }
 
 /// Revokes a token.
@@ -246,11 +180,7 @@ async fn revoke_token(
 ) -> Result<Json<TokenInfo>, HttpError> {
     principal.authorize_any_site(Permission::ManageRobots)?;
     let registry = state.get_confirmed_state().await?;
-    let token = registry
-        .access
-        .tokens
-        .values()
-        .find(|token| format_token_id(&token.digest) == request.id);
+    let token = registry.access.tokens.values().find(|token| format_token_id(&token.digest) == request.id);
     let token = token.ok_or_else(|| {
         HttpError::not_found(format!(
             "unknown token id {:?}; `cbb token list` shows the ids",
@@ -259,19 +189,8 @@ async fn revoke_token(
     })?;
     authorize_token(&principal, token)?;
     let time = state.node.get_wall_time();
-    let revoked = describe_token(
-        &AccessToken {
-            revoked_at: Some(time),
-            ..AccessToken::clone(token)
-        },
-        time,
-    );
-    let command = Command::Access(AccessCommand::RevokeToken {
-        digest: token.digest,
-        time,
-    });
-    state
-        .propose_audited(&principal, "token.revoke", None, &revoked, command)
-        .await?;
+    let revoked = describe_token(&AccessToken { revoked_at: Some(time), ..AccessToken::clone(token) }, time);
+    let command = Command::Access(AccessCommand::RevokeToken { digest: token.digest, time });
+    state.propose_audited(&principal, "token.revoke", None, &revoked, command).await?;
     Ok(Json(revoked))
 }

@@ -43,9 +43,7 @@ pub enum BackupError {
     #[error("{0} exists and is not the identity of this node of this cluster; move it away")]
     ForeignIdentity(PathBuf),
     /// A restore would replace the state of a cluster that is running.
-    #[error(
-        "node {0} is running; stop all nodes before --control-state, and use it on one node only"
-    )]
+    #[error("node {0} is running; stop all nodes before --control-state, and use it on one node only")]
     NodeRunning(String),
     /// A file could not be written.
     #[error("cannot write {path}: {cause}")]
@@ -78,10 +76,7 @@ impl Rpc for ReadKeys {
 pub(super) fn register_handler(node: &Arc<Node>) {
     super::register(node, |node, ReadKeys| async move {
         let identity = node.identity.get();
-        Ok(NodeKeys {
-            key_seed: identity.key_seed,
-            other_key_seeds: identity.other_key_seeds.clone(),
-        })
+        Ok(NodeKeys { key_seed: identity.key_seed, other_key_seeds: identity.other_key_seeds.clone() })
     });
 }
 
@@ -113,34 +108,21 @@ pub(crate) async fn create_backup(node: &Node) -> Result<Vec<u8>, CommandError> 
         authority: node.identity.get().membership.authority.clone(),
         keys: BTreeMap::new(),
     };
-    let calls = state
-        .nodes
-        .iter_members()
-        .map(|member| node.mesh.call(member.id, &ReadKeys, PEER_TIMEOUT));
+    let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &ReadKeys, PEER_TIMEOUT));
     for (member, response) in state.nodes.iter_members().zip(join_all(calls).await) {
         let keys = response.ok().and_then(Result::ok).unwrap_or_else(|| {
             backup.unreachable_nodes.push(member.name.clone());
-            NodeKeys {
-                key_seed: Hash(node.platform.generate_random()),
-                other_key_seeds: Vec::new(),
-            }
+            NodeKeys { key_seed: Hash(node.platform.generate_random()), other_key_seeds: Vec::new() }
         });
         // Announcing the key, if it is new, keeps the old one valid in case the node survives.
         let public_key = SigningKey::from_seed(keys.key_seed.0).get_public_key();
         if public_key != member.key.public_key {
-            let announcement = Command::AnnounceNodeKey {
-                node: member.id,
-                public_key,
-                time: backup.time,
-            };
+            let announcement = Command::AnnounceNodeKey { node: member.id, public_key, time: backup.time };
             backup.state.apply_at(state.version, announcement)?;
         }
         backup.keys.insert(member.id, keys);
     }
-    Ok(node
-        .platform
-        .run_blocking(WorkClass::Query, move || backup.encode())
-        .await)
+    Ok(node.platform.run_blocking(WorkClass::Query, move || backup.encode()).await)
 }
 
 impl Backup {
@@ -162,9 +144,7 @@ impl Backup {
             Some((digest, body)) if *digest == sha256(&[body]).0 => {
                 postcard::from_bytes(body).map_err(|error| BackupError::Damaged(error.to_string()))
             }
-            _ => Err(BackupError::Damaged(
-                "its checksum does not match".to_owned(),
-            )),
+            _ => Err(BackupError::Damaged("its checksum does not match".to_owned())),
         }
     }
 
@@ -172,21 +152,10 @@ impl Backup {
     /// Returns whether it wrote one.
     pub fn restore_identity(&self, name: &str, config: &NodeConfig) -> Result<bool, BackupError> {
         let node = self.state.nodes.get_by_name(name).ok_or_else(|| {
-            let names: Vec<&str> = self
-                .state
-                .nodes
-                .iter_members()
-                .map(|node| node.name.as_str())
-                .collect();
-            CommandError::not_found(
-                "node",
-                format!("{name:?}; the backup has {}", names.join(", ")),
-            )
+            let names: Vec<&str> = self.state.nodes.iter_members().map(|node| node.name.as_str()).collect();
+            CommandError::not_found("node", format!("{name:?}; the backup has {}", names.join(", ")))
         })?;
-        let keys = self
-            .keys
-            .get(&node.id)
-            .ok_or_else(|| BackupError::Damaged(format!("it has no key of {name}")))?;
+        let keys = self.keys.get(&node.id).ok_or_else(|| BackupError::Damaged(format!("it has no key of {name}")))?;
         let path = &config.identity_file;
         let mut identity = NodeIdentity {
             key_seed: keys.key_seed,
@@ -202,41 +171,27 @@ impl Backup {
 
         if path.exists() {
             let existing = NodeIdentity::load(path).ok().filter(|existing| {
-                (existing.membership.fleet, existing.membership.node_id)
-                    == (self.state.fleet.id, node.id)
+                (existing.membership.fleet, existing.membership.node_id) == (self.state.fleet.id, node.id)
             });
             let existing = existing.ok_or_else(|| BackupError::ForeignIdentity(path.clone()))?;
             if existing.get_signing_key().get_public_key() == node.key.public_key {
                 return Ok(false);
             }
             // The node changed its key after the backup, and robots may have pinned the newer one.
-            identity.other_key_seeds.extend(
-                existing
-                    .other_key_seeds
-                    .into_iter()
-                    .chain([existing.key_seed]),
-            );
+            identity.other_key_seeds.extend(existing.other_key_seeds.into_iter().chain([existing.key_seed]));
         }
-        cbb_api::write_secret_file(path, &identity.to_json()).map_err(|cause| BackupError::Io {
-            path: path.clone(),
-            cause,
-        })?;
+        cbb_api::write_secret_file(path, &identity.to_json())
+            .map_err(|cause| BackupError::Io { path: path.clone(), cause })?;
         Ok(true)
     }
 
     /// Fails if a node of the backup accepts connections.
     pub async fn check_cluster_stopped(&self, platform: &Platform) -> Result<(), BackupError> {
         let probes = self.state.nodes.iter_members().map(async |node| {
-            let connection =
-                tokio::time::timeout(PEER_TIMEOUT, platform.network.connect(&node.address)).await;
+            let connection = tokio::time::timeout(PEER_TIMEOUT, platform.network.connect(&node.address)).await;
             matches!(connection, Ok(Ok(_))).then(|| BackupError::NodeRunning(node.name.clone()))
         });
-        join_all(probes)
-            .await
-            .into_iter()
-            .flatten()
-            .next()
-            .map_or(Ok(()), Err)
+        join_all(probes).await.into_iter().flatten().next().map_or(Ok(()), Err)
     }
 
     /// Makes the backup the control state of the node with `config`, from which the other nodes fetch
@@ -255,8 +210,7 @@ impl Backup {
         };
         let directory = config.get_control_directory();
         if directory.exists() {
-            let path =
-                directory.with_added_extension(format!("before-restore-{}", restoration.time));
+            let path = directory.with_added_extension(format!("before-restore-{}", restoration.time));
             std::fs::rename(&directory, &path).map_err(|cause| BackupError::Io { path, cause })?;
         }
         state.mark_restored(restoration)?;

@@ -30,30 +30,20 @@ impl Rpc for GetHealth {
 pub(super) fn register_handler(node: &Arc<Node>) {
     let incarnation = node.platform.generate_random();
     super::register(node, move |node, GetHealth { version }| async move {
-        let is_current =
-            tokio::time::timeout(HEALTH_TIMEOUT / 2, node.control.wait_for_version(version))
-                .await
-                .is_ok();
+        let is_current = tokio::time::timeout(HEALTH_TIMEOUT / 2, node.control.wait_for_version(version)).await.is_ok();
         let state = node.control.get_state();
         let incomplete_shards = (state.shards.iter_node(node.id))
             .filter(|shard| {
-                let is_copying =
-                    shard.replicas.contains(&node.id) && !shard.copied_by.contains(&node.id);
+                let is_copying = shard.replicas.contains(&node.id) && !shard.copied_by.contains(&node.id);
                 is_copying || !node.replica.is_up_to_date(shard.id)
             })
             .map(|shard| shard.id.0);
-        let foreign_robots = (node.store.list_robots().into_iter()).filter(|robot| {
-            state
-                .get_robot_shard(*robot)
-                .is_some_and(|shard| !shard.replicas.contains(&node.id))
-        });
+        let foreign_robots = (node.store.list_robots().into_iter())
+            .filter(|robot| state.get_robot_shard(*robot).is_some_and(|shard| !shard.replicas.contains(&node.id)));
         Ok(NodeHealth {
             incarnation,
             can_vote: is_current && node.control.get_status().can_vote,
-            is_writable: !matches!(
-                node.store.get_health(),
-                DiskHealth::Full | DiskHealth::Failed
-            ),
+            is_writable: !matches!(node.store.get_health(), DiskHealth::Full | DiskHealth::Failed),
             incomplete_shards: incomplete_shards.collect(),
             foreign_robot_count: foreign_robots.count(),
         })
@@ -65,9 +55,7 @@ pub(crate) async fn fetch_health(
     node: &Node,
     members: impl IntoIterator<Item = NodeId>,
 ) -> BTreeMap<NodeId, NodeHealth> {
-    let request = GetHealth {
-        version: node.control.get_state().version,
-    };
+    let request = GetHealth { version: node.control.get_state().version };
     let calls = members.into_iter().map(|member| {
         let call = node.mesh.call(member, &request, HEALTH_TIMEOUT);
         async move { Some((member, call.await.ok()?.ok()?)) }

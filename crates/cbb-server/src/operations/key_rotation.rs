@@ -35,9 +35,7 @@ pub(super) fn start(node: &Arc<Node>) {
         let rotation_lock = rotation_lock.clone();
         async move {
             let _rotation = rotation_lock.lock().await;
-            rotate_own_key(&node, old_key)
-                .await
-                .map_err(|error| error.to_string())
+            rotate_own_key(&node, old_key).await.map_err(|error| error.to_string())
         }
     });
     let (control, key) = (node.control.clone(), node.mesh.get_key().get_public_key());
@@ -45,15 +43,8 @@ pub(super) fn start(node: &Arc<Node>) {
 }
 
 /// Makes `target` replace `old_key`, unless it has done so already. Returns its key.
-pub(crate) async fn rotate_key(
-    node: &Node,
-    target: NodeId,
-    old_key: PublicKey,
-) -> Result<PublicKey, String> {
-    node.mesh
-        .call(target, &RotateKey { old_key }, ROTATION_TIMEOUT)
-        .await
-        .map_err(|error| error.to_string())?
+pub(crate) async fn rotate_key(node: &Node, target: NodeId, old_key: PublicKey) -> Result<PublicKey, String> {
+    node.mesh.call(target, &RotateKey { old_key }, ROTATION_TIMEOUT).await.map_err(|error| error.to_string())?
 }
 
 async fn rotate_own_key(
@@ -62,36 +53,23 @@ async fn rotate_own_key(
 ) -> Result<PublicKey, Box<dyn std::error::Error + Send + Sync>> {
     if node.mesh.get_key().get_public_key() == old_key {
         let seed = Hash(node.platform.generate_random());
-        node.identity
-            .update(|identity| identity.other_key_seeds.push(seed))
-            .await?;
+        node.identity.update(|identity| identity.other_key_seeds.push(seed)).await?;
         node.identity.get().install_keys(&node.mesh);
         let public_key = SigningKey::from_seed(seed.0).get_public_key();
         node.control
-            .propose(Command::AnnounceNodeKey {
-                node: node.id,
-                public_key,
-                time: node.get_wall_time(),
-            })
+            .propose(Command::AnnounceNodeKey { node: node.id, public_key, time: node.get_wall_time() })
             .await?;
         tokio::time::sleep(PROPAGATION_DELAY).await;
         let switch = node.identity.update(|identity| {
             identity.other_key_seeds.retain(|other| *other != seed);
-            identity
-                .other_key_seeds
-                .push(std::mem::replace(&mut identity.key_seed, seed));
+            identity.other_key_seeds.push(std::mem::replace(&mut identity.key_seed, seed));
         });
         switch.await?;
         node.identity.get().install_keys(&node.mesh);
         tokio::time::sleep(PROPAGATION_DELAY).await;
     }
     let public_key = node.mesh.get_key().get_public_key();
-    node.control
-        .propose(Command::RotateNodeKey {
-            node: node.id,
-            public_key,
-        })
-        .await?;
+    node.control.propose(Command::RotateNodeKey { node: node.id, public_key }).await?;
     Ok(public_key)
 }
 
@@ -100,17 +78,10 @@ async fn finish_rotation(control: Control, public_key: PublicKey) {
     let node = control.get_node_id();
     let mut states = control.subscribe();
     let is_announced = |state: &Arc<cbb_registry::ControlState>| {
-        state
-            .nodes
-            .get(node)
-            .and_then(|node| node.next_key.as_ref())
-            .is_some_and(|key| key.public_key == public_key)
+        state.nodes.get(node).and_then(|node| node.next_key.as_ref()).is_some_and(|key| key.public_key == public_key)
     };
     while states.wait_for(is_announced).await.is_ok() {
-        if let Err(error) = control
-            .propose(Command::RotateNodeKey { node, public_key })
-            .await
-        {
+        if let Err(error) = control.propose(Command::RotateNodeKey { node, public_key }).await {
             tracing::warn!(%error, "cannot finish the rotation of the node's key");
             tokio::time::sleep(PROPAGATION_DELAY).await;
         }

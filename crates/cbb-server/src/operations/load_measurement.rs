@@ -30,13 +30,8 @@ impl RateEstimator {
     /// Records the robot's `position`, and returns the load that should replace `load`, if any.
     /// An interval without events is ignored: an offline robot returns with its backlog.
     fn add_sample(&mut self, position: u64, load: u32) -> Option<u32> {
-        let event_count = position
-            .checked_sub(self.last_position.replace(position)?)
-            .filter(|count| *count > 0)?;
-        self.rates.push_back(
-            (event_count / SAMPLE_INTERVAL.as_secs()).clamp(MIN_LOAD.into(), MAX_LOAD.into())
-                as u32,
-        );
+        let event_count = position.checked_sub(self.last_position.replace(position)?).filter(|count| *count > 0)?;
+        self.rates.push_back((event_count / SAMPLE_INTERVAL.as_secs()).clamp(MIN_LOAD.into(), MAX_LOAD.into()) as u32);
         if self.rates.len() < SAMPLE_COUNT {
             return None;
         }
@@ -53,29 +48,16 @@ pub(super) async fn report_loads(control: Control, store: Store, replica: Replic
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let state = control.get_state();
-        let shards = state
-            .shards
-            .iter_node(control.get_node_id())
-            .filter(|shard| replica.is_steward(shard.id));
+        let shards = state.shards.iter_node(control.get_node_id()).filter(|shard| replica.is_steward(shard.id));
         let mut previous = std::mem::take(&mut estimators);
         let mut commands = Vec::new();
-        for robot in shards
-            .flat_map(|shard| state.robots.iter_shard(shard.id))
-            .filter(|robot| !robot.is_recorder)
-        {
+        for robot in shards.flat_map(|shard| state.robots.iter_shard(shard.id)).filter(|robot| !robot.is_recorder) {
             let streams = store.list_streams(robot.id);
-            let heads = streams
-                .iter()
-                .filter_map(|stream| stream.ranges.iter().map(|range| range.sequences.last).max());
-            let estimator = estimators
-                .entry(robot.id)
-                .or_insert(previous.remove(&robot.id).unwrap_or_default());
-            if let Some(load) = estimator.add_sample(heads.fold(0, u64::saturating_add), robot.load)
-            {
-                commands.push(Command::SetRobotLoad {
-                    robot: robot.id,
-                    load,
-                });
+            let heads =
+                streams.iter().filter_map(|stream| stream.ranges.iter().map(|range| range.sequences.last).max());
+            let estimator = estimators.entry(robot.id).or_insert(previous.remove(&robot.id).unwrap_or_default());
+            if let Some(load) = estimator.add_sample(heads.fold(0, u64::saturating_add), robot.load) {
+                commands.push(Command::SetRobotLoad { robot: robot.id, load });
             }
         }
         // A correction that fails is repeated after the next sample.
@@ -109,9 +91,6 @@ mod tests {
 
     #[test]
     fn ignores_an_outage_and_its_backlog() {
-        assert_eq!(
-            estimate_load(&[150, 150, 150, 0, 0, 0, 0, 0, 0, 0, 0, 1350, 150, 150, 150]),
-            None
-        );
+        assert_eq!(estimate_load(&[150, 150, 150, 0, 0, 0, 0, 0, 0, 0, 0, 1350, 150, 150, 150]), None);
     }
 }

@@ -17,18 +17,12 @@ pub(crate) fn start(node: &Arc<Node>) {
     health::register_handler(node);
     backup::register_handler(node);
     key_rotation::start(node);
-    node.tasks.spawn(load_measurement::report_loads(
-        node.control.clone(),
-        node.store.clone(),
-        node.replica.clone(),
-    ));
+    node.tasks.spawn(load_measurement::report_loads(node.control.clone(), node.store.clone(), node.replica.clone()));
 }
 
 /// Serves `R` for as long as `node` exists. The mesh must not keep the node alive.
-pub(crate) fn register<R, T, F>(
-    node: &Arc<Node>,
-    handler: impl Fn(Arc<Node>, R) -> F + Send + Sync + 'static,
-) where
+pub(crate) fn register<R, T, F>(node: &Arc<Node>, handler: impl Fn(Arc<Node>, R) -> F + Send + Sync + 'static)
+where
     R: Rpc<Response = Result<T, String>>,
     F: Future<Output = R::Response> + Send + 'static,
 {

@@ -14,7 +14,6 @@ use crate::Node;
 
 /// Starts sampling rates, and answering peers' requests for status.
 pub(crate) fn start_reporting(node: &Arc<Node>) {
-    node.tasks
-        .spawn(samples::record_samples(Arc::downgrade(node)));
+    node.tasks.spawn(samples::record_samples(Arc::downgrade(node)));
     cluster::register_handler(node);
 }

@@ -48,16 +48,10 @@ pub(super) async fn record_samples(node: Weak<Node>) {
     for tick in 0.. {
         if let Some(node) = node.upgrade() {
             let stats = node.replica.get_stats();
-            node.samples
-                .live_events
-                .add_sample(stats.live.entries.load(Relaxed));
-            node.samples
-                .backlog_bytes
-                .add_sample(stats.backlog.bytes.load(Relaxed));
+            node.samples.live_events.add_sample(stats.live.entries.load(Relaxed));
+            node.samples.backlog_bytes.add_sample(stats.backlog.bytes.load(Relaxed));
             if tick % TICKS_PER_DISK_SAMPLE == 0 {
-                node.samples
-                    .stored_bytes
-                    .add_sample(node.store.get_stats().stored_bytes);
+                node.samples.stored_bytes.add_sample(node.store.get_stats().stored_bytes);
             }
         }
         tokio::time::sleep(SAMPLE_INTERVAL).await;

@@ -110,19 +110,14 @@ impl<'a> AnswerAudit<'a> {
         if robot.boots.is_empty() {
             return;
         }
-        let outcome = self
-            .find_event(robot_index, &robot, listed)
-            .and_then(|event| {
-                self.check_contents(robot_index, &robot, &event, listed)?;
-                self.check_time(&robot, &event, listed)?;
-                drop(robot);
-                self.check_citations(&event, listed)
-            });
+        let outcome = self.find_event(robot_index, &robot, listed).and_then(|event| {
+            self.check_contents(robot_index, &robot, &event, listed)?;
+            self.check_time(&robot, &event, listed)?;
+            drop(robot);
+            self.check_citations(&event, listed)
+        });
         if let Err((check, message)) = outcome {
-            self.result.add_violation(
-                check,
-                format_args!("{}:{}: {message}", listed.robot, listed.sequence),
-            );
+            self.result.add_violation(check, format_args!("{}:{}: {message}", listed.robot, listed.sequence));
         }
     }
 
@@ -135,9 +130,7 @@ impl<'a> AnswerAudit<'a> {
             }
         }
         order::check_chain_order(self.context, &listings, &mut self.result);
-        listings
-            .values_mut()
-            .for_each(|listed| listed.sort_unstable());
+        listings.values_mut().for_each(|listed| listed.sort_unstable());
         order::check_causal_order(self.context, &listings, &mut self.result);
         coverage::check_coverage(self.context, &listings, coverage, &mut self.result);
         self.result
@@ -149,43 +142,21 @@ impl<'a> AnswerAudit<'a> {
         robot: &RobotTruth,
         listed: &ListedEvent,
     ) -> Result<EventTruth, (Check, String)> {
-        let create_error = || {
-            (
-                Check::UnknownEvent,
-                format!(
-                    "boot {} of chain {} recorded no such event",
-                    listed.boot, listed.chain
-                ),
-            )
-        };
+        let create_error =
+            || (Check::UnknownEvent, format!("boot {} of chain {} recorded no such event", listed.boot, listed.chain));
         let boot_index = (robot.boots.iter())
             .rposition(|boot| boot.boot == listed.boot && boot.chain == listed.chain)
             .ok_or_else(create_error)?;
         let cursors = self.cursors.entry(robot_index).or_default();
         cursors.resize_with(robot.boots.len(), BootCursor::default);
-        let BootCursor {
-            cached_events,
-            listed: positions,
-        } = &mut cursors[boot_index];
-        while cached_events
-            .pop_front_if(|event| event.sequence < listed.sequence)
-            .is_some()
-        {}
-        if cached_events
-            .front()
-            .is_none_or(|event| event.sequence != listed.sequence)
-        {
+        let BootCursor { cached_events, listed: positions } = &mut cursors[boot_index];
+        while cached_events.pop_front_if(|event| event.sequence < listed.sequence).is_some() {}
+        if cached_events.front().is_none_or(|event| event.sequence != listed.sequence) {
             cached_events.clear();
-            cached_events.extend(
-                robot.boots[boot_index]
-                    .events
-                    .iter_from_sequence(listed.sequence)
-                    .take(CACHED_EVENT_COUNT),
-            );
+            cached_events
+                .extend(robot.boots[boot_index].events.iter_from_sequence(listed.sequence).take(CACHED_EVENT_COUNT));
         }
-        let event = cached_events
-            .pop_front_if(|event| event.sequence == listed.sequence)
-            .ok_or_else(create_error)?;
+        let event = cached_events.pop_front_if(|event| event.sequence == listed.sequence).ok_or_else(create_error)?;
         positions.push((listed.sequence, self.position));
         Ok(event)
     }
@@ -200,90 +171,56 @@ impl<'a> AnswerAudit<'a> {
         let plan = self.context.plan;
         let profile = robot.get_profile(&plan.robots[robot_index], event.event_index);
         let expected_type = &profile
-            .generate_event(
-                plan.get_content_seed(robot_index),
-                event.event_index,
-                &mut self.expected_payload,
-            )
+            .generate_event(plan.get_content_seed(robot_index), event.event_index, &mut self.expected_payload)
             .name;
-        let expected_zone = (robot.get_stay(event.event_index)).map_or("", |stay| {
-            &plan.sites[stay.site_index as usize].layout.zones[stay.zone_index as usize].name
-        });
+        let expected_zone = (robot.get_stay(event.event_index))
+            .map_or("", |stay| &plan.sites[stay.site_index as usize].layout.zones[stay.zone_index as usize].name);
         let message = if listed.event_type != expected_type {
             format!("type={:?}, expected={expected_type:?}", listed.event_type)
         } else if listed.zone != expected_zone {
             format!("zone={:?}, expected={expected_zone:?}", listed.zone)
-        } else if listed.payload != Some(&self.expected_payload)
-            && !(listed.is_context && listed.payload.is_none())
-        {
+        } else if listed.payload != Some(&self.expected_payload) && !(listed.is_context && listed.payload.is_none()) {
             let length = listed.payload.map(<[u8]>::len);
-            format!(
-                "payload differs: length={length:?}, expected_length={}",
-                self.expected_payload.len()
-            )
+            format!("payload differs: length={length:?}, expected_length={}", self.expected_payload.len())
         } else {
             return Ok(());
         };
         Err((Check::ChangedEvent, message))
     }
 
-    fn check_time(
-        &self,
-        robot: &RobotTruth,
-        event: &EventTruth,
-        listed: &ListedEvent,
-    ) -> Result<(), (Check, String)> {
+    fn check_time(&self, robot: &RobotTruth, event: &EventTruth, listed: &ListedEvent) -> Result<(), (Check, String)> {
         let tolerance_ns = get_clock_tolerance_ns(self.context.plan);
-        let error_bound_ns =
-            self.context.plan.sites[self.context.selection.site_index].get_clock_error_bound_ns();
+        let error_bound_ns = self.context.plan.sites[self.context.selection.site_index].get_clock_error_bound_ns();
         let is_wall_clock_wrong = listed
             .trusted_wall_time_ns
             .is_some_and(|wall_time_ns| (wall_time_ns - event.time_ns).abs() > error_bound_ns);
-        let estimated_interval = Some(&listed.interval_ns)
-            .filter(|_| !robot.has_unreliable_time && !is_wall_clock_wrong);
-        for interval in estimated_interval
-            .into_iter()
-            .chain([&listed.proven_interval_ns])
-        {
-            if event.time_ns + tolerance_ns < *interval.start()
-                || event.time_ns - tolerance_ns > *interval.end()
-            {
-                let [earliest, latest] = [interval.start(), interval.end()]
-                    .map(|bound| bound.saturating_sub(event.time_ns));
-                let message = format!(
-                    "the interval is {earliest}..={latest} ns relative to the true time {}",
-                    event.time_ns
-                );
+        let estimated_interval =
+            Some(&listed.interval_ns).filter(|_| !robot.has_unreliable_time && !is_wall_clock_wrong);
+        for interval in estimated_interval.into_iter().chain([&listed.proven_interval_ns]) {
+            if event.time_ns + tolerance_ns < *interval.start() || event.time_ns - tolerance_ns > *interval.end() {
+                let [earliest, latest] =
+                    [interval.start(), interval.end()].map(|bound| bound.saturating_sub(event.time_ns));
+                let message =
+                    format!("the interval is {earliest}..={latest} ns relative to the true time {}", event.time_ns);
                 return Err((Check::WrongTime, message));
             }
         }
         Ok(())
     }
 
-    fn check_citations(
-        &self,
-        event: &EventTruth,
-        listed: &ListedEvent,
-    ) -> Result<(), (Check, String)> {
+    fn check_citations(&self, event: &EventTruth, listed: &ListedEvent) -> Result<(), (Check, String)> {
         if listed.citations.len() != event.citations.len() {
-            let message = format!(
-                "citation_count={}, expected={}",
-                listed.citations.len(),
-                event.citations.len()
-            );
+            let message = format!("citation_count={}, expected={}", listed.citations.len(), event.citations.len());
             return Err((Check::ChangedEvent, message));
         }
         for (citation, expected) in listed.citations.iter().zip(&event.citations) {
             let is_status_right = match expected {
                 CitationTruth::Nonexistent => {
-                    citation.status == "pending"
-                        || listed.is_context && citation.status == "unchecked"
+                    citation.status == "pending" || listed.is_context && citation.status == "unchecked"
                 }
                 CitationTruth::Genuine(target) | CitationTruth::Forged(target) => {
                     let name = &self.context.plan.robots[target.robot_index as usize].name;
-                    if citation.sequence != target.sequence
-                        || citation.robot.is_some_and(|robot| robot != name)
-                    {
+                    if citation.sequence != target.sequence || citation.robot.is_some_and(|robot| robot != name) {
                         return Err((
                             Check::ChangedEvent,
                             format!("it cites {citation:?}, expected={name}:{}", target.sequence),
@@ -300,19 +237,13 @@ impl<'a> AnswerAudit<'a> {
                 }
             };
             if !is_status_right {
-                return Err((
-                    Check::WrongCitationStatus,
-                    format!("{citation:?} is in truth {expected:?}"),
-                ));
+                return Err((Check::WrongCitationStatus, format!("{citation:?} is in truth {expected:?}")));
             }
         }
         Ok(())
     }
 
     fn is_forked(&self, target: &EventId) -> bool {
-        self.context
-            .truth
-            .lock_robot(target.robot_index as usize)
-            .expects_finding(FindingKind::Fork)
+        self.context.truth.lock_robot(target.robot_index as usize).expects_finding(FindingKind::Fork)
     }
 }

@@ -1,9 +1,7 @@
 //! Audits an exported evidence bundle.
 
 use bytes::Bytes;
-use cbb_evidence::{
-    Answer, DecodeOptions, EvidenceError, Executor, Interval, TimeBasis, TrustRoot, verify_bundle,
-};
+use cbb_evidence::{Answer, DecodeOptions, EvidenceError, Executor, Interval, TimeBasis, TrustRoot, verify_bundle};
 
 use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent};
 use super::coverage::{Coverage, MissingSpan};
@@ -16,10 +14,7 @@ pub fn audit_bundle(
     trust_root: &TrustRoot,
     executor: &impl Executor,
 ) -> AuditResult {
-    let options = DecodeOptions {
-        keep_payloads: true,
-        ..DecodeOptions::default()
-    };
+    let options = DecodeOptions { keep_payloads: true, ..DecodeOptions::default() };
     let outcome = match verify_bundle(bundle, trust_root, options, executor) {
         Ok(verified) => audit_answer(context, &verified.answer).map_err(|error| error.to_string()),
         Err(error) => Err(error.to_string()),
@@ -28,10 +23,7 @@ pub fn audit_bundle(
         let mut result = AuditResult::default();
         result.add_violation(
             Check::FailedQuery,
-            format_args!(
-                "the bundle of {:?} does not verify: {message}",
-                context.selection
-            ),
+            format_args!("the bundle of {:?} does not verify: {message}", context.selection),
         );
         result
     })
@@ -57,27 +49,17 @@ fn audit_answer(context: AuditContext, answer: &Answer) -> Result<AuditResult, E
             payload: payloads.read(&event)?,
             interval_ns: to_range(event.interval()),
             proven_interval_ns: to_range(event.proven_interval()),
-            trusted_wall_time_ns: (event.time_basis() == TimeBasis::WallClock)
-                .then(|| event.wall_time()),
+            trusted_wall_time_ns: (event.time_basis() == TimeBasis::WallClock).then(|| event.wall_time()),
             is_context: event.is_context(),
             citations: citations.collect(),
         });
     }
     let summary = answer.get_summary();
-    let mut coverage = Coverage {
-        covered: summary.covered.iter().map(ToString::to_string).collect(),
-        ..Coverage::default()
-    };
+    let mut coverage =
+        Coverage { covered: summary.covered.iter().map(ToString::to_string).collect(), ..Coverage::default() };
     for row in &summary.incomplete {
-        let span = MissingSpan {
-            reason: row.reason.as_str().to_owned(),
-            times_ns: row.from..=row.to,
-        };
-        coverage
-            .incomplete
-            .entry(row.robot.to_string())
-            .or_default()
-            .push(span);
+        let span = MissingSpan { reason: row.reason.as_str().to_owned(), times_ns: row.from..=row.to };
+        coverage.incomplete.entry(row.robot.to_string()).or_default().push(span);
     }
     Ok(audit.finish(&coverage))
 }

@@ -38,15 +38,8 @@ pub struct Coverage {
 }
 
 /// Checks every robot of the site that the selection can name. `listings` is in sequence order.
-pub fn check_coverage(
-    context: AuditContext,
-    listings: &Listings,
-    coverage: &Coverage,
-    result: &mut AuditResult,
-) {
-    let AuditContext {
-        plan, selection, ..
-    } = context;
+pub fn check_coverage(context: AuditContext, listings: &Listings, coverage: &Coverage, result: &mut AuditResult) {
+    let AuditContext { plan, selection, .. } = context;
     for robot_index in plan.sites[selection.site_index].iter_robot_indexes() {
         if !selection.robot_indexes.is_empty() && !selection.robot_indexes.contains(&robot_index) {
             continue;
@@ -56,64 +49,32 @@ pub fn check_coverage(
         let spans = coverage.incomplete.get(name).map_or(&[][..], Vec::as_slice);
         let events = compare_events(context, robot_index, &robot, listings, spans);
         // A robot with unreliable time is counted, and checked for missing events, in its own export.
-        let is_window_reliable =
-            !robot.has_unreliable_time || covers_lifetime(&robot, &selection.window_ns);
-        result.audited_event_count += if is_window_reliable {
-            events.audited_count
-        } else {
-            0
-        };
+        let is_window_reliable = !robot.has_unreliable_time || covers_lifetime(&robot, &selection.window_ns);
+        result.audited_event_count += if is_window_reliable { events.audited_count } else { 0 };
         let is_covered = coverage.covered.contains(name);
         let mut report = |check, message: String| {
-            result.add_violation(
-                check,
-                format_args!("{name}: {message}; incomplete={spans:?}, {selection:?}"),
-            );
+            result.add_violation(check, format_args!("{name}: {message}; incomplete={spans:?}, {selection:?}"));
         };
         if is_covered && !spans.is_empty() {
-            report(
-                Check::FalseCoverage,
-                "it is both covered and incomplete".into(),
-            );
+            report(Check::FalseCoverage, "it is both covered and incomplete".into());
         }
         if events.is_in_site && !is_covered && spans.is_empty() {
-            report(
-                Check::FalseCoverage,
-                "it is neither covered nor incomplete".into(),
-            );
+            report(Check::FalseCoverage, "it is neither covered nor incomplete".into());
         }
-        let is_unavailable = plan.scenario.run.allow_unavailable
-            && spans
-                .iter()
-                .any(|span| span.reason == "replicas_unavailable");
+        let is_unavailable =
+            plan.scenario.run.allow_unavailable && spans.iter().any(|span| span.reason == "replicas_unavailable");
         if !is_window_reliable || is_unavailable {
             continue;
         }
         if let Some((sequence, count)) = events.lost.filter(|_| events.is_provably_selected) {
-            report(
-                Check::LostEvent,
-                format!("{count} acknowledged events are missing, from sequence {sequence}"),
-            );
-        } else if let Some(sequence) = events
-            .first_unnamed
-            .filter(|_| events.is_provably_selected || events.is_selected && is_covered)
+            report(Check::LostEvent, format!("{count} acknowledged events are missing, from sequence {sequence}"));
+        } else if let Some(sequence) =
+            events.first_unnamed.filter(|_| events.is_provably_selected || events.is_selected && is_covered)
         {
-            report(
-                Check::FalseCoverage,
-                format!("sequence {sequence} is missing and lies in no missing span"),
-            );
+            report(Check::FalseCoverage, format!("sequence {sequence} is missing and lies in no missing span"));
         }
-        if !spans.is_empty()
-            && is_complete(
-                &robot,
-                context.saved.get_boots(robot_index),
-                &selection.window_ns,
-            )
-        {
-            report(
-                Check::FalseIncompleteness,
-                "everything around the window was acknowledged".into(),
-            );
+        if !spans.is_empty() && is_complete(&robot, context.saved.get_boots(robot_index), &selection.window_ns) {
+            report(Check::FalseIncompleteness, "everything around the window was acknowledged".into());
         }
     }
 }
@@ -140,34 +101,23 @@ fn compare_events(
     listings: &Listings,
     spans: &[MissingSpan],
 ) -> EventComparison {
-    let AuditContext {
-        plan, selection, ..
-    } = context;
+    let AuditContext { plan, selection, .. } = context;
     let tolerance_ns = get_clock_tolerance_ns(plan);
     let has_area = !selection.zone_indexes.is_empty() || selection.near.is_some();
     let mut comparison = EventComparison::default();
     for (boot_index, boot) in robot.boots.iter().enumerate() {
         let saved = context.saved.get_boots(robot_index).get(boot_index);
         let listed = listings.get(&(robot_index as u32, boot_index as u32));
-        let mut listed_sequences = listed
-            .into_iter()
-            .flatten()
-            .map(|(sequence, _)| *sequence)
-            .peekable();
+        let mut listed_sequences = listed.into_iter().flatten().map(|(sequence, _)| *sequence).peekable();
         for event in boot.events.iter_times(selection.window_ns.clone()) {
-            let Some(stay) = robot
-                .get_stay(event.event_index)
-                .filter(|stay| stay.site_index as usize == selection.site_index)
+            let Some(stay) =
+                robot.get_stay(event.event_index).filter(|stay| stay.site_index as usize == selection.site_index)
             else {
                 continue;
             };
             let is_saved = saved.is_some_and(|saved| find_range(saved, event.sequence).is_some());
-            let is_in_area =
-                !has_area || selection.zone_indexes.contains(&(stay.zone_index as usize));
-            while listed_sequences
-                .next_if(|&sequence| sequence < event.sequence)
-                .is_some()
-            {}
+            let is_in_area = !has_area || selection.zone_indexes.contains(&(stay.zone_index as usize));
+            while listed_sequences.next_if(|&sequence| sequence < event.sequence).is_some() {}
             comparison.is_in_site = true;
             comparison.is_selected |= is_in_area;
             comparison.is_provably_selected |= !has_area || is_in_area && is_saved;
@@ -176,11 +126,7 @@ fn compare_events(
                 continue;
             }
             let profile = robot.get_profile(&plan.robots[robot_index], event.event_index);
-            let get_type = || {
-                &profile
-                    .get_event_type(plan.get_content_seed(robot_index), event.event_index)
-                    .name
-            };
+            let get_type = || &profile.get_event_type(plan.get_content_seed(robot_index), event.event_index).name;
             if !selection.types.is_empty() && !selection.types.contains(get_type()) {
                 continue;
             }
@@ -199,10 +145,7 @@ fn compare_events(
 }
 
 fn covers_lifetime(robot: &RobotTruth, window_ns: &RangeInclusive<i64>) -> bool {
-    let mut spans = robot
-        .boots
-        .iter()
-        .filter_map(|boot| boot.events.get_time_span());
+    let mut spans = robot.boots.iter().filter_map(|boot| boot.events.get_time_span());
     spans.all(|span| {
         window_ns.contains(&(span.start() - LIFETIME_MARGIN_NS))
             && window_ns.contains(&(span.end() + LIFETIME_MARGIN_NS))
@@ -210,32 +153,19 @@ fn covers_lifetime(robot: &RobotTruth, window_ns: &RangeInclusive<i64>) -> bool 
 }
 
 /// Returns whether one acknowledged range of one boot reaches well past both ends of the window.
-fn is_complete(
-    robot: &RobotTruth,
-    saved_boots: &[SequenceSet],
-    window_ns: &RangeInclusive<i64>,
-) -> bool {
+fn is_complete(robot: &RobotTruth, saved_boots: &[SequenceSet], window_ns: &RangeInclusive<i64>) -> bool {
     robot.boots.iter().zip(saved_boots).any(|(boot, saved)| {
         let Some(boot_span) = boot.events.get_time_span() else {
             return false;
         };
-        let margin_ns =
-            COVERAGE_MARGIN_NS + (boot_span.end() - window_ns.start()).max(0) / DRIFT_DIVISOR;
+        let margin_ns = COVERAGE_MARGIN_NS + (boot_span.end() - window_ns.start()).max(0) / DRIFT_DIVISOR;
         let (from_ns, to_ns) = (window_ns.start() - margin_ns, window_ns.end() + margin_ns);
-        let [before, after] =
-            [from_ns, to_ns].map(|time_ns| boot.events.iter_times(time_ns..=i64::MAX).next());
-        let is_disrupted = robot
-            .disruptions
-            .iter()
-            .any(|times_ns| *times_ns.start() <= to_ns && from_ns <= *times_ns.end());
-        let starts_before =
-            boot.first_sequence == 0 && robot.boots.len() == 1 || *boot_span.start() <= from_ns;
+        let [before, after] = [from_ns, to_ns].map(|time_ns| boot.events.iter_times(time_ns..=i64::MAX).next());
+        let is_disrupted =
+            robot.disruptions.iter().any(|times_ns| *times_ns.start() <= to_ns && from_ns <= *times_ns.end());
+        let starts_before = boot.first_sequence == 0 && robot.boots.len() == 1 || *boot_span.start() <= from_ns;
         let is_saved = before.zip(after).is_some_and(|(before, after)| {
-            let first_sequence = if *boot_span.start() < from_ns {
-                before.sequence - 1
-            } else {
-                boot.first_sequence
-            };
+            let first_sequence = if *boot_span.start() < from_ns { before.sequence - 1 } else { boot.first_sequence };
             find_range(saved, first_sequence).is_some_and(|range| range.contains(after.sequence))
         });
         starts_before && is_saved && !is_disrupted && !robot.has_unreliable_time

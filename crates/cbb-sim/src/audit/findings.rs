@@ -17,17 +17,14 @@ pub fn check_findings(plan: &Plan, truth: &FleetTruth, findings: &[FindingInfo])
         let expected_findings = truth.lock_robot(robot_index).expected_findings.clone();
         for expected in expected_findings {
             // An unknown key is never attributed to the robot that it claims to be.
-            let expected_robot =
-                Some(&robot_plan.name).filter(|_| expected.kind != FindingKind::UnknownKey);
+            let expected_robot = Some(&robot_plan.name).filter(|_| expected.kind != FindingKind::UnknownKey);
             has_unknown_key |= expected_robot.is_none();
-            let is_required = (expected.evidence.as_ref()).is_some_and(|ids| {
-                ids.iter()
-                    .all(|id| truth.lock_robot(id.robot_index as usize).is_saved(id))
-            });
+            let is_required = (expected.evidence.as_ref())
+                .is_some_and(|ids| ids.iter().all(|id| truth.lock_robot(id.robot_index as usize).is_saved(id)));
             if is_required
-                && !findings.iter().any(|finding| {
-                    finding.kind == expected.kind && finding.robot.as_ref() == expected_robot
-                })
+                && !findings
+                    .iter()
+                    .any(|finding| finding.kind == expected.kind && finding.robot.as_ref() == expected_robot)
             {
                 result.add_violation(
                     Check::MissedFinding,
@@ -45,14 +42,10 @@ pub fn check_findings(plan: &Plan, truth: &FleetTruth, findings: &[FindingInfo])
     };
     for finding in findings {
         let is_explained = match finding.kind {
-            FindingKind::UnknownKey => {
-                finding.robot.is_none() && (has_unknown_key || !truth.is_complete())
+            FindingKind::UnknownKey => finding.robot.is_none() && (has_unknown_key || !truth.is_complete()),
+            FindingKind::StorageDamage => {
+                plan.scenario.server_faults.iter().any(|fault| fault.kind != ServerFaultKind::Pause)
             }
-            FindingKind::StorageDamage => plan
-                .scenario
-                .server_faults
-                .iter()
-                .any(|fault| fault.kind != ServerFaultKind::Pause),
             FindingKind::RecorderLoss | FindingKind::WitnessRefusal => false,
             FindingKind::Mismatch | FindingKind::LostTail if finding.blames_robot => false,
             FindingKind::Mismatch => {

@@ -45,21 +45,10 @@ impl Selection {
     pub fn to_request(&self, plan: &Plan) -> SelectionRequest {
         let site = &plan.sites[self.site_index];
         let tolerance_ns = get_clock_tolerance_ns(plan);
-        let (from_ns, to_ns) = (
-            self.window_ns.start() - tolerance_ns,
-            self.window_ns.end() + tolerance_ns,
-        );
+        let (from_ns, to_ns) = (self.window_ns.start() - tolerance_ns, self.window_ns.end() + tolerance_ns);
         SelectionRequest {
-            zones: self
-                .zone_indexes
-                .iter()
-                .map(|&index| site.layout.zones[index].name.clone())
-                .collect(),
-            robots: self
-                .robot_indexes
-                .iter()
-                .map(|&index| plan.robots[index].name.clone())
-                .collect(),
+            zones: self.zone_indexes.iter().map(|&index| site.layout.zones[index].name.clone()).collect(),
+            robots: self.robot_indexes.iter().map(|&index| plan.robots[index].name.clone()).collect(),
             near: self.near,
             types: self.types.clone(),
             ..SelectionRequest::new(&site.name, from_ns, to_ns)
@@ -78,23 +67,8 @@ pub struct SavedSnapshot(BTreeMap<usize, Vec<SequenceSet>>);
 impl SavedSnapshot {
     /// Takes the snapshot. Do so before the query is sent.
     pub fn new(plan: &Plan, truth: &FleetTruth, site_index: usize) -> Self {
-        let copy_saved = |index| {
-            (
-                index,
-                truth
-                    .lock_robot(index)
-                    .boots
-                    .iter()
-                    .map(|boot| boot.saved.clone())
-                    .collect(),
-            )
-        };
-        Self(
-            plan.sites[site_index]
-                .iter_robot_indexes()
-                .map(copy_saved)
-                .collect(),
-        )
+        let copy_saved = |index| (index, truth.lock_robot(index).boots.iter().map(|boot| boot.saved.clone()).collect());
+        Self(plan.sites[site_index].iter_robot_indexes().map(copy_saved).collect())
     }
 
     /// Returns the acknowledged ranges of each boot of a robot.
@@ -104,10 +78,6 @@ impl SavedSnapshot {
 
     /// Returns the acknowledged range that contains the event `id`.
     pub fn find_range(&self, id: &EventId) -> Option<SequenceRange> {
-        find_range(
-            self.get_boots(id.robot_index as usize)
-                .get(id.boot_index as usize)?,
-            id.sequence,
-        )
+        find_range(self.get_boots(id.robot_index as usize).get(id.boot_index as usize)?, id.sequence)
     }
 }

@@ -32,32 +32,18 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let plan =
-            Plan::new(Scenario::parse("sites = [{ name = 'site', robots = 3 }]").unwrap()).unwrap();
+        let plan = Plan::new(Scenario::parse("sites = [{ name = 'site', robots = 3 }]").unwrap()).unwrap();
         let truth = FleetTruth::new(3);
         let mut payloads = vec![vec![Vec::new(); EVENT_COUNT as usize]; 3];
         for (robot_index, payloads) in payloads.iter_mut().enumerate() {
             let mut events = EventLog::default();
             for sequence in 0..EVENT_COUNT {
                 let citation = (sequence == 10 && robot_index > 0).then(|| {
-                    CitationTruth::Genuine(EventId {
-                        robot_index: robot_index as u32 - 1,
-                        boot_index: 0,
-                        sequence,
-                    })
+                    CitationTruth::Genuine(EventId { robot_index: robot_index as u32 - 1, boot_index: 0, sequence })
                 });
-                events.append_event(
-                    sequence,
-                    sequence,
-                    get_time_ns(robot_index, sequence),
-                    citation.as_slice(),
-                );
+                events.append_event(sequence, sequence, get_time_ns(robot_index, sequence), citation.as_slice());
                 let profile = &plan.robots[robot_index].profile;
-                profile.generate_event(
-                    plan.get_content_seed(robot_index),
-                    sequence,
-                    &mut payloads[sequence as usize],
-                );
+                profile.generate_event(plan.get_content_seed(robot_index), sequence, &mut payloads[sequence as usize]);
             }
             let mut robot = truth.lock_robot(robot_index);
             let saved = SequenceSet::from(vec![SequenceRange::new(0, EVENT_COUNT - 1)]);
@@ -68,32 +54,18 @@ impl Fixture {
                 events,
                 saved,
             });
-            robot.stays.push(Stay {
-                first_event_index: 0,
-                time_ns: 0,
-                site_index: 0,
-                zone_index: 0,
-            });
+            robot.stays.push(Stay { first_event_index: 0, time_ns: 0, site_index: 0, zone_index: 0 });
         }
-        let coverage = Coverage {
-            covered: plan.robot_indexes.keys().cloned().collect(),
-            ..Coverage::default()
-        };
-        Self {
-            plan,
-            truth,
-            payloads,
-            selection: Selection::new(0, 8 * SECOND..=12 * SECOND + SECOND / 2),
-            coverage,
-        }
+        let coverage = Coverage { covered: plan.robot_indexes.keys().cloned().collect(), ..Coverage::default() };
+        Self { plan, truth, payloads, selection: Selection::new(0, 8 * SECOND..=12 * SECOND + SECOND / 2), coverage }
     }
 
     /// Returns the events of `robot_indexes` in the window, in order of true time.
     fn list_events(&self, robot_indexes: &[usize]) -> Vec<ListedEvent<'_>> {
         let create_event = |robot_index: usize, sequence: u64| {
             let time_ns = get_time_ns(robot_index, sequence);
-            let cited_robot = (sequence == 10 && robot_index > 0)
-                .then(|| self.plan.robots[robot_index - 1].name.as_str());
+            let cited_robot =
+                (sequence == 10 && robot_index > 0).then(|| self.plan.robots[robot_index - 1].name.as_str());
             ListedEvent {
                 robot: &self.plan.robots[robot_index].name,
                 chain: ChainId([robot_index as u8; 32]),
@@ -107,22 +79,12 @@ impl Fixture {
                 trusted_wall_time_ns: None,
                 is_context: false,
                 citations: cited_robot
-                    .map(|robot| ListedCitation {
-                        robot: Some(robot),
-                        sequence,
-                        status: "resolved",
-                    })
+                    .map(|robot| ListedCitation { robot: Some(robot), sequence, status: "resolved" })
                     .into_iter()
                     .collect(),
             }
         };
-        (8..=12)
-            .flat_map(|sequence| {
-                robot_indexes
-                    .iter()
-                    .map(move |&index| create_event(index, sequence))
-            })
-            .collect()
+        (8..=12).flat_map(|sequence| robot_indexes.iter().map(move |&index| create_event(index, sequence))).collect()
     }
 
     fn audit_events(&self, events: &[ListedEvent]) -> AuditResult {
@@ -140,13 +102,9 @@ impl Fixture {
     fn set_incomplete(&mut self, robot_index: usize, from_s: i64) {
         let name = self.plan.robots[robot_index].name.clone();
         self.coverage.covered.remove(&name);
-        self.coverage.incomplete.insert(
-            name,
-            vec![MissingSpan {
-                reason: "not_sealed".into(),
-                times_ns: from_s * SECOND..=i64::MAX,
-            }],
-        );
+        self.coverage
+            .incomplete
+            .insert(name, vec![MissingSpan { reason: "not_sealed".into(), times_ns: from_s * SECOND..=i64::MAX }]);
     }
 }
 
@@ -167,34 +125,17 @@ fn each_planted_defect_fails_its_check() {
     type PlantDefect = fn(&mut Vec<ListedEvent>);
     let defects: [(Check, PlantDefect); 14] = [
         (Check::LostEvent, |events| drop(events.remove(4))),
-        (Check::UnknownEvent, |events| {
-            events.insert(1, events[0].clone())
-        }),
-        (Check::UnknownEvent, |events| {
-            events.push(ListedEvent {
-                sequence: 99,
-                ..events[0].clone()
-            })
-        }),
-        (Check::ChangedEvent, |events| {
-            events[0].payload = events[1].payload
-        }),
+        (Check::UnknownEvent, |events| events.insert(1, events[0].clone())),
+        (Check::UnknownEvent, |events| events.push(ListedEvent { sequence: 99, ..events[0].clone() })),
+        (Check::ChangedEvent, |events| events[0].payload = events[1].payload),
         (Check::ChangedEvent, |events| events[0].payload = None),
         (Check::ChangedEvent, |events| events[0].event_type = "brake"),
         (Check::ChangedEvent, |events| events[0].zone = "dock-2"),
         (Check::ChangedEvent, |events| events[7].citations.clear()),
-        (Check::ChangedEvent, |events| {
-            events[7].citations[0].sequence = 9
-        }),
-        (Check::WrongCitationStatus, |events| {
-            events[7].citations[0].status = "pending"
-        }),
-        (Check::WrongTime, |events| {
-            events[0].interval_ns = events[1].interval_ns.clone()
-        }),
-        (Check::WrongTime, |events| {
-            events[3].proven_interval_ns = 0..=8 * SECOND
-        }),
+        (Check::ChangedEvent, |events| events[7].citations[0].sequence = 9),
+        (Check::WrongCitationStatus, |events| events[7].citations[0].status = "pending"),
+        (Check::WrongTime, |events| events[0].interval_ns = events[1].interval_ns.clone()),
+        (Check::WrongTime, |events| events[3].proven_interval_ns = 0..=8 * SECOND),
         (Check::WrongOrder, |events| events.swap(0, 3)),
         (Check::WrongOrder, |events| events.swap(6, 7)),
     ];
@@ -202,11 +143,7 @@ fn each_planted_defect_fails_its_check() {
     for (index, (expected_check, plant_defect)) in defects.into_iter().enumerate() {
         let mut events = fixture.list_events(&[0, 1, 2]);
         plant_defect(&mut events);
-        assert_eq!(
-            list_failed_checks(fixture.audit_events(&events)),
-            [expected_check],
-            "defect_index={index}"
-        );
+        assert_eq!(list_failed_checks(fixture.audit_events(&events)), [expected_check], "defect_index={index}");
     }
 }
 
@@ -216,16 +153,9 @@ fn order_holds_through_an_omitted_robot_only_along_stored_paths() {
     fixture.selection.robot_indexes = vec![0, 2];
     let mut events = fixture.list_events(&[0, 2]);
     events.swap(0, 1);
-    assert_eq!(
-        list_failed_checks(fixture.audit_events(&events)),
-        [],
-        "concurrent events may come in any order"
-    );
+    assert_eq!(list_failed_checks(fixture.audit_events(&events)), [], "concurrent events may come in any order");
     events.swap(4, 5);
-    assert_eq!(
-        list_failed_checks(fixture.audit_events(&events)),
-        [Check::WrongOrder]
-    );
+    assert_eq!(list_failed_checks(fixture.audit_events(&events)), [Check::WrongOrder]);
     fixture.truth.lock_robot(1).boots[0].saved = SequenceSet::default();
     assert_eq!(list_failed_checks(fixture.audit_events(&events)), []);
 }
@@ -233,12 +163,8 @@ fn order_holds_through_an_omitted_robot_only_along_stored_paths() {
 #[test]
 fn missing_events_need_an_incomplete_row_whose_span_contains_them() {
     let mut fixture = Fixture::new();
-    fixture.truth.lock_robot(2).boots[0]
-        .saved
-        .remove(SequenceRange::new(12, EVENT_COUNT));
-    let audit = |fixture: &Fixture| {
-        list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1, 2])[..14]))
-    };
+    fixture.truth.lock_robot(2).boots[0].saved.remove(SequenceRange::new(12, EVENT_COUNT));
+    let audit = |fixture: &Fixture| list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1, 2])[..14]));
     assert_eq!(audit(&fixture), [Check::FalseCoverage]);
     fixture.set_incomplete(2, 13);
     assert_eq!(audit(&fixture), [Check::FalseCoverage]);
@@ -246,10 +172,7 @@ fn missing_events_need_an_incomplete_row_whose_span_contains_them() {
     assert_eq!(audit(&fixture), []);
     fixture.set_incomplete(0, 11);
     assert_eq!(audit(&fixture), [Check::FalseIncompleteness]);
-    fixture
-        .coverage
-        .incomplete
-        .remove(&fixture.plan.robots[0].name);
+    fixture.coverage.incomplete.remove(&fixture.plan.robots[0].name);
     assert_eq!(audit(&fixture), [Check::FalseCoverage]);
 }
 
@@ -257,15 +180,9 @@ fn missing_events_need_an_incomplete_row_whose_span_contains_them() {
 fn zone_query_must_return_the_robots_that_were_in_the_zone() {
     let mut fixture = Fixture::new();
     fixture.selection.zone_indexes = vec![0];
-    assert_eq!(
-        list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))),
-        [Check::LostEvent]
-    );
+    assert_eq!(list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))), [Check::LostEvent]);
     fixture.truth.lock_robot(2).stays[0].zone_index = 1;
-    assert_eq!(
-        list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))),
-        []
-    );
+    assert_eq!(list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))), []);
 }
 
 #[test]
@@ -274,25 +191,13 @@ fn findings_must_match_the_defects() {
     let fork: [FindingInfo; 1] = serde_json::from_value(serde_json::json!([{
         "id": "00".repeat(16), "kind": "fork", "robot": plan.robots[1].name, "blames_robot": true, "detail": "",
         "submitted_by": "", "reported_by": "", "reported_at": "", "annotations": [],
-    }])).unwrap();
+    }]))
+    .unwrap();
 
-    assert_eq!(
-        list_failed_checks(check_findings(&plan, &truth, &fork)),
-        [Check::FalseFinding]
-    );
+    assert_eq!(list_failed_checks(check_findings(&plan, &truth, &fork)), [Check::FalseFinding]);
 
-    let evidence = Some(vec![EventId {
-        robot_index: 1,
-        boot_index: 0,
-        sequence: 5,
-    }]);
-    truth.lock_robot(1).expected_findings.push(ExpectedFinding {
-        kind: FindingKind::Fork,
-        evidence,
-    });
+    let evidence = Some(vec![EventId { robot_index: 1, boot_index: 0, sequence: 5 }]);
+    truth.lock_robot(1).expected_findings.push(ExpectedFinding { kind: FindingKind::Fork, evidence });
     assert_eq!(list_failed_checks(check_findings(&plan, &truth, &fork)), []);
-    assert_eq!(
-        list_failed_checks(check_findings(&plan, &truth, &[])),
-        [Check::MissedFinding]
-    );
+    assert_eq!(list_failed_checks(check_findings(&plan, &truth, &[])), [Check::MissedFinding]);
 }

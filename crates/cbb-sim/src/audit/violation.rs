@@ -65,10 +65,7 @@ impl AuditResult {
         let count = self.violation_counts.entry(check).or_default();
         *count += 1;
         if *count <= MAX_LISTED_PER_CHECK {
-            self.violations.push(Violation {
-                check,
-                message: message.to_string(),
-            });
+            self.violations.push(Violation { check, message: message.to_string() });
         }
     }
 
@@ -76,9 +73,7 @@ impl AuditResult {
     pub fn merge(&mut self, other: Self) {
         let mut unlisted_counts = other.violation_counts;
         for violation in other.violations {
-            unlisted_counts
-                .entry(violation.check)
-                .and_modify(|count| *count -= 1);
+            unlisted_counts.entry(violation.check).and_modify(|count| *count -= 1);
             self.add_violation(violation.check, violation.message);
         }
         for (check, count) in unlisted_counts {

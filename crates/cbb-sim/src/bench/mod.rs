@@ -32,11 +32,7 @@ pub async fn run_bench(plan: Plan, options: BenchOptions) -> Result<Report, SimE
         coordinator: None,
         thread_count: options.thread_count,
     };
-    let run_options = RunOptions {
-        sim,
-        meter: nodes.meter.clone(),
-        clock_offset_ns: nodes.clock_offset_ns,
-    };
+    let run_options = RunOptions { sim, meter: nodes.meter.clone(), clock_offset_ns: nodes.clock_offset_ns };
     run_scenario(plan, run_options, async |world, load_end| {
         server_faults::run_server_faults(world, &mut nodes, load_end).await
     })

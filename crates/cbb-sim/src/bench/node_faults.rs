@@ -10,8 +10,8 @@ use std::time::Duration;
 
 use async_trait::async_trait;
 use cbb_platform::{
-    BoxedStream, Clock, File, FileSystem, Listener, Network, OpenMode, Platform, SystemClock,
-    SystemFileSystem, TcpNetwork,
+    BoxedStream, Clock, File, FileSystem, Listener, Network, OpenMode, Platform, SystemClock, SystemFileSystem,
+    TcpNetwork,
 };
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -46,10 +46,7 @@ impl NodeFaults {
 
     /// A missing file means no faults.
     fn read_file(path: &Path) -> Self {
-        std::fs::read(path)
-            .ok()
-            .and_then(|bytes| serde_json::from_slice(&bytes).ok())
-            .unwrap_or_default()
+        std::fs::read(path).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok()).unwrap_or_default()
     }
 }
 
@@ -64,12 +61,8 @@ struct UndoLog {
 
 impl UndoLog {
     fn roll_back(&self) -> io::Result<()> {
-        self.overwritten
-            .iter()
-            .rev()
-            .try_for_each(|(offset, bytes)| self.file.write_all_at(bytes, *offset))?;
-        self.file
-            .set_length(self.durable_length.min(self.file.get_length()?))
+        self.overwritten.iter().rev().try_for_each(|(offset, bytes)| self.file.write_all_at(bytes, *offset))?;
+        self.file.set_length(self.durable_length.min(self.file.get_length()?))
     }
 }
 
@@ -88,19 +81,14 @@ impl Injector {
         if faults.has_lost_power {
             let _no_more_writes = self.power.write();
             for undo_log in self.undo_logs.lock().values() {
-                undo_log
-                    .lock()
-                    .roll_back()
-                    .expect("cannot undo unsynced writes");
+                undo_log.lock().roll_back().expect("cannot undo unsynced writes");
             }
             rustix::process::kill_process(rustix::process::getpid(), rustix::process::Signal::KILL)
                 .expect("a process can kill itself");
         }
         if *self.faults.read() != faults {
             let links = self.links.lock();
-            links
-                .iter()
-                .for_each(|(address, link)| link.set_cut(faults.cuts.get(address).copied()));
+            links.iter().for_each(|(address, link)| link.set_cut(faults.cuts.get(address).copied()));
             *self.faults.write() = faults;
         }
     }
@@ -127,13 +115,7 @@ impl Network for FaultyMachine {
             link.set_cut(self.0.faults.read().cuts.get(address).copied());
             link
         };
-        let link = self
-            .0
-            .links
-            .lock()
-            .entry(address.to_owned())
-            .or_insert_with(create_link)
-            .clone();
+        let link = self.0.links.lock().entry(address.to_owned()).or_insert_with(create_link).clone();
         link.connect(address).await
     }
 
@@ -154,20 +136,12 @@ impl FileSystem for FaultyMachine {
             };
             let mut undo_logs = self.0.undo_logs.lock();
             // Closing a file does not sync it, so only the logs of closed, clean files are dropped.
-            undo_logs
-                .retain(|_, log| Arc::strong_count(log) > 1 || !log.lock().overwritten.is_empty());
+            undo_logs.retain(|_, log| Arc::strong_count(log) > 1 || !log.lock().overwritten.is_empty());
             undo_log = Some(
-                undo_logs
-                    .entry(std::fs::metadata(path)?.ino())
-                    .or_insert_with(|| Arc::new(Mutex::new(log)))
-                    .clone(),
+                undo_logs.entry(std::fs::metadata(path)?.ino()).or_insert_with(|| Arc::new(Mutex::new(log))).clone(),
             );
         }
-        Ok(Arc::new(FaultyFile {
-            file,
-            undo_log,
-            injector: self.0.clone(),
-        }))
+        Ok(Arc::new(FaultyFile { file, undo_log, injector: self.0.clone() }))
     }
 
     fn create_directories(&self, path: &Path) -> io::Result<()> {
@@ -206,9 +180,7 @@ struct FaultyFile {
 
 impl FaultyFile {
     fn check_space(&self, length: u64) -> io::Result<()> {
-        match self.injector.faults.read().available_bytes == Some(0)
-            && length > self.file.get_length()?
-        {
+        match self.injector.faults.read().available_bytes == Some(0) && length > self.file.get_length()? {
             true => Err(io::ErrorKind::StorageFull.into()),
             false => Ok(()),
         }
@@ -226,8 +198,7 @@ impl File for FaultyFile {
         let _power = self.injector.power.read();
         let mut undo_log = self.undo_log.as_ref().map(|log| log.lock());
         if let Some(log) = &mut undo_log {
-            let mut previous_bytes =
-                vec![0; end.min(self.file.get_length()?).saturating_sub(offset) as usize];
+            let mut previous_bytes = vec![0; end.min(self.file.get_length()?).saturating_sub(offset) as usize];
             log.file.read_exact_at(&mut previous_bytes, offset)?;
             previous_bytes.resize(bytes.len(), 0);
             log.overwritten.push((offset, previous_bytes));
@@ -281,11 +252,8 @@ pub fn create_faulty_platform(path: PathBuf) -> Platform {
         }
     });
     let mut platform = Platform::system();
-    (platform.clock, platform.network, platform.file_system) = (
-        Arc::new(machine.clone()),
-        Arc::new(machine.clone()),
-        Arc::new(machine),
-    );
+    (platform.clock, platform.network, platform.file_system) =
+        (Arc::new(machine.clone()), Arc::new(machine.clone()), Arc::new(machine));
     platform
 }
 
@@ -297,25 +265,15 @@ mod tests {
     fn roll_back_keeps_synced_writes_only() {
         let directory = tempfile::tempdir().unwrap();
         let (path, machine) = (directory.path().join("log"), FaultyMachine(Arc::default()));
-        machine.0.apply_faults(NodeFaults {
-            tracks_unsynced_writes: true,
-            ..NodeFaults::default()
-        });
+        machine.0.apply_faults(NodeFaults { tracks_unsynced_writes: true, ..NodeFaults::default() });
         let file = machine.open(&path, OpenMode::Write).unwrap();
         file.write_all_at(b"synced", 0).unwrap();
         file.sync().unwrap();
         file.write_all_at(b"unsynced", 4).unwrap();
         drop(file);
-        machine
-            .open(&directory.path().join("other"), OpenMode::Write)
-            .unwrap();
+        machine.open(&directory.path().join("other"), OpenMode::Write).unwrap();
 
-        machine
-            .0
-            .undo_logs
-            .lock()
-            .values()
-            .for_each(|log| log.lock().roll_back().unwrap());
+        machine.0.undo_logs.lock().values().for_each(|log| log.lock().roll_back().unwrap());
         assert_eq!(std::fs::read(&path).unwrap(), b"synced");
     }
 }

@@ -35,38 +35,23 @@ impl LocalNodes {
     pub async fn start(plan: &Plan, options: &BenchOptions) -> Result<Self, SimError> {
         let scenario = &plan.scenario;
         let settings = scenario.servers.clone();
-        let clock_offset_ns = scenario.run.start_date.map_or(0, |date| {
-            (date.as_nanosecond() as i64).saturating_sub(SystemClock.get_wall_time())
-        });
-        let tracks_unsynced_writes = scenario
-            .server_faults
-            .iter()
-            .any(|fault| fault.kind == ServerFaultKind::PowerLoss);
-        let base_faults = NodeFaults {
-            clock_offset_ns,
-            tracks_unsynced_writes,
-            ..NodeFaults::default()
-        };
+        let clock_offset_ns = scenario
+            .run
+            .start_date
+            .map_or(0, |date| (date.as_nanosecond() as i64).saturating_sub(SystemClock.get_wall_time()));
+        let tracks_unsynced_writes =
+            scenario.server_faults.iter().any(|fault| fault.kind == ServerFaultKind::PowerLoss);
+        let base_faults = NodeFaults { clock_offset_ns, tracks_unsynced_writes, ..NodeFaults::default() };
         let mut cluster_options = ClusterOptions::new(&options.executable, &options.directory);
         cluster_options.node_count = Some(settings.count);
         if let Some(core_count) = settings.cores {
-            cluster_options
-                .node_settings
-                .insert("worker_threads".into(), (core_count as i64).into());
+            cluster_options.node_settings.insert("worker_threads".into(), (core_count as i64).into());
         }
-        cluster_options
-            .node_settings
-            .extend(settings.config.clone());
-        let has_injected_faults = scenario
-            .server_faults
-            .iter()
-            .any(|fault| fault.kind.is_injected());
+        cluster_options.node_settings.extend(settings.config.clone());
+        let has_injected_faults = scenario.server_faults.iter().any(|fault| fault.kind.is_injected());
         if has_injected_faults || clock_offset_ns != 0 || settings.disk_limit_bytes.is_some() {
-            cluster_options
-                .node_settings
-                .insert("fault_injection_file".into(), FAULT_FILE_NAME.into());
-            (0..settings.count)
-                .try_for_each(|index| write_fault_file(&options.directory, index, &base_faults))?;
+            cluster_options.node_settings.insert("fault_injection_file".into(), FAULT_FILE_NAME.into());
+            (0..settings.count).try_for_each(|index| write_fault_file(&options.directory, index, &base_faults))?;
         }
         let cluster = LocalCluster::start(cluster_options).await?;
         let nodes = Self {
@@ -120,18 +105,11 @@ impl LocalNodes {
     }
 }
 
-fn write_fault_file(
-    cluster_directory: &Path,
-    node_index: usize,
-    faults: &NodeFaults,
-) -> Result<(), SimError> {
+fn write_fault_file(cluster_directory: &Path, node_index: usize, faults: &NodeFaults) -> Result<(), SimError> {
     let directory = cluster_directory.join(cbb_cluster::format_node_name(node_index));
     std::fs::create_dir_all(&directory)
         .and_then(|()| faults.write_file(&directory.join(FAULT_FILE_NAME)))
-        .map_err(SimError::from_io(format!(
-            "write the faults of {}",
-            directory.display()
-        )))
+        .map_err(SimError::from_io(format!("write the faults of {}", directory.display())))
 }
 
 /// Restricts all threads of `pid` to `core_count` of this process's cores, from the `first_core`th on.
@@ -144,9 +122,8 @@ fn pin_process(pid: u32, first_core: usize, core_count: usize) -> io::Result<()>
         .skip(first_core)
         .take(core_count)
         .for_each(|core| cores.set(core));
-    let tasks = procfs::process::Process::new(pid as i32)
-        .and_then(|process| process.tasks())
-        .map_err(io::Error::other)?;
+    let tasks =
+        procfs::process::Process::new(pid as i32).and_then(|process| process.tasks()).map_err(io::Error::other)?;
     // A thread may end between the listing and the call.
     for task in tasks.flatten() {
         let _ = sched_setaffinity(Pid::from_raw(task.tid), &cores);
@@ -156,10 +133,7 @@ fn pin_process(pid: u32, first_core: usize, core_count: usize) -> io::Result<()>
 
 /// Returns the path and length of every file under `directory`. Files that vanish meanwhile are left out.
 pub fn list_files(directory: &Path) -> Vec<(PathBuf, u64)> {
-    let entries = walkdir::WalkDir::new(directory)
-        .sort_by_file_name()
-        .into_iter()
-        .flatten();
+    let entries = walkdir::WalkDir::new(directory).sort_by_file_name().into_iter().flatten();
     entries
         .filter(|entry| entry.file_type().is_file())
         .filter_map(|entry| Some((entry.path().to_owned(), entry.metadata().ok()?.len())))

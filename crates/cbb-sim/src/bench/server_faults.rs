@@ -64,36 +64,18 @@ pub async fn run_server_faults(
     let plan = &world.plan;
     let mut schedule = Vec::new();
     for fault in &plan.scenario.server_faults {
-        schedule.push((
-            plan.get_mark(fault.after.as_deref())? + seconds_to_ns(fault.at_s),
-            fault,
-        ));
+        schedule.push((plan.get_mark(fault.after.as_deref())? + seconds_to_ns(fault.at_s), fault));
     }
     schedule.sort_by_key(|(time_ns, _)| *time_ns);
     schedule.reverse();
     let rng = create_rng(plan.get_seed(), Stream::ServerFault, 0);
     let (active_faults, written_faults, departed_nodes, result) = Default::default();
-    let mut runner = FaultRunner {
-        world,
-        nodes,
-        rng,
-        active_faults,
-        written_faults,
-        departed_nodes,
-        waiting_since: None,
-        result,
-    };
-    if schedule
-        .iter()
-        .any(|(_, fault)| fault.kind == Kind::OldDisk)
-    {
+    let mut runner =
+        FaultRunner { world, nodes, rng, active_faults, written_faults, departed_nodes, waiting_since: None, result };
+    if schedule.iter().any(|(_, fault)| fault.kind == Kind::OldDisk) {
         runner.save_old_disks()?;
     }
-    while load_end
-        .run_until_cancelled(tokio::time::sleep(WATCH_INTERVAL))
-        .await
-        .is_some()
-    {
+    while load_end.run_until_cancelled(tokio::time::sleep(WATCH_INTERVAL)).await.is_some() {
         let now_ns = world.get_run_time_ns();
         runner.heal_faults(now_ns).await?;
         while let Some(&(_, fault)) = schedule.last().filter(|(time_ns, _)| *time_ns <= now_ns)
@@ -102,10 +84,7 @@ pub async fn run_server_faults(
             schedule.pop();
             runner.start_fault(fault, world.get_run_time_ns()).await?;
         }
-        world.has_pending_faults.store(
-            !schedule.is_empty() || runner.has_timed_fault(),
-            Ordering::Relaxed,
-        );
+        world.has_pending_faults.store(!schedule.is_empty() || runner.has_timed_fault(), Ordering::Relaxed);
         runner.write_injected_faults()?;
         runner.check_processes()?;
     }
@@ -117,10 +96,7 @@ pub async fn run_server_faults(
 
 impl<'a> FaultRunner<'a> {
     fn get_old_disk_directory(&self, node_index: usize) -> PathBuf {
-        self.nodes
-            .cluster
-            .get_node_data_directory(node_index)
-            .with_extension("old")
+        self.nodes.cluster.get_node_data_directory(node_index).with_extension("old")
     }
 
     /// Copies each node's data directory while the node is paused, as a disk snapshot would.
@@ -128,10 +104,7 @@ impl<'a> FaultRunner<'a> {
         let cluster = &self.nodes.cluster;
         for index in 0..cluster.node_count() {
             cluster.pause_node(index)?;
-            let outcome = copy_directory(
-                cluster.get_node_data_directory(index),
-                &self.get_old_disk_directory(index),
-            );
+            let outcome = copy_directory(cluster.get_node_data_directory(index), &self.get_old_disk_directory(index));
             cluster.resume_node(index)?;
             outcome.map_err(SimError::from_io("copy a node's data directory"))?;
         }
@@ -140,13 +113,11 @@ impl<'a> FaultRunner<'a> {
 
     async fn choose_nodes(&mut self, fault: &ServerFault) -> Result<Vec<usize>, SimError> {
         let cluster = &self.nodes.cluster;
-        let mut candidates: Vec<usize> = (0..cluster.node_count())
-            .filter(|index| !self.departed_nodes.contains(index))
-            .collect();
+        let mut candidates: Vec<usize> =
+            (0..cluster.node_count()).filter(|index| !self.departed_nodes.contains(index)).collect();
         if let Some(group) = &fault.holding {
-            let name = self.world.plan.groups[group]
-                .choose(&mut self.rng)
-                .map(|&index| &self.world.plan.robots[index].name);
+            let name =
+                self.world.plan.groups[group].choose(&mut self.rng).map(|&index| &self.world.plan.robots[index].name);
             let RobotList { robots } = self.world.client.get_json(ROBOTS_PATH).await?;
             let replicas = robots
                 .into_iter()
@@ -160,19 +131,11 @@ impl<'a> FaultRunner<'a> {
             "random" => {}
             "leader" => {
                 let statuses = self.nodes.meter.fetch_statuses(false).await;
-                candidates.retain(|&index| {
-                    statuses[index]
-                        .as_ref()
-                        .is_some_and(|status| status.is_leader)
-                });
+                candidates.retain(|&index| statuses[index].as_ref().is_some_and(|status| status.is_leader));
             }
             name => candidates.retain(|&index| format_node_name(index) == name),
         }
-        Ok(candidates
-            .choose(&mut self.rng)
-            .copied()
-            .into_iter()
-            .collect())
+        Ok(candidates.choose(&mut self.rng).copied().into_iter().collect())
     }
 
     async fn start_fault(&mut self, fault: &'a ServerFault, now_ns: i64) -> Result<(), SimError> {
@@ -180,16 +143,8 @@ impl<'a> FaultRunner<'a> {
             return self.nodes.add_node().await;
         }
         let node_indexes = self.choose_nodes(fault).await?;
-        let names: Vec<String> = node_indexes
-            .iter()
-            .map(|&index| format_node_name(index))
-            .collect();
-        eprintln!(
-            "Fault at {:.1} s: {:?} on {}",
-            now_ns as f64 / 1e9,
-            fault.kind,
-            names.join(", ")
-        );
+        let names: Vec<String> = node_indexes.iter().map(|&index| format_node_name(index)).collect();
+        eprintln!("Fault at {:.1} s: {:?} on {}", now_ns as f64 / 1e9, fault.kind, names.join(", "));
         if fault.kind == Kind::PowerLoss {
             self.cut_power(&node_indexes).await?;
         }
@@ -199,10 +154,7 @@ impl<'a> FaultRunner<'a> {
                     .client
                     .fetch_bytes(&Request::post(
                         MEMBERSHIP_PATH,
-                        &MembershipChange {
-                            node,
-                            action: MembershipAction::Drain,
-                        },
+                        &MembershipChange { node, action: MembershipAction::Drain },
                     ))
                     .await?;
                 self.departed_nodes.insert(index);
@@ -217,34 +169,20 @@ impl<'a> FaultRunner<'a> {
 
                 Kind::DamagedFiles => damage_files(data_directory, &mut self.rng),
                 Kind::EmptyDisk => std::fs::remove_dir_all(data_directory),
-                Kind::OldDisk => std::fs::remove_dir_all(data_directory).and_then(|()| {
-                    copy_directory(&self.get_old_disk_directory(index), data_directory)
-                }),
+                Kind::OldDisk => std::fs::remove_dir_all(data_directory)
+                    .and_then(|()| copy_directory(&self.get_old_disk_directory(index), data_directory)),
                 _ => Ok(()),
             };
-            outcome.map_err(SimError::from_io(format!(
-                "apply {:?} to {}",
-                fault.kind,
-                data_directory.display()
-            )))?;
+            outcome.map_err(SimError::from_io(format!("apply {:?} to {}", fault.kind, data_directory.display())))?;
         }
-        let end_ns = fault
-            .duration_s
-            .map_or(i64::MAX, |duration_s| now_ns + seconds_to_ns(duration_s));
-        self.active_faults.push(ActiveFault {
-            fault,
-            node_indexes,
-            end_ns,
-        });
+        let end_ns = fault.duration_s.map_or(i64::MAX, |duration_s| now_ns + seconds_to_ns(duration_s));
+        self.active_faults.push(ActiveFault { fault, node_indexes, end_ns });
         Ok(())
     }
 
     /// Has the nodes undo their unsynced writes, all at once, and waits until they are gone.
     async fn cut_power(&mut self, node_indexes: &[usize]) -> Result<(), SimError> {
-        let faults = NodeFaults {
-            has_lost_power: true,
-            ..self.nodes.base_faults.clone()
-        };
+        let faults = NodeFaults { has_lost_power: true, ..self.nodes.base_faults.clone() };
         for &index in node_indexes {
             self.nodes.meter.set_process(index, None);
             self.nodes.set_faults(index, &faults)?;
@@ -261,21 +199,13 @@ impl<'a> FaultRunner<'a> {
     }
 
     async fn heal_faults(&mut self, now_ns: i64) -> Result<(), SimError> {
-        let ended_faults: Vec<ActiveFault> = self
-            .active_faults
-            .extract_if(.., |active| active.end_ns <= now_ns)
-            .collect();
-        for ActiveFault {
-            fault,
-            node_indexes,
-            ..
-        } in ended_faults
-        {
+        let ended_faults: Vec<ActiveFault> =
+            self.active_faults.extract_if(.., |active| active.end_ns <= now_ns).collect();
+        for ActiveFault { fault, node_indexes, .. } in ended_faults {
             for index in node_indexes {
                 if fault.kind.stops_process() && !self.is_stopped(index) {
                     self.nodes.start_node(index).await?;
-                } else if fault.kind == Kind::Pause && self.nodes.cluster.get_pid(index)?.is_some()
-                {
+                } else if fault.kind == Kind::Pause && self.nodes.cluster.get_pid(index)?.is_some() {
                     self.nodes.cluster.resume_node(index)?;
                 }
             }
@@ -284,9 +214,7 @@ impl<'a> FaultRunner<'a> {
     }
 
     fn has_timed_fault(&self) -> bool {
-        self.active_faults
-            .iter()
-            .any(|active| active.end_ns < i64::MAX)
+        self.active_faults.iter().any(|active| active.end_ns < i64::MAX)
     }
 
     /// Returns whether the last fault has ended, and every node has caught up that no permanent
@@ -297,28 +225,17 @@ impl<'a> FaultRunner<'a> {
         }
         let statuses = self.nodes.meter.fetch_statuses(false).await;
         let is_awaited = |index: &usize| {
-            let is_faulty = self
-                .active_faults
-                .iter()
-                .any(|active| active.node_indexes.contains(index));
+            let is_faulty = self.active_faults.iter().any(|active| active.node_indexes.contains(index));
             !is_faulty
                 && !self.departed_nodes.contains(index)
-                && statuses[*index]
-                    .as_ref()
-                    .is_none_or(|status| status.state != NodeState::Up)
+                && statuses[*index].as_ref().is_none_or(|status| status.state != NodeState::Up)
         };
         let Some(index) = (0..statuses.len()).find(is_awaited) else {
             self.waiting_since = None;
             return true;
         };
         let timeout_s = self.world.plan.scenario.run.drain_timeout_s;
-        if self
-            .waiting_since
-            .get_or_insert_with(Instant::now)
-            .elapsed()
-            .as_secs_f64()
-            > timeout_s
-        {
+        if self.waiting_since.get_or_insert_with(Instant::now).elapsed().as_secs_f64() > timeout_s {
             let name = format_node_name(index);
             self.result.add_violation(
                 Check::Stalled,
@@ -330,35 +247,21 @@ impl<'a> FaultRunner<'a> {
     }
 
     fn is_stopped(&self, node_index: usize) -> bool {
-        self.active_faults.iter().any(|active| {
-            active.fault.kind.stops_process() && active.node_indexes.contains(&node_index)
-        })
+        self.active_faults
+            .iter()
+            .any(|active| active.fault.kind.stops_process() && active.node_indexes.contains(&node_index))
     }
 
     /// Returns the injected faults that the active faults and the disk limit mean for one node.
     fn compute_node_faults(&self, node_index: usize) -> NodeFaults {
         let cluster = &self.nodes.cluster;
         let mut faults = self.nodes.base_faults.clone();
-        faults.available_bytes =
-            self.world
-                .plan
-                .scenario
-                .servers
-                .disk_limit_bytes
-                .map(|limit_bytes| {
-                    limit_bytes.saturating_sub(
-                        list_files(cluster.get_node_data_directory(node_index))
-                            .iter()
-                            .map(|(_, length)| length)
-                            .sum(),
-                    )
-                });
-        for ActiveFault {
-            fault,
-            node_indexes,
-            ..
-        } in &self.active_faults
-        {
+        faults.available_bytes = self.world.plan.scenario.servers.disk_limit_bytes.map(|limit_bytes| {
+            limit_bytes.saturating_sub(
+                list_files(cluster.get_node_data_directory(node_index)).iter().map(|(_, length)| length).sum(),
+            )
+        });
+        for ActiveFault { fault, node_indexes, .. } in &self.active_faults {
             let is_affected = node_indexes.contains(&node_index);
             match fault.kind {
                 Kind::SlowDisk if is_affected => {
@@ -366,8 +269,7 @@ impl<'a> FaultRunner<'a> {
                 }
                 Kind::FullDisk if is_affected => faults.available_bytes = Some(0),
                 Kind::WrongClock if is_affected => {
-                    faults.clock_offset_ns +=
-                        seconds_to_ns(fault.amount_ms.unwrap_or(DEFAULT_CLOCK_OFFSET_MS) / 1e3)
+                    faults.clock_offset_ns += seconds_to_ns(fault.amount_ms.unwrap_or(DEFAULT_CLOCK_OFFSET_MS) / 1e3)
                 }
                 Kind::Partition | Kind::OneWayPartition => {
                     // The node that opens a connection controls both of its directions.
@@ -376,15 +278,11 @@ impl<'a> FaultRunner<'a> {
                         (_, true) => CutMode::Upstream,
                         (_, false) => CutMode::Downstream,
                     };
-                    let peers = (0..cluster.node_count()).filter(|&peer| {
-                        peer != node_index && (is_affected || node_indexes.contains(&peer))
-                    });
-                    faults.cuts.extend(peers.map(|peer| {
-                        (
-                            cluster.get_node_config(peer).listen_address.to_string(),
-                            mode,
-                        )
-                    }));
+                    let peers = (0..cluster.node_count())
+                        .filter(|&peer| peer != node_index && (is_affected || node_indexes.contains(&peer)));
+                    faults
+                        .cuts
+                        .extend(peers.map(|peer| (cluster.get_node_config(peer).listen_address.to_string(), mode)));
                 }
                 _ => {}
             }
@@ -395,12 +293,7 @@ impl<'a> FaultRunner<'a> {
     fn write_injected_faults(&mut self) -> Result<(), SimError> {
         for index in 0..self.nodes.cluster.node_count() {
             let faults = self.compute_node_faults(index);
-            if *self
-                .written_faults
-                .get(&index)
-                .unwrap_or(&self.nodes.base_faults)
-                != faults
-            {
+            if *self.written_faults.get(&index).unwrap_or(&self.nodes.base_faults) != faults {
                 self.nodes.set_faults(index, &faults)?;
                 self.written_faults.insert(index, faults);
             }
@@ -411,14 +304,8 @@ impl<'a> FaultRunner<'a> {
     fn check_processes(&mut self) -> Result<(), SimError> {
         let cluster = &self.nodes.cluster;
         for index in 0..cluster.node_count() {
-            if !self.is_stopped(index)
-                && cluster.get_pid(index)?.is_none()
-                && self.departed_nodes.insert(index)
-            {
-                let (name, log) = (
-                    format_node_name(index),
-                    cluster.read_node_log_tail(index).unwrap_or_default(),
-                );
+            if !self.is_stopped(index) && cluster.get_pid(index)?.is_none() && self.departed_nodes.insert(index) {
+                let (name, log) = (format_node_name(index), cluster.read_node_log_tail(index).unwrap_or_default());
                 self.result.add_violation(
                     Check::NodeFailure,
                     format_args!("{name} exited by itself; its log ends with: {log}"),
@@ -429,13 +316,7 @@ impl<'a> FaultRunner<'a> {
     }
 
     async fn check_memory(&mut self) {
-        let limit_bytes = self
-            .world
-            .plan
-            .scenario
-            .servers
-            .memory_limit_bytes
-            .unwrap_or(u64::MAX);
+        let limit_bytes = self.world.plan.scenario.servers.memory_limit_bytes.unwrap_or(u64::MAX);
         for (index, usage) in self
             .nodes
             .meter
@@ -446,10 +327,8 @@ impl<'a> FaultRunner<'a> {
             .filter(|(_, usage)| usage.peak_rss_bytes > limit_bytes)
         {
             let name = format_node_name(index);
-            let message = format_args!(
-                "{name}: peak_rss_bytes={}, memory_limit_bytes={limit_bytes}",
-                usage.peak_rss_bytes
-            );
+            let message =
+                format_args!("{name}: peak_rss_bytes={}, memory_limit_bytes={limit_bytes}", usage.peak_rss_bytes);
             self.result.add_violation(Check::NodeFailure, message);
         }
     }

@@ -18,8 +18,7 @@ use cbb_format::{ChainId, ChainRange, Citation, Name, Pose, Segment};
 use futures::future::join_all;
 
 use self::script::{
-    COLLISION_TYPE, HALT_S, HALT_TYPE, INCIDENT_ZONE, LINK_LOSS_S, Machine, OFFLINE_ROBOT,
-    REACTION_TYPE, Route, STEPS,
+    COLLISION_TYPE, HALT_S, HALT_TYPE, INCIDENT_ZONE, LINK_LOSS_S, Machine, OFFLINE_ROBOT, REACTION_TYPE, Route, STEPS,
 };
 use crate::SimError;
 use crate::plan::site::SiteLayout;
@@ -46,14 +45,13 @@ struct Radio {
 
 impl Observer for Radio {
     fn on_saved(&self, _: ChainId, range: &ChainRange, _: Lane) {
-        self.last_saved_sequence
-            .send_modify(|sequence| *sequence = range.sequences.last.max(*sequence));
+        self.last_saved_sequence.send_modify(|sequence| *sequence = range.sequences.last.max(*sequence));
     }
 
     fn intercept_segment(&self, segment: Bytes, _: Lane, send: &mut dyn FnMut(Bytes)) {
-        if Segment::parse(segment.clone()).is_ok_and(|parsed| {
-            parsed.sequences.last <= self.last_sent_sequence.load(Ordering::Relaxed)
-        }) {
+        if Segment::parse(segment.clone())
+            .is_ok_and(|parsed| parsed.sequences.last <= self.last_sent_sequence.load(Ordering::Relaxed))
+        {
             send(segment);
         }
     }
@@ -89,20 +87,14 @@ fn record_telemetry<T>(
     time_s: f64,
     record: impl FnOnce(&Event) -> T,
 ) -> Option<T> {
-    let ([x, y, heading], [previous_x, previous_y, _]) = (
-        machine.route.get_pose(time_s)?,
-        machine.route.get_pose(time_s - 0.1)?,
-    );
+    let ([x, y, heading], [previous_x, previous_y, _]) =
+        (machine.route.get_pose(time_s)?, machine.route.get_pose(time_s - 0.1)?);
     let speed_m_s = (x - previous_x).hypot(y - previous_y) * 10.0;
     let payload = format!(r#"{{"x":{x:.2},"y":{y:.2},"speed_m_s":{speed_m_s:.2}}}"#);
     Some(record(&Event {
         event_type: "odometry",
         payload: payload.as_bytes(),
-        zone: layout
-            .zones
-            .iter()
-            .find(|zone| zone.contains([x, y]))
-            .map(|zone| zone.name.as_str()),
+        zone: layout.zones.iter().find(|zone| zone.contains([x, y])).map(|zone| zone.name.as_str()),
         pose: Pose::from_metres(x, y, heading).ok(),
         ..Event::default()
     }))
@@ -127,12 +119,7 @@ fn record_history(
     for tick in HISTORY_TICKS {
         let time_s = tick as f64 / TICKS_PER_SECOND;
         let is_now = |event_time_s: f64| (event_time_s * TICKS_PER_SECOND).round() as i64 == tick;
-        for Actor {
-            machine,
-            clock,
-            robot,
-        } in &mut *actors
-        {
+        for Actor { machine, clock, robot } in &mut *actors {
             clock.pin_time(Some(collision_time_ns + seconds_to_ns(time_s)));
             record_telemetry(layout, machine, time_s, |event| robot.record(event)).transpose()?;
             if tick == *HISTORY_TICKS.start() {
@@ -143,29 +130,13 @@ fn record_history(
                     ..Event::default()
                 })?;
             }
-            let pose = machine
-                .route
-                .get_pose(time_s)
-                .and_then(|[x, y, heading]| Pose::from_metres(x, y, heading).ok());
-            for step in STEPS
-                .iter()
-                .filter(|step| is_now(step.time_s) && step.machine == machine.name)
-            {
-                let citations: Vec<Citation> = step
-                    .causes
-                    .iter()
-                    .map(|cause| receipts[cause].token.into())
-                    .collect();
-                let subjects: Vec<Name> = step
-                    .subjects
-                    .iter()
-                    .map(|name| format!("{name}{name_suffix}").into())
-                    .collect();
-                let (event_type, payload, urgent) = (
-                    step.event_type,
-                    step.payload.as_bytes(),
-                    step.event_type == COLLISION_TYPE,
-                );
+            let pose = machine.route.get_pose(time_s).and_then(|[x, y, heading]| Pose::from_metres(x, y, heading).ok());
+            for step in STEPS.iter().filter(|step| is_now(step.time_s) && step.machine == machine.name) {
+                let citations: Vec<Citation> = step.causes.iter().map(|cause| receipts[cause].token.into()).collect();
+                let subjects: Vec<Name> =
+                    step.subjects.iter().map(|name| format!("{name}{name_suffix}").into()).collect();
+                let (event_type, payload, urgent) =
+                    (step.event_type, step.payload.as_bytes(), step.event_type == COLLISION_TYPE);
                 let event = Event {
                     event_type,
                     payload,
@@ -177,15 +148,7 @@ fn record_history(
                 };
                 receipts.insert(event_type, robot.record(&event)?);
             }
-            if is_now(HALT_S)
-                && matches!(
-                    machine.route,
-                    Route::Loop {
-                        obeys_halt: true,
-                        ..
-                    }
-                )
-            {
+            if is_now(HALT_S) && matches!(machine.route, Route::Loop { obeys_halt: true, .. }) {
                 robot.record(&Event {
                     event_type: "stop",
                     citations: &[receipts[HALT_TYPE].token.into()],
@@ -203,14 +166,8 @@ fn record_history(
 }
 
 async fn wait_for_upload<T>(upload: impl Future<Output = T>) -> Result<T, SimError> {
-    let create_error = |_| {
-        SimError::Stalled(format!(
-            "the robots' history was not saved within {UPLOAD_TIMEOUT:?}"
-        ))
-    };
-    tokio::time::timeout(UPLOAD_TIMEOUT, upload)
-        .await
-        .map_err(create_error)
+    let create_error = |_| SimError::Stalled(format!("the robots' history was not saved within {UPLOAD_TIMEOUT:?}"));
+    tokio::time::timeout(UPLOAD_TIMEOUT, upload).await.map_err(create_error)
 }
 
 impl Warehouse {
@@ -219,35 +176,20 @@ impl Warehouse {
     /// demo before, names get a numeric suffix.
     pub async fn start(client: &Client) -> Result<Self, SimError> {
         let SiteList { sites } = client.get_json(SITES_PATH).await?;
-        let name_suffix = if sites.is_empty() {
-            String::new()
-        } else {
-            format!("-{}", sites.len() + 1)
-        };
+        let name_suffix = if sites.is_empty() { String::new() } else { format!("-{}", sites.len() + 1) };
         let (site, layout) = (format!("warehouse{name_suffix}"), script::create_layout());
-        let settings = SiteSettings {
-            name: site.clone(),
-            map: Some(layout.to_geojson().to_string()),
-            ..SiteSettings::default()
-        };
-        client
-            .fetch_bytes(&Request::post(SITES_PATH, &settings))
-            .await?;
+        let settings =
+            SiteSettings { name: site.clone(), map: Some(layout.to_geojson().to_string()), ..SiteSettings::default() };
+        client.fetch_bytes(&Request::post(SITES_PATH, &settings)).await?;
 
         let (fleet, clock) = (fetch_trust_root(client).await?.fleet, TrueClock::new(0));
         let whole_second_ns = clock.get_time_ns() / 1_000_000_000 * 1_000_000_000;
-        let collision_time_ns =
-            whole_second_ns - seconds_to_ns(*HISTORY_TICKS.end() as f64 / TICKS_PER_SECOND);
-        let start_time_ns =
-            collision_time_ns + seconds_to_ns(*HISTORY_TICKS.start() as f64 / TICKS_PER_SECOND);
+        let collision_time_ns = whole_second_ns - seconds_to_ns(*HISTORY_TICKS.end() as f64 / TICKS_PER_SECOND);
+        let start_time_ns = collision_time_ns + seconds_to_ns(*HISTORY_TICKS.start() as f64 / TICKS_PER_SECOND);
         let (mut prepared, mut environments) = (Vec::new(), Vec::new());
         for machine in script::list_machines() {
-            let robot_clock = Arc::new(RobotClock::new(
-                clock,
-                start_time_ns,
-                seconds_to_ns(machine.clock_error_s),
-                0.0,
-            ));
+            let robot_clock =
+                Arc::new(RobotClock::new(clock, start_time_ns, seconds_to_ns(machine.clock_error_s), 0.0));
             let platform = create_platform(robot_clock.clone(), Link::default(), Arc::default());
             prepared.push(PreparedRobot::new(
                 &platform,
@@ -261,61 +203,30 @@ impl Warehouse {
         }
         enroll_robots(client, &prepared).await?;
         let open_robot = |(machine, clock, platform)| {
-            Ok(Actor {
-                machine,
-                clock,
-                robot: OfflineRobot::open(platform, Path::new(ROBOT_DIRECTORY))?,
-            })
+            Ok(Actor { machine, clock, robot: OfflineRobot::open(platform, Path::new(ROBOT_DIRECTORY))? })
         };
-        let mut actors = environments
-            .into_iter()
-            .map(open_robot)
-            .collect::<Result<Vec<_>, ClientError>>()?;
-        let (receipts, last_sent_sequence) =
-            record_history(&mut actors, &layout, collision_time_ns, &name_suffix)?;
+        let mut actors = environments.into_iter().map(open_robot).collect::<Result<Vec<_>, ClientError>>()?;
+        let (receipts, last_sent_sequence) = record_history(&mut actors, &layout, collision_time_ns, &name_suffix)?;
 
-        let radio = Arc::new(Radio {
-            last_sent_sequence: last_sent_sequence.into(),
-            last_saved_sequence: Default::default(),
-        });
-        let start_robot = |Actor {
-                               machine,
-                               clock,
-                               robot,
-                           }| {
+        let radio =
+            Arc::new(Radio { last_sent_sequence: last_sent_sequence.into(), last_saved_sequence: Default::default() });
+        let start_robot = |Actor { machine, clock, robot }| {
             clock.pin_time(None);
-            let observer: Arc<dyn Observer> = if machine.name == OFFLINE_ROBOT {
-                radio.clone()
-            } else {
-                Arc::new(())
-            };
+            let observer: Arc<dyn Observer> = if machine.name == OFFLINE_ROBOT { radio.clone() } else { Arc::new(()) };
             (machine, robot.start(observer))
         };
         let robots: Vec<(Machine, Robot)> = actors.into_iter().map(start_robot).collect();
-        let (offline, online): (Vec<_>, Vec<_>) = robots
-            .iter()
-            .partition(|(machine, _)| machine.name == OFFLINE_ROBOT);
+        let (offline, online): (Vec<_>, Vec<_>) = robots.iter().partition(|(machine, _)| machine.name == OFFLINE_ROBOT);
         let offline_robot = offline[0].1.clone();
-        wait_for_upload(join_all(
-            online.iter().map(|(_, robot)| wait_until_anchored(robot)),
-        ))
-        .await?;
+        wait_for_upload(join_all(online.iter().map(|(_, robot)| wait_until_anchored(robot)))).await?;
         wait_for_upload(async {
-            radio
-                .last_saved_sequence
-                .subscribe()
-                .wait_for(|&sequence| sequence >= last_sent_sequence)
-                .await
-                .is_ok()
+            radio.last_saved_sequence.subscribe().wait_for(|&sequence| sequence >= last_sent_sequence).await.is_ok()
         })
         .await?;
         offline_robot.set_upload_paused(true);
 
         let [from_ns, to_ns] = WINDOW_S.map(|time_s| collision_time_ns + seconds_to_ns(time_s));
-        let reacting_robot = STEPS
-            .iter()
-            .find(|step| step.event_type == REACTION_TYPE)
-            .map_or("", |step| step.machine);
+        let reacting_robot = STEPS.iter().find(|step| step.event_type == REACTION_TYPE).map_or("", |step| step.machine);
         let incident = Incident {
             selection: SelectionRequest {
                 zones: vec![INCIDENT_ZONE.into()],
@@ -323,19 +234,9 @@ impl Warehouse {
             },
             event_types: STEPS.iter().map(|step| step.event_type).collect(),
             offline_robot: format!("{OFFLINE_ROBOT}{name_suffix}"),
-            reaction: format!(
-                "{reacting_robot}{name_suffix}:{}",
-                receipts[REACTION_TYPE].sequence
-            ),
+            reaction: format!("{reacting_robot}{name_suffix}:{}", receipts[REACTION_TYPE].sequence),
         };
-        Ok(Self {
-            incident,
-            layout,
-            robots,
-            offline_robot: (offline_robot, radio),
-            clock,
-            collision_time_ns,
-        })
+        Ok(Self { incident, layout, robots, offline_robot: (offline_robot, radio), clock, collision_time_ns })
     }
 
     /// Returns the number of machines.

@@ -23,48 +23,22 @@ const DOCK_COUNT: usize = 8;
 const CROSSING: [f64; 2] = [6.5 * DOCK_WIDTH_M, DOCK_DEPTH_M / 2.0];
 
 fn get_dock_bounds(number: usize) -> [f64; 4] {
-    [
-        (number - 1) as f64 * DOCK_WIDTH_M,
-        0.0,
-        number as f64 * DOCK_WIDTH_M,
-        DOCK_DEPTH_M,
-    ]
+    [(number - 1) as f64 * DOCK_WIDTH_M, 0.0, number as f64 * DOCK_WIDTH_M, DOCK_DEPTH_M]
 }
 
 fn get_aisle_bounds(number: usize) -> [f64; 4] {
     let [min_x, _, max_x, _] = get_dock_bounds(number);
-    [
-        min_x,
-        DOCK_DEPTH_M + CORRIDOR_DEPTH_M,
-        max_x,
-        DOCK_DEPTH_M + CORRIDOR_DEPTH_M + AISLE_DEPTH_M,
-    ]
+    [min_x, DOCK_DEPTH_M + CORRIDOR_DEPTH_M, max_x, DOCK_DEPTH_M + CORRIDOR_DEPTH_M + AISLE_DEPTH_M]
 }
 
 /// Returns a row of docks and a row of aisles, with a corridor between them.
 pub fn create_layout() -> SiteLayout {
-    let create_zone = |name: String, bounds| ZoneSpec {
-        name,
-        bounds,
-        adjacent: Vec::new(),
-        popularity: 1.0,
-    };
-    let corridor_bounds = [
-        0.0,
-        DOCK_DEPTH_M,
-        DOCK_COUNT as f64 * DOCK_WIDTH_M,
-        DOCK_DEPTH_M + CORRIDOR_DEPTH_M,
-    ];
+    let create_zone = |name: String, bounds| ZoneSpec { name, bounds, adjacent: Vec::new(), popularity: 1.0 };
+    let corridor_bounds = [0.0, DOCK_DEPTH_M, DOCK_COUNT as f64 * DOCK_WIDTH_M, DOCK_DEPTH_M + CORRIDOR_DEPTH_M];
     let mut zones = vec![create_zone("corridor".into(), corridor_bounds)];
     for number in 1..=DOCK_COUNT {
-        zones.push(create_zone(
-            format!("dock-{number}"),
-            get_dock_bounds(number),
-        ));
-        zones.push(create_zone(
-            format!("aisle-{number}"),
-            get_aisle_bounds(number),
-        ));
+        zones.push(create_zone(format!("dock-{number}"), get_dock_bounds(number)));
+        zones.push(create_zone(format!("aisle-{number}"), get_aisle_bounds(number)));
     }
     SiteLayout::from_zones(&zones).expect("the demo's zones are valid")
 }
@@ -74,17 +48,9 @@ pub enum Route {
     /// It has no position.
     None,
     /// It drives around a rectangle, and starts `phase` of the way around.
-    Loop {
-        bounds: [f64; 4],
-        phase: f64,
-        speed_m_s: f64,
-        obeys_halt: bool,
-    },
+    Loop { bounds: [f64; 4], phase: f64, speed_m_s: f64, obeys_halt: bool },
     /// It drives straight between (script time, offset from the crossing) points.
-    Waypoints {
-        points: &'static [(f64, [f64; 2])],
-        heading: f64,
-    },
+    Waypoints { points: &'static [(f64, [f64; 2])], heading: f64 },
 }
 
 impl Route {
@@ -92,44 +58,26 @@ impl Route {
     pub fn get_pose(&self, time_s: f64) -> Option<[f64; 3]> {
         match *self {
             Self::None => None,
-            Self::Loop {
-                bounds: [min_x, min_y, max_x, max_y],
-                phase,
-                speed_m_s,
-                obeys_halt,
-            } => {
-                let driven_s = time_s
-                    - if obeys_halt {
-                        time_s.clamp(HALT_S, RESUME_S)
-                    } else {
-                        0.0
-                    };
+            Self::Loop { bounds: [min_x, min_y, max_x, max_y], phase, speed_m_s, obeys_halt } => {
+                let driven_s = time_s - if obeys_halt { time_s.clamp(HALT_S, RESUME_S) } else { 0.0 };
                 let (width, height) = (max_x - min_x, max_y - min_y);
                 let perimeter = 2.0 * (width + height);
                 let distance = (phase * perimeter + driven_s * speed_m_s).rem_euclid(perimeter);
                 let quarter_turn = std::f64::consts::FRAC_PI_2;
                 Some(match distance {
                     _ if distance < width => [min_x + distance, min_y, 0.0],
-                    _ if distance < width + height => {
-                        [max_x, min_y + distance - width, quarter_turn]
+                    _ if distance < width + height => [max_x, min_y + distance - width, quarter_turn],
+                    _ if distance < 2.0 * width + height => {
+                        [max_x - (distance - width - height), max_y, 2.0 * quarter_turn]
                     }
-                    _ if distance < 2.0 * width + height => [
-                        max_x - (distance - width - height),
-                        max_y,
-                        2.0 * quarter_turn,
-                    ],
                     _ => [min_x, min_y + perimeter - distance, -quarter_turn],
                 })
             }
             Self::Waypoints { points, heading } => {
-                let end_index = points
-                    .partition_point(|(point_s, _)| *point_s < time_s)
-                    .clamp(1, points.len() - 1);
+                let end_index = points.partition_point(|(point_s, _)| *point_s < time_s).clamp(1, points.len() - 1);
                 let ((start_s, start), (end_s, end)) = (points[end_index - 1], points[end_index]);
                 let progress = ((time_s - start_s) / (end_s - start_s)).clamp(0.0, 1.0);
-                let [x, y] = [0, 1].map(|axis| {
-                    CROSSING[axis] + start[axis] + (end[axis] - start[axis]) * progress
-                });
+                let [x, y] = [0, 1].map(|axis| CROSSING[axis] + start[axis] + (end[axis] - start[axis]) * progress);
                 Some([x, y, heading])
             }
         }
@@ -148,51 +96,20 @@ pub struct Machine {
 
 /// Returns the controller, the 40 robots at dock 7, and 14 robots elsewhere.
 pub fn list_machines() -> Vec<Machine> {
-    let create_machine = |name: &str, clock_error_s, route| Machine {
-        name: name.to_owned(),
-        clock_error_s,
-        route,
-    };
-    let cart_points = &[
-        (-15.0, [-9.0, 0.0]),
-        (-9.0, [-6.0, 0.0]),
-        (-2.9, [-6.0, 0.0]),
-        (-0.6, [-1.4, 0.0]),
-        (0.0, [-0.6, 0.0]),
-    ];
+    let create_machine = |name: &str, clock_error_s, route| Machine { name: name.to_owned(), clock_error_s, route };
+    let cart_points =
+        &[(-15.0, [-9.0, 0.0]), (-9.0, [-6.0, 0.0]), (-2.9, [-6.0, 0.0]), (-0.6, [-1.4, 0.0]), (0.0, [-0.6, 0.0])];
     let witness_points = &[(-15.0, [-10.0, -3.0]), (-7.0, [-4.0, -3.0])];
-    let forklift_points = &[
-        (-20.0, [0.0, -3.0]),
-        (-14.0, [0.0, -2.4]),
-        (-1.2, [0.0, -2.4]),
-        (0.0, [0.0, -0.5]),
-    ];
+    let forklift_points = &[(-20.0, [0.0, -3.0]), (-14.0, [0.0, -2.4]), (-1.2, [0.0, -2.4]), (0.0, [0.0, -0.5])];
     let mut machines = vec![
         create_machine("controller", 0.1, Route::None),
-        create_machine(
-            "cart-0412",
-            -1.7,
-            Route::Waypoints {
-                points: cart_points,
-                heading: 0.0,
-            },
-        ),
+        create_machine("cart-0412", -1.7, Route::Waypoints { points: cart_points, heading: 0.0 }),
         create_machine(
             "forklift-07",
             0.9,
-            Route::Waypoints {
-                points: forklift_points,
-                heading: -std::f64::consts::FRAC_PI_2,
-            },
+            Route::Waypoints { points: forklift_points, heading: -std::f64::consts::FRAC_PI_2 },
         ),
-        create_machine(
-            OFFLINE_ROBOT,
-            0.3,
-            Route::Waypoints {
-                points: witness_points,
-                heading: 0.0,
-            },
-        ),
+        create_machine(OFFLINE_ROBOT, 0.3, Route::Waypoints { points: witness_points, heading: 0.0 }),
     ];
     let dock_loops = [(1.5, 15, 1.3), (3.5, 12, 1.0), (5.5, 10, 0.8)]
         .map(|(inset, count, speed)| (get_dock_bounds(7), inset, count, speed));
@@ -212,16 +129,9 @@ pub fn list_machines() -> Vec<Machine> {
                 speed_m_s,
                 obeys_halt: zone_bounds == get_dock_bounds(7),
             };
-            let name = if number % 9 == 0 {
-                format!("forklift-{number:02}")
-            } else {
-                format!("cart-{:04}", 100 + number)
-            };
-            machines.push(create_machine(
-                &name,
-                (number * 37 % 31) as f64 / 10.0 - 1.5,
-                route,
-            ));
+            let name =
+                if number % 9 == 0 { format!("forklift-{number:02}") } else { format!("cart-{:04}", 100 + number) };
+            machines.push(create_machine(&name, (number * 37 % 31) as f64 / 10.0 - 1.5, route));
         }
     }
     machines
@@ -250,14 +160,7 @@ const fn step(
     causes: &'static [&'static str],
     payload: &'static str,
 ) -> Step {
-    Step {
-        time_s,
-        machine,
-        event_type,
-        payload,
-        causes,
-        subjects: &[],
-    }
+    Step { time_s, machine, event_type, payload, causes, subjects: &[] }
 }
 
 /// The step that every looping robot in the zone cites when it stops.
@@ -269,73 +172,19 @@ pub const REACTION_TYPE: &str = "brake";
 
 /// The incident, in order of true time.
 pub const STEPS: [Step; 9] = [
-    step(
-        -3.4,
-        "cart-0412",
-        "request_crossing",
-        &[],
-        r#"{"crossing":"X7"}"#,
-    ),
+    step(-3.4, "cart-0412", "request_crossing", &[], r#"{"crossing":"X7"}"#),
     Step {
         subjects: &["cart-0412"],
-        ..step(
-            -3.0,
-            "controller",
-            "grant_crossing",
-            &["request_crossing"],
-            r#"{"crossing":"X7","occupied":false}"#,
-        )
+        ..step(-3.0, "controller", "grant_crossing", &["request_crossing"], r#"{"crossing":"X7","occupied":false}"#)
     },
-    step(
-        -2.9,
-        "cart-0412",
-        "accelerate",
-        &["grant_crossing"],
-        r#"{"target_m_s":2.0}"#,
-    ),
-    step(
-        -1.2,
-        "forklift-07",
-        "reverse",
-        &[],
-        r#"{"speed_m_s":1.6,"crossing_granted":false}"#,
-    ),
-    step(
-        -0.9,
-        OFFLINE_ROBOT,
-        "obstacle_warning",
-        &["reverse"],
-        r#"{"obstacle":"forklift-07","crossing":"X7"}"#,
-    ),
-    step(
-        -0.6,
-        "cart-0412",
-        REACTION_TYPE,
-        &["reverse", "obstacle_warning"],
-        r#"{"distance_m":1.9,"speed_m_s":2.0}"#,
-    ),
-    step(
-        0.0,
-        "cart-0412",
-        COLLISION_TYPE,
-        &[],
-        r#"{"bumper":"front","impact_m_s":0.7}"#,
-    ),
-    step(
-        0.1,
-        "forklift-07",
-        "emergency_stop",
-        &[COLLISION_TYPE],
-        r#"{"source":"bumper"}"#,
-    ),
+    step(-2.9, "cart-0412", "accelerate", &["grant_crossing"], r#"{"target_m_s":2.0}"#),
+    step(-1.2, "forklift-07", "reverse", &[], r#"{"speed_m_s":1.6,"crossing_granted":false}"#),
+    step(-0.9, OFFLINE_ROBOT, "obstacle_warning", &["reverse"], r#"{"obstacle":"forklift-07","crossing":"X7"}"#),
+    step(-0.6, "cart-0412", REACTION_TYPE, &["reverse", "obstacle_warning"], r#"{"distance_m":1.9,"speed_m_s":2.0}"#),
+    step(0.0, "cart-0412", COLLISION_TYPE, &[], r#"{"bumper":"front","impact_m_s":0.7}"#),
+    step(0.1, "forklift-07", "emergency_stop", &[COLLISION_TYPE], r#"{"source":"bumper"}"#),
     Step {
         subjects: &["cart-0412", "forklift-07"],
-        ..step(
-            0.3,
-            "controller",
-            HALT_TYPE,
-            &[COLLISION_TYPE, "emergency_stop"],
-            r#"{"zone":"dock-7"}"#,
-        )
+        ..step(0.3, "controller", HALT_TYPE, &[COLLISION_TYPE, "emergency_stop"], r#"{"zone":"dock-7"}"#)
     },
 ];

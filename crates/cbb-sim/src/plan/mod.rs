@@ -48,9 +48,7 @@ impl SitePlan {
 
     /// Iterates over the indexes of all robots that are ever in the site.
     pub fn iter_robot_indexes(&self) -> impl Iterator<Item = usize> + '_ {
-        self.robot_indexes
-            .clone()
-            .chain(self.visitor_indexes.iter().copied())
+        self.robot_indexes.clone().chain(self.visitor_indexes.iter().copied())
     }
 }
 
@@ -81,13 +79,8 @@ impl RobotPlan {
 
     /// Returns the run time at which its backlog is released, if it has one and that ever happens.
     pub fn get_release_time_ns(&self) -> Option<i64> {
-        let reconnect = self
-            .actions
-            .iter()
-            .find(|planned| matches!(planned.action, Action::Reconnect));
-        reconnect
-            .filter(|_| self.has_backlog)
-            .map(|planned| planned.time_ns)
+        let reconnect = self.actions.iter().find(|planned| matches!(planned.action, Action::Reconnect));
+        reconnect.filter(|_| self.has_backlog).map(|planned| planned.time_ns)
     }
 }
 
@@ -115,15 +108,8 @@ impl Plan {
     /// Derives the plan and checks every name and setting that the scenario uses.
     pub fn new(scenario: Scenario) -> Result<Self, ScenarioError> {
         let run = &scenario.run;
-        require!(
-            run.scale > 0.0 && run.scale.is_finite(),
-            "scale must be positive, found {}",
-            run.scale
-        );
-        let phase_durations = run
-            .phases
-            .iter()
-            .map(|phase| ("phases.duration_s", phase.duration_s));
+        require!(run.scale > 0.0 && run.scale.is_finite(), "scale must be positive, found {}", run.scale);
+        let phase_durations = run.phases.iter().map(|phase| ("phases.duration_s", phase.duration_s));
         for (name, value) in phase_durations.chain([
             ("warm_up_s", run.warm_up_s),
             ("duration_s", run.duration_s),
@@ -177,81 +163,53 @@ impl Plan {
 
     /// Returns the sorted robot indexes of the class or group `name`.
     pub fn get_group(&self, name: &str) -> Result<&[usize], ScenarioError> {
-        self.groups
-            .get(name)
-            .map(Vec::as_slice)
-            .ok_or_else(|| describe_unknown_name("group", name, self.groups.keys()))
+        self.groups.get(name).map(Vec::as_slice).ok_or_else(|| describe_unknown_name("group", name, self.groups.keys()))
     }
 
     /// Returns the run time of the phase or timeline entry `name`, or 0 for `None`.
     pub fn get_mark(&self, name: Option<&str>) -> Result<i64, ScenarioError> {
         let name = name.unwrap_or("start");
-        let create_error =
-            || describe_unknown_name("phase or timeline entry", name, self.marks.keys());
+        let create_error = || describe_unknown_name("phase or timeline entry", name, self.marks.keys());
         self.marks.get(name).copied().ok_or_else(create_error)
     }
 
     /// Returns the index of the site that the scenario calls `name`.
     pub fn get_site_index(&self, name: &str) -> Result<usize, ScenarioError> {
         let full_name = format!("{}{name}", self.scenario.run.name_prefix);
-        (self.sites.iter().position(|site| site.name == full_name)).ok_or_else(|| {
-            describe_unknown_name("site", name, self.sites.iter().map(|site| &site.name))
-        })
+        (self.sites.iter().position(|site| site.name == full_name))
+            .ok_or_else(|| describe_unknown_name("site", name, self.sites.iter().map(|site| &site.name)))
     }
 
     fn check_references(&self, profiles: &ProfileBuilder) -> Result<(), ScenarioError> {
         for settings in profiles.list_profiles().map(|profile| &profile.settings) {
-            for group in settings
-                .citations
-                .targets
-                .as_slice()
-                .iter()
-                .filter_map(|target| target.group.as_ref())
-            {
+            for group in settings.citations.targets.as_slice().iter().filter_map(|target| target.group.as_ref()) {
                 self.get_group(group)?;
             }
         }
         for robot in &self.robots {
             let site = &self.sites[robot.site_index];
             if let Some(zone) = &robot.profile.settings.movement.start_zone {
-                require!(
-                    site.layout.find_zone(zone).is_some(),
-                    "site {:?} has no start_zone {zone:?}",
-                    site.name
-                );
+                require!(site.layout.find_zone(zone).is_some(), "site {:?} has no start_zone {zone:?}", site.name);
             }
         }
         if let Some(queries) = &self.scenario.queries {
-            require!(
-                queries.rate_hz > 0.0,
-                "queries.rate_hz must be positive, found {}",
-                queries.rate_hz
-            );
+            require!(queries.rate_hz > 0.0, "queries.rate_hz must be positive, found {}", queries.rate_hz);
             for class in queries.classes.as_slice() {
                 self.get_group(class.group.as_deref().unwrap_or(ALL_GROUP))?;
-                self.get_mark(
-                    class
-                        .window_end
-                        .as_deref()
-                        .filter(|name| !["now", "ingesting"].contains(name)),
-                )?;
+                self.get_mark(class.window_end.as_deref().filter(|name| !["now", "ingesting"].contains(name)))?;
             }
         }
         for incident in &self.scenario.incidents {
             let members = self.get_group(&incident.group)?;
-            let [first_site, last_site] = [members.first(), members.last()]
-                .map(|index| index.map(|&index| self.robots[index].site_index));
+            let [first_site, last_site] =
+                [members.first(), members.last()].map(|index| index.map(|&index| self.robots[index].site_index));
             require!(
                 first_site.is_some() && first_site == last_site,
                 "group {:?} of incident {:?} must have robots of exactly one site",
                 incident.group,
                 incident.name
             );
-            require!(
-                incident.window_s > 0.0,
-                "incident {:?} needs window_s > 0",
-                incident.name
-            );
+            require!(incident.window_s > 0.0, "incident {:?} needs window_s > 0", incident.name);
             self.get_mark(Some(&incident.around))?;
             self.get_mark(Some(&incident.start))?;
         }
@@ -264,12 +222,8 @@ impl Plan {
         require!(servers.cores != Some(0), "servers.cores must be at least 1");
         for fault in &self.scenario.server_faults {
             self.get_mark(fault.after.as_deref())?;
-            let join_count = self
-                .scenario
-                .server_faults
-                .iter()
-                .filter(|fault| fault.kind == ServerFaultKind::Join)
-                .count();
+            let join_count =
+                self.scenario.server_faults.iter().filter(|fault| fault.kind == ServerFaultKind::Join).count();
             let node_count = servers.count + join_count;
             let node = fault.node.as_deref().unwrap_or("random");
             require!(
@@ -288,14 +242,7 @@ const MAX_NODE_COUNT: usize = 256;
 /// The predefined group of all robots.
 pub const ALL_GROUP: &str = "all";
 
-fn describe_unknown_name<'a>(
-    kind: &str,
-    name: &str,
-    known: impl Iterator<Item = &'a String>,
-) -> ScenarioError {
+fn describe_unknown_name<'a>(kind: &str, name: &str, known: impl Iterator<Item = &'a String>) -> ScenarioError {
     let known_names: Vec<&str> = known.take(20).map(String::as_str).collect();
-    ScenarioError::Invalid(format!(
-        "unknown {kind} {name:?}; expected one of: {}",
-        known_names.join(", ")
-    ))
+    ScenarioError::Invalid(format!("unknown {kind} {name:?}; expected one of: {}", known_names.join(", ")))
 }

@@ -7,9 +7,7 @@ use std::sync::Arc;
 use rand::{SeedableRng, rngs::SmallRng};
 
 use crate::random::derive_seed;
-use crate::scenario::settings::{
-    EventType, RobotSettings, SettingsOverride, TargetKind, merge_settings,
-};
+use crate::scenario::settings::{EventType, RobotSettings, SettingsOverride, TargetKind, merge_settings};
 use crate::scenario::{ScenarioError, flatten_message, require};
 use crate::workload::payload::{PayloadGenerator, RecordingCache};
 
@@ -24,16 +22,10 @@ pub struct Profile {
 impl Profile {
     /// Generates event `event_index` of the robot with `content_seed`: writes its payload to
     /// `payload` and returns its type.
-    pub fn generate_event(
-        &self,
-        content_seed: u64,
-        event_index: u64,
-        payload: &mut Vec<u8>,
-    ) -> &EventType {
+    pub fn generate_event(&self, content_seed: u64, event_index: u64, payload: &mut Vec<u8>) -> &EventType {
         let mut rng = SmallRng::seed_from_u64(derive_seed(content_seed, event_index));
         let event_type = self.settings.emission.types.choose(&mut rng);
-        self.payloads
-            .generate_payload(&mut rng, (content_seed >> 1) + event_index, payload);
+        self.payloads.generate_payload(&mut rng, (content_seed >> 1) + event_index, payload);
         event_type
     }
 
@@ -44,13 +36,7 @@ impl Profile {
 
     /// Returns the type of the event that [`Self::generate_event`] generates.
     pub fn get_event_type(&self, content_seed: u64, event_index: u64) -> &EventType {
-        self.settings
-            .emission
-            .types
-            .choose(&mut SmallRng::seed_from_u64(derive_seed(
-                content_seed,
-                event_index,
-            )))
+        self.settings.emission.types.choose(&mut SmallRng::seed_from_u64(derive_seed(content_seed, event_index)))
     }
 }
 
@@ -80,17 +66,11 @@ impl ProfileBuilder {
         base: Option<&Arc<Profile>>,
         overrides: &SettingsOverride,
     ) -> Result<Arc<Profile>, ScenarioError> {
-        let addresses = (
-            base.map_or(0, |base| Arc::as_ptr(base).addr()),
-            std::ptr::from_ref(overrides).addr(),
-        );
+        let addresses = (base.map_or(0, |base| Arc::as_ptr(base).addr()), std::ptr::from_ref(overrides).addr());
         if let Some(profile) = self.by_address.get(&addresses) {
             return Ok(profile.clone());
         }
-        let table = base.map_or_else(
-            || overrides.clone(),
-            |base| merge_settings(&base.table, overrides),
-        );
+        let table = base.map_or_else(|| overrides.clone(), |base| merge_settings(&base.table, overrides));
         let key = table.to_string();
         let profile = match self.by_table.get(&key) {
             Some(profile) => profile.clone(),
@@ -107,18 +87,14 @@ impl ProfileBuilder {
     }
 
     fn build_profile(&mut self, table: SettingsOverride) -> Result<Profile, ScenarioError> {
-        let settings: RobotSettings = (table.clone().try_into()).map_err(|error| {
-            ScenarioError::Invalid(format!("robot settings: {}", flatten_message(&error)))
-        })?;
+        let settings: RobotSettings = (table.clone().try_into())
+            .map_err(|error| ScenarioError::Invalid(format!("robot settings: {}", flatten_message(&error))))?;
         for (name, share) in [
             ("citations.share", settings.citations.share),
             ("movement.pose_share", settings.movement.pose_share),
             ("sender.duplicate_share", settings.sender.duplicate_share),
         ] {
-            require!(
-                (0.0..=1.0).contains(&share),
-                "{name} must be between 0 and 1, found {share}"
-            );
+            require!((0.0..=1.0).contains(&share), "{name} must be between 0 and 1, found {share}");
         }
         for target in settings.citations.targets.as_slice() {
             require!(
@@ -127,12 +103,7 @@ impl ProfileBuilder {
                 target.kind
             );
         }
-        let payloads =
-            PayloadGenerator::new(&settings.payload, &self.scenario_path, &mut self.recordings)?;
-        Ok(Profile {
-            settings,
-            table,
-            payloads,
-        })
+        let payloads = PayloadGenerator::new(&settings.payload, &self.scenario_path, &mut self.recordings)?;
+        Ok(Profile { settings, table, payloads })
     }
 }

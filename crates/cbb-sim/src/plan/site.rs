@@ -24,16 +24,13 @@ pub struct Zone {
 impl Zone {
     /// Draws a point inside the zone.
     pub fn choose_point(&self, rng: &mut SmallRng) -> [f64; 2] {
-        [0, 1].map(|axis| {
-            self.bounds[axis]
-                + (self.bounds[axis + 2] - self.bounds[axis]) * rng.random_range(0.05..0.95)
-        })
+        [0, 1]
+            .map(|axis| self.bounds[axis] + (self.bounds[axis + 2] - self.bounds[axis]) * rng.random_range(0.05..0.95))
     }
 
     /// Returns whether `point` lies inside the zone.
     pub fn contains(&self, point: [f64; 2]) -> bool {
-        (self.bounds[0]..self.bounds[2]).contains(&point[0])
-            && (self.bounds[1]..self.bounds[3]).contains(&point[1])
+        (self.bounds[0]..self.bounds[2]).contains(&point[0]) && (self.bounds[1]..self.bounds[3]).contains(&point[1])
     }
 
     /// Returns the zone's centre.
@@ -61,11 +58,7 @@ pub struct SiteLayout {
 
 impl SiteLayout {
     /// Generates a grid for `robot_count` robots.
-    pub fn generate_grid(
-        grid: &GridSpec,
-        robot_count: usize,
-        rng: &mut SmallRng,
-    ) -> Result<Self, ScenarioError> {
+    pub fn generate_grid(grid: &GridSpec, robot_count: usize, rng: &mut SmallRng) -> Result<Self, ScenarioError> {
         require!(
             grid.robots_per_zone > 0.0 && grid.zone_size_m > 0.0,
             "robots_per_zone={} and zone_size_m={} must be positive",
@@ -83,78 +76,39 @@ impl SiteLayout {
         };
         let build_zone = |(index, rank): (usize, usize)| {
             let (column, row) = (index % column_count, index / column_count);
-            let neighbours = [
-                (column > 0).then(|| index - 1),
-                index.checked_sub(column_count),
-            ];
+            let neighbours = [(column > 0).then(|| index - 1), index.checked_sub(column_count)];
             ZoneSpec {
                 name: get_name(index),
-                bounds: [column, row, column + 1, row + 1]
-                    .map(|cell| cell as f64 * grid.zone_size_m),
+                bounds: [column, row, column + 1, row + 1].map(|cell| cell as f64 * grid.zone_size_m),
                 adjacent: neighbours.into_iter().flatten().map(get_name).collect(),
                 popularity: (rank as f64).powf(-grid.popularity_exponent),
             }
         };
-        Self::from_zones(
-            &ranks
-                .into_iter()
-                .enumerate()
-                .map(build_zone)
-                .collect::<Vec<_>>(),
-        )
+        Self::from_zones(&ranks.into_iter().enumerate().map(build_zone).collect::<Vec<_>>())
     }
 
     /// Builds a layout from explicit zones.
     pub fn from_zones(specs: &[ZoneSpec]) -> Result<Self, ScenarioError> {
-        require!(
-            specs.len() <= MAX_ZONE_COUNT,
-            "a site has {} zones; the limit is {MAX_ZONE_COUNT}",
-            specs.len()
-        );
+        require!(specs.len() <= MAX_ZONE_COUNT, "a site has {} zones; the limit is {MAX_ZONE_COUNT}", specs.len());
         let find_index = |name: &str| specs.iter().position(|spec| spec.name == name);
         let mut neighbours = vec![Vec::new(); specs.len()];
         for (index, spec) in specs.iter().enumerate() {
             let [min_x, min_y, max_x, max_y] = spec.bounds;
-            require!(
-                min_x < max_x && min_y < max_y,
-                "zone {:?} has empty bounds {:?}",
-                spec.name,
-                spec.bounds
-            );
-            require!(
-                find_index(&spec.name) == Some(index),
-                "zone {:?} is defined twice",
-                spec.name
-            );
+            require!(min_x < max_x && min_y < max_y, "zone {:?} has empty bounds {:?}", spec.name, spec.bounds);
+            require!(find_index(&spec.name) == Some(index), "zone {:?} is defined twice", spec.name);
             for name in &spec.adjacent {
                 let neighbour = find_index(name).ok_or_else(|| {
-                    ScenarioError::Invalid(format!(
-                        "zone {:?} is adjacent to unknown zone {name:?}",
-                        spec.name
-                    ))
+                    ScenarioError::Invalid(format!("zone {:?} is adjacent to unknown zone {name:?}", spec.name))
                 })?;
                 neighbours[index].push(neighbour);
                 neighbours[neighbour].push(index);
             }
         }
         Ok(Self {
-            zones: specs
-                .iter()
-                .map(|spec| Zone {
-                    name: spec.name.clone(),
-                    bounds: spec.bounds,
-                })
-                .collect(),
-            popularity: Weighted::new(
-                specs
-                    .iter()
-                    .map(|spec| Popularity(spec.popularity))
-                    .collect(),
-            )
-            .map_err(|message| ScenarioError::Invalid(format!("zone popularity: {message}")))?,
-            next_zones: (0..specs.len())
-                .map(|destination| find_routes(&neighbours, destination))
-                .collect(),
+            zones: specs.iter().map(|spec| Zone { name: spec.name.clone(), bounds: spec.bounds }).collect(),
+            popularity: Weighted::new(specs.iter().map(|spec| Popularity(spec.popularity)).collect())
+                .map_err(|message| ScenarioError::Invalid(format!("zone popularity: {message}")))?,
+            next_zones: (0..specs.len()).map(|destination| find_routes(&neighbours, destination)).collect(),
         })
     }
 

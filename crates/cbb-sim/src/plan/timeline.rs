@@ -65,19 +65,12 @@ pub struct PlannedAction {
 }
 
 /// Fills in `plan.marks` and the actions of `plan.robots`.
-pub fn add_actions(
-    plan: &mut Plan,
-    scenario: &Scenario,
-    profiles: &mut ProfileBuilder,
-) -> Result<(), ScenarioError> {
+pub fn add_actions(plan: &mut Plan, scenario: &Scenario, profiles: &mut ProfileBuilder) -> Result<(), ScenarioError> {
     let mut occurrences: Vec<Vec<(i64, usize)>> = vec![Vec::new(); plan.robots.len()];
     for (entry_index, entry) in scenario.timeline.iter().enumerate() {
         let entry_time_ns = plan.get_mark(entry.after.as_deref())? + seconds_to_ns(entry.at_s);
         if let Some(name) = &entry.name {
-            require!(
-                plan.marks.insert(name.clone(), entry_time_ns).is_none(),
-                "timeline name {name:?} is used twice"
-            );
+            require!(plan.marks.insert(name.clone(), entry_time_ns).is_none(), "timeline name {name:?} is used twice");
         }
         require!(
             entry_time_ns >= 0 || is_possible_in_history(&entry.action),
@@ -106,16 +99,11 @@ pub fn add_actions(
 
 fn is_possible_in_history(action: &ActionSpec) -> bool {
     use ActionSpec::{ClockFreeze, ClockReset, ClockStep, Emit, Set};
-    matches!(
-        action,
-        Set { .. } | Emit { .. } | ClockStep { .. } | ClockFreeze { .. } | ClockReset {}
-    )
+    matches!(action, Set { .. } | Emit { .. } | ClockStep { .. } | ClockFreeze { .. } | ClockReset {})
 }
 
 fn sample_duration_ns(duration_s: &Option<Distribution>, rng: &mut SmallRng) -> i64 {
-    duration_s
-        .as_ref()
-        .map_or(0, |duration_s| duration_s.sample_seconds_as_ns(rng).max(0))
+    duration_s.as_ref().map_or(0, |duration_s| duration_s.sample_seconds_as_ns(rng).max(0))
 }
 
 fn add_robot_actions(
@@ -130,21 +118,16 @@ fn add_robot_actions(
     let mut profile = plan.robots[robot_index].profile.clone();
     let mut actions = Vec::new();
     for &(time_ns, entry_index) in occurrences {
-        let mut add_action = |delay_ns: i64, action| {
-            actions.push(PlannedAction {
-                time_ns: time_ns + delay_ns,
-                action,
-            })
-        };
+        let mut add_action =
+            |delay_ns: i64, action| actions.push(PlannedAction { time_ns: time_ns + delay_ns, action });
         match &scenario.timeline[entry_index].action {
             ActionSpec::Set { settings } => {
                 profile = profiles.apply_overrides(Some(&profile), settings)?;
                 add_action(0, Action::SetProfile(profile.clone()));
             }
-            ActionSpec::Emit { settings } => add_action(
-                0,
-                Action::Emit(profiles.apply_overrides(Some(&profile), settings)?),
-            ),
+            ActionSpec::Emit { settings } => {
+                add_action(0, Action::Emit(profiles.apply_overrides(Some(&profile), settings)?))
+            }
             ActionSpec::Cut { mode, duration_s } => {
                 add_action(0, Action::Cut(*mode));
                 if duration_s.is_some() {
@@ -154,32 +137,15 @@ fn add_robot_actions(
             ActionSpec::Reconnect {} => add_action(0, Action::Reconnect),
             ActionSpec::Enroll {} => {
                 let robot = &mut plan.robots[robot_index];
-                require!(
-                    !robot.has_backlog,
-                    "robot {:?} cannot both have a backlog and enrol later",
-                    robot.name
-                );
+                require!(!robot.has_backlog, "robot {:?} cannot both have a backlog and enrol later", robot.name);
                 robot.start_time_ns = time_ns;
             }
-            ActionSpec::Reboot {
-                power_loss,
-                downtime_s,
-            } => {
-                add_action(
-                    0,
-                    Action::PowerOff {
-                        is_power_loss: *power_loss,
-                    },
-                );
+            ActionSpec::Reboot { power_loss, downtime_s } => {
+                add_action(0, Action::PowerOff { is_power_loss: *power_loss });
                 add_action(sample_duration_ns(downtime_s, &mut rng), Action::PowerOn);
             }
             ActionSpec::Retire {} => add_action(0, Action::Retire),
-            ActionSpec::Vanish {} => add_action(
-                0,
-                Action::PowerOff {
-                    is_power_loss: true,
-                },
-            ),
+            ActionSpec::Vanish {} => add_action(0, Action::PowerOff { is_power_loss: true }),
             ActionSpec::RotateKey {} => add_action(0, Action::RotateKey),
             ActionSpec::NewChain {} => add_action(0, Action::NewChain),
             ActionSpec::MoveSite { site } => {
@@ -189,33 +155,16 @@ fn add_robot_actions(
                 }
                 add_action(0, Action::MoveSite(site_index));
             }
-            ActionSpec::ClockStep {
-                step_ms,
-                correlated,
-            } => {
-                let mut shared_rng =
-                    create_rng(derive_seed(seed, 2), Stream::Timeline, entry_index);
+            ActionSpec::ClockStep { step_ms, correlated } => {
+                let mut shared_rng = create_rng(derive_seed(seed, 2), Stream::Timeline, entry_index);
                 add_action(
                     0,
-                    Action::StepClock(step_ms.sample_ms_as_ns(if *correlated {
-                        &mut shared_rng
-                    } else {
-                        &mut rng
-                    })),
+                    Action::StepClock(step_ms.sample_ms_as_ns(if *correlated { &mut shared_rng } else { &mut rng })),
                 );
             }
-            ActionSpec::ClockFreeze {
-                duration_s,
-                monotonic,
-            } => {
+            ActionSpec::ClockFreeze { duration_s, monotonic } => {
                 let duration_ns = duration_s.sample_seconds_as_ns(&mut rng).max(0);
-                add_action(
-                    0,
-                    Action::FreezeClock {
-                        duration_ns,
-                        includes_monotonic: *monotonic,
-                    },
-                );
+                add_action(0, Action::FreezeClock { duration_ns, includes_monotonic: *monotonic });
             }
             ActionSpec::ClockReset {} => add_action(0, Action::ResetClock),
             ActionSpec::Defect { defect } => add_action(0, Action::Defect(*defect)),

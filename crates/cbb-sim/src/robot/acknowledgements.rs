@@ -59,8 +59,7 @@ impl AcknowledgementState {
 
     /// Returns the number of unsaved events that it recorded while its link was down.
     pub fn count_backlog_events(&self) -> u64 {
-        self.count_unsaved_events()
-            .saturating_sub(self.pending.len() as u64)
+        self.count_unsaved_events().saturating_sub(self.pending.len() as u64)
     }
 }
 
@@ -75,21 +74,10 @@ pub struct Acknowledgements {
 
 impl Acknowledgements {
     /// Creates the observer of the robot `robot_index`.
-    pub fn new(
-        world: Arc<World>,
-        robot_index: usize,
-        measurements: Arc<Mutex<Measurements>>,
-    ) -> Self {
-        let state = AcknowledgementState {
-            site_index: world.plan.robots[robot_index].site_index,
-            ..Default::default()
-        };
-        Self {
-            world,
-            robot_index,
-            state: Mutex::new(state),
-            measurements,
-        }
+    pub fn new(world: Arc<World>, robot_index: usize, measurements: Arc<Mutex<Measurements>>) -> Self {
+        let state =
+            AcknowledgementState { site_index: world.plan.robots[robot_index].site_index, ..Default::default() };
+        Self { world, robot_index, state: Mutex::new(state), measurements }
     }
 
     /// Locks the state.
@@ -103,12 +91,8 @@ impl Acknowledgements {
     }
 
     fn record_latencies(&self, state: &mut AcknowledgementState, sequences: SequenceRange) {
-        let start = state
-            .pending
-            .partition_point(|event| event.sequence < sequences.first);
-        let end = state
-            .pending
-            .partition_point(|event| event.sequence <= sequences.last);
+        let start = state.pending.partition_point(|event| event.sequence < sequences.first);
+        let end = state.pending.partition_point(|event| event.sequence <= sequences.last);
         let (now_ns, mut measurements) = (self.world.get_run_time_ns(), self.measurements.lock());
         for event in state.pending.drain(start..end) {
             let latency_ns = now_ns - event.scheduled_ns;
@@ -121,10 +105,7 @@ impl Acknowledgements {
                 .get_histogram((event.scheduled_ns / SLICE_NS) as usize)
                 .record_latency(latency_ns);
             if event.scheduled_ns >= self.world.plan.warm_up_end_ns {
-                measurements
-                    .live_ack_by_site
-                    .get_histogram(state.site_index)
-                    .record_latency(latency_ns);
+                measurements.live_ack_by_site.get_histogram(state.site_index).record_latency(latency_ns);
                 if event.is_urgent {
                     measurements.urgent_ack.record_latency(latency_ns);
                 }
@@ -137,14 +118,8 @@ impl Acknowledgements {
 /// boots overlap, as after a power loss, the spool holds the entries of the later one.
 fn mark_saved(robot: &mut RobotTruth, chain: ChainId, mut sequences: SequenceRange) -> u64 {
     let mut saved_count = 0;
-    for boot in robot
-        .boots
-        .iter_mut()
-        .rev()
-        .filter(|boot| boot.chain == chain)
-    {
-        if let Some(part) = sequences.intersect(&SequenceRange::new(boot.first_sequence, u64::MAX))
-        {
+    for boot in robot.boots.iter_mut().rev().filter(|boot| boot.chain == chain) {
+        if let Some(part) = sequences.intersect(&SequenceRange::new(boot.first_sequence, u64::MAX)) {
             saved_count += boot.count_events(&SequenceSet::from(vec![part]).subtract(&boot.saved));
             boot.saved.insert(part);
         }
@@ -175,11 +150,7 @@ impl Observer for Acknowledgements {
         if let Some(withheld_segments) = &mut state.withheld_segments {
             return withheld_segments.push(segment);
         }
-        if let Some(permit) = state
-            .duplicates
-            .as_ref()
-            .and_then(|queue| queue.try_reserve().ok())
-        {
+        if let Some(permit) = state.duplicates.as_ref().and_then(|queue| queue.try_reserve().ok()) {
             permit.send(segment.clone());
         }
         drop(state);

@@ -22,19 +22,9 @@ impl TrueClock {
         let read_clocks = |_| {
             let origin = Instant::now();
             let origin_time_ns = SystemClock.get_wall_time() + offset_ns;
-            (
-                origin.elapsed(),
-                Self {
-                    origin,
-                    origin_time_ns,
-                },
-            )
+            (origin.elapsed(), Self { origin, origin_time_ns })
         };
-        (0..5)
-            .map(read_clocks)
-            .min_by_key(|(uncertainty, _)| *uncertainty)
-            .expect("five readings were taken")
-            .1
+        (0..5).map(read_clocks).min_by_key(|(uncertainty, _)| *uncertainty).expect("five readings were taken").1
     }
 
     /// Returns the true time.
@@ -44,10 +34,7 @@ impl TrueClock {
 
     /// Waits until the true time `time_ns`.
     pub async fn sleep_until(&self, time_ns: i64) {
-        tokio::time::sleep(Duration::from_nanos(
-            time_ns.saturating_sub(self.get_time_ns()).max(0) as u64,
-        ))
-        .await;
+        tokio::time::sleep(Duration::from_nanos(time_ns.saturating_sub(self.get_time_ns()).max(0) as u64)).await;
     }
 }
 
@@ -66,10 +53,7 @@ impl Oscillator {
     }
 
     fn freeze(&mut self, time_ns: i64, duration_ns: i64, drift: f64) {
-        *self = Self {
-            origin_reading_ns: self.read(time_ns, drift),
-            origin_time_ns: time_ns + duration_ns,
-        };
+        *self = Self { origin_reading_ns: self.read(time_ns, drift), origin_time_ns: time_ns + duration_ns };
     }
 }
 
@@ -92,19 +76,10 @@ impl RobotClock {
         let state = ClockState {
             pinned_time_ns: Some(time_ns),
             drift: (drift_ppm / 1e6).max(-1.0),
-            monotonic: Oscillator {
-                origin_time_ns: time_ns,
-                origin_reading_ns: BOOT_DURATION_NS,
-            },
-            wall: Oscillator {
-                origin_time_ns: time_ns,
-                origin_reading_ns: time_ns + offset_ns,
-            },
+            monotonic: Oscillator { origin_time_ns: time_ns, origin_reading_ns: BOOT_DURATION_NS },
+            wall: Oscillator { origin_time_ns: time_ns, origin_reading_ns: time_ns + offset_ns },
         };
-        Self {
-            true_clock,
-            state: Mutex::new(state),
-        }
+        Self { true_clock, state: Mutex::new(state) }
     }
 
     /// Makes all readings those of the true time `time_ns`, or of the present if it is `None`.
@@ -121,20 +96,12 @@ impl RobotClock {
 
     /// Steps the wall clock at `time_ns` so that it is off by `error_ns`.
     pub fn set_wall_error(&self, time_ns: i64, error_ns: i64) {
-        self.state.lock().wall = Oscillator {
-            origin_time_ns: time_ns,
-            origin_reading_ns: time_ns + error_ns,
-        };
+        self.state.lock().wall = Oscillator { origin_time_ns: time_ns, origin_reading_ns: time_ns + error_ns };
     }
 
     /// Stops the wall clock, and optionally the monotonic one, from `time_ns` for `duration_ns`.
     pub fn freeze(&self, time_ns: i64, duration_ns: i64, includes_monotonic: bool) {
-        let ClockState {
-            drift,
-            monotonic,
-            wall,
-            ..
-        } = &mut *self.state.lock();
+        let ClockState { drift, monotonic, wall, .. } = &mut *self.state.lock();
         wall.freeze(time_ns, duration_ns, *drift);
         if includes_monotonic {
             monotonic.freeze(time_ns, duration_ns, *drift);
@@ -143,20 +110,12 @@ impl RobotClock {
 
     /// Restarts the monotonic clock at `time_ns`, as a reboot does.
     pub fn restart_monotonic_clock(&self, time_ns: i64) {
-        self.state.lock().monotonic = Oscillator {
-            origin_time_ns: time_ns,
-            origin_reading_ns: BOOT_DURATION_NS,
-        };
+        self.state.lock().monotonic = Oscillator { origin_time_ns: time_ns, origin_reading_ns: BOOT_DURATION_NS };
     }
 
     fn read_oscillator(&self, select: impl Fn(&ClockState) -> Oscillator) -> i64 {
         let state = self.state.lock();
-        select(&state).read(
-            state
-                .pinned_time_ns
-                .unwrap_or_else(|| self.true_clock.get_time_ns()),
-            state.drift,
-        )
+        select(&state).read(state.pinned_time_ns.unwrap_or_else(|| self.true_clock.get_time_ns()), state.drift)
     }
 }
 
@@ -186,9 +145,6 @@ mod tests {
         clock.freeze(10 * SECOND, 10 * SECOND, false);
         clock.pin_time(Some(20 * SECOND));
         assert_eq!(clock.get_wall_time(), 12 * SECOND + 1_000_000);
-        assert_eq!(
-            clock.get_monotonic_time() as i64 - start,
-            20 * SECOND + 2_000_000
-        );
+        assert_eq!(clock.get_monotonic_time() as i64 - start, 20 * SECOND + 2_000_000);
     }
 }

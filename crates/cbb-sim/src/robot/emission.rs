@@ -26,56 +26,29 @@ struct Citations {
 impl SimulatedRobot {
     /// Records one event that is scheduled for `run_time_ns` at the true time `time_ns`, with the
     /// profile of the action `action_index` or else the current one.
-    pub(super) fn emit_event(
-        &mut self,
-        action_index: Option<u32>,
-        run_time_ns: i64,
-        time_ns: i64,
-    ) -> Option<EventId> {
+    pub(super) fn emit_event(&mut self, action_index: Option<u32>, run_time_ns: i64, time_ns: i64) -> Option<EventId> {
         let action_index = action_index.or(self.profile_action_index);
         let layout = &self.world.plan.sites[self.site_index].layout;
-        let position = self.movement.advance(
-            layout,
-            &self.profile.settings.movement,
-            run_time_ns,
-            &mut self.rng,
-        );
-        let location = Location {
-            site_index: self.site_index,
-            zone_index: position.zone_index,
-        };
+        let position = self.movement.advance(layout, &self.profile.settings.movement, run_time_ns, &mut self.rng);
+        let location = Location { site_index: self.site_index, zone_index: position.zone_index };
         let citations = self.choose_citations(action_index, location, time_ns);
         let world = &*self.world;
-        let (site, profile) = (
-            &world.plan.sites[self.site_index],
-            world.plan.robots[self.index].get_profile(action_index),
-        );
-        let subject_count = profile
-            .settings
-            .emission
-            .subject_count
-            .sample_count(&mut self.rng)
-            .min(site.robot_indexes.len());
+        let (site, profile) =
+            (&world.plan.sites[self.site_index], world.plan.robots[self.index].get_profile(action_index));
+        let subject_count =
+            profile.settings.emission.subject_count.sample_count(&mut self.rng).min(site.robot_indexes.len());
         let subjects: Vec<Name> = (0..subject_count.min(cbb_format::limits::MAX_SUBJECTS))
-            .map(|_| {
-                world.plan.robots[self.rng.random_range(site.robot_indexes.clone())]
-                    .name
-                    .as_str()
-                    .into()
-            })
+            .map(|_| world.plan.robots[self.rng.random_range(site.robot_indexes.clone())].name.as_str().into())
             .collect();
         let has_pose = self.rng.random_bool(profile.settings.movement.pose_share);
-        let event_type =
-            profile.generate_event(self.content_seed, self.event_count, &mut self.payload);
+        let event_type = profile.generate_event(self.content_seed, self.event_count, &mut self.payload);
         let event = Event {
             event_type: &event_type.name,
             payload: &self.payload,
             zone: Some(&site.layout.zones[position.zone_index].name),
             citations: &citations.tokens,
             pose: has_pose
-                .then(|| {
-                    Pose::from_metres(position.point[0], position.point[1], position.heading).ok()
-                })
+                .then(|| Pose::from_metres(position.point[0], position.point[1], position.heading).ok())
                 .flatten(),
             subjects: &subjects,
             urgent: event_type.urgent,
@@ -107,12 +80,7 @@ impl SimulatedRobot {
         drop(state);
         if time_ns >= self.next_broadcast_ns {
             self.next_broadcast_ns = time_ns + BROADCAST_INTERVAL_NS;
-            self.world.board.add_broadcast(Broadcast {
-                id,
-                time_ns,
-                location,
-                token: receipt.token,
-            });
+            self.world.board.add_broadcast(Broadcast { id, time_ns, location, token: receipt.token });
         }
         Some(id)
     }
@@ -121,33 +89,18 @@ impl SimulatedRobot {
         if is_powered {
             self.refused_event_count += 1;
             let mut robot = self.world.truth.lock_robot(self.index);
-            let previous = robot
-                .disruptions
-                .pop_if(|times_ns| times_ns.contains(&time_ns) && *times_ns.end() < i64::MAX);
-            let from_ns =
-                previous.map_or(time_ns - OVERFLOW_MARGIN_NS, |times_ns| *times_ns.start());
-            robot
-                .disruptions
-                .push(from_ns..=time_ns + OVERFLOW_MARGIN_NS);
+            let previous =
+                robot.disruptions.pop_if(|times_ns| times_ns.contains(&time_ns) && *times_ns.end() < i64::MAX);
+            let from_ns = previous.map_or(time_ns - OVERFLOW_MARGIN_NS, |times_ns| *times_ns.start());
+            robot.disruptions.push(from_ns..=time_ns + OVERFLOW_MARGIN_NS);
         }
     }
 
-    fn choose_citations(
-        &mut self,
-        action_index: Option<u32>,
-        location: Location,
-        time_ns: i64,
-    ) -> Citations {
-        let settings = &self.world.plan.robots[self.index]
-            .get_profile(action_index)
-            .settings
-            .citations;
+    fn choose_citations(&mut self, action_index: Option<u32>, location: Location, time_ns: i64) -> Citations {
+        let settings = &self.world.plan.robots[self.index].get_profile(action_index).settings.citations;
         let mut citations = Citations::default();
         let count = match self.rng.random_bool(settings.share) {
-            true => settings
-                .count
-                .sample_count(&mut self.rng)
-                .min(cbb_format::limits::MAX_CITATIONS),
+            true => settings.count.sample_count(&mut self.rng).min(cbb_format::limits::MAX_CITATIONS),
             false => usize::from(self.citation_defect.is_some()),
         };
         for _ in 0..count {
@@ -167,17 +120,12 @@ impl SimulatedRobot {
                 continue;
             }
             let world = &*self.world;
-            let Some(Broadcast { id, mut token, .. }) = world.board.choose_broadcast(
-                &world.plan,
-                target,
-                (self.index, location),
-                time_ns,
-                &mut self.rng,
-            ) else {
+            let Some(Broadcast { id, mut token, .. }) =
+                world.board.choose_broadcast(&world.plan, target, (self.index, location), time_ns, &mut self.rng)
+            else {
                 continue;
             };
-            self.cross_partition_citation_count +=
-                u64::from(!world.partition.owns(id.robot_index as usize));
+            self.cross_partition_citation_count += u64::from(!world.partition.owns(id.robot_index as usize));
             let defect = self.citation_defect.take();
             match defect {
                 Some(Defect::FutureCitation) => token.hlc += YEAR_NS,
@@ -211,36 +159,17 @@ impl SimulatedRobot {
             robot.profile_changes.push((event_index, action_index));
         }
         let (site_index, zone_index) = (location.site_index as u32, location.zone_index as u32);
-        if robot
-            .stays
-            .last()
-            .is_none_or(|stay| (stay.site_index, stay.zone_index) != (site_index, zone_index))
-        {
-            robot.stays.push(Stay {
-                first_event_index: event_index,
-                time_ns,
-                site_index,
-                zone_index,
-            });
+        if robot.stays.last().is_none_or(|stay| (stay.site_index, stay.zone_index) != (site_index, zone_index)) {
+            robot.stays.push(Stay { first_event_index: event_index, time_ns, site_index, zone_index });
         }
         let boot_index = robot.boots.len() - 1;
-        robot.boots[boot_index].events.append_event(
-            receipt.sequence,
-            event_index,
-            time_ns,
-            citations,
-        );
-        let id = EventId {
-            robot_index: self.index as u32,
-            boot_index: boot_index as u32,
-            sequence: receipt.sequence,
-        };
+        robot.boots[boot_index].events.append_event(receipt.sequence, event_index, time_ns, citations);
+        let id = EventId { robot_index: self.index as u32, boot_index: boot_index as u32, sequence: receipt.sequence };
         for citation in citations {
             if let CitationTruth::Forged(target) = citation {
-                robot.expected_findings.push(ExpectedFinding {
-                    kind: FindingKind::Mismatch,
-                    evidence: Some(vec![id, *target]),
-                });
+                robot
+                    .expected_findings
+                    .push(ExpectedFinding { kind: FindingKind::Mismatch, evidence: Some(vec![id, *target]) });
             }
         }
         id

@@ -4,9 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cbb_api::Client;
-use cbb_api::robots::{
-    EnrollRobots, EnrolledRobots, MAX_ROBOTS_PER_REQUEST, NewRobot, ROBOTS_PATH, RobotKeys,
-};
+use cbb_api::robots::{EnrollRobots, EnrolledRobots, MAX_ROBOTS_PER_REQUEST, NewRobot, ROBOTS_PATH, RobotKeys};
 use cbb_client::{Enrollment, RobotOptions};
 use cbb_format::FleetId;
 use cbb_platform::{Executor, Job, Platform, ThreadPoolExecutor, WorkClass};
@@ -68,34 +66,23 @@ impl PreparedRobot {
         let request = NewRobot {
             name: name.to_owned(),
             site: site.to_owned(),
-            keys: RobotKeys {
-                public_key: enrollment.public_key,
-                chain: enrollment.chain,
-            },
+            keys: RobotKeys { public_key: enrollment.public_key, chain: enrollment.chain },
             in_service_from_ns: Some(start_time_ns),
             events_per_second: Some(rate_hz.ceil() as u32),
         };
-        Ok(Self {
-            enrollment,
-            request,
-        })
+        Ok(Self { enrollment, request })
     }
 }
 
 /// Registers `robots` and completes their directories.
 pub async fn enroll_robots(client: &Client, robots: &[PreparedRobot]) -> Result<(), SimError> {
     for batch in robots.chunks(MAX_ROBOTS_PER_REQUEST) {
-        let request = EnrollRobots {
-            robots: batch.iter().map(|robot| robot.request.clone()).collect(),
-            replace: false,
-        };
+        let request =
+            EnrollRobots { robots: batch.iter().map(|robot| robot.request.clone()).collect(), replace: false };
         let response: EnrolledRobots = client.post_json(ROBOTS_PATH, &request).await?;
         for (robot, enrolled) in batch.iter().zip(response.robots) {
             // The unsealed tail is spool storage only, and the simulated flash has no wreck to salvage.
-            let options = RobotOptions {
-                tail_interval_ms: 0,
-                ..RobotOptions::default()
-            };
+            let options = RobotOptions { tail_interval_ms: 0, ..RobotOptions::default() };
             robot.enrollment.complete(enrolled.nodes, options)?;
         }
     }

@@ -20,10 +20,7 @@ static SPARE_PAGES: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
 
 /// Maps `byte_count` bytes of spare pages now. Freed pages refill the reserve up to that size.
 pub fn reserve_flash_memory(byte_count: u64) {
-    let pages = (0..byte_count / PAGE_BYTES as u64)
-        .into_par_iter()
-        .map(|_| vec![1; PAGE_BYTES])
-        .collect();
+    let pages = (0..byte_count / PAGE_BYTES as u64).into_par_iter().map(|_| vec![1; PAGE_BYTES]).collect();
     *SPARE_PAGES.lock() = pages;
 }
 
@@ -44,16 +41,11 @@ impl Contents {
         while !bytes.is_empty() {
             if self.length.is_multiple_of(PAGE_BYTES) {
                 // Short files, such as keys, take no whole page.
-                let spare_page = (self.length > 0).then(|| {
-                    SPARE_PAGES
-                        .lock()
-                        .pop()
-                        .unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES))
-                });
+                let spare_page = (self.length > 0)
+                    .then(|| SPARE_PAGES.lock().pop().unwrap_or_else(|| Vec::with_capacity(PAGE_BYTES)));
                 self.pages.push_mut(spare_page.unwrap_or_default()).clear();
             }
-            let (part, rest) =
-                bytes.split_at(bytes.len().min(PAGE_BYTES - self.length % PAGE_BYTES));
+            let (part, rest) = bytes.split_at(bytes.len().min(PAGE_BYTES - self.length % PAGE_BYTES));
             self.pages[self.length / PAGE_BYTES].extend_from_slice(part);
             (self.length, bytes) = (self.length + part.len(), rest);
         }
@@ -70,16 +62,10 @@ impl Contents {
     }
 
     /// Calls `visit` with each stored part of `length` bytes from `offset`, and its position among them.
-    fn visit_parts(
-        &mut self,
-        offset: usize,
-        length: usize,
-        mut visit: impl FnMut(&mut [u8], Range<usize>),
-    ) {
+    fn visit_parts(&mut self, offset: usize, length: usize, mut visit: impl FnMut(&mut [u8], Range<usize>)) {
         let mut position = 0;
         while position < length {
-            let page = &mut self.pages[(offset + position) / PAGE_BYTES]
-                [(offset + position) % PAGE_BYTES..];
+            let page = &mut self.pages[(offset + position) / PAGE_BYTES][(offset + position) % PAGE_BYTES..];
             let part_length = page.len().min(length - position);
             visit(&mut page[..part_length], position..position + part_length);
             position += part_length;
@@ -92,9 +78,7 @@ impl Drop for Contents {
         let mut spare_pages = SPARE_PAGES.lock();
         let missing_count = spare_pages.capacity() - spare_pages.len();
         spare_pages.extend(
-            self.pages
-                .drain(..self.pages.len().min(missing_count))
-                .filter(|page| page.capacity() >= PAGE_BYTES),
+            self.pages.drain(..self.pages.len().min(missing_count)).filter(|page| page.capacity() >= PAGE_BYTES),
         );
     }
 }
@@ -108,9 +92,7 @@ impl File for FlashFile {
         if offset as usize + buffer.len() > contents.length {
             return Err(io::ErrorKind::UnexpectedEof.into());
         }
-        contents.visit_parts(offset as usize, buffer.len(), |part, positions| {
-            buffer[positions].copy_from_slice(part)
-        });
+        contents.visit_parts(offset as usize, buffer.len(), |part, positions| buffer[positions].copy_from_slice(part));
         Ok(())
     }
 
@@ -120,9 +102,8 @@ impl File for FlashFile {
             contents.resize(offset);
         }
         let (overwritten, appended) = bytes.split_at(bytes.len().min(contents.length - offset));
-        contents.visit_parts(offset, overwritten.len(), |part, positions| {
-            part.copy_from_slice(&overwritten[positions])
-        });
+        contents
+            .visit_parts(offset, overwritten.len(), |part, positions| part.copy_from_slice(&overwritten[positions]));
         contents.append(appended);
         Ok(())
     }
@@ -157,19 +138,9 @@ impl Flash {
     /// Returns an independent image of the files for whose path `is_included` returns true.
     pub fn copy_files(&self, is_included: impl Fn(&Path) -> bool) -> Self {
         let copy_file = |(path, file): (&PathBuf, &Arc<FlashFile>)| {
-            (
-                path.clone(),
-                Arc::new(FlashFile(Mutex::new(file.0.lock().clone()))),
-            )
+            (path.clone(), Arc::new(FlashFile(Mutex::new(file.0.lock().clone()))))
         };
-        Self(Mutex::new(
-            self.0
-                .lock()
-                .iter()
-                .filter(|(path, _)| is_included(path))
-                .map(copy_file)
-                .collect(),
-        ))
+        Self(Mutex::new(self.0.lock().iter().filter(|(path, _)| is_included(path)).map(copy_file).collect()))
     }
 }
 
@@ -177,12 +148,8 @@ impl FileSystem for Flash {
     fn open(&self, path: &Path, mode: OpenMode) -> io::Result<Arc<dyn File>> {
         let mut files = self.0.lock();
         Ok(match mode {
-            OpenMode::Read | OpenMode::ReadDirect => {
-                files.get(path).ok_or(io::ErrorKind::NotFound)?.clone()
-            }
-            OpenMode::Write | OpenMode::WriteDirect => {
-                files.entry(path.to_owned()).or_default().clone()
-            }
+            OpenMode::Read | OpenMode::ReadDirect => files.get(path).ok_or(io::ErrorKind::NotFound)?.clone(),
+            OpenMode::Write | OpenMode::WriteDirect => files.entry(path.to_owned()).or_default().clone(),
         })
     }
 
@@ -191,16 +158,7 @@ impl FileSystem for Flash {
     }
 
     fn list_directory(&self, path: &Path) -> io::Result<Vec<String>> {
-        let get_child_name = |file: &PathBuf| {
-            Some(
-                file.strip_prefix(path)
-                    .ok()?
-                    .iter()
-                    .next()?
-                    .to_str()?
-                    .to_owned(),
-            )
-        };
+        let get_child_name = |file: &PathBuf| Some(file.strip_prefix(path).ok()?.iter().next()?.to_str()?.to_owned());
         let mut names: Vec<String> = self.0.lock().keys().filter_map(get_child_name).collect();
         names.dedup();
         Ok(names)
@@ -214,11 +172,7 @@ impl FileSystem for Flash {
     }
 
     fn remove_file(&self, path: &Path) -> io::Result<()> {
-        self.0
-            .lock()
-            .remove(path)
-            .map(drop)
-            .ok_or(io::ErrorKind::NotFound.into())
+        self.0.lock().remove(path).map(drop).ok_or(io::ErrorKind::NotFound.into())
     }
 
     fn sync_directory(&self, _path: &Path) -> io::Result<()> {
@@ -238,21 +192,15 @@ mod tests {
 
     #[test]
     fn file_matches_a_byte_vector_across_pages() {
-        let (flash, path, mut rng) = (
-            Flash::default(),
-            Path::new("/file"),
-            SmallRng::seed_from_u64(1),
-        );
+        let (flash, path, mut rng) = (Flash::default(), Path::new("/file"), SmallRng::seed_from_u64(1));
         let (file, mut expected) = (flash.open(path, OpenMode::Write).unwrap(), Vec::new());
         for round in 0..500 {
-            let [offset, length] =
-                [(); 2].map(|()| rng.random_range(0..5) * PAGE_BYTES / 2 + rng.random_range(0..2));
+            let [offset, length] = [(); 2].map(|()| rng.random_range(0..5) * PAGE_BYTES / 2 + rng.random_range(0..2));
             if round % 3 == 0 {
                 file.set_length(length as u64).unwrap();
                 expected.resize(length, 0);
             } else {
-                file.write_all_at(&vec![round as u8; length], offset as u64)
-                    .unwrap();
+                file.write_all_at(&vec![round as u8; length], offset as u64).unwrap();
                 expected.resize(expected.len().max(offset + length), 0);
                 expected[offset..offset + length].fill(round as u8);
             }

@@ -35,10 +35,7 @@ struct LinkState {
 
 impl LinkState {
     fn is_blocked(&self, direction: CutMode) -> bool {
-        self.is_stalled
-            || self
-                .cut
-                .is_some_and(|mode| mode == CutMode::Silent || mode == direction)
+        self.is_stalled || self.cut.is_some_and(|mode| mode == CutMode::Silent || mode == direction)
     }
 }
 
@@ -122,35 +119,22 @@ impl Network for Link {
         let wakers = Arc::new(Wakers::default());
         let (generation, path) = {
             let mut state = self.0.state.lock();
-            state
-                .connections
-                .retain(|connection| connection.strong_count() > 0);
+            state.connections.retain(|connection| connection.strong_count() > 0);
             state.connections.push(Arc::downgrade(&wakers));
             (state.generation, state.path.clone())
         };
         for direction in [CutMode::Upstream, CutMode::Downstream] {
-            std::future::poll_fn(|context| {
-                self.poll_open(direction, generation, &wakers.writer, context)
-            })
-            .await?;
+            std::future::poll_fn(|context| self.poll_open(direction, generation, &wakers.writer, context)).await?;
         }
         let mut socket = TcpNetwork.connect(address).await?;
         if let Some(path) = path {
             socket = path.shape_connection(socket);
         }
-        Ok(Box::new(Connection {
-            socket,
-            link: self.clone(),
-            generation,
-            wakers,
-        }))
+        Ok(Box::new(Connection { socket, link: self.clone(), generation, wakers }))
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        Err(io::Error::new(
-            io::ErrorKind::Unsupported,
-            format!("a simulated robot cannot listen at {address}"),
-        ))
+        Err(io::Error::new(io::ErrorKind::Unsupported, format!("a simulated robot cannot listen at {address}")))
     }
 }
 
@@ -163,19 +147,11 @@ struct Connection {
 
 impl Connection {
     fn poll_writable(&self, context: &Context) -> Poll<io::Result<()>> {
-        self.link.poll_open(
-            CutMode::Upstream,
-            self.generation,
-            &self.wakers.writer,
-            context,
-        )
+        self.link.poll_open(CutMode::Upstream, self.generation, &self.wakers.writer, context)
     }
 
     fn count_sent_bytes(&self, byte_count: usize) -> usize {
-        self.link
-            .0
-            .sent_bytes
-            .fetch_add(byte_count as u64, Ordering::Relaxed);
+        self.link.0.sent_bytes.fetch_add(byte_count as u64, Ordering::Relaxed);
         byte_count
     }
 }
@@ -184,36 +160,20 @@ impl Drop for Connection {
     fn drop(&mut self) {
         let mut state = self.link.0.state.lock();
         if state.is_blocked(CutMode::Upstream) {
-            state.half_open_sockets.push(std::mem::replace(
-                &mut self.socket,
-                Box::new(tokio::io::empty()),
-            ));
+            state.half_open_sockets.push(std::mem::replace(&mut self.socket, Box::new(tokio::io::empty())));
         }
     }
 }
 
 impl AsyncRead for Connection {
-    fn poll_read(
-        mut self: Pin<&mut Self>,
-        context: &mut Context,
-        buffer: &mut ReadBuf,
-    ) -> Poll<io::Result<()>> {
-        ready!(self.link.poll_open(
-            CutMode::Downstream,
-            self.generation,
-            &self.wakers.reader,
-            context
-        ))?;
+    fn poll_read(mut self: Pin<&mut Self>, context: &mut Context, buffer: &mut ReadBuf) -> Poll<io::Result<()>> {
+        ready!(self.link.poll_open(CutMode::Downstream, self.generation, &self.wakers.reader, context))?;
         Pin::new(&mut self.socket).poll_read(context, buffer)
     }
 }
 
 impl AsyncWrite for Connection {
-    fn poll_write(
-        self: Pin<&mut Self>,
-        context: &mut Context,
-        bytes: &[u8],
-    ) -> Poll<io::Result<usize>> {
+    fn poll_write(self: Pin<&mut Self>, context: &mut Context, bytes: &[u8]) -> Poll<io::Result<usize>> {
         self.poll_write_vectored(context, &[io::IoSlice::new(bytes)])
     }
 
@@ -267,10 +227,7 @@ mod tests {
         link.set_cut(Some(CutMode::Clean));
         assert!(link.connect(&address).await.is_err());
         link.set_cut(None);
-        assert_eq!(
-            robot.write_u8(2).await.unwrap_err().kind(),
-            io::ErrorKind::ConnectionReset
-        );
+        assert_eq!(robot.write_u8(2).await.unwrap_err().kind(), io::ErrorKind::ConnectionReset);
         assert_eq!(link.get_sent_bytes(), 1);
     }
 }

@@ -35,9 +35,7 @@ impl Bottleneck {
     pub fn new(bandwidth_mbit_s: f64, queue_ms: Option<f64>) -> Self {
         Self {
             bytes_per_second: (bandwidth_mbit_s * 1e6 / 8.0).max(1.0),
-            queue_depth: Duration::from_nanos(
-                seconds_to_ns(queue_ms.unwrap_or(DEFAULT_QUEUE_MS) / 1e3).max(0) as u64,
-            ),
+            queue_depth: Duration::from_nanos(seconds_to_ns(queue_ms.unwrap_or(DEFAULT_QUEUE_MS) / 1e3).max(0) as u64),
             busy_until: Mutex::new(Instant::now()),
         }
     }
@@ -50,8 +48,7 @@ impl Bottleneck {
     /// Queues a packet and returns the time at which it has left the link.
     fn reserve_transmission(&self, now: Instant, byte_count: usize) -> Instant {
         let mut busy_until = self.busy_until.lock();
-        *busy_until = now.max(*busy_until)
-            + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
+        *busy_until = now.max(*busy_until) + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
         *busy_until
     }
 }
@@ -102,19 +99,12 @@ impl Path {
                 for bottleneck in bottlenecks {
                     let end = bottleneck.reserve_transmission(now, byte_count);
                     departure = departure.max(end);
-                    next_turn =
-                        next_turn.max(end.checked_sub(bottleneck.queue_depth).unwrap_or(now));
+                    next_turn = next_turn.max(end.checked_sub(bottleneck.queue_depth).unwrap_or(now));
                 }
-                let jitter_ns = self
-                    .jitter_ms
-                    .as_ref()
-                    .map_or(0, |jitter| jitter.sample_ms_as_ns(&mut *self.rng.lock()));
-                let arrival =
-                    departure + self.delay + Duration::from_nanos(jitter_ns.max(0) as u64);
-                sender
-                    .send((arrival, buffer[..byte_count].to_vec()))
-                    .await
-                    .map_err(io::Error::other)?;
+                let jitter_ns =
+                    self.jitter_ms.as_ref().map_or(0, |jitter| jitter.sample_ms_as_ns(&mut *self.rng.lock()));
+                let arrival = departure + self.delay + Duration::from_nanos(jitter_ns.max(0) as u64);
+                sender.send((arrival, buffer[..byte_count].to_vec())).await.map_err(io::Error::other)?;
                 wait_until(next_turn).await;
             }
             Ok(())
@@ -166,15 +156,9 @@ mod tests {
         live.write_u8(1).await.unwrap();
         live_server.read_u8().await.unwrap();
         let live_delay_ms = start.elapsed().as_millis() - 1_000;
-        assert!(
-            (305..320).contains(&live_delay_ms),
-            "live_delay_ms={live_delay_ms}"
-        );
+        assert!((305..320).contains(&live_delay_ms), "live_delay_ms={live_delay_ms}");
 
-        assert_eq!(
-            bulk_server.read_to_end(&mut Vec::new()).await.unwrap(),
-            2_000_000
-        );
+        assert_eq!(bulk_server.read_to_end(&mut Vec::new()).await.unwrap(), 2_000_000);
         let total_ms = start.elapsed().as_millis();
         assert!((2_010..2_020).contains(&total_ms), "total_ms={total_ms}");
     }

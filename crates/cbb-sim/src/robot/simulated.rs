@@ -81,12 +81,7 @@ pub(super) enum Parameter {
     Delay,
 }
 
-fn draw_parameter(
-    world: &World,
-    robot_index: usize,
-    parameter: Parameter,
-    distribution: &Distribution,
-) -> f64 {
+fn draw_parameter(world: &World, robot_index: usize, parameter: Parameter, distribution: &Distribution) -> f64 {
     distribution.sample(&mut create_rng(
         derive_seed(world.plan.get_seed(), parameter as u64),
         Stream::Robot,
@@ -144,13 +139,9 @@ impl SimulatedRobot {
         let (settings, start_time_ns) = (&plan.profile.settings, plan.start_time_ns);
         let mut rng = create_rng(world.plan.get_seed(), Stream::Behaviour, index);
         let draw = |parameter, distribution| draw_parameter(&world, index, parameter, distribution);
-        let (rate_hz, drift_ppm) = (
-            draw(Parameter::Rate, &settings.emission.rate_hz),
-            draw(Parameter::Drift, &settings.clock.drift_ppm),
-        );
-        let offset_ns = crate::scenario::seconds_to_ns(
-            draw(Parameter::ClockOffset, &settings.clock.offset_ms) / 1e3,
-        );
+        let (rate_hz, drift_ppm) =
+            (draw(Parameter::Rate, &settings.emission.rate_hz), draw(Parameter::Drift, &settings.clock.drift_ppm));
+        let offset_ns = crate::scenario::seconds_to_ns(draw(Parameter::ClockOffset, &settings.clock.offset_ms) / 1e3);
         world.truth.lock_robot(index).has_unreliable_time = drift_ppm.abs() > DRIFT_BOUND_PPM;
         let mut robot = Self {
             index,
@@ -196,9 +187,7 @@ impl SimulatedRobot {
             world: world.clone(),
         };
         world.board.set_offline(index, plan.has_backlog);
-        robot
-            .link
-            .set_cut(plan.has_backlog.then_some(CutMode::Clean));
+        robot.link.set_cut(plan.has_backlog.then_some(CutMode::Clean));
         robot.schedule_clock_step(start_time_ns);
         robot
     }
@@ -251,38 +240,20 @@ impl SimulatedRobot {
         let settings = &self.profile.settings;
         let override_options = |options: &mut RobotOptions| {
             let spool_limit = settings.backlog.spool_limit_bytes.as_ref();
-            options.spool_limit_bytes = spool_limit.map_or(UNLIMITED_SPOOL_BYTES, |bytes| {
-                self.draw_parameter(Parameter::SpoolLimit, bytes) as u64
-            });
+            options.spool_limit_bytes = spool_limit
+                .map_or(UNLIMITED_SPOOL_BYTES, |bytes| self.draw_parameter(Parameter::SpoolLimit, bytes) as u64);
             if let Some(interval_ms) = &settings.sender.seal_interval_ms {
-                options.seal_interval_ms = self
-                    .draw_parameter(Parameter::SealInterval, interval_ms)
-                    .round() as u64;
+                options.seal_interval_ms = self.draw_parameter(Parameter::SealInterval, interval_ms).round() as u64;
             }
         };
-        let robot = OfflineRobot::open_with(
-            self.create_platform(),
-            Path::new(ROBOT_DIRECTORY),
-            override_options,
-        )?;
-        let SealBody {
-            chain,
-            boot,
-            sequence,
-            ..
-        } = *robot.get_head();
+        let robot = OfflineRobot::open_with(self.create_platform(), Path::new(ROBOT_DIRECTORY), override_options)?;
+        let SealBody { chain, boot, sequence, .. } = *robot.get_head();
         let mut truth = self.world.truth.lock_robot(self.index);
-        let previous_boot = truth
-            .boots
-            .last()
-            .filter(|previous| previous.chain == chain);
+        let previous_boot = truth.boots.last().filter(|previous| previous.chain == chain);
         let first_sequence = previous_boot.map_or(0, |_| sequence);
         if let Some(previous) = previous_boot {
-            let lost_ranges = SequenceSet::from(vec![SequenceRange::new(
-                first_sequence,
-                SequenceRange::ALL.last,
-            )])
-            .subtract(&previous.saved);
+            let lost_ranges = SequenceSet::from(vec![SequenceRange::new(first_sequence, SequenceRange::ALL.last)])
+                .subtract(&previous.saved);
             self.acknowledgements.lock_state().lost_count += previous.count_events(&lost_ranges);
         }
         truth.boots.push(BootTruth {
@@ -299,15 +270,10 @@ impl SimulatedRobot {
     /// Starts the background tasks of an opened robot on the current runtime.
     pub fn start_uploader(&mut self) {
         self.clock.pin_time(None);
-        if let Recorder::Offline(robot) =
-            std::mem::replace(&mut self.recorder, Recorder::PoweredOff)
-        {
+        if let Recorder::Offline(robot) = std::mem::replace(&mut self.recorder, Recorder::PoweredOff) {
             self.configure_link();
-            let is_paused =
-                !self.is_link_up && self.profile.settings.link.notify_on_reconnect != Some(false);
-            let robot = robot
-                .with_upload_paused(is_paused)
-                .start(self.acknowledgements.clone());
+            let is_paused = !self.is_link_up && self.profile.settings.link.notify_on_reconnect != Some(false);
+            let robot = robot.with_upload_paused(is_paused).start(self.acknowledgements.clone());
             if self.is_in_storm && self.backlog_bytes == 0 {
                 self.backlog_bytes = robot.get_status().backlog_bytes;
             }
@@ -317,30 +283,19 @@ impl SimulatedRobot {
 
     pub(super) fn schedule_clock_step(&mut self, run_time_ns: i64) {
         let interval_s = self.profile.settings.clock.step_interval_s.as_ref();
-        let interval_ns = interval_s.map(|interval_s| {
-            interval_s
-                .sample_seconds_as_ns(&mut self.rng)
-                .max(MIN_CLOCK_STEP_INTERVAL_NS)
-        });
-        self.next_clock_step_ns =
-            interval_ns.map_or(i64::MAX, |interval_ns| run_time_ns + interval_ns);
+        let interval_ns =
+            interval_s.map(|interval_s| interval_s.sample_seconds_as_ns(&mut self.rng).max(MIN_CLOCK_STEP_INTERVAL_NS));
+        self.next_clock_step_ns = interval_ns.map_or(i64::MAX, |interval_ns| run_time_ns + interval_ns);
     }
 
     fn get_next_action_time_ns(&self) -> i64 {
-        self.get_plan()
-            .actions
-            .get(self.next_action_index)
-            .map_or(i64::MAX, |planned| planned.time_ns)
+        self.get_plan().actions.get(self.next_action_index).map_or(i64::MAX, |planned| planned.time_ns)
     }
 
     /// Returns the run time of the next thing that the robot does.
     pub fn get_due_time_ns(&self) -> i64 {
         match self.is_enrolled {
-            true => self
-                .arrivals
-                .get_next_time_ns()
-                .min(self.next_clock_step_ns)
-                .min(self.get_next_action_time_ns()),
+            true => self.arrivals.get_next_time_ns().min(self.next_clock_step_ns).min(self.get_next_action_time_ns()),
             false => self.get_plan().start_time_ns,
         }
     }
@@ -353,28 +308,19 @@ impl SimulatedRobot {
             return self.perform_action(self.next_action_index - 1, run_time_ns, time_ns);
         }
         if run_time_ns == self.next_clock_step_ns {
-            self.clock.set_wall_error(
-                time_ns,
-                self.profile
-                    .settings
-                    .clock
-                    .step_offset_ms
-                    .sample_ms_as_ns(&mut self.rng),
-            );
+            self.clock
+                .set_wall_error(time_ns, self.profile.settings.clock.step_offset_ms.sample_ms_as_ns(&mut self.rng));
             self.schedule_clock_step(run_time_ns);
         } else {
             self.emit_event(None, run_time_ns, time_ns);
-            self.arrivals
-                .advance(&self.profile.settings.emission, &mut self.rng);
+            self.arrivals.advance(&self.profile.settings.emission, &mut self.rng);
         }
         None
     }
 
     /// Does everything that is due up to the negative `run_time_ns`, at its scheduled time.
     pub fn record_history(&mut self, run_time_ns: i64) {
-        while let Some(due_time_ns) =
-            Some(self.get_due_time_ns()).filter(|&due_time_ns| due_time_ns <= run_time_ns)
-        {
+        while let Some(due_time_ns) = Some(self.get_due_time_ns()).filter(|&due_time_ns| due_time_ns <= run_time_ns) {
             self.perform_step(due_time_ns, self.world.get_true_time_ns(due_time_ns));
         }
     }
@@ -390,22 +336,16 @@ impl SimulatedRobot {
     /// Does everything that is due up to the present run time `now_ns`. Returns an action that the
     /// caller must pass to [`Self::perform_waiting_action`].
     pub fn advance(&mut self, now_ns: i64) -> Option<Action> {
-        self.history_sent_bytes
-            .get_or_insert_with(|| self.link.get_sent_bytes());
+        self.history_sent_bytes.get_or_insert_with(|| self.link.get_sent_bytes());
         for _ in 0..MAX_EVENTS_PER_PASS {
-            let due_time_ns =
-                Some(self.get_due_time_ns()).filter(|&due_time_ns| due_time_ns <= now_ns)?;
+            let due_time_ns = Some(self.get_due_time_ns()).filter(|&due_time_ns| due_time_ns <= now_ns)?;
             if !self.is_enrolled {
                 return Some(Action::PowerOn);
             }
             let time_ns = self.world.clock.get_time_ns();
             if due_time_ns >= self.world.plan.warm_up_end_ns {
                 let lag_ns = time_ns - self.world.get_true_time_ns(due_time_ns);
-                self.acknowledgements
-                    .measurements
-                    .lock()
-                    .simulator_lag
-                    .record_latency(lag_ns);
+                self.acknowledgements.measurements.lock().simulator_lag.record_latency(lag_ns);
             }
             if let Some(action) = self.perform_step(due_time_ns, time_ns) {
                 return Some(action);
@@ -421,33 +361,16 @@ impl SimulatedRobot {
         let backlog_event_count = state.count_backlog_events();
         if self.is_in_storm {
             let remaining_actions = &self.get_plan().actions[self.next_action_index..];
-            let will_return = remaining_actions
-                .iter()
-                .any(|planned| matches!(planned.action, Action::Reconnect | Action::PowerOn));
-            self.is_in_storm = if is_reachable {
-                backlog_event_count > 0
-            } else {
-                will_return
-            };
+            let will_return =
+                remaining_actions.iter().any(|planned| matches!(planned.action, Action::Reconnect | Action::PowerOn));
+            self.is_in_storm = if is_reachable { backlog_event_count > 0 } else { will_return };
         }
         Progress {
             saved_event_count: state.saved_count,
-            unsaved_event_count: if is_reachable {
-                state.count_unsaved_events()
-            } else {
-                0
-            },
-            storm_event_count: if self.is_in_storm {
-                backlog_event_count.max(1)
-            } else {
-                0
-            },
+            unsaved_event_count: if is_reachable { state.count_unsaved_events() } else { 0 },
+            storm_event_count: if self.is_in_storm { backlog_event_count.max(1) } else { 0 },
             connecting_robot_count: u64::from(is_reachable && !state.has_connected),
-            events_per_second: if is_reachable {
-                self.rate_hz.ceil() as u64
-            } else {
-                0
-            },
+            events_per_second: if is_reachable { self.rate_hz.ceil() as u64 } else { 0 },
         }
     }
 
@@ -461,23 +384,13 @@ impl SimulatedRobot {
             }
             robot.abort();
         }
-        let (sent_bytes, load_event_count) = (
-            self.link.get_sent_bytes(),
-            self.event_count - self.history_event_count,
-        );
-        let mut totals = SiteTotals {
-            sent_bytes,
-            load_event_count,
-            ..SiteTotals::default()
-        };
+        let (sent_bytes, load_event_count) = (self.link.get_sent_bytes(), self.event_count - self.history_event_count);
+        let mut totals = SiteTotals { sent_bytes, load_event_count, ..SiteTotals::default() };
         if self.get_plan().get_release_time_ns().is_some() {
-            (totals.backlog_bytes, totals.backlog_event_count) =
-                (self.backlog_bytes, self.history_event_count);
+            (totals.backlog_bytes, totals.backlog_event_count) = (self.backlog_bytes, self.history_event_count);
         } else if !self.get_plan().has_backlog {
-            (totals.live_sent_bytes, totals.live_event_count) = (
-                sent_bytes - self.history_sent_bytes.unwrap_or(sent_bytes),
-                load_event_count,
-            );
+            (totals.live_sent_bytes, totals.live_event_count) =
+                (sent_bytes - self.history_sent_bytes.unwrap_or(sent_bytes), load_event_count);
         }
         let payload_bytes = self.world.truth.lock_robot(self.index).payload_bytes;
         let counters = Measurements {

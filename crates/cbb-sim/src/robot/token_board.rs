@@ -74,13 +74,7 @@ impl TokenBoard {
             occupants: plan
                 .sites
                 .iter()
-                .map(|site| {
-                    site.layout
-                        .zones
-                        .iter()
-                        .map(|_| RwLock::default())
-                        .collect()
-                })
+                .map(|site| site.layout.zones.iter().map(|_| RwLock::default()).collect())
                 .collect(),
         }
     }
@@ -93,11 +87,7 @@ impl TokenBoard {
     pub fn add_broadcast(&self, broadcast: Broadcast) {
         let robot_index = broadcast.id.robot_index as usize;
         let mut broadcasts = self.senders[robot_index].broadcasts.lock();
-        if broadcasts
-            .recent
-            .back()
-            .is_some_and(|previous| previous.id == broadcast.id)
-        {
+        if broadcasts.recent.back().is_some_and(|previous| previous.id == broadcast.id) {
             return;
         }
         let previous_location = broadcasts.recent.back().map(|previous| previous.location);
@@ -105,9 +95,11 @@ impl TokenBoard {
             broadcasts.recent.pop_front();
         }
         broadcasts.recent.push_back(broadcast);
-        if broadcasts.old.last().is_none_or(|last| {
-            broadcast.time_ns - last.time_ns > broadcasts.old_interval_ns.max(1_000_000_000)
-        }) {
+        if broadcasts
+            .old
+            .last()
+            .is_none_or(|last| broadcast.time_ns - last.time_ns > broadcasts.old_interval_ns.max(1_000_000_000))
+        {
             broadcasts.old.push(broadcast);
             if broadcasts.old.len() == OLD_BROADCAST_COUNT {
                 broadcasts.old = broadcasts.old.iter().copied().step_by(2).collect();
@@ -118,21 +110,15 @@ impl TokenBoard {
         drop(broadcasts);
         if previous_location != Some(broadcast.location) {
             if let Some(location) = previous_location {
-                self.get_occupants(location)
-                    .write()
-                    .retain(|&index| index != robot_index);
+                self.get_occupants(location).write().retain(|&index| index != robot_index);
             }
-            self.get_occupants(broadcast.location)
-                .write()
-                .push(robot_index);
+            self.get_occupants(broadcast.location).write().push(robot_index);
         }
     }
 
     /// Records whether a robot's link is down.
     pub fn set_offline(&self, robot_index: usize, is_offline: bool) {
-        self.senders[robot_index]
-            .is_offline
-            .store(is_offline, Ordering::Relaxed);
+        self.senders[robot_index].is_offline.store(is_offline, Ordering::Relaxed);
     }
 
     /// Returns whether a robot's link is down.
@@ -144,19 +130,8 @@ impl TokenBoard {
     pub fn find_broadcast(&self, robot_index: usize, time_ns: i64) -> Option<Broadcast> {
         let sent_by_ns = time_ns - MESSAGE_DELAY_NS;
         let broadcasts = self.senders[robot_index].broadcasts.lock();
-        let find_old = || {
-            broadcasts.old[..broadcasts
-                .old
-                .partition_point(|old| old.time_ns <= sent_by_ns)]
-                .last()
-        };
-        broadcasts
-            .recent
-            .iter()
-            .rev()
-            .find(|recent| recent.time_ns <= sent_by_ns)
-            .or_else(find_old)
-            .copied()
+        let find_old = || broadcasts.old[..broadcasts.old.partition_point(|old| old.time_ns <= sent_by_ns)].last();
+        broadcasts.recent.iter().rev().find(|recent| recent.time_ns <= sent_by_ns).or_else(find_old).copied()
     }
 
     /// Draws the broadcast that the robot `citing_index` at `location` cites at `time_ns`. If no
@@ -171,38 +146,29 @@ impl TokenBoard {
         rng: &mut SmallRng,
     ) -> Option<Broadcast> {
         let site = &plan.sites[location.site_index];
-        let choose_in_site = |rng: &mut SmallRng| {
-            (!site.robot_indexes.is_empty()).then(|| rng.random_range(site.robot_indexes.clone()))
-        };
+        let choose_in_site =
+            |rng: &mut SmallRng| (!site.robot_indexes.is_empty()).then(|| rng.random_range(site.robot_indexes.clone()));
         for kind in [Some(target.kind), Some(TargetKind::Nearby), None] {
             for _ in 0..TARGET_ATTEMPT_COUNT {
                 let robot_index = match kind {
-                    Some(TargetKind::Nearby) => {
-                        self.get_occupants(location).read().choose(rng).copied()
-                    }
+                    Some(TargetKind::Nearby) => self.get_occupants(location).read().choose(rng).copied(),
                     Some(TargetKind::Controller) => site.controller_indexes.choose(rng).copied(),
                     Some(TargetKind::Group) => {
                         let members = &plan.groups[target.group.as_deref()?];
                         let [start, end] = [site.robot_indexes.start, site.robot_indexes.end]
                             .map(|bound| members.partition_point(|&index| index < bound));
-                        members[start..end]
-                            .choose(rng)
-                            .or_else(|| members.choose(rng))
-                            .copied()
+                        members[start..end].choose(rng).or_else(|| members.choose(rng)).copied()
                     }
-                    Some(TargetKind::OtherSite) => Some(rng.random_range(0..plan.robots.len()))
-                        .filter(|index| !site.robot_indexes.contains(index)),
-                    Some(TargetKind::Offline) => {
-                        choose_in_site(rng).filter(|&index| self.is_offline(index))
+                    Some(TargetKind::OtherSite) => {
+                        Some(rng.random_range(0..plan.robots.len())).filter(|index| !site.robot_indexes.contains(index))
                     }
+                    Some(TargetKind::Offline) => choose_in_site(rng).filter(|&index| self.is_offline(index)),
                     Some(TargetKind::Nonexistent) | None => choose_in_site(rng),
                 };
                 let age_s = target.age_s.as_ref().filter(|_| kind == Some(target.kind));
                 let age_ns = age_s.map_or(0, |age_s| age_s.sample_seconds_as_ns(rng).max(0));
                 let other_index = robot_index.filter(|&index| index != citing_index);
-                if let Some(broadcast) =
-                    other_index.and_then(|index| self.find_broadcast(index, time_ns - age_ns))
-                {
+                if let Some(broadcast) = other_index.and_then(|index| self.find_broadcast(index, time_ns - age_ns)) {
                     return Some(broadcast);
                 }
             }

@@ -33,52 +33,33 @@ const MAX_AUDITORS_PER_SITE: usize = 8;
 fn list_auditors(plan: &Plan, site_index: usize, partition_count: usize) -> Vec<usize> {
     let robot_indexes = &plan.sites[site_index].robot_indexes;
     let first = robot_indexes.start * partition_count / plan.robots.len();
-    let count = (robot_indexes.len() * partition_count)
-        .div_ceil(plan.robots.len())
-        .clamp(1, MAX_AUDITORS_PER_SITE);
-    (first..first + count)
-        .map(|index| index % partition_count)
-        .collect()
+    let count = (robot_indexes.len() * partition_count).div_ceil(plan.robots.len()).clamp(1, MAX_AUDITORS_PER_SITE);
+    (first..first + count).map(|index| index % partition_count).collect()
 }
 
 /// Sends each robot's truth to the partitions that audit its sites.
 async fn distribute_truth(world: &World, group: &mut PartitionGroup) -> Result<(), SimError> {
     let (plan, partition) = (&world.plan, world.partition);
-    let encode_truth = |index| {
-        (
-            index,
-            postcard::to_stdvec(&*world.truth.lock_robot(index))
-                .expect("a Vec has no size limit")
-                .into(),
-        )
-    };
-    let own_robots: Vec<(usize, Bytes)> = (0..plan.robots.len())
-        .filter(|&index| partition.owns(index))
-        .map(encode_truth)
-        .collect();
+    let encode_truth =
+        |index| (index, postcard::to_stdvec(&*world.truth.lock_robot(index)).expect("a Vec has no size limit").into());
+    let own_robots: Vec<(usize, Bytes)> =
+        (0..plan.robots.len()).filter(|&index| partition.owns(index)).map(encode_truth).collect();
     let route_truth = async |partitions: Vec<Vec<(usize, Bytes)>>| {
         let mut auditors = vec![BTreeSet::new(); plan.robots.len()];
         for (site_index, site) in plan.sites.iter().enumerate() {
             let site_auditors = list_auditors(plan, site_index, partition.count);
-            site.iter_robot_indexes()
-                .for_each(|index| auditors[index].extend(site_auditors.iter().copied()));
+            site.iter_robot_indexes().for_each(|index| auditors[index].extend(site_auditors.iter().copied()));
         }
         let mut replies = vec![Vec::new(); partition.count];
         for (robot_index, bytes) in partitions.into_iter().flatten() {
-            auditors[robot_index]
-                .iter()
-                .for_each(|&auditor| replies[auditor].push((robot_index, bytes.clone())));
+            auditors[robot_index].iter().for_each(|&auditor| replies[auditor].push((robot_index, bytes.clone())));
         }
         Ok(replies)
     };
     for (robot_index, bytes) in group.exchange(own_robots, route_truth).await? {
-        let create_error = |error| {
-            SimError::from_io(format!("decode the truth of robot {robot_index}"))(
-                std::io::Error::other(error),
-            )
-        };
-        *world.truth.lock_robot(robot_index) =
-            postcard::from_bytes::<RobotTruth>(&bytes).map_err(create_error)?;
+        let create_error =
+            |error| SimError::from_io(format!("decode the truth of robot {robot_index}"))(std::io::Error::other(error));
+        *world.truth.lock_robot(robot_index) = postcard::from_bytes::<RobotTruth>(&bytes).map_err(create_error)?;
     }
     Ok(())
 }
@@ -90,44 +71,26 @@ fn list_site_selections(world: &World, site_index: usize) -> Vec<Selection> {
         let robot = world.truth.lock_robot(robot_index);
         let first_block_index = blocks.len();
         blocks.extend(
-            robot
-                .boots
-                .iter()
-                .flat_map(|boot| boot.events.iter_blocks())
-                .map(|(times_ns, count)| (times_ns, count, 0)),
+            robot.boots.iter().flat_map(|boot| boot.events.iter_blocks()).map(|(times_ns, count)| (times_ns, count, 0)),
         );
         let robot_blocks = &mut blocks[first_block_index..];
         let event_count: u64 = robot_blocks.iter().map(|(_, count, _)| count).sum();
-        robot_blocks
-            .iter_mut()
-            .for_each(|(_, count, bytes)| *bytes = robot.payload_bytes / event_count * *count);
-        if let (true, Some((first, ..)), Some((last, ..))) = (
-            robot.has_unreliable_time,
-            robot_blocks.first(),
-            robot_blocks.last(),
-        ) {
+        robot_blocks.iter_mut().for_each(|(_, count, bytes)| *bytes = robot.payload_bytes / event_count * *count);
+        if let (true, Some((first, ..)), Some((last, ..))) =
+            (robot.has_unreliable_time, robot_blocks.first(), robot_blocks.last())
+        {
             let window_ns = first.start() - LIFETIME_MARGIN_NS..=last.end() + LIFETIME_MARGIN_NS;
-            selections.push(Selection {
-                robot_indexes: vec![robot_index],
-                ..Selection::new(site_index, window_ns)
-            });
+            selections.push(Selection { robot_indexes: vec![robot_index], ..Selection::new(site_index, window_ns) });
         }
     }
     let Some(end_ns) = blocks.iter().map(|(times_ns, ..)| *times_ns.end()).max() else {
         return selections;
     };
-    let mut from_ns = blocks
-        .iter()
-        .map(|(times_ns, ..)| *times_ns.start())
-        .min()
-        .unwrap_or(end_ns);
+    let mut from_ns = blocks.iter().map(|(times_ns, ..)| *times_ns.start()).min().unwrap_or(end_ns);
     blocks.sort_unstable_by_key(|(times_ns, ..)| times_ns.start().midpoint(*times_ns.end()));
     let (mut event_count, mut payload_bytes) = (0, 0);
     for (times_ns, block_event_count, block_payload_bytes) in blocks {
-        (event_count, payload_bytes) = (
-            event_count + block_event_count,
-            payload_bytes + block_payload_bytes,
-        );
+        (event_count, payload_bytes) = (event_count + block_event_count, payload_bytes + block_payload_bytes);
         let to_ns = times_ns.start().midpoint(*times_ns.end());
         if (event_count >= WINDOW_EVENT_COUNT || payload_bytes >= WINDOW_PAYLOAD_BYTES)
             && (from_ns..end_ns).contains(&to_ns)
@@ -140,30 +103,17 @@ fn list_site_selections(world: &World, site_index: usize) -> Vec<Selection> {
     selections
 }
 
-async fn audit_selection(
-    world: Arc<World>,
-    selection: Selection,
-    endpoint_index: usize,
-) -> AuditResult {
+async fn audit_selection(world: Arc<World>, selection: Selection, endpoint_index: usize) -> AuditResult {
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
     let client = world.client.with_preferred_endpoint(endpoint_index);
-    match client
-        .fetch_bytes(&create_export_request(&world, &selection))
-        .await
-    {
+    match client.fetch_bytes(&create_export_request(&world, &selection)).await {
         Ok(bundle) => {
             let audit = move || {
-                let context = AuditContext {
-                    plan: &world.plan,
-                    truth: &world.truth,
-                    selection: &selection,
-                    saved: &saved,
-                };
+                let context =
+                    AuditContext { plan: &world.plan, truth: &world.truth, selection: &selection, saved: &saved };
                 audit_bundle(context, bundle, &world.trust_root, &Threads)
             };
-            tokio::task::spawn_blocking(audit)
-                .await
-                .expect("an audit panicked")
+            tokio::task::spawn_blocking(audit).await.expect("an audit panicked")
         }
         Err(error) => {
             let mut result = AuditResult::default();
@@ -175,10 +125,7 @@ async fn audit_selection(
 
 /// Audits this partition's share of the run. Coordinated partitions share out the windows of whole
 /// sites; one that runs alone audits its own robots in every site.
-pub async fn audit_all_events(
-    world: &Arc<World>,
-    group: Option<&mut PartitionGroup>,
-) -> Result<AuditResult, SimError> {
+pub async fn audit_all_events(world: &Arc<World>, group: Option<&mut PartitionGroup>) -> Result<AuditResult, SimError> {
     let is_shared = group.is_some();
     if let Some(group) = group {
         distribute_truth(world, group).await?;
@@ -190,22 +137,12 @@ pub async fn audit_all_events(
         } else {
             vec![world.partition.index]
         };
-        let Some(offset) = auditors
-            .iter()
-            .position(|&index| index == world.partition.index)
-        else {
+        let Some(offset) = auditors.iter().position(|&index| index == world.partition.index) else {
             continue;
         };
-        for mut selection in list_site_selections(world, site_index)
-            .into_iter()
-            .skip(offset)
-            .step_by(auditors.len())
-        {
+        for mut selection in list_site_selections(world, site_index).into_iter().skip(offset).step_by(auditors.len()) {
             if !is_shared && world.partition.count > 1 && selection.robot_indexes.is_empty() {
-                selection.robot_indexes = site
-                    .iter_robot_indexes()
-                    .filter(|&index| world.is_enrolled(index))
-                    .collect();
+                selection.robot_indexes = site.iter_robot_indexes().filter(|&index| world.is_enrolled(index)).collect();
             }
             selections.push(selection);
         }
@@ -213,11 +150,7 @@ pub async fn audit_all_events(
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let audits = stream::iter(selections.into_iter().enumerate())
         .map(|(index, selection)| {
-            tokio::spawn(audit_selection(
-                world.clone(),
-                selection,
-                world.partition.index + index,
-            ))
+            tokio::spawn(audit_selection(world.clone(), selection, world.partition.index + index))
         })
         .buffer_unordered((core_count / CORES_PER_WINDOW).max(2));
     let merge_result = async |mut total: AuditResult, result: Result<_, _>| {

@@ -14,28 +14,18 @@ const PROGRESS_LOG_INTERVAL: Duration = Duration::from_secs(10);
 
 /// Records every event before run time 0.
 pub fn generate_history(robots: &mut [SimulatedRobot]) {
-    let mut active_robots: Vec<&mut SimulatedRobot> = robots
-        .iter_mut()
-        .filter(|robot| robot.get_due_time_ns() < 0)
-        .collect();
+    let mut active_robots: Vec<&mut SimulatedRobot> =
+        robots.iter_mut().filter(|robot| robot.get_due_time_ns() < 0).collect();
     let mut last_log = Instant::now();
-    while let Some(start_ns) = active_robots
-        .iter()
-        .map(|robot| robot.get_due_time_ns())
-        .min()
-        .filter(|&time_ns| time_ns < 0)
+    while let Some(start_ns) =
+        active_robots.iter().map(|robot| robot.get_due_time_ns()).min().filter(|&time_ns| time_ns < 0)
     {
         let end_ns = (start_ns + SLICE_NS).min(-1);
-        active_robots
-            .par_iter_mut()
-            .with_max_len(1)
-            .for_each(|robot| robot.record_history(end_ns));
+        active_robots.par_iter_mut().with_max_len(1).for_each(|robot| robot.record_history(end_ns));
         if last_log.elapsed() >= PROGRESS_LOG_INTERVAL {
             eprintln!("History: {} s left to generate", -end_ns / 1_000_000_000);
             last_log = Instant::now();
         }
     }
-    active_robots
-        .par_iter_mut()
-        .for_each(|robot| robot.finish_history());
+    active_robots.par_iter_mut().for_each(|robot| robot.finish_history());
 }

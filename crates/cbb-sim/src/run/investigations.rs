@@ -39,10 +39,7 @@ struct Export {
 
 /// Returns the request that exports `selection`.
 pub fn create_export_request(world: &World, selection: &Selection) -> Request {
-    Request::post(
-        EXPORT_PATH,
-        &ExportRequest::new(selection.to_request(&world.plan)),
-    )
+    Request::post(EXPORT_PATH, &ExportRequest::new(selection.to_request(&world.plan)))
 }
 
 /// Exports `selection` through endpoint `endpoint_index`, reading at most `read_mbit_s`.
@@ -54,33 +51,20 @@ async fn fetch_export(
 ) -> Result<Export, ApiError> {
     let request = create_export_request(world, selection);
     let fetch_once = async |attempt: usize| {
-        let mut response = world
-            .client
-            .with_preferred_endpoint(endpoint_index + attempt)
-            .send_request(&request)
-            .await?;
+        let mut response =
+            world.client.with_preferred_endpoint(endpoint_index + attempt).send_request(&request).await?;
         let (start_ns, mut bundle) = (world.clock.get_time_ns(), Vec::new());
         while let Some(chunk) = response.read_chunk().await? {
             bundle.extend_from_slice(&chunk);
             if let Some(read_mbit_s) = read_mbit_s {
                 world
                     .clock
-                    .sleep_until(
-                        start_ns + seconds_to_ns(bundle.len() as f64 * 8.0 / (read_mbit_s * 1e6)),
-                    )
+                    .sleep_until(start_ns + seconds_to_ns(bundle.len() as f64 * 8.0 / (read_mbit_s * 1e6)))
                     .await;
             }
         }
-        let ResultCounts {
-            event_count,
-            incomplete_count,
-            ..
-        } = ResultCounts::from_response(&response)?;
-        Ok(Export {
-            bundle: bundle.into(),
-            event_count,
-            incomplete_count,
-        })
+        let ResultCounts { event_count, incomplete_count, .. } = ResultCounts::from_response(&response)?;
+        Ok(Export { bundle: bundle.into(), event_count, incomplete_count })
     };
     let mut attempt = 0;
     loop {
@@ -92,66 +76,33 @@ async fn fetch_export(
 }
 
 /// Audits a bundle on a low-priority thread, so that the robots keep their schedule.
-async fn audit_export(
-    world: Arc<World>,
-    selection: Selection,
-    saved: SavedSnapshot,
-    bundle: Bytes,
-) -> AuditResult {
+async fn audit_export(world: Arc<World>, selection: Selection, saved: SavedSnapshot, bundle: Bytes) -> AuditResult {
     let audit = move || {
-        let context = AuditContext {
-            plan: &world.plan,
-            truth: &world.truth,
-            selection: &selection,
-            saved: &saved,
-        };
+        let context = AuditContext { plan: &world.plan, truth: &world.truth, selection: &selection, saved: &saved };
         // `audited_event_count` counts each event once, in the final audit.
-        AuditResult {
-            audited_event_count: 0,
-            ..audit_bundle(context, bundle, &world.trust_root, &Serial)
-        }
+        AuditResult { audited_event_count: 0, ..audit_bundle(context, bundle, &world.trust_root, &Serial) }
     };
-    Platform::system()
-        .run_blocking(WorkClass::Background, audit)
-        .await
+    Platform::system().run_blocking(WorkClass::Background, audit).await
 }
 
 /// Runs query number `query_index`, which is scheduled for `run_time_ns`.
 async fn run_query(world: Arc<World>, query_index: usize, run_time_ns: i64) -> Measurements {
     let mut measurements = Measurements::default();
     let mut rng = create_rng(world.plan.get_seed(), Stream::Query, query_index);
-    let classes = &world
-        .plan
-        .scenario
-        .queries
-        .as_ref()
-        .expect("queries are scheduled only if the scenario has them")
-        .classes;
+    let classes =
+        &world.plan.scenario.queries.as_ref().expect("queries are scheduled only if the scenario has them").classes;
     let class_index = classes.choose_index(&mut rng);
     let class = &classes.as_slice()[class_index];
-    let Some(selection) = choose_selection(&world, class, world.clock.get_time_ns(), &mut rng)
-    else {
+    let Some(selection) = choose_selection(&world, class, world.clock.get_time_ns(), &mut rng) else {
         return measurements;
     };
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
-    let cancel_after_ns = class
-        .cancel_after_ms
-        .as_ref()
-        .map(|ms| ms.sample_ms_as_ns(&mut rng).max(0) as u64);
+    let cancel_after_ns = class.cancel_after_ms.as_ref().map(|ms| ms.sample_ms_as_ns(&mut rng).max(0) as u64);
     let timeout = cancel_after_ns.map_or(Duration::MAX, Duration::from_nanos);
-    match tokio::time::timeout(
-        timeout,
-        fetch_export(&world, &selection, query_index, class.read_mbit_s),
-    )
-    .await
-    {
+    match tokio::time::timeout(timeout, fetch_export(&world, &selection, query_index, class.read_mbit_s)).await {
         Err(_) => measurements.cancelled_query_count += 1,
-        Ok(Err(_)) if world.plan.scenario.run.allow_unavailable => {
-            measurements.cancelled_query_count += 1
-        }
-        Ok(Err(error)) => measurements
-            .audit
-            .add_violation(Check::FailedQuery, format_args!("{selection:?}: {error}")),
+        Ok(Err(_)) if world.plan.scenario.run.allow_unavailable => measurements.cancelled_query_count += 1,
+        Ok(Err(error)) => measurements.audit.add_violation(Check::FailedQuery, format_args!("{selection:?}: {error}")),
         Ok(Ok(export)) => {
             measurements
                 .query_by_class
@@ -166,59 +117,38 @@ async fn run_query(world: Arc<World>, query_index: usize, run_time_ns: i64) -> M
 }
 
 /// Repeats an incident's investigation until no robot is incomplete, or until `load_end`.
-async fn investigate_incident(
-    world: Arc<World>,
-    incident: IncidentSpec,
-    load_end: CancellationToken,
-) -> Measurements {
+async fn investigate_incident(world: Arc<World>, incident: IncidentSpec, load_end: CancellationToken) -> Measurements {
     let mut measurements = Measurements::default();
     let plan = &world.plan;
-    let robot_indexes: Vec<usize> = plan.groups[&incident.group]
-        .iter()
-        .copied()
-        .filter(|&index| world.is_enrolled(index))
-        .collect();
-    let (centre_ns, half_window_ns) = (
-        world.get_true_time_ns(plan.marks[&incident.around]),
-        seconds_to_ns(incident.window_s / 2.0),
-    );
-    let Some(site_index) = robot_indexes
-        .first()
-        .map(|&index| plan.robots[index].site_index)
-    else {
+    let robot_indexes: Vec<usize> =
+        plan.groups[&incident.group].iter().copied().filter(|&index| world.is_enrolled(index)).collect();
+    let (centre_ns, half_window_ns) =
+        (world.get_true_time_ns(plan.marks[&incident.around]), seconds_to_ns(incident.window_s / 2.0));
+    let Some(site_index) = robot_indexes.first().map(|&index| plan.robots[index].site_index) else {
         return measurements;
     };
     let selection = Selection {
         robot_indexes,
-        ..Selection::new(
-            site_index,
-            centre_ns - half_window_ns..=centre_ns + half_window_ns,
-        )
+        ..Selection::new(site_index, centre_ns - half_window_ns..=centre_ns + half_window_ns)
     };
     let start_ns = plan.marks[&incident.start];
-    load_end
-        .run_until_cancelled(world.sleep_until(start_ns))
-        .await;
+    load_end.run_until_cancelled(world.sleep_until(start_ns)).await;
     loop {
         let is_last_attempt = load_end.is_cancelled();
         let saved = SavedSnapshot::new(plan, &world.truth, site_index);
         match fetch_export(&world, &selection, 0, None).await {
             Ok(export) if export.incomplete_count == 0 => {
                 let seconds = (world.get_run_time_ns() - start_ns) as f64 / 1e9;
-                measurements
-                    .incidents
-                    .insert(incident.name, (seconds, export.event_count));
-                measurements.audit =
-                    audit_export(world.clone(), selection, saved, export.bundle).await;
+                measurements.incidents.insert(incident.name, (seconds, export.event_count));
+                measurements.audit = audit_export(world.clone(), selection, saved, export.bundle).await;
                 return measurements;
             }
             Ok(_) if is_last_attempt => return measurements,
             Ok(_) => tokio::time::sleep(INCIDENT_RETRY_INTERVAL).await,
             Err(error) => {
-                measurements.audit.add_violation(
-                    Check::FailedQuery,
-                    format_args!("incident {:?}: {error}", incident.name),
-                );
+                measurements
+                    .audit
+                    .add_violation(Check::FailedQuery, format_args!("incident {:?}: {error}", incident.name));
                 return measurements;
             }
         }
@@ -229,49 +159,22 @@ async fn investigate_incident(
 pub async fn run_investigations(world: Arc<World>, load_end: CancellationToken) -> Measurements {
     let scenario = &world.plan.scenario;
     let (mut tasks, mut measurements) = (JoinSet::new(), Measurements::default());
-    for (_, incident) in scenario
-        .incidents
-        .iter()
-        .enumerate()
-        .filter(|(index, _)| world.partition.owns(*index))
-    {
-        tasks.spawn(investigate_incident(
-            world.clone(),
-            incident.clone(),
-            load_end.clone(),
-        ));
+    for (_, incident) in scenario.incidents.iter().enumerate().filter(|(index, _)| world.partition.owns(*index)) {
+        tasks.spawn(investigate_incident(world.clone(), incident.clone(), load_end.clone()));
     }
     if let Some(queries) = &scenario.queries {
-        let start_ns = queries
-            .start_s
-            .map_or(world.plan.warm_up_end_ns, seconds_to_ns)
-            .max(0);
+        let start_ns = queries.start_s.map_or(world.plan.warm_up_end_ns, seconds_to_ns).max(0);
         for query_index in (world.partition.index..).step_by(world.partition.count) {
-            let run_time_ns =
-                start_ns + seconds_to_ns((query_index as f64 + 0.5) / queries.rate_hz);
-            if load_end
-                .run_until_cancelled(world.sleep_until(run_time_ns))
-                .await
-                .is_none()
-            {
+            let run_time_ns = start_ns + seconds_to_ns((query_index as f64 + 0.5) / queries.rate_hz);
+            if load_end.run_until_cancelled(world.sleep_until(run_time_ns)).await.is_none() {
                 break;
             }
             if tasks.len() >= MAX_OUTSTANDING_QUERIES + scenario.incidents.len() {
-                measurements.merge(
-                    tasks
-                        .join_next()
-                        .await
-                        .and_then(Result::ok)
-                        .expect("a query task panicked"),
-                );
+                measurements.merge(tasks.join_next().await.and_then(Result::ok).expect("a query task panicked"));
             }
             tasks.spawn(run_query(world.clone(), query_index, run_time_ns));
         }
     }
-    tasks
-        .join_all()
-        .await
-        .into_iter()
-        .for_each(|result| measurements.merge(result));
+    tasks.join_all().await.into_iter().for_each(|result| measurements.merge(result));
     measurements
 }

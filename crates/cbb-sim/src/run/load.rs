@@ -79,18 +79,12 @@ struct StallDetector {
 
 impl StallDetector {
     fn new() -> Self {
-        Self {
-            lowest: u64::MAX,
-            since: Instant::now(),
-        }
+        Self { lowest: u64::MAX, since: Instant::now() }
     }
 
     fn is_stalled(&mut self, remaining: u64, world: &World) -> bool {
         if remaining < self.lowest {
-            *self = Self {
-                lowest: remaining,
-                since: Instant::now(),
-            };
+            *self = Self { lowest: remaining, since: Instant::now() };
         }
         self.since.elapsed().as_secs_f64() > world.plan.scenario.run.drain_timeout_s
     }
@@ -110,22 +104,12 @@ pub struct LoadMonitor<'a> {
 impl<'a> LoadMonitor<'a> {
     /// Creates the monitor of the robots of `partition`.
     pub fn new(world: &'a World, partition: Partition, meter: ResourceMeter) -> Self {
-        let robots = world
-            .plan
-            .robots
-            .iter()
-            .enumerate()
-            .filter(|(index, _)| partition.owns(*index));
-        let release_times_ns: BTreeSet<i64> = robots
-            .filter_map(|(_, robot)| robot.get_release_time_ns())
-            .collect();
+        let robots = world.plan.robots.iter().enumerate().filter(|(index, _)| partition.owns(*index));
+        let release_times_ns: BTreeSet<i64> = robots.filter_map(|(_, robot)| robot.get_release_time_ns()).collect();
         Self {
             world,
             meter,
-            result: LoadResult {
-                storm_start_ns: release_times_ns.first().copied(),
-                ..LoadResult::default()
-            },
+            result: LoadResult { storm_start_ns: release_times_ns.first().copied(), ..LoadResult::default() },
             stall_detector: StallDetector::new(),
             last_release_ns: release_times_ns.last().copied().unwrap_or(0),
             last_status: Instant::now(),
@@ -142,45 +126,28 @@ impl<'a> LoadMonitor<'a> {
     ) -> Result<(), SimError> {
         let world = self.world;
         self.stall_detector = StallDetector::new();
-        let mut rounds = tokio::time::interval(if group.is_alone() {
-            LOCAL_ROUND_INTERVAL
-        } else {
-            SHARED_ROUND_INTERVAL
-        });
+        let mut rounds =
+            tokio::time::interval(if group.is_alone() { LOCAL_ROUND_INTERVAL } else { SHARED_ROUND_INTERVAL });
         rounds.set_missed_tick_behavior(tokio::time::MissedTickBehavior::Delay);
         loop {
             rounds.tick().await;
             if workers.has_failed() {
-                return Err(workers
-                    .finish()
-                    .await
-                    .expect_err("a worker ends early only on an error"));
+                return Err(workers.finish().await.expect_err("a worker ends early only on an error"));
             }
-            let broadcasts = if group.is_alone() {
-                Vec::new()
-            } else {
-                sample_broadcasts(world)
-            };
+            let broadcasts = if group.is_alone() { Vec::new() } else { sample_broadcasts(world) };
             let compute_replies = async |reports: Vec<(Progress, Vec<(Broadcast, bool)>)>| {
-                let is_finished = self
-                    .check_progress(stage, reports.iter().map(|(progress, _)| *progress).sum())
-                    .await?;
-                let all_broadcasts: Vec<_> = reports
-                    .iter()
-                    .flat_map(|(_, broadcasts)| broadcasts.iter().copied())
-                    .collect();
+                let is_finished =
+                    self.check_progress(stage, reports.iter().map(|(progress, _)| *progress).sum()).await?;
+                let all_broadcasts: Vec<_> =
+                    reports.iter().flat_map(|(_, broadcasts)| broadcasts.iter().copied()).collect();
                 let create_reply = |(_, sent): &(_, Vec<_>)| {
-                    let received = all_broadcasts.choose_multiple(
-                        &mut rand::rng(),
-                        sent.len() * RECEIVED_BROADCASTS_PER_SENT,
-                    );
+                    let received =
+                        all_broadcasts.choose_multiple(&mut rand::rng(), sent.len() * RECEIVED_BROADCASTS_PER_SENT);
                     (is_finished, Vec::from_iter(received.copied()))
                 };
                 Ok(reports.iter().map(create_reply).collect())
             };
-            let (is_finished, received) = group
-                .exchange((workers.get_progress(), broadcasts), compute_replies)
-                .await?;
+            let (is_finished, received) = group.exchange((workers.get_progress(), broadcasts), compute_replies).await?;
             for (broadcast, is_offline) in received {
                 let robot_index = broadcast.id.robot_index as usize;
                 if !world.partition.owns(robot_index) {
@@ -201,11 +168,8 @@ impl<'a> LoadMonitor<'a> {
             let work = DeferredWork::new(&self.meter.fetch_statuses(true).await);
             // A remote node may be down for good. Its shards then stay under-replicated for a while.
             let is_degraded = !self.meter.is_local() && work.unready_node_count > 0;
-            let repair_count = if is_degraded {
-                0
-            } else {
-                work.under_replicated_event_count + work.unready_node_count as u64
-            };
+            let repair_count =
+                if is_degraded { 0 } else { work.under_replicated_event_count + work.unready_node_count as u64 };
             let remaining = work.unprocessed_event_count + repair_count;
             if remaining == 0 {
                 break;
@@ -224,23 +188,14 @@ impl<'a> LoadMonitor<'a> {
 
     async fn take_sample(&self, progress: Progress) -> Sample {
         let run_time_ns = self.world.get_run_time_ns();
-        Sample {
-            run_time_ns,
-            saved_event_count: progress.saved_event_count,
-            usage: self.meter.measure_usage().await,
-        }
+        Sample { run_time_ns, saved_event_count: progress.saved_event_count, usage: self.meter.measure_usage().await }
     }
 
     /// Returns whether `stage` is over.
     async fn check_progress(&mut self, stage: Stage, progress: Progress) -> Result<bool, SimError> {
         if self.last_log.0.elapsed() >= PROGRESS_LOG_INTERVAL {
-            let rate = (progress.saved_event_count - self.last_log.1) as f64
-                / self.last_log.0.elapsed().as_secs_f64();
-            let Progress {
-                unsaved_event_count,
-                storm_event_count,
-                ..
-            } = progress;
+            let rate = (progress.saved_event_count - self.last_log.1) as f64 / self.last_log.0.elapsed().as_secs_f64();
+            let Progress { unsaved_event_count, storm_event_count, .. } = progress;
             eprintln!(
                 "{stage:?}: {rate:.0} events/s acknowledged, {unsaved_event_count} unsaved, {storm_event_count} in backlogs"
             );
@@ -252,14 +207,13 @@ impl<'a> LoadMonitor<'a> {
         match stage {
             Stage::Load => Ok(self.check_load(progress).await),
             _ if !self.stall_detector.is_stalled(remaining, self.world) => Ok(remaining == 0),
-            Stage::Connect => Err(SimError::Stalled(format!(
-                "the robots cannot connect or upload their history: {progress:?}"
-            ))),
+            Stage::Connect => {
+                Err(SimError::Stalled(format!("the robots cannot connect or upload their history: {progress:?}")))
+            }
             Stage::Drain => {
-                self.result.audit.add_violation(
-                    Check::Stalled,
-                    format_args!("events are never acknowledged: {progress:?}"),
-                );
+                self.result
+                    .audit
+                    .add_violation(Check::Stalled, format_args!("events are never acknowledged: {progress:?}"));
                 Ok(true)
             }
         }
@@ -271,9 +225,7 @@ impl<'a> LoadMonitor<'a> {
         let start_ns = self
             .result
             .storm_start_ns
-            .map_or(plan.warm_up_end_ns, |time_ns| {
-                time_ns - SHARED_ROUND_INTERVAL.as_nanos() as i64
-            });
+            .map_or(plan.warm_up_end_ns, |time_ns| time_ns - SHARED_ROUND_INTERVAL.as_nanos() as i64);
         if self.result.start.is_none() && now_ns >= start_ns {
             self.result.start = Some(self.take_sample(progress).await);
         }
@@ -282,10 +234,7 @@ impl<'a> LoadMonitor<'a> {
             is_draining = self.check_storm(progress, now_ns).await;
         }
         let has_pending_faults = self.world.has_pending_faults.load(Ordering::Relaxed);
-        if now_ns < plan.load_end_ns
-            || has_pending_faults
-            || is_draining && plan.scenario.run.until_drained
-        {
+        if now_ns < plan.load_end_ns || has_pending_faults || is_draining && plan.scenario.run.until_drained {
             return false;
         }
         if self.result.end.is_none() {
@@ -316,9 +265,8 @@ impl<'a> LoadMonitor<'a> {
         if remaining == 0 {
             self.result.end = Some(self.take_sample(progress).await);
         } else if self.stall_detector.is_stalled(remaining, self.world) {
-            let message = format_args!(
-                "the storm does not drain: {remaining} events are left to acknowledge or stitch"
-            );
+            let message =
+                format_args!("the storm does not drain: {remaining} events are left to acknowledge or stitch");
             self.result.audit.add_violation(Check::Stalled, message);
             self.result.storm_start_ns = None;
         }
@@ -328,17 +276,9 @@ impl<'a> LoadMonitor<'a> {
 
 /// Returns the latest token of some of this partition's robots, and whether each is offline.
 fn sample_broadcasts(world: &World) -> Vec<(Broadcast, bool)> {
-    let own_indexes: Vec<usize> = (world.partition.index..world.plan.robots.len())
-        .step_by(world.partition.count)
-        .collect();
-    let find_latest = |&index: &usize| {
-        Some((
-            world.board.find_broadcast(index, i64::MAX)?,
-            world.board.is_offline(index),
-        ))
-    };
-    own_indexes
-        .choose_multiple(&mut rand::rng(), MAX_SENT_BROADCASTS)
-        .filter_map(find_latest)
-        .collect()
+    let own_indexes: Vec<usize> =
+        (world.partition.index..world.plan.robots.len()).step_by(world.partition.count).collect();
+    let find_latest =
+        |&index: &usize| Some((world.board.find_broadcast(index, i64::MAX)?, world.board.is_offline(index)));
+    own_indexes.choose_multiple(&mut rand::rng(), MAX_SENT_BROADCASTS).filter_map(find_latest).collect()
 }

@@ -74,24 +74,14 @@ pub struct SimOptions {
 
 /// Runs `plan` against an existing cluster and audits it. Server faults are left to the operator.
 pub async fn run_sim(plan: Plan, mut options: SimOptions) -> Result<Report, SimError> {
-    options.client = options
-        .client
-        .with_preferred_endpoint(options.partition.index);
+    options.client = options.client.with_preferred_endpoint(options.partition.index);
     require!(
         plan.scenario.run.start_date.is_none(),
         "run.start_date needs `cbb bench`, which sets the servers' clocks"
     );
     let meter = ResourceMeter::new(options.client.clone(), false);
-    run_scenario(
-        plan,
-        RunOptions {
-            sim: options,
-            meter,
-            clock_offset_ns: 0,
-        },
-        async |_, _| Ok(AuditResult::default()),
-    )
-    .await
+    run_scenario(plan, RunOptions { sim: options, meter, clock_offset_ns: 0 }, async |_, _| Ok(AuditResult::default()))
+        .await
 }
 
 /// Runs `plan` and audits it. `disturb_servers` runs during the load, until its token is cancelled.
@@ -100,103 +90,46 @@ pub async fn run_scenario(
     options: RunOptions,
     disturb_servers: impl AsyncFnOnce(&World, CancellationToken) -> Result<AuditResult, SimError>,
 ) -> Result<Report, SimError> {
-    let RunOptions {
-        sim:
-            SimOptions {
-                client,
-                partition,
-                coordinator,
-                thread_count,
-            },
-        meter,
-        ..
-    } = &options;
+    let RunOptions { sim: SimOptions { client, partition, coordinator, thread_count }, meter, .. } = &options;
     let limit = getrlimit(Resource::Nofile);
-    setrlimit(
-        Resource::Nofile,
-        Rlimit {
-            current: limit.maximum,
-            ..limit
-        },
-    )
-    .map_err(|error| SimError::from_io("raise the open-file limit")(error.into()))?;
+    setrlimit(Resource::Nofile, Rlimit { current: limit.maximum, ..limit })
+        .map_err(|error| SimError::from_io("raise the open-file limit")(error.into()))?;
     let mut group = match coordinator {
-        Some(address) => {
-            PartitionGroup::join(*partition, address, plan.scenario.compute_fingerprint()).await?
-        }
+        Some(address) => PartitionGroup::join(*partition, address, plan.scenario.compute_fingerprint()).await?,
         None => PartitionGroup::alone(),
     };
-    let audited_partition = if group.is_alone() {
-        *partition
-    } else {
-        Partition::WHOLE
-    };
+    let audited_partition = if group.is_alone() { *partition } else { Partition::WHOLE };
     let clock = TrueClock::new(options.clock_offset_ns);
-    let history_end_ns = group
-        .agree(async || {
-            create_sites(&plan, client)
-                .await
-                .map(|()| clock.get_time_ns())
-        })
-        .await?;
-    let world = Arc::new(World::new(
-        plan,
-        &options.sim,
-        clock,
-        fetch_trust_root(client).await?,
-        history_end_ns,
-    ));
+    let history_end_ns = group.agree(async || create_sites(&plan, client).await.map(|()| clock.get_time_ns())).await?;
+    let world = Arc::new(World::new(plan, &options.sim, clock, fetch_trust_root(client).await?, history_end_ns));
 
     let mut workers = Workers::start(&world, create_robots(&world, *thread_count).await?)?;
     let mut monitor = LoadMonitor::new(&world, audited_partition, meter.clone());
-    monitor
-        .run_stage(Stage::Connect, &mut group, &mut workers)
-        .await?;
-    let initial_usage = if group.is_leader() {
-        meter.measure_usage().await
-    } else {
-        Vec::new()
-    };
-    let live_start_ns = group
-        .agree(async || Ok(clock.get_time_ns() + START_DELAY_NS))
-        .await?;
+    monitor.run_stage(Stage::Connect, &mut group, &mut workers).await?;
+    let initial_usage = if group.is_leader() { meter.measure_usage().await } else { Vec::new() };
+    let live_start_ns = group.agree(async || Ok(clock.get_time_ns() + START_DELAY_NS)).await?;
     world.live_start_ns.get_or_init(|| live_start_ns);
 
-    let read_own_cpu_seconds =
-        || read_process_usage(std::process::id()).map_or(0.0, |(cpu_seconds, _)| cpu_seconds);
+    let read_own_cpu_seconds = || read_process_usage(std::process::id()).map_or(0.0, |(cpu_seconds, _)| cpu_seconds);
     let (load_end, initial_cpu_seconds) = (CancellationToken::new(), read_own_cpu_seconds());
-    let investigations = tokio::spawn(investigations::run_investigations(
-        world.clone(),
-        load_end.clone(),
-    ));
+    let investigations = tokio::spawn(investigations::run_investigations(world.clone(), load_end.clone()));
     let run_load = async {
-        monitor
-            .run_stage(Stage::Load, &mut group, &mut workers)
-            .await?;
+        monitor.run_stage(Stage::Load, &mut group, &mut workers).await?;
         let simulator_cpu_seconds = read_own_cpu_seconds() - initial_cpu_seconds;
         load_end.cancel();
         workers.end_load().await;
         Ok(simulator_cpu_seconds)
     };
-    let (simulator_cpu_seconds, mut audit) =
-        tokio::try_join!(run_load, disturb_servers(&world, load_end.clone()))?;
-    monitor
-        .run_stage(Stage::Drain, &mut group, &mut workers)
-        .await?;
-    let mut measurements = Measurements {
-        simulator_cpu_seconds,
-        ..investigations.await.expect("the investigations panicked")
-    };
+    let (simulator_cpu_seconds, mut audit) = tokio::try_join!(run_load, disturb_servers(&world, load_end.clone()))?;
+    monitor.run_stage(Stage::Drain, &mut group, &mut workers).await?;
+    let mut measurements =
+        Measurements { simulator_cpu_seconds, ..investigations.await.expect("the investigations panicked") };
     measurements.merge(workers.finish().await?);
     release_flash_memory();
 
     // The leader's servers are measured before any partition's audit adds to their load.
-    let mut totals = ClusterTotals {
-        initial_usage,
-        final_usage: Vec::new(),
-        stored_bytes: 0,
-        finding_counts: BTreeMap::new(),
-    };
+    let mut totals =
+        ClusterTotals { initial_usage, final_usage: Vec::new(), stored_bytes: 0, finding_counts: BTreeMap::new() };
     let mut load = load::LoadResult::default();
     let measure_servers = async || {
         load = monitor.finish().await;
@@ -206,68 +139,41 @@ pub async fn run_scenario(
     };
     group.agree(measure_servers).await?;
     let audit_start = Instant::now();
-    measurements.audit.merge(
-        final_audit::audit_all_events(&world, Some(&mut group).filter(|group| !group.is_alone()))
-            .await?,
-    );
-    eprintln!(
-        "Audit: {} events in {:.1?}",
-        measurements.audit.audited_event_count,
-        audit_start.elapsed()
-    );
+    measurements
+        .audit
+        .merge(final_audit::audit_all_events(&world, Some(&mut group).filter(|group| !group.is_alone())).await?);
+    eprintln!("Audit: {} events in {:.1?}", measurements.audit.audited_event_count, audit_start.elapsed());
 
     let partition_count = if group.is_alone() { 1 } else { partition.count };
     let own_indexes = (partition.index..world.plan.robots.len()).step_by(partition.count);
-    let outcomes: Vec<(usize, RobotTruth)> = own_indexes
-        .map(|index| (index, world.truth.lock_robot(index).copy_without_events()))
-        .collect();
+    let outcomes: Vec<(usize, RobotTruth)> =
+        own_indexes.map(|index| (index, world.truth.lock_robot(index).copy_without_events())).collect();
     let create_reports = async |partitions: Vec<(Measurements, Vec<(usize, RobotTruth)>)>| {
         let mut measurements = Measurements::default();
         for (partition_measurements, outcomes) in partitions {
             measurements.merge(partition_measurements);
-            outcomes
-                .into_iter()
-                .for_each(|(index, truth)| *world.truth.lock_robot(index) = truth);
+            outcomes.into_iter().for_each(|(index, truth)| *world.truth.lock_robot(index) = truth);
         }
         audit.merge(std::mem::take(&mut load.audit));
         audit.merge(audit_findings(&world, &mut totals.finding_counts).await?);
-        let (saved_count, audited_count) = (
-            measurements.saved_event_count,
-            measurements.audit.audited_event_count,
-        );
+        let (saved_count, audited_count) = (measurements.saved_event_count, measurements.audit.audited_event_count);
         if audited_count < saved_count {
             audit.add_violation(
                 Check::LostEvent,
-                format_args!(
-                    "the audit found {audited_count} of {saved_count} acknowledged events"
-                ),
+                format_args!("the audit found {audited_count} of {saved_count} acknowledged events"),
             );
         }
         measurements.audit.merge(audit);
-        Ok(vec![
-            Report::new(
-                &world.plan,
-                partition_count,
-                measurements,
-                &load,
-                &totals
-            );
-            partition_count
-        ])
+        Ok(vec![Report::new(&world.plan, partition_count, measurements, &load, &totals); partition_count])
     };
-    group
-        .exchange((measurements, outcomes), create_reports)
-        .await
+    group.exchange((measurements, outcomes), create_reports).await
 }
 
 /// Fetches the keys against which bundles are verified.
 pub async fn fetch_trust_root(client: &Client) -> Result<TrustRoot, SimError> {
-    let json = client
-        .fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH))
-        .await?;
-    TrustRoot::from_json(&json).map_err(|error| {
-        SimError::from_io("read the cluster's trust root")(std::io::Error::other(error))
-    })
+    let json = client.fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH)).await?;
+    TrustRoot::from_json(&json)
+        .map_err(|error| SimError::from_io("read the cluster's trust root")(std::io::Error::other(error)))
 }
 
 async fn create_sites(plan: &Plan, client: &Client) -> Result<(), SimError> {
@@ -283,90 +189,41 @@ async fn create_sites(plan: &Plan, client: &Client) -> Result<(), SimError> {
                 .map(|mbit_s| (mbit_s * plan.scenario.run.scale * 1e6 / 8.0) as u64),
             ..SiteSettings::default()
         };
-        match client
-            .fetch_bytes(&Request::post(SITES_PATH, &settings))
-            .await
-        {
+        match client.fetch_bytes(&Request::post(SITES_PATH, &settings)).await {
             Err(error) if error.get_code() != Some(ErrorCode::Conflict) => Err(error.into()),
             _ => Ok(()),
         }
     };
-    stream::iter(&plan.sites)
-        .map(create_site)
-        .buffer_unordered(CONCURRENT_SITE_REQUESTS)
-        .try_collect()
-        .await
+    stream::iter(&plan.sites).map(create_site).buffer_unordered(CONCURRENT_SITE_REQUESTS).try_collect().await
 }
 
 /// Enrols this partition's robots, generates their history, and deals them out to worker threads.
-async fn create_robots(
-    world: &Arc<World>,
-    max_thread_count: usize,
-) -> Result<Vec<WorkerRobots>, SimError> {
-    let indexes: Vec<usize> = (world.partition.index..world.plan.robots.len())
-        .step_by(world.partition.count)
-        .collect();
-    let thread_count = indexes
-        .len()
-        .div_ceil(MIN_ROBOTS_PER_THREAD)
-        .min(max_thread_count)
-        .max(1);
-    let mut groups: Vec<WorkerRobots> = (0..thread_count)
-        .map(|_| WorkerRobots {
-            robots: Vec::new(),
-            measurements: Arc::default(),
-        })
-        .collect();
+async fn create_robots(world: &Arc<World>, max_thread_count: usize) -> Result<Vec<WorkerRobots>, SimError> {
+    let indexes: Vec<usize> = (world.partition.index..world.plan.robots.len()).step_by(world.partition.count).collect();
+    let thread_count = indexes.len().div_ceil(MIN_ROBOTS_PER_THREAD).min(max_thread_count).max(1);
+    let mut groups: Vec<WorkerRobots> =
+        (0..thread_count).map(|_| WorkerRobots { robots: Vec::new(), measurements: Arc::default() }).collect();
     let create_robot = |(position, &index): (usize, &usize)| {
-        SimulatedRobot::new(
-            world.clone(),
-            index,
-            groups[position % thread_count].measurements.clone(),
-        )
+        SimulatedRobot::new(world.clone(), index, groups[position % thread_count].measurements.clone())
     };
     let mut robots: Vec<SimulatedRobot> = indexes.iter().enumerate().map(create_robot).collect();
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
     let pool = rayon::ThreadPoolBuilder::new()
-        .num_threads(
-            robots
-                .len()
-                .div_ceil(MIN_ROBOTS_PER_GENERATOR)
-                .clamp(1, core_count),
-        )
+        .num_threads(robots.len().div_ceil(MIN_ROBOTS_PER_GENERATOR).clamp(1, core_count))
         .build();
-    let pool = pool.map_err(|error| {
-        SimError::from_io("start the threads that generate history")(std::io::Error::other(error))
-    })?;
-    let prepared = robots
-        .par_iter()
-        .filter(|robot| robot.exists_at_start())
-        .map(SimulatedRobot::prepare_enrollment);
-    enroll_robots(
-        &world.client,
-        &pool.install(|| prepared.collect::<Result<Vec<_>, _>>())?,
-    )
-    .await?;
+    let pool = pool
+        .map_err(|error| SimError::from_io("start the threads that generate history")(std::io::Error::other(error)))?;
+    let prepared = robots.par_iter().filter(|robot| robot.exists_at_start()).map(SimulatedRobot::prepare_enrollment);
+    enroll_robots(&world.client, &pool.install(|| prepared.collect::<Result<Vec<_>, _>>())?).await?;
     let generate = move || {
-        robots
-            .par_iter_mut()
-            .filter(|robot| robot.exists_at_start())
-            .try_for_each(SimulatedRobot::start_first_boot)?;
+        robots.par_iter_mut().filter(|robot| robot.exists_at_start()).try_for_each(SimulatedRobot::start_first_boot)?;
         history::generate_history(&mut robots);
-        reserve_flash_memory(
-            robots
-                .iter()
-                .map(SimulatedRobot::estimate_live_spool_bytes)
-                .sum(),
-        );
+        reserve_flash_memory(robots.iter().map(SimulatedRobot::estimate_live_spool_bytes).sum());
         Ok::<_, SimError>(robots)
     };
-    let robots = tokio::task::spawn_blocking(move || pool.install(generate))
-        .await
-        .expect("history generation panicked")?;
-    robots
-        .into_iter()
-        .enumerate()
-        .for_each(|(position, robot)| groups[position % thread_count].robots.push(robot));
+    let robots =
+        tokio::task::spawn_blocking(move || pool.install(generate)).await.expect("history generation panicked")?;
+    robots.into_iter().enumerate().for_each(|(position, robot)| groups[position % thread_count].robots.push(robot));
     Ok(groups)
 }
 
@@ -380,12 +237,8 @@ async fn audit_findings(
         let FindingList { findings } = world.client.get_json(FINDINGS_PATH).await?;
 
         let result = check_findings(&world.plan, &world.truth, &findings);
-        if !result.violation_counts.contains_key(&Check::MissedFinding)
-            || Instant::now() >= deadline
-        {
-            findings
-                .iter()
-                .for_each(|finding| *finding_counts.entry(finding.kind).or_default() += 1);
+        if !result.violation_counts.contains_key(&Check::MissedFinding) || Instant::now() >= deadline {
+            findings.iter().for_each(|finding| *finding_counts.entry(finding.kind).or_default() += 1);
             return Ok(result);
         }
         tokio::time::sleep(FINDING_TIMEOUT / 10).await;

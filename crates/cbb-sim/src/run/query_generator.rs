@@ -21,55 +21,35 @@ const DEFAULT_RADIUS_M: f64 = 10.0;
 const INGESTING_LAG_NS: RangeInclusive<i64> = 5_000_000_000..=65_000_000_000;
 
 /// Draws one selection of `class` at the true time `now_ns`, unless its group is empty.
-pub fn choose_selection(
-    world: &World,
-    class: &QueryClass,
-    now_ns: i64,
-    rng: &mut SmallRng,
-) -> Option<Selection> {
+pub fn choose_selection(world: &World, class: &QueryClass, now_ns: i64, rng: &mut SmallRng) -> Option<Selection> {
     let plan = &world.plan;
     let group = &plan.groups[class.group.as_deref().unwrap_or(ALL_GROUP)];
     let site_index = plan.robots[*group.choose(rng)?].site_index;
-    let mut candidates: Vec<usize> = group
-        .iter()
-        .copied()
-        .filter(|&index| plan.robots[index].site_index == site_index)
-        .collect();
+    let mut candidates: Vec<usize> =
+        group.iter().copied().filter(|&index| plan.robots[index].site_index == site_index).collect();
     candidates.retain(|&index| world.is_enrolled(index));
     if candidates.is_empty() {
         return None;
     }
-    let mut sample = |value: &Option<Distribution>, default| {
-        value.as_ref().map_or(default, |value| value.sample(rng))
-    };
+    let mut sample = |value: &Option<Distribution>, default| value.as_ref().map_or(default, |value| value.sample(rng));
     let robot_count = (sample(&class.robot_count, DEFAULT_ROBOT_COUNT).round() as usize).max(1);
     let window_ns = seconds_to_ns(sample(&class.window_s, DEFAULT_WINDOW_S)).max(1);
     let offset_ns = seconds_to_ns(sample(&class.offset_s, 0.0));
     let radius = sample(&class.radius_m, DEFAULT_RADIUS_M);
     let end_ns = match class.window_end.as_deref() {
         None | Some("now") => now_ns + offset_ns,
-        Some("ingesting") => {
-            choose_ingesting_end(world, &mut candidates, window_ns, rng).unwrap_or(now_ns)
-                + offset_ns
-        }
+        Some("ingesting") => choose_ingesting_end(world, &mut candidates, window_ns, rng).unwrap_or(now_ns) + offset_ns,
         Some(mark) => world.get_true_time_ns(plan.marks[mark] + offset_ns),
     };
-    let mut selection = Selection {
-        types: class.types.clone(),
-        ..Selection::new(site_index, end_ns - window_ns..=end_ns)
-    };
+    let mut selection =
+        Selection { types: class.types.clone(), ..Selection::new(site_index, end_ns - window_ns..=end_ns) };
     let layout = &plan.sites[site_index].layout;
     match class.selection {
         SelectionKind::Site => {}
         SelectionKind::Robots => {
-            selection.robot_indexes = candidates
-                .choose_multiple(rng, robot_count)
-                .copied()
-                .collect()
+            selection.robot_indexes = candidates.choose_multiple(rng, robot_count).copied().collect()
         }
-        SelectionKind::Zones => {
-            selection.zone_indexes = choose_zones(world, &selection, robot_count, rng)
-        }
+        SelectionKind::Zones => selection.zone_indexes = choose_zones(world, &selection, robot_count, rng),
         SelectionKind::Near => {
             let [x, y] = layout.zones[layout.choose_zone(rng)].get_centre();
             selection.near = Some(Circle { x, y, radius });
@@ -80,24 +60,13 @@ pub fn choose_selection(
 
 /// Returns the end of a window in the minutes of history that three quarters of `candidates` have
 /// just uploaded, and keeps only those candidates. Returns `None` if they have no history.
-fn choose_ingesting_end(
-    world: &World,
-    candidates: &mut Vec<usize>,
-    window_ns: i64,
-    rng: &mut SmallRng,
-) -> Option<i64> {
-    let start_time_ns = candidates
-        .iter()
-        .map(|&index| world.plan.robots[index].start_time_ns)
-        .max()
-        .filter(|&time| time < 0)?;
+fn choose_ingesting_end(world: &World, candidates: &mut Vec<usize>, window_ns: i64, rng: &mut SmallRng) -> Option<i64> {
+    let start_time_ns =
+        candidates.iter().map(|&index| world.plan.robots[index].start_time_ns).max().filter(|&time| time < 0)?;
     let history_end_ns = world.get_true_time_ns(-1);
     let earliest_end_ns = (world.get_true_time_ns(start_time_ns) + window_ns).min(history_end_ns);
     let get_frontier_ns = |index: usize| world.truth.lock_robot(index).get_saved_frontier_ns();
-    let mut frontiers_ns: Vec<i64> = candidates
-        .iter()
-        .filter_map(|&index| get_frontier_ns(index))
-        .collect();
+    let mut frontiers_ns: Vec<i64> = candidates.iter().filter_map(|&index| get_frontier_ns(index)).collect();
     frontiers_ns.sort_unstable();
     let end_ns = match frontiers_ns.get(frontiers_ns.len() / 4) {
         Some(&frontier_ns) if frontier_ns < history_end_ns => {
@@ -106,8 +75,7 @@ fn choose_ingesting_end(
         _ => rng.random_range(earliest_end_ns..=history_end_ns),
     };
     let is_uploaded = |&index: &usize| {
-        !world.partition.owns(index)
-            || get_frontier_ns(index).is_some_and(|frontier_ns| frontier_ns >= end_ns)
+        !world.partition.owns(index) || get_frontier_ns(index).is_some_and(|frontier_ns| frontier_ns >= end_ns)
     };
     if candidates.iter().any(is_uploaded) {
         candidates.retain(is_uploaded);
@@ -117,22 +85,13 @@ fn choose_ingesting_end(
 
 /// Returns random zones that together were visited by about `robot_count` robots with acknowledged
 /// events in the window. A partition extrapolates from its own robots.
-fn choose_zones(
-    world: &World,
-    selection: &Selection,
-    robot_count: usize,
-    rng: &mut SmallRng,
-) -> Vec<usize> {
+fn choose_zones(world: &World, selection: &Selection, robot_count: usize, rng: &mut SmallRng) -> Vec<usize> {
     let site = &world.plan.sites[selection.site_index];
-    let mut visitors: Vec<(usize, BTreeSet<usize>)> = (0..site.layout.zones.len())
-        .map(|index| (index, BTreeSet::new()))
-        .collect();
+    let mut visitors: Vec<(usize, BTreeSet<usize>)> =
+        (0..site.layout.zones.len()).map(|index| (index, BTreeSet::new())).collect();
     for robot_index in site.iter_robot_indexes() {
         let robot = world.truth.lock_robot(robot_index);
-        if robot
-            .get_saved_frontier_ns()
-            .is_some_and(|frontier_ns| frontier_ns >= *selection.window_ns.start())
-        {
+        if robot.get_saved_frontier_ns().is_some_and(|frontier_ns| frontier_ns >= *selection.window_ns.start()) {
             for stay in robot
                 .list_stays(&selection.window_ns)
                 .iter()
@@ -143,8 +102,7 @@ fn choose_zones(
         }
     }
     visitors.shuffle(rng);
-    let compute_error =
-        |robots: &BTreeSet<usize>| (robots.len() * world.partition.count).abs_diff(robot_count);
+    let compute_error = |robots: &BTreeSet<usize>| (robots.len() * world.partition.count).abs_diff(robot_count);
     let (mut zone_indexes, mut selected_robots) = (Vec::new(), BTreeSet::new());
     for (zone_index, robots) in &visitors {
         let extended_robots = &selected_robots | robots;

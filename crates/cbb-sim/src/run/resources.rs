@@ -34,11 +34,7 @@ pub struct NodeUsage {
 impl NodeUsage {
     /// Adds a reading. One below the previous reading comes from a restarted process.
     fn add_reading(&mut self, (cpu_seconds, peak_rss_bytes): (f64, u64)) {
-        let previous_seconds = if cpu_seconds < self.process_cpu_seconds {
-            0.0
-        } else {
-            self.process_cpu_seconds
-        };
+        let previous_seconds = if cpu_seconds < self.process_cpu_seconds { 0.0 } else { self.process_cpu_seconds };
         self.cpu_seconds += cpu_seconds - previous_seconds;
         self.process_cpu_seconds = cpu_seconds;
         self.peak_rss_bytes = self.peak_rss_bytes.max(peak_rss_bytes);
@@ -63,14 +59,8 @@ pub struct ResourceMeter {
 impl ResourceMeter {
     /// Creates a meter of the endpoints of `client`. Local nodes need [`Self::set_process`].
     pub fn new(client: Client, is_local: bool) -> Self {
-        let nodes = (0..client.endpoint_count())
-            .map(|_| Node::default())
-            .collect();
-        Self {
-            client: Arc::new(Mutex::new(client)),
-            nodes: Arc::new(Mutex::new(nodes)),
-            is_local,
-        }
+        let nodes = (0..client.endpoint_count()).map(|_| Node::default()).collect();
+        Self { client: Arc::new(Mutex::new(client)), nodes: Arc::new(Mutex::new(nodes)), is_local }
     }
 
     /// Returns whether the nodes are processes of this machine.
@@ -80,19 +70,14 @@ impl ResourceMeter {
 
     /// Replaces the client after a node has joined.
     pub fn set_client(&self, client: Client) {
-        self.nodes
-            .lock()
-            .resize_with(client.endpoint_count(), Node::default);
+        self.nodes.lock().resize_with(client.endpoint_count(), Node::default);
         *self.client.lock() = client;
     }
 
     /// Takes a last reading of a local node's process, and measures `pid` from now on.
     pub fn set_process(&self, node_index: usize, pid: Option<u32>) {
         let node = &mut self.nodes.lock()[node_index];
-        node.pid
-            .and_then(read_process_usage)
-            .into_iter()
-            .for_each(|reading| node.usage.add_reading(reading));
+        node.pid.and_then(read_process_usage).into_iter().for_each(|reading| node.usage.add_reading(reading));
         (node.pid, node.usage.process_cpu_seconds) = (pid, 0.0);
     }
 
@@ -100,14 +85,10 @@ impl ResourceMeter {
     /// their holdings, which is too costly for the measured interval.
     pub async fn fetch_statuses(&self, counts_copies: bool) -> Vec<Option<NodeStatus>> {
         let client = self.client.lock().clone();
-        let request =
-            Request::get(NODE_STATUS_PATH).with_parameter("copies", counts_copies.then_some(true));
+        let request = Request::get(NODE_STATUS_PATH).with_parameter("copies", counts_copies.then_some(true));
         let fetch_status = async |index| {
             let client = client.with_single_endpoint(index);
-            tokio::time::timeout(STATUS_TIMEOUT, client.fetch_json(&request))
-                .await
-                .ok()?
-                .ok()
+            tokio::time::timeout(STATUS_TIMEOUT, client.fetch_json(&request)).await.ok()?.ok()
         };
         join_all((0..client.endpoint_count()).map(fetch_status)).await
     }
@@ -117,48 +98,25 @@ impl ResourceMeter {
         let client = self.client.lock().clone();
         let compact_node = async |index| {
             let request = Request::post(FLUSH_PATH, &());
-            if let Err(error) = client
-                .with_single_endpoint(index)
-                .fetch_bytes(&request)
-                .await
-            {
+            if let Err(error) = client.with_single_endpoint(index).fetch_bytes(&request).await {
                 tracing::warn!(%error, index, "stored_bytes_per_copy includes a node that was not compacted");
             }
         };
         join_all((0..client.endpoint_count()).map(compact_node)).await;
-        self.fetch_statuses(false)
-            .await
-            .iter()
-            .flatten()
-            .map(|status| status.stored_bytes)
-            .sum()
+        self.fetch_statuses(false).await.iter().flatten().map(|status| status.stored_bytes).sum()
     }
 
     /// Returns what each node has used up to now.
     pub async fn measure_usage(&self) -> Vec<NodeUsage> {
-        let statuses = if self.is_local {
-            Vec::new()
-        } else {
-            self.fetch_statuses(false).await
-        };
+        let statuses = if self.is_local { Vec::new() } else { self.fetch_statuses(false).await };
         let measure_node = |(index, node): (usize, &mut Node)| {
-            let reported = || {
-                statuses
-                    .get(index)?
-                    .as_ref()
-                    .map(|status| (status.cpu_seconds, status.peak_rss_bytes))
-            };
+            let reported = || statuses.get(index)?.as_ref().map(|status| (status.cpu_seconds, status.peak_rss_bytes));
             if let Some(reading) = node.pid.and_then(read_process_usage).or_else(reported) {
                 node.usage.add_reading(reading);
             }
             node.usage
         };
-        self.nodes
-            .lock()
-            .iter_mut()
-            .enumerate()
-            .map(measure_node)
-            .collect()
+        self.nodes.lock().iter_mut().enumerate().map(measure_node).collect()
     }
 }
 
@@ -178,16 +136,9 @@ impl DeferredWork {
     pub fn new(statuses: &[Option<NodeStatus>]) -> Self {
         let answers = || statuses.iter().flatten();
         Self {
-            unprocessed_event_count: answers()
-                .map(|status| status.unstitched_events.max(status.unlogged_events))
-                .sum(),
-            under_replicated_event_count: answers()
-                .filter_map(|status| Some(status.missing_copies?.event_count))
-                .sum(),
-            unready_node_count: statuses.len()
-                - answers()
-                    .filter(|status| status.state == NodeState::Up)
-                    .count(),
+            unprocessed_event_count: answers().map(|status| status.unstitched_events.max(status.unlogged_events)).sum(),
+            under_replicated_event_count: answers().filter_map(|status| Some(status.missing_copies?.event_count)).sum(),
+            unready_node_count: statuses.len() - answers().filter(|status| status.state == NodeState::Up).count(),
         }
     }
 }
@@ -199,9 +150,7 @@ mod tests {
     #[test]
     fn usage_accumulates_across_restarts() {
         let mut usage = NodeUsage::default();
-        [(2.0, 10), (5.0, 30), (1.0, 5), (4.0, 20)]
-            .into_iter()
-            .for_each(|reading| usage.add_reading(reading));
+        [(2.0, 10), (5.0, 30), (1.0, 5), (4.0, 20)].into_iter().for_each(|reading| usage.add_reading(reading));
         assert_eq!((usage.cpu_seconds, usage.peak_rss_bytes), (9.0, 30));
     }
 }

@@ -58,10 +58,7 @@ impl Worker {
         ticks.set_missed_tick_behavior(MissedTickBehavior::Delay);
         for robots in self.robots.chunks_mut(STARTS_PER_TICK) {
             ticks.tick().await;
-            robots
-                .iter_mut()
-                .flatten()
-                .for_each(SimulatedRobot::start_uploader);
+            robots.iter_mut().flatten().for_each(SimulatedRobot::start_uploader);
         }
         let mut next_progress = Instant::now();
         while !self.signals.is_run_over.load(Ordering::Relaxed) || !self.actions.is_empty() {
@@ -81,34 +78,22 @@ impl Worker {
             // An overdue tick is ready at once, and would starve the robots' own tasks.
             tokio::task::yield_now().await;
         }
-        join_all(
-            self.robots
-                .into_iter()
-                .flatten()
-                .map(SimulatedRobot::finish),
-        )
-        .await;
+        join_all(self.robots.into_iter().flatten().map(SimulatedRobot::finish)).await;
         Ok(())
     }
 
     fn advance_robots(&mut self) {
         let now_ns = self.world.get_run_time_ns();
-        for (slot, due_time_ns) in self
-            .due_times_ns
-            .iter_mut()
-            .enumerate()
-            .filter(|(_, due_time_ns)| **due_time_ns <= now_ns)
+        for (slot, due_time_ns) in
+            self.due_times_ns.iter_mut().enumerate().filter(|(_, due_time_ns)| **due_time_ns <= now_ns)
         {
             let Some(robot) = &mut self.robots[slot] else {
                 continue;
             };
             let waiting_action = robot.advance(now_ns);
             *due_time_ns = robot.get_due_time_ns();
-            if let Some((action, robot)) =
-                waiting_action.and_then(|action| Some((action, self.robots[slot].take()?)))
-            {
-                self.actions
-                    .spawn(async move { (slot, robot.perform_waiting_action(action).await) });
+            if let Some((action, robot)) = waiting_action.and_then(|action| Some((action, self.robots[slot].take()?))) {
+                self.actions.spawn(async move { (slot, robot.perform_waiting_action(action).await) });
             }
         }
     }
@@ -117,10 +102,7 @@ impl Worker {
         for (robot, progress) in self.robots.iter_mut().zip(&mut self.robot_progress) {
             *progress = match robot {
                 Some(robot) => robot.get_progress(),
-                None => Progress {
-                    connecting_robot_count: 1,
-                    ..*progress
-                },
+                None => Progress { connecting_robot_count: 1, ..*progress },
             };
         }
         *self.progress.lock() = self.robot_progress.iter().copied().sum();
@@ -143,19 +125,10 @@ impl Workers {
     /// Starts one thread for each item of `groups`. The robots connect at once, and emit events
     /// from run time 0.
     pub fn start(world: &Arc<World>, groups: Vec<WorkerRobots>) -> Result<Self, SimError> {
-        let mut workers = Self {
-            signals: Arc::default(),
-            threads: Vec::new(),
-        };
-        for WorkerRobots {
-            robots,
-            measurements,
-        } in groups
-        {
-            let progress = Arc::new(Mutex::new(Progress {
-                connecting_robot_count: robots.len() as u64,
-                ..Progress::default()
-            }));
+        let mut workers = Self { signals: Arc::default(), threads: Vec::new() };
+        for WorkerRobots { robots, measurements } in groups {
+            let progress =
+                Arc::new(Mutex::new(Progress { connecting_robot_count: robots.len() as u64, ..Progress::default() }));
             let worker = Worker {
                 world: world.clone(),
                 signals: workers.signals.clone(),
@@ -165,37 +138,25 @@ impl Workers {
                 robots: robots.into_iter().map(Some).collect(),
                 actions: JoinSet::new(),
             };
-            let runtime = tokio::runtime::Builder::new_current_thread()
-                .enable_all()
-                .event_interval(EVENT_INTERVAL)
-                .build();
+            let runtime =
+                tokio::runtime::Builder::new_current_thread().enable_all().event_interval(EVENT_INTERVAL).build();
             let runtime = runtime.map_err(SimError::from_io("create a worker runtime"))?;
-            let handle = std::thread::Builder::new()
-                .name("cbb-sim-robots".into())
-                .spawn(move || runtime.block_on(worker.run()));
+            let handle =
+                std::thread::Builder::new().name("cbb-sim-robots".into()).spawn(move || runtime.block_on(worker.run()));
             let handle = handle.map_err(SimError::from_io("start a worker thread"))?;
-            workers.threads.push(WorkerThread {
-                handle,
-                progress,
-                measurements,
-            });
+            workers.threads.push(WorkerThread { handle, progress, measurements });
         }
         Ok(workers)
     }
 
     /// Returns the sum of all robots' progress.
     pub fn get_progress(&self) -> Progress {
-        self.threads
-            .iter()
-            .map(|thread| *thread.progress.lock())
-            .sum()
+        self.threads.iter().map(|thread| *thread.progress.lock()).sum()
     }
 
     /// Returns whether a worker has failed, which [`Self::finish`] then reports.
     pub fn has_failed(&self) -> bool {
-        self.threads
-            .iter()
-            .any(|thread| thread.handle.is_finished())
+        self.threads.iter().any(|thread| thread.handle.is_finished())
     }
 
     /// Ends the emission of events, and returns once the progress includes all of them.
@@ -208,12 +169,7 @@ impl Workers {
     pub async fn finish(&mut self) -> Result<Measurements, SimError> {
         self.stop();
         let mut total = Measurements::default();
-        for WorkerThread {
-            handle,
-            measurements,
-            ..
-        } in std::mem::take(&mut self.threads)
-        {
+        for WorkerThread { handle, measurements, .. } in std::mem::take(&mut self.threads) {
             tokio::task::spawn_blocking(move || handle.join().expect("a worker panicked"))
                 .await
                 .expect("a worker panicked")?;

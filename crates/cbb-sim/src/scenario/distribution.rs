@@ -40,11 +40,7 @@ impl Distribution {
     }
 
     fn unbounded(shape: Shape) -> Self {
-        Self {
-            shape,
-            minimum: f64::MIN,
-            maximum: f64::MAX,
-        }
+        Self { shape, minimum: f64::MIN, maximum: f64::MAX }
     }
 
     /// Draws one sample.
@@ -158,9 +154,7 @@ impl DistributionTable {
         if let Some([low, high]) = self.uniform {
             require_finite("uniform", &[low, high, high - low])?;
             if low > high {
-                return Err(format!(
-                    "uniform bounds are reversed: low={low}, high={high}"
-                ));
+                return Err(format!("uniform bounds are reversed: low={low}, high={high}"));
             }
             shapes.push(Shape::Uniform(low, high));
         }
@@ -172,12 +166,9 @@ impl DistributionTable {
         if let Some(LogNormalParameters { mean, sigma }) = self.lognormal {
             let mu = mean.ln() - sigma * sigma / 2.0;
             if !mu.is_finite() {
-                return Err(format!(
-                    "lognormal needs mean > 0: mean={mean}, sigma={sigma}"
-                ));
+                return Err(format!("lognormal needs mean > 0: mean={mean}, sigma={sigma}"));
             }
-            let lognormal =
-                LogNormal::new(mu, sigma).map_err(|error| format!("lognormal: {error}"))?;
+            let lognormal = LogNormal::new(mu, sigma).map_err(|error| format!("lognormal: {error}"))?;
             shapes.push(Shape::LogNormal(lognormal));
         }
         if let Some(ExponentialParameters { mean }) = self.exponential {
@@ -190,29 +181,21 @@ impl DistributionTable {
         }
         if let Some(ZipfParameters { count, exponent }) = self.zipf {
             require_finite("zipf", &[count, exponent])?;
-            shapes.push(Shape::Zipf(
-                Zipf::new(count, exponent).map_err(|error| format!("zipf: {error}"))?,
-            ));
+            shapes.push(Shape::Zipf(Zipf::new(count, exponent).map_err(|error| format!("zipf: {error}"))?));
         }
         shapes.extend(self.mixture.map(Shape::Mixture));
         shapes.extend(self.list.map(build_list).transpose()?);
         let Ok([shape]) = <[Shape; 1]>::try_from(shapes) else {
-            return Err(
-                "a distribution needs exactly one of uniform, normal, lognormal, exponential, \
+            return Err("a distribution needs exactly one of uniform, normal, lognormal, exponential, \
                         pareto, zipf, mixture and list"
-                    .into(),
-            );
+                .into());
         };
         let (minimum, maximum) = (self.min.unwrap_or(f64::MIN), self.max.unwrap_or(f64::MAX));
         require_finite("min and max", &[minimum, maximum])?;
         if minimum > maximum {
             return Err(format!("bounds are reversed: min={minimum}, max={maximum}"));
         }
-        Ok(Distribution {
-            shape,
-            minimum,
-            maximum,
-        })
+        Ok(Distribution { shape, minimum, maximum })
     }
 }
 
@@ -240,9 +223,7 @@ impl<'de> Visitor<'de> for DistributionVisitor {
 
     fn visit_seq<A: SeqAccess<'de>>(self, sequence: A) -> Result<Distribution, A::Error> {
         let values = Vec::deserialize(value::SeqAccessDeserializer::new(sequence))?;
-        build_list(values)
-            .map(Distribution::unbounded)
-            .map_err(de::Error::custom)
+        build_list(values).map(Distribution::unbounded).map_err(de::Error::custom)
     }
 
     fn visit_map<A: MapAccess<'de>>(self, map: A) -> Result<Distribution, A::Error> {
@@ -278,9 +259,7 @@ impl<T: HasWeight> Weighted<T> {
         let mut cumulative_weights = Vec::with_capacity(items.len());
         for weight in items.iter().map(T::get_weight) {
             if !(weight.is_finite() && weight >= 0.0) {
-                return Err(format!(
-                    "weight must be finite and at least 0, found {weight}"
-                ));
+                return Err(format!("weight must be finite and at least 0, found {weight}"));
             }
             total += weight;
             cumulative_weights.push(total);
@@ -288,29 +267,21 @@ impl<T: HasWeight> Weighted<T> {
         if total <= 0.0 {
             return Err("a weighted list needs at least one item with weight > 0".into());
         }
-        Ok(Self {
-            items,
-            cumulative_weights,
-        })
+        Ok(Self { items, cumulative_weights })
     }
 }
 
 impl<T> Weighted<T> {
     /// Returns a list of one item.
     pub fn single(item: T) -> Self {
-        Self {
-            items: vec![item],
-            cumulative_weights: vec![1.0],
-        }
+        Self { items: vec![item], cumulative_weights: vec![1.0] }
     }
 
     /// Draws the index of one item.
     pub fn choose_index(&self, rng: &mut impl Rng) -> usize {
         let last_index = self.items.len() - 1;
         let point = rng.random::<f64>() * self.cumulative_weights[last_index];
-        self.cumulative_weights
-            .partition_point(|&weight| weight <= point)
-            .min(last_index)
+        self.cumulative_weights.partition_point(|&weight| weight <= point).min(last_index)
     }
 
     /// Draws one item.
@@ -338,9 +309,7 @@ mod tests {
 
     fn parse_distribution(text: &str) -> Result<Distribution, String> {
         let value: toml::Value = text.parse().unwrap();
-        value
-            .try_into()
-            .map_err(|error: toml::de::Error| error.to_string())
+        value.try_into().map_err(|error: toml::de::Error| error.to_string())
     }
 
     #[test]
@@ -354,22 +323,13 @@ mod tests {
             ("{ exponential = { mean = 9 } }", 9.0),
             ("{ pareto = { scale = 2, shape = 3 } }", 3.0),
             ("{ zipf = { count = 2, exponent = 1 } }", 4.0 / 3.0),
-            (
-                "{ mixture = [{ weight = 3, value = 0 }, { weight = 1, value = [8] }] }",
-                2.0,
-            ),
+            ("{ mixture = [{ weight = 3, value = 0 }, { weight = 1, value = [8] }] }", 2.0),
             ("{ uniform = [0, 4], min = 2, max = 2 }", 2.0),
         ] {
             let distribution = parse_distribution(text).unwrap();
             let mut rng = SmallRng::seed_from_u64(1);
-            let mean = (0..200_000)
-                .map(|_| distribution.sample(&mut rng))
-                .sum::<f64>()
-                / 200_000.0;
-            assert!(
-                (mean / expected_mean - 1.0).abs() < 0.02,
-                "{text}: mean={mean}"
-            );
+            let mean = (0..200_000).map(|_| distribution.sample(&mut rng)).sum::<f64>() / 200_000.0;
+            assert!((mean / expected_mean - 1.0).abs() < 0.02, "{text}: mean={mean}");
         }
     }
 

@@ -52,11 +52,7 @@ pub struct GridSpec {
 
 impl Default for GridSpec {
     fn default() -> Self {
-        Self {
-            robots_per_zone: 12.0,
-            zone_size_m: 25.0,
-            popularity_exponent: 1.0,
-        }
+        Self { robots_per_zone: 12.0, zone_size_m: 25.0, popularity_exponent: 1.0 }
     }
 }
 

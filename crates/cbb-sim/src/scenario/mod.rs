@@ -151,42 +151,24 @@ impl Scenario {
     pub fn load(path: &Path, overrides: &[String]) -> Result<Self, ScenarioError> {
         let mut table = load_table(path, 0)?;
         for text in overrides {
-            let create_error = |error| {
-                ScenarioError::Invalid(format!("{text:?} is not KEY=VALUE in TOML: {error}"))
-            };
+            let create_error = |error| ScenarioError::Invalid(format!("{text:?} is not KEY=VALUE in TOML: {error}"));
             table = extend_table(table, text.parse().map_err(create_error)?);
         }
-        Ok(Self {
-            path: path.to_owned(),
-            ..Self::from_table(table)?
-        })
+        Ok(Self { path: path.to_owned(), ..Self::from_table(table)? })
     }
 
     /// Parses a scenario that extends no file.
     pub fn parse(text: &str) -> Result<Self, ScenarioError> {
-        Self::from_table(
-            text.parse()
-                .map_err(|error: toml::de::Error| ScenarioError::Invalid(error.to_string()))?,
-        )
+        Self::from_table(text.parse().map_err(|error: toml::de::Error| ScenarioError::Invalid(error.to_string()))?)
     }
 
     /// Returns a digest of all settings, by which partitions check that they run the same scenario.
     pub fn compute_fingerprint(&self) -> [u8; 32] {
-        cbb_crypto::sha256(&[format!(
-            "{:?}",
-            Self {
-                path: PathBuf::new(),
-                ..self.clone()
-            }
-        )
-        .as_bytes()])
-        .0
+        cbb_crypto::sha256(&[format!("{:?}", Self { path: PathBuf::new(), ..self.clone() }).as_bytes()]).0
     }
 
     fn from_table(table: toml::Table) -> Result<Self, ScenarioError> {
-        table
-            .try_into()
-            .map_err(|error: toml::de::Error| ScenarioError::Invalid(flatten_message(&error)))
+        table.try_into().map_err(|error: toml::de::Error| ScenarioError::Invalid(flatten_message(&error)))
     }
 }
 
@@ -196,28 +178,17 @@ pub(crate) fn flatten_message(error: &toml::de::Error) -> String {
 }
 
 fn load_table(path: &Path, depth: usize) -> Result<toml::Table, ScenarioError> {
-    require!(
-        depth < MAX_EXTENDS_DEPTH,
-        "`extends` is nested more than {MAX_EXTENDS_DEPTH} deep at {}",
-        path.display()
-    );
-    let text = std::fs::read_to_string(path).map_err(|source| ScenarioError::Read {
-        path: path.to_owned(),
-        source,
-    })?;
-    let mut table: toml::Table = text
-        .parse()
-        .map_err(|error| ScenarioError::Invalid(format!("{}: {error}", path.display())))?;
+    require!(depth < MAX_EXTENDS_DEPTH, "`extends` is nested more than {MAX_EXTENDS_DEPTH} deep at {}", path.display());
+    let text = std::fs::read_to_string(path).map_err(|source| ScenarioError::Read { path: path.to_owned(), source })?;
+    let mut table: toml::Table =
+        text.parse().map_err(|error| ScenarioError::Invalid(format!("{}: {error}", path.display())))?;
     let Some(extends) = table.remove("extends") else {
         return Ok(table);
     };
-    let base_name = extends.as_str().ok_or_else(|| {
-        ScenarioError::Invalid(format!("`extends` must be a file name, found {extends}"))
-    })?;
-    Ok(extend_table(
-        load_table(&path.with_file_name(base_name), depth + 1)?,
-        table,
-    ))
+    let base_name = extends
+        .as_str()
+        .ok_or_else(|| ScenarioError::Invalid(format!("`extends` must be a file name, found {extends}")))?;
+    Ok(extend_table(load_table(&path.with_file_name(base_name), depth + 1)?, table))
 }
 
 /// Applies a file's keys to those of the file that it extends. `sites` and `classes` are replaced,
@@ -232,9 +203,7 @@ fn extend_table(mut base: toml::Table, table: toml::Table) -> toml::Table {
                 old.extend(new);
                 old.into()
             }
-            (Some(toml::Value::Array(old)), toml::Value::Array(new))
-                if key != "sites" && key != "classes" =>
-            {
+            (Some(toml::Value::Array(old)), toml::Value::Array(new)) if key != "sites" && key != "classes" => {
                 [old, new].concat().into()
             }
             (_, value) => value,

@@ -20,13 +20,7 @@ pub struct ServerSettings {
 
 impl Default for ServerSettings {
     fn default() -> Self {
-        Self {
-            count: 3,
-            cores: None,
-            memory_limit_bytes: None,
-            disk_limit_bytes: None,
-            config: toml::Table::new(),
-        }
+        Self { count: 3, cores: None, memory_limit_bytes: None, disk_limit_bytes: None, config: toml::Table::new() }
     }
 }
 
@@ -89,10 +83,7 @@ pub enum ServerFaultKind {
 impl ServerFaultKind {
     /// Returns whether the node's process is down while the fault lasts.
     pub fn stops_process(self) -> bool {
-        matches!(
-            self,
-            Self::Kill | Self::PowerLoss | Self::DamagedFiles | Self::OldDisk | Self::EmptyDisk
-        )
+        matches!(self, Self::Kill | Self::PowerLoss | Self::DamagedFiles | Self::OldDisk | Self::EmptyDisk)
     }
 
     /// Returns whether the node's process has to cooperate.

@@ -15,9 +15,7 @@ pub fn merge_settings(base: &SettingsOverride, overrides: &SettingsOverride) -> 
     let mut merged = base.clone();
     for (section_name, section) in overrides {
         match (merged.get_mut(section_name), section) {
-            (Some(toml::Value::Table(keys)), toml::Value::Table(new_keys)) => {
-                keys.extend(new_keys.clone())
-            }
+            (Some(toml::Value::Table(keys)), toml::Value::Table(new_keys)) => keys.extend(new_keys.clone()),
             _ => drop(merged.insert(section_name.clone(), section.clone())),
         }
     }
@@ -82,12 +80,7 @@ pub struct EmissionSettings {
 
 impl Default for EmissionSettings {
     fn default() -> Self {
-        let event_type = EventType {
-            name: "telemetry".into(),
-            weight: 1.0,
-            urgent: false,
-            retained: false,
-        };
+        let event_type = EventType { name: "telemetry".into(), weight: 1.0, urgent: false, retained: false };
         Self {
             rate_hz: Distribution::constant(150.0),
             process: ArrivalProcess::Poisson,
@@ -128,17 +121,8 @@ pub struct PayloadSettings {
 
 impl Default for PayloadSettings {
     fn default() -> Self {
-        let sources = [
-            (PayloadKind::Json, 0.55),
-            (PayloadKind::Numbers, 0.25),
-            (PayloadKind::Random, 0.2),
-        ]
-        .map(|(kind, weight)| PayloadSource {
-            kind,
-            weight,
-            ratio: None,
-            file: None,
-        });
+        let sources = [(PayloadKind::Json, 0.55), (PayloadKind::Numbers, 0.25), (PayloadKind::Random, 0.2)]
+            .map(|(kind, weight)| PayloadSource { kind, weight, ratio: None, file: None });
         Self {
             size_bytes: Distribution::constant(400.0),
             generators: Weighted::new(sources.into()).expect("the default weights are positive"),
@@ -219,17 +203,8 @@ pub struct CitationSettings {
 
 impl Default for CitationSettings {
     fn default() -> Self {
-        let target = CitationTarget {
-            kind: TargetKind::Nearby,
-            weight: 1.0,
-            group: None,
-            age_s: None,
-        };
-        Self {
-            share: 0.0,
-            count: Distribution::constant(1.0),
-            targets: Weighted::single(target),
-        }
+        let target = CitationTarget { kind: TargetKind::Nearby, weight: 1.0, group: None, age_s: None };
+        Self { share: 0.0, count: Distribution::constant(1.0), targets: Weighted::single(target) }
     }
 }
 
@@ -283,12 +258,7 @@ pub struct ClockSettings {
 impl Default for ClockSettings {
     fn default() -> Self {
         let zero = Distribution::constant(0.0);
-        Self {
-            offset_ms: zero.clone(),
-            drift_ppm: zero.clone(),
-            step_interval_s: None,
-            step_offset_ms: zero,
-        }
+        Self { offset_ms: zero.clone(), drift_ppm: zero.clone(), step_interval_s: None, step_offset_ms: zero }
     }
 }
 
@@ -344,9 +314,4 @@ macro_rules! implement_has_weight {
         }
     )*};
 }
-implement_has_weight!(
-    EventType,
-    PayloadSource,
-    CitationTarget,
-    super::queries::QueryClass
-);
+implement_has_weight!(EventType, PayloadSource, CitationTarget, super::queries::QueryClass);

@@ -86,19 +86,9 @@ fn read_varint(bytes: &mut std::slice::Iter<u8>) -> u64 {
 
 impl EventLog {
     /// Appends an event whose `event_index` is one above that of the previous event.
-    pub fn append_event(
-        &mut self,
-        sequence: u64,
-        event_index: u64,
-        time_ns: i64,
-        citations: &[CitationTruth],
-    ) {
+    pub fn append_event(&mut self, sequence: u64, event_index: u64, time_ns: i64, citations: &[CitationTruth]) {
         let time = time_ns.div_euclid(TIME_RESOLUTION_NS);
-        if self
-            .blocks
-            .last()
-            .is_none_or(|block| block.event_count == BLOCK_EVENT_COUNT)
-        {
+        if self.blocks.last().is_none_or(|block| block.event_count == BLOCK_EVENT_COUNT) {
             let capacity = self.blocks.last().map_or(0, |block| block.bytes.len() + 64);
             self.blocks.push(Block {
                 sequences: sequence..=sequence,
@@ -109,24 +99,11 @@ impl EventLog {
             });
         }
         let block = self.blocks.last_mut().expect("a block was just added");
-        assert!(
-            time >= *block.times.end(),
-            "true time decreased at sequence={sequence}"
-        );
+        assert!(time >= *block.times.end(), "true time decreased at sequence={sequence}");
         let sequence_step = sequence - block.sequences.end();
-        let flags = if citations.is_empty() {
-            0
-        } else {
-            HAS_CITATIONS
-        } | if sequence_step == 1 {
-            0
-        } else {
-            SKIPS_SEQUENCES
-        };
-        write_varint(
-            &mut block.bytes,
-            ((time - block.times.end()) as u64) << 2 | flags,
-        );
+        let flags =
+            if citations.is_empty() { 0 } else { HAS_CITATIONS } | if sequence_step == 1 { 0 } else { SKIPS_SEQUENCES };
+        write_varint(&mut block.bytes, ((time - block.times.end()) as u64) << 2 | flags);
         if sequence_step != 1 {
             write_varint(&mut block.bytes, sequence_step);
         }
@@ -167,14 +144,9 @@ impl EventLog {
     }
 
     /// Iterates over the events with true times in `times_ns`.
-    pub fn iter_times(
-        &self,
-        times_ns: RangeInclusive<i64>,
-    ) -> impl Iterator<Item = EventTruth> + '_ {
+    pub fn iter_times(&self, times_ns: RangeInclusive<i64>) -> impl Iterator<Item = EventTruth> + '_ {
         let (from_ns, to_ns) = times_ns.into_inner();
-        let start = self
-            .blocks
-            .partition_point(|block| block.times.end() * TIME_RESOLUTION_NS < from_ns);
+        let start = self.blocks.partition_point(|block| block.times.end() * TIME_RESOLUTION_NS < from_ns);
         (self.blocks[start..].iter().flat_map(Block::iter_events))
             .skip_while(move |event| event.time_ns < from_ns)
             .take_while(move |event| event.time_ns <= to_ns)
@@ -182,51 +154,31 @@ impl EventLog {
 
     /// Iterates over the events from `sequence` on.
     pub fn iter_from_sequence(&self, sequence: u64) -> impl Iterator<Item = EventTruth> + '_ {
-        let start = self
-            .blocks
-            .partition_point(|block| *block.sequences.end() < sequence);
-        self.blocks[start..]
-            .iter()
-            .flat_map(Block::iter_events)
-            .skip_while(move |event| event.sequence < sequence)
+        let start = self.blocks.partition_point(|block| *block.sequences.end() < sequence);
+        self.blocks[start..].iter().flat_map(Block::iter_events).skip_while(move |event| event.sequence < sequence)
     }
 
     /// Returns the last event whose sequence is at most `sequence`.
     pub fn find_last_event_up_to(&self, sequence: u64) -> Option<EventTruth> {
-        let end = self
-            .blocks
-            .partition_point(|block| *block.sequences.start() <= sequence);
-        self.blocks[..end]
-            .last()?
-            .iter_events()
-            .take_while(|event| event.sequence <= sequence)
-            .last()
+        let end = self.blocks.partition_point(|block| *block.sequences.start() <= sequence);
+        self.blocks[..end].last()?.iter_events().take_while(|event| event.sequence <= sequence).last()
     }
 
     /// Counts the events whose sequence lies in `sequences`.
     pub fn count_events(&self, sequences: &RangeInclusive<u64>) -> u64 {
         let first = self.iter_from_sequence(*sequences.start()).next();
-        (first.zip(self.find_last_event_up_to(*sequences.end()))).map_or(0, |(first, last)| {
-            (last.event_index + 1).saturating_sub(first.event_index)
-        })
+        (first.zip(self.find_last_event_up_to(*sequences.end())))
+            .map_or(0, |(first, last)| (last.event_index + 1).saturating_sub(first.event_index))
     }
 }
 
 impl Block {
     fn iter_events(&self) -> impl Iterator<Item = EventTruth> + '_ {
-        let (mut bytes, mut sequence, mut time) = (
-            self.bytes.iter(),
-            *self.sequences.start(),
-            *self.times.start(),
-        );
+        let (mut bytes, mut sequence, mut time) = (self.bytes.iter(), *self.sequences.start(), *self.times.start());
         (0..u64::from(self.event_count)).map(move |offset| {
             let head = read_varint(&mut bytes);
             time += (head >> 2) as i64;
-            sequence += if head & SKIPS_SEQUENCES == 0 {
-                1
-            } else {
-                read_varint(&mut bytes)
-            };
+            sequence += if head & SKIPS_SEQUENCES == 0 { 1 } else { read_varint(&mut bytes) };
             let mut citations = SmallVec::new();
             let mut has_next = head & HAS_CITATIONS != 0;
             while has_next {
@@ -259,16 +211,8 @@ mod tests {
 
     #[test]
     fn returns_appended_events_by_time_and_sequence() {
-        let target = EventId {
-            robot_index: 70_000,
-            boot_index: 17,
-            sequence: 1 << 40,
-        };
-        let citations = [
-            CitationTruth::Genuine(target),
-            CitationTruth::Nonexistent,
-            CitationTruth::Forged(target),
-        ];
+        let target = EventId { robot_index: 70_000, boot_index: 17, sequence: 1 << 40 };
+        let citations = [CitationTruth::Genuine(target), CitationTruth::Nonexistent, CitationTruth::Forged(target)];
         let events: Vec<EventTruth> = (0..1_000_u64)
             .map(|index| EventTruth {
                 sequence: 2 + index + index / 7 * 3,
@@ -278,31 +222,14 @@ mod tests {
             })
             .collect();
         let mut log = EventLog::default();
-        events.iter().for_each(|event| {
-            log.append_event(
-                event.sequence,
-                event.event_index,
-                event.time_ns,
-                &event.citations,
-            )
-        });
+        events
+            .iter()
+            .for_each(|event| log.append_event(event.sequence, event.event_index, event.time_ns, &event.citations));
 
         assert_eq!(Vec::from_iter(log.iter_from_sequence(0)), events);
-        assert_eq!(
-            Vec::from_iter(log.iter_times(events[255].time_ns + 1..=events[600].time_ns)),
-            events[256..=600]
-        );
-        assert_eq!(
-            log.find_last_event_up_to(events[7].sequence - 1).as_ref(),
-            Some(&events[6])
-        );
-        assert_eq!(
-            log.count_events(&(events[7].sequence - 1..=events[700].sequence)),
-            694
-        );
-        assert_eq!(
-            log.count_events(&(events[7].sequence - 2..=events[7].sequence - 1)),
-            0
-        );
+        assert_eq!(Vec::from_iter(log.iter_times(events[255].time_ns + 1..=events[600].time_ns)), events[256..=600]);
+        assert_eq!(log.find_last_event_up_to(events[7].sequence - 1).as_ref(), Some(&events[6]));
+        assert_eq!(log.count_events(&(events[7].sequence - 1..=events[700].sequence)), 694);
+        assert_eq!(log.count_events(&(events[7].sequence - 2..=events[7].sequence - 1)), 0);
     }
 }

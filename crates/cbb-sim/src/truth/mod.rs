@@ -15,10 +15,7 @@ use crate::plan::profile::Profile;
 /// Returns the range of `set` that contains `sequence`.
 pub fn find_range(set: &SequenceSet, sequence: u64) -> Option<SequenceRange> {
     let ranges = set.get_ranges();
-    ranges
-        .get(ranges.partition_point(|range| range.last < sequence))
-        .filter(|range| range.contains(sequence))
-        .copied()
+    ranges.get(ranges.partition_point(|range| range.last < sequence)).filter(|range| range.contains(sequence)).copied()
 }
 
 /// One boot of one chain.
@@ -39,11 +36,7 @@ pub struct BootTruth {
 impl BootTruth {
     /// Counts the events whose sequence is in `sequences`.
     pub fn count_events(&self, sequences: &SequenceSet) -> u64 {
-        sequences
-            .get_ranges()
-            .iter()
-            .map(|range| self.events.count_events(&(range.first..=range.last)))
-            .sum()
+        sequences.get_ranges().iter().map(|range| self.events.count_events(&(range.first..=range.last))).sum()
     }
 }
 
@@ -92,44 +85,25 @@ pub struct RobotTruth {
 impl RobotTruth {
     /// Returns the profile with which the event `event_index` was generated.
     pub fn get_profile<'a>(&self, plan: &'a RobotPlan, event_index: u64) -> &'a Profile {
-        let end = self
-            .profile_changes
-            .partition_point(|(first_index, _)| *first_index <= event_index);
-        plan.get_profile(
-            self.profile_changes[..end]
-                .last()
-                .and_then(|(_, action_index)| *action_index),
-        )
+        let end = self.profile_changes.partition_point(|(first_index, _)| *first_index <= event_index);
+        plan.get_profile(self.profile_changes[..end].last().and_then(|(_, action_index)| *action_index))
     }
 
     /// Returns the stay in which the event `event_index` was recorded.
     pub fn get_stay(&self, event_index: u64) -> Option<&Stay> {
-        self.stays[..self
-            .stays
-            .partition_point(|stay| stay.first_event_index <= event_index)]
-            .last()
+        self.stays[..self.stays.partition_point(|stay| stay.first_event_index <= event_index)].last()
     }
 
     /// Returns the stays that overlap `times_ns`.
     pub fn list_stays(&self, times_ns: &RangeInclusive<i64>) -> &[Stay] {
-        let start = self
-            .stays
-            .partition_point(|stay| stay.time_ns <= *times_ns.start())
-            .saturating_sub(1);
-        &self.stays[start
-            ..self
-                .stays
-                .partition_point(|stay| stay.time_ns <= *times_ns.end())
-                .max(start)]
+        let start = self.stays.partition_point(|stay| stay.time_ns <= *times_ns.start()).saturating_sub(1);
+        &self.stays[start..self.stays.partition_point(|stay| stay.time_ns <= *times_ns.end()).max(start)]
     }
 
     /// Returns what the audit of findings needs, which is small.
     pub fn copy_without_events(&self) -> Self {
-        let copy_boot = |boot: &BootTruth| BootTruth {
-            events: EventLog::default(),
-            saved: boot.saved.clone(),
-            ..*boot
-        };
+        let copy_boot =
+            |boot: &BootTruth| BootTruth { events: EventLog::default(), saved: boot.saved.clone(), ..*boot };
         Self {
             boots: self.boots.iter().map(copy_boot).collect(),
             expected_findings: self.expected_findings.clone(),
@@ -140,37 +114,25 @@ impl RobotTruth {
 
     /// Counts the acknowledged events.
     pub fn count_saved_events(&self) -> u64 {
-        self.boots
-            .iter()
-            .map(|boot| boot.count_events(&boot.saved))
-            .sum()
+        self.boots.iter().map(|boot| boot.count_events(&boot.saved)).sum()
     }
 
     /// Returns the true time up to which the first boot is acknowledged without a hole.
     pub fn get_saved_frontier_ns(&self) -> Option<i64> {
         let boot = self.boots.first()?;
         let first_sequence = boot.events.iter_from_sequence(0).next()?.sequence;
-        Some(
-            boot.events
-                .find_last_event_up_to(find_range(&boot.saved, first_sequence)?.last)?
-                .time_ns,
-        )
+        Some(boot.events.find_last_event_up_to(find_range(&boot.saved, first_sequence)?.last)?.time_ns)
     }
 
     /// Returns whether a finding of `kind` about this robot is justified.
     pub fn expects_finding(&self, kind: FindingKind) -> bool {
         kind == FindingKind::ClockAnomaly && self.has_unreliable_time
-            || self
-                .expected_findings
-                .iter()
-                .any(|expected| expected.kind == kind)
+            || self.expected_findings.iter().any(|expected| expected.kind == kind)
     }
 
     /// Returns whether the event `id` of this robot is acknowledged.
     pub fn is_saved(&self, id: &EventId) -> bool {
-        self.boots
-            .get(id.boot_index as usize)
-            .is_some_and(|boot| find_range(&boot.saved, id.sequence).is_some())
+        self.boots.get(id.boot_index as usize).is_some_and(|boot| find_range(&boot.saved, id.sequence).is_some())
     }
 }
 

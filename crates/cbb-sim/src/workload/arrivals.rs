@@ -21,12 +21,7 @@ impl Arrivals {
     /// Starts a schedule of `rate_hz` events per second at `now_ns`.
     pub fn new(settings: &EmissionSettings, rate_hz: f64, now_ns: i64, rng: &mut SmallRng) -> Self {
         let rate_hz = rate_hz.min(MAX_RATE_HZ);
-        let mut arrivals = Self {
-            rate_hz,
-            next_time_ns: now_ns,
-            burst_size: 1,
-            remaining_burst_count: 0,
-        };
+        let mut arrivals = Self { rate_hz, next_time_ns: now_ns, burst_size: 1, remaining_burst_count: 0 };
         if rate_hz <= 0.0 {
             arrivals.next_time_ns = i64::MAX;
         } else if settings.process == ArrivalProcess::Periodic {
@@ -62,9 +57,7 @@ impl Arrivals {
                 self.burst_size as f64 * rng.sample::<f64, _>(Exp1)
             }
         };
-        self.next_time_ns = self
-            .next_time_ns
-            .saturating_add(seconds_to_ns(interval_count / self.rate_hz));
+        self.next_time_ns = self.next_time_ns.saturating_add(seconds_to_ns(interval_count / self.rate_hz));
     }
 }
 
@@ -77,29 +70,19 @@ mod tests {
     #[test]
     fn every_process_keeps_its_mean_rate() {
         for process in ["periodic", "poisson", "bursty"] {
-            let settings: EmissionSettings =
-                toml::from_str(&format!("process = '{process}'")).unwrap();
+            let settings: EmissionSettings = toml::from_str(&format!("process = '{process}'")).unwrap();
             let mut rng = SmallRng::seed_from_u64(1);
             let mut arrivals = Arrivals::new(&settings, 150.0, 0, &mut rng);
             (0..300_000).for_each(|_| arrivals.advance(&settings, &mut rng));
             let rate_hz = 300_000.0 / (arrivals.get_next_time_ns() as f64 / 1e9);
-            assert!(
-                (rate_hz - 150.0).abs() < 3.0,
-                "process={process}, rate_hz={rate_hz}"
-            );
+            assert!((rate_hz - 150.0).abs() < 3.0, "process={process}, rate_hz={rate_hz}");
         }
     }
 
     #[test]
     fn periodic_events_align_to_their_phase() {
-        let settings: EmissionSettings =
-            toml::from_str("process = 'periodic'\nphase_ms = 30").unwrap();
-        let arrivals = Arrivals::new(
-            &settings,
-            10.0,
-            -1_234_000_000,
-            &mut SmallRng::seed_from_u64(1),
-        );
+        let settings: EmissionSettings = toml::from_str("process = 'periodic'\nphase_ms = 30").unwrap();
+        let arrivals = Arrivals::new(&settings, 10.0, -1_234_000_000, &mut SmallRng::seed_from_u64(1));
         assert_eq!(arrivals.get_next_time_ns(), -1_170_000_000);
     }
 }

@@ -35,24 +35,12 @@ pub struct Movement {
 
 impl Movement {
     /// Puts a robot into `layout` at `now_ns`.
-    pub fn new(
-        layout: &SiteLayout,
-        settings: &MovementSettings,
-        now_ns: i64,
-        rng: &mut SmallRng,
-    ) -> Self {
-        let named_zone_index = settings
-            .start_zone
-            .as_deref()
-            .and_then(|name| layout.find_zone(name));
+    pub fn new(layout: &SiteLayout, settings: &MovementSettings, now_ns: i64, rng: &mut SmallRng) -> Self {
+        let named_zone_index = settings.start_zone.as_deref().and_then(|name| layout.find_zone(name));
         let zone_index = named_zone_index.unwrap_or_else(|| layout.choose_zone(rng));
         let point = layout.zones[zone_index].choose_point(rng);
         Self {
-            start: Position {
-                zone_index,
-                point,
-                heading: 0.0,
-            },
+            start: Position { zone_index, point, heading: 0.0 },
             end_zone_index: zone_index,
             end_point: point,
             start_time_ns: now_ns,
@@ -73,38 +61,18 @@ impl Movement {
         while settings.mobile && now_ns >= self.end_time_ns {
             self.start_next_leg(layout, settings, rng);
         }
-        let progress = ((now_ns - self.start_time_ns) as f64
-            / (self.end_time_ns - self.start_time_ns) as f64)
-            .min(1.0);
-        let interpolate = |axis: usize| {
-            self.start.point[axis] + (self.end_point[axis] - self.start.point[axis]) * progress
-        };
+        let progress = ((now_ns - self.start_time_ns) as f64 / (self.end_time_ns - self.start_time_ns) as f64).min(1.0);
+        let interpolate =
+            |axis: usize| self.start.point[axis] + (self.end_point[axis] - self.start.point[axis]) * progress;
         let point = [interpolate(0), interpolate(1)];
         let has_entered = layout.zones[self.end_zone_index].contains(point);
-        let zone_index = if has_entered {
-            self.end_zone_index
-        } else {
-            self.start.zone_index
-        };
-        Position {
-            zone_index,
-            point,
-            heading: self.start.heading,
-        }
+        let zone_index = if has_entered { self.end_zone_index } else { self.start.zone_index };
+        Position { zone_index, point, heading: self.start.heading }
     }
 
-    fn start_next_leg(
-        &mut self,
-        layout: &SiteLayout,
-        settings: &MovementSettings,
-        rng: &mut SmallRng,
-    ) {
+    fn start_next_leg(&mut self, layout: &SiteLayout, settings: &MovementSettings, rng: &mut SmallRng) {
         let was_driving = self.start.point != self.end_point;
-        self.start = Position {
-            zone_index: self.end_zone_index,
-            point: self.end_point,
-            ..self.start
-        };
+        self.start = Position { zone_index: self.end_zone_index, point: self.end_point, ..self.start };
         self.start_time_ns = self.end_time_ns;
         if self.end_zone_index == self.destination_zone_index {
             if was_driving {
@@ -114,8 +82,7 @@ impl Movement {
             self.destination_zone_index = layout.choose_zone(rng);
             self.speed_m_s = settings.speed_m_s.sample(rng).max(MIN_SPEED_M_S);
         }
-        self.end_zone_index =
-            layout.get_next_zone(self.start.zone_index, self.destination_zone_index);
+        self.end_zone_index = layout.get_next_zone(self.start.zone_index, self.destination_zone_index);
         if self.end_zone_index == self.start.zone_index {
             self.destination_zone_index = self.end_zone_index;
         }

@@ -45,19 +45,10 @@ impl RecordingCache {
         if let Some(messages) = self.0.get(&path) {
             return Ok(messages.clone());
         }
-        let bytes = std::fs::read(&path).map_err(|source| ScenarioError::Read {
-            path: path.clone(),
-            source,
-        })?;
+        let bytes = std::fs::read(&path).map_err(|source| ScenarioError::Read { path: path.clone(), source })?;
         let messages: Vec<Vec<u8>> = mcap::MessageStream::new(&bytes)
-            .and_then(|stream| {
-                stream
-                    .map(|message| Ok(message?.data.into_owned()))
-                    .collect()
-            })
-            .map_err(|error| {
-                ScenarioError::Invalid(format!("{} is not valid MCAP: {error}", path.display()))
-            })?;
+            .and_then(|stream| stream.map(|message| Ok(message?.data.into_owned())).collect())
+            .map_err(|error| ScenarioError::Invalid(format!("{} is not valid MCAP: {error}", path.display())))?;
         require!(!messages.is_empty(), "{} has no messages", path.display());
         Ok(self.0.entry(path).or_insert(Arc::new(messages)).clone())
     }
@@ -108,37 +99,24 @@ impl PayloadGenerator {
                 }
             });
         }
-        Ok(Self {
-            size_bytes: settings.size_bytes.clone(),
-            sources: settings.generators.clone(),
-            generators,
-        })
+        Ok(Self { size_bytes: settings.size_bytes.clone(), sources: settings.generators.clone(), generators })
     }
 
     /// Replaces the contents of `output` with one payload. Consecutive values of `position` select
     /// consecutive messages of a recording.
     pub fn generate_payload(&self, rng: &mut SmallRng, position: u64, output: &mut Vec<u8>) {
-        let size = self
-            .size_bytes
-            .sample_count(rng)
-            .min(cbb_format::limits::MAX_PAYLOAD_BYTES);
+        let size = self.size_bytes.sample_count(rng).min(cbb_format::limits::MAX_PAYLOAD_BYTES);
         output.clear();
         output.reserve(size + OVERRUN_BYTES);
         match &self.generators[self.sources.choose_index(rng)] {
             Generator::Json => write_json(rng, size, output),
             Generator::Numbers => write_numbers(rng, size, output),
             Generator::Random => write_random(rng, size, output),
-            Generator::Compressible {
-                random_bytes_per_period,
-            } => {
+            Generator::Compressible { random_bytes_per_period } => {
                 while output.len() < size {
                     let period_end = size.min(output.len() + COMPRESSIBLE_PERIOD_BYTES);
                     let random_length = (period_end - output.len()) * random_bytes_per_period;
-                    write_random(
-                        rng,
-                        output.len() + random_length.div_ceil(COMPRESSIBLE_PERIOD_BYTES),
-                        output,
-                    );
+                    write_random(rng, output.len() + random_length.div_ceil(COMPRESSIBLE_PERIOD_BYTES), output);
                     output.resize(period_end, 0);
                 }
             }
@@ -163,8 +141,7 @@ fn write_numbers(rng: &mut SmallRng, size: usize, output: &mut Vec<u8>) {
     while output.len() < size {
         let bits = rng.next_u64();
         sample = sample.wrapping_add((bits & 0x3f) as u16).wrapping_sub(0x20);
-        let plateau =
-            (u128::from(sample) * 0x0001_0001_0001_0001_0001_0001_0001_0001).to_le_bytes();
+        let plateau = (u128::from(sample) * 0x0001_0001_0001_0001_0001_0001_0001_0001).to_le_bytes();
         let end = output.len() + 2 * (1 + (bits >> 8 & 7) as usize);
         output.extend_from_slice(&plateau);
         output.truncate(end);
@@ -218,9 +195,7 @@ mod tests {
 
     fn generate_payloads(settings_text: &str, count: u64) -> Vec<Vec<u8>> {
         let settings: PayloadSettings = toml::from_str(settings_text).unwrap();
-        let generator =
-            PayloadGenerator::new(&settings, Path::new(""), &mut RecordingCache::default())
-                .unwrap();
+        let generator = PayloadGenerator::new(&settings, Path::new(""), &mut RecordingCache::default()).unwrap();
         let generate = |index| {
             let mut payload = Vec::new();
             generator.generate_payload(&mut SmallRng::seed_from_u64(index), index, &mut payload);
@@ -237,34 +212,20 @@ mod tests {
 
     #[test]
     fn default_mix_is_unique_and_compresses_about_three_times() {
-        let payloads = generate_payloads(
-            "size_bytes = { lognormal = { mean = 400, sigma = 1 }, min = 16 }",
-            20_000,
-        );
-        assert_eq!(
-            payloads.iter().collect::<BTreeSet<_>>().len(),
-            payloads.len()
-        );
-        let (backlog_ratio, live_ratio) =
-            (measure_ratio(&payloads, 600), measure_ratio(&payloads, 15));
+        let payloads = generate_payloads("size_bytes = { lognormal = { mean = 400, sigma = 1 }, min = 16 }", 20_000);
+        assert_eq!(payloads.iter().collect::<BTreeSet<_>>().len(), payloads.len());
+        let (backlog_ratio, live_ratio) = (measure_ratio(&payloads, 600), measure_ratio(&payloads, 15));
         println!("backlog_ratio={backlog_ratio}, live_ratio={live_ratio}");
-        assert!(
-            (2.8..3.3).contains(&backlog_ratio),
-            "backlog_ratio={backlog_ratio}"
-        );
+        assert!((2.8..3.3).contains(&backlog_ratio), "backlog_ratio={backlog_ratio}");
         assert!((2.0..3.0).contains(&live_ratio), "live_ratio={live_ratio}");
     }
 
     #[test]
     fn compressible_generator_follows_its_ratio() {
         for expected_ratio in [1.0, 1.5, 6.0] {
-            let text =
-                format!("generators = [{{ kind = 'compressible', ratio = {expected_ratio} }}]");
+            let text = format!("generators = [{{ kind = 'compressible', ratio = {expected_ratio} }}]");
             let ratio = measure_ratio(&generate_payloads(&text, 3_000), 600);
-            assert!(
-                (ratio / expected_ratio - 1.0).abs() < 0.15,
-                "ratio={ratio}, expected={expected_ratio}"
-            );
+            assert!((ratio / expected_ratio - 1.0).abs() < 0.15, "ratio={ratio}, expected={expected_ratio}");
         }
     }
 

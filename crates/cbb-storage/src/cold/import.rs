@@ -39,15 +39,10 @@ impl Shared {
         let mut ranges = indexed.unwrap_or_default();
         for extent in extents {
             let (entry, range) = (extent.to_entry(0, owner), extent.summary.range);
-            let candidate = Candidate::Extent {
-                entry: &entry,
-                earlier: &import.entries,
-            };
+            let candidate = Candidate::Extent { entry: &entry, earlier: &import.entries };
             let accepted = self.decide_branch(candidate, |state, slot, decision| {
                 let entry = extent.to_entry(decision.branch, owner);
-                let layer = entry
-                    .get_layer()
-                    .filter(|layer| !ranges.covers(*layer, range.sequences))?;
+                let layer = entry.get_layer().filter(|layer| !ranges.covers(*layer, range.sequences))?;
                 state.streams.slots[slot].accept(decision.branch, range);
                 Some((layer, entry))
             });
@@ -65,11 +60,7 @@ impl Shared {
         let count_garbage = move |search: &mut Search<'_>| {
             search.reads_extents = false;
             let mut garbage_bytes = BTreeMap::new();
-            for entry in search
-                .collect(hull, |_| true)?
-                .iter()
-                .filter_map(Node::get_entry)
-            {
+            for entry in search.collect(hull, |_| true)?.iter().filter_map(Node::get_entry) {
                 if let Some((owner, layer)) = entry.get_owner().zip(entry.get_layer())
                     && ranges.supersedes(layer, entry.get_sequences())
                 {
@@ -88,39 +79,25 @@ impl Shared {
         imports: &[StreamImport],
         position: Option<Bytes>,
     ) -> Result<(), StoreError> {
-        let entries: Vec<Entry> = imports
-            .iter()
-            .flat_map(|import| import.entries.clone())
-            .collect();
+        let entries: Vec<Entry> = imports.iter().flat_map(|import| import.entries.clone()).collect();
         let write_table = move |shared: &Self| {
             if entries.is_empty() {
                 return Ok(None);
             }
             let mut writer = TableWriter::create(shared, id)?;
-            entries
-                .into_iter()
-                .for_each(|entry| writer.push_extent(entry));
+            entries.into_iter().for_each(|entry| writer.push_extent(entry));
             writer.finish().map(Some)
         };
         let table = self.try_write(write_table).await?;
         let mut update = CatalogUpdate::begin(self).await;
         if let Some(table) = table {
-            update
-                .catalog
-                .add_table(table.index, table.data_bytes, &table.entries);
-            update.changed_streams = table
-                .entries
-                .iter()
-                .map(|entry| entry.summary.stream)
-                .collect();
+            update.catalog.add_table(table.index, table.data_bytes, &table.entries);
+            update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();
             update.merge_indexes().await?;
         }
         let manifest = &mut update.catalog.manifest;
         for (file, byte_count) in imports.iter().flat_map(|import| &import.garbage_bytes) {
-            manifest
-                .files
-                .entry(*file)
-                .and_modify(|file| file.garbage_bytes += byte_count);
+            manifest.files.entry(*file).and_modify(|file| file.garbage_bytes += byte_count);
         }
         manifest.import_position = position;
         update.commit().await
@@ -139,22 +116,15 @@ impl Shared {
         let id = self.allocate_file_id(&mut self.state.lock());
         let mut groups: BTreeMap<StreamKey, Vec<Extent>> = BTreeMap::new();
         for extent in extents {
-            groups
-                .entry(extent.summary.stream)
-                .or_default()
-                .push(extent);
+            groups.entry(extent.summary.stream).or_default().push(extent);
         }
         let shared = &self;
         let prepare = |(stream, extents)| async move {
             let mut import = StreamImport::default();
-            let result = shared
-                .prepare_stream(stream, extents, id, &mut import)
-                .await;
+            let result = shared.prepare_stream(stream, extents, id, &mut import).await;
             (import, result)
         };
-        let prepared = stream::iter(groups)
-            .map(prepare)
-            .buffered(MAX_CONCURRENT_STREAMS);
+        let prepared = stream::iter(groups).map(prepare).buffered(MAX_CONCURRENT_STREAMS);
         let (imports, results): (Vec<StreamImport>, Vec<_>) = prepared.unzip().await;
         let result = match results.into_iter().collect() {
             Ok(()) => self.commit_import(id, &imports, position).await,

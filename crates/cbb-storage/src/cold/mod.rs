@@ -14,9 +14,7 @@ use std::sync::{Arc, Weak};
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use cbb_format::{
-    FormatError, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp,
-};
+use cbb_format::{FormatError, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp};
 pub use object::{ColdBlock, Extent, ObjectBuilder, ObjectName};
 
 use crate::index::{Node, Order, Search};
@@ -86,39 +84,24 @@ impl Store {
             return SequenceSet::default();
         }
         let catalog = self.shared.get_catalog();
-        (catalog
-            .manifest
-            .streams
-            .get(stream)
-            .iter()
-            .flat_map(|ranges| ranges.iter()))
-        .filter(|(layer, _)| layer.generation > 0)
-        .map(|(_, range)| range.sequences)
-        .collect()
+        (catalog.manifest.streams.get(stream).iter().flat_map(|ranges| ranges.iter()))
+            .filter(|(layer, _)| layer.generation > 0)
+            .map(|(_, range)| range.sequences)
+            .collect()
     }
 
     /// Makes sure that a new or emptied store has read the archive's catalogue once, and imports
     /// what it lacks of `archived`, so that history is not copied back from peers.
-    pub async fn catch_up_with_archive(
-        &self,
-        archived: &[(StreamKey, SequenceSet)],
-    ) -> Result<(), StoreError> {
+    pub async fn catch_up_with_archive(&self, archived: &[(StreamKey, SequenceSet)]) -> Result<(), StoreError> {
         let Some(tier) = self.shared.get_shared_tier() else {
             return Ok(());
         };
         let list_lacking_robots = || -> Vec<RobotId> {
             let is_lacking = |(stream, sequences): &&(StreamKey, SequenceSet)| {
-                let held = self
-                    .get_ranges(stream)
-                    .into_iter()
-                    .map(|range| range.sequences);
+                let held = self.get_ranges(stream).into_iter().map(|range| range.sequences);
                 !sequences.subtract(&held.collect()).is_empty()
             };
-            archived
-                .iter()
-                .filter(is_lacking)
-                .map(|(stream, _)| stream.robot)
-                .collect()
+            archived.iter().filter(is_lacking).map(|(stream, _)| stream.robot).collect()
         };
         if self.get_import_position().is_none() || !list_lacking_robots().is_empty() {
             tier.import_catalog(&[]).await?;
@@ -135,11 +118,7 @@ impl Store {
     }
 
     /// Adds verified `extents`, and durably stores the caller's `position` in the same step.
-    pub async fn import_extents(
-        &self,
-        extents: Vec<Extent>,
-        position: Option<Bytes>,
-    ) -> Result<(), StoreError> {
+    pub async fn import_extents(&self, extents: Vec<Extent>, position: Option<Bytes>) -> Result<(), StoreError> {
         let import = self.shared.clone().import_extents(extents, position);
         self.shared.run_detached(import).await
     }
@@ -149,24 +128,16 @@ impl Store {
     pub async fn list_extents(&self, stream: &StreamKey) -> Result<Vec<(u32, Extent)>, StoreError> {
         let collect = |search: &mut Search<'_>| {
             search.reads_extents = false;
-            let layers = (search
-                .snapshot
-                .catalog
-                .manifest
-                .streams
-                .get(&search.snapshot.stream))
-            .into_iter()
-            .flat_map(|ranges| ranges.iter());
+            let layers = (search.snapshot.catalog.manifest.streams.get(&search.snapshot.stream))
+                .into_iter()
+                .flat_map(|ranges| ranges.iter());
             let cold = layers.filter(|(layer, _)| layer.generation > 0);
             let Some(last) = cold.map(|(_, range)| range.sequences.last).max() else {
                 return Ok(Vec::new());
             };
             let is_cold = |node: &Node| node.get_layer().is_none_or(|layer| layer.generation > 0);
             let nodes = search.collect(SequenceRange::new(0, last), is_cold)?;
-            Ok(nodes
-                .iter()
-                .filter_map(|node| Extent::from_entry(node.get_entry()?))
-                .collect())
+            Ok(nodes.iter().filter_map(|node| Extent::from_entry(node.get_entry()?)).collect())
         };
         self.shared.search(stream, collect).await
     }
@@ -181,18 +152,12 @@ impl Store {
         let list = move |search: &mut Search<'_>| {
             search.reads_extents = false;
             let manifest = &search.snapshot.catalog.manifest;
-            let indexed = manifest
-                .streams
-                .get(&search.snapshot.stream)
-                .cloned()
-                .unwrap_or_default();
+            let indexed = manifest.streams.get(&search.snapshot.stream).cloned().unwrap_or_default();
             let mut ranges = Vec::new();
             for &branch in &search.snapshot.branches {
                 let select = |is_cold: bool| -> SequenceSet {
                     (indexed.iter())
-                        .filter(|(layer, _)| {
-                            layer.branch == branch && (layer.generation > 0) == is_cold
-                        })
+                        .filter(|(layer, _)| layer.branch == branch && (layer.generation > 0) == is_cold)
                         .map(|(_, range)| range.sequences)
                         .collect()
                 };
@@ -200,9 +165,9 @@ impl Store {
                 let is_recent = |node: &Node| {
                     let received_at = node.get_summary().received_at;
                     received_at >= received_before
-                        && node.get_layer().is_none_or(|layer| {
-                            layer == Layer::original(branch) && received_at != Timestamp::MAX
-                        })
+                        && node
+                            .get_layer()
+                            .is_none_or(|layer| layer == Layer::original(branch) && received_at != Timestamp::MAX)
                 };
                 for &range in select(false).subtract(&select(true)).get_ranges() {
                     let recent = search.find(range, Order::Ascending, is_recent)?;
@@ -225,9 +190,7 @@ impl Store {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
-        self.shared
-            .read_records(stream, Some(branch), sequences, max_bytes)
-            .await
+        self.shared.read_records(stream, Some(branch), sequences, max_bytes).await
     }
 
     /// Rereads and verifies every page and block of `extent`, and handles damage as a read would.

@@ -69,10 +69,7 @@ impl Extent {
             times: self.times,
             final_seal: Bytes::new(),
             target: Target::Extent {
-                layer: Layer {
-                    branch,
-                    generation: self.generation,
-                },
+                layer: Layer { branch, generation: self.generation },
                 owner,
                 policy_tag: self.policy_tag,
                 byte_count: self.byte_count,
@@ -83,13 +80,7 @@ impl Extent {
     }
 
     pub(crate) fn from_entry(entry: &Entry) -> Option<(u32, Self)> {
-        let Target::Extent {
-            layer,
-            policy_tag,
-            byte_count,
-            ..
-        } = entry.target
-        else {
+        let Target::Extent { layer, policy_tag, byte_count, .. } = entry.target else {
             return None;
         };
         let extent = Self {
@@ -117,12 +108,7 @@ pub struct ObjectBuilder {
 impl ObjectBuilder {
     /// Starts an object. `id` must be random, because it keys the caches.
     pub fn new(id: u64) -> Self {
-        Self {
-            id: FileId(id),
-            bytes: Vec::new(),
-            blocks: Vec::new(),
-            extents: Vec::new(),
-        }
+        Self { id: FileId(id), bytes: Vec::new(), blocks: Vec::new(), extents: Vec::new() }
     }
 
     /// Returns the id given to [`ObjectBuilder::new`].
@@ -137,11 +123,7 @@ impl ObjectBuilder {
 
     /// Adds `block` to the open extent, which it must continue or overlap.
     pub fn push_block(&mut self, ColdBlock { mut entry, bytes }: ColdBlock) {
-        entry.location = Location {
-            file: self.id,
-            offset: self.bytes.len() as u64,
-            length: bytes.len() as u32,
-        };
+        entry.location = Location { file: self.id, offset: self.bytes.len() as u64, length: bytes.len() as u32 };
         self.bytes.extend_from_slice(&bytes);
         self.blocks.push(entry);
     }
@@ -151,15 +133,8 @@ impl ObjectBuilder {
         let Some(start) = self.blocks.first().map(|block| block.location.offset) else {
             return;
         };
-        let target = Target::ColdPage {
-            layer: Layer::default(),
-        };
-        let root = append_tree(
-            self.id,
-            std::mem::take(&mut self.blocks),
-            target,
-            &mut self.bytes,
-        );
+        let target = Target::ColdPage { layer: Layer::default() };
+        let root = append_tree(self.id, std::mem::take(&mut self.blocks), target, &mut self.bytes);
         self.extents.push(Extent {
             policy_tag: compute_tag(&root.summary),
             summary: root.summary,

@@ -18,13 +18,8 @@ use crate::{DamageKind, DamageReport, StoreError};
 const MAX_CONCURRENT_SCRUB_READS: usize = 8;
 
 fn describe_damage(entry: &Entry, error: ReadError) -> ColdError {
-    let reason = error
-        .into_reason()
-        .unwrap_or_else(|error| error.to_string());
-    ColdError::Damaged(format!(
-        "bytes at offset={}: {reason}",
-        entry.location.offset
-    ))
+    let reason = error.into_reason().unwrap_or_else(|error| error.to_string());
+    ColdError::Damaged(format!("bytes at offset={}: {reason}", entry.location.offset))
 }
 
 impl Shared {
@@ -55,16 +50,9 @@ impl Shared {
             .map_err(|error| describe_damage(parent, error))
     }
 
-    async fn fetch_cold_block(
-        &self,
-        entry: &Entry,
-        class: WorkClass,
-    ) -> Result<Vec<StoredRecord>, ColdError> {
+    async fn fetch_cold_block(&self, entry: &Entry, class: WorkClass) -> Result<Vec<StoredRecord>, ColdError> {
         let (bytes, tier) = (self.fetch_bytes(entry).await?, self.get_cold_tier()?);
-        let result = self
-            .platform
-            .run_blocking(class, move || tier.decode_block(&bytes))
-            .await;
+        let result = self.platform.run_blocking(class, move || tier.decode_block(&bytes)).await;
         (result.map_err(ReadError::damaged))
             .and_then(|records| check_block_ends(&entry.summary, records))
             .map_err(|error| describe_damage(entry, error))
@@ -77,37 +65,22 @@ impl Shared {
         }
         let records: Arc<[_]> = self.fetch_cold_block(entry, WorkClass::Query).await?.into();
         let weight = records.iter().map(StoredRecord::get_length).sum::<usize>();
-        (self.cold_block_cache).insert(
-            entry.location,
-            records.clone(),
-            weight + size_of_val(&*records),
-        );
+        (self.cold_block_cache).insert(entry.location, records.clone(), weight + size_of_val(&*records));
         Ok(records)
     }
 
     /// Returns the record of `extent` that has `sequence`, without using the store's indexes.
-    pub async fn read_extent_record(
-        &self,
-        extent: &Entry,
-        sequence: u64,
-    ) -> Result<StoredRecord, ColdError> {
+    pub async fn read_extent_record(&self, extent: &Entry, sequence: u64) -> Result<StoredRecord, ColdError> {
         let describe_hole = || ColdError::Damaged(format!("the extent lacks sequence={sequence}"));
         let mut entry = extent.clone();
         while !matches!(entry.target, Target::ColdBlock { .. }) {
             let page = self.fetch_cold_page(&entry).await?;
-            let child = page
-                .iter()
-                .find(|child| child.get_sequences().contains(sequence));
+            let child = page.iter().find(|child| child.get_sequences().contains(sequence));
             entry = child.ok_or_else(describe_hole)?.clone();
         }
         let records = self.read_cold_block(&entry).await?;
-        let is_match =
-            |record: &&StoredRecord| record.get_summary().range.sequences.contains(sequence);
-        records
-            .iter()
-            .find(is_match)
-            .cloned()
-            .ok_or_else(describe_hole)
+        let is_match = |record: &&StoredRecord| record.get_summary().range.sequences.contains(sequence);
+        records.iter().find(is_match).cloned().ok_or_else(describe_hole)
     }
 
     /// Handles a failed read of `entry`. Returns nothing if its extent has been replaced, so that
@@ -125,17 +98,10 @@ impl Shared {
             // Retention on another node may have replaced the extent and deleted its object.
             tier.import_catalog(&[]).await?;
         }
-        let (stream, sequences, file) = (
-            entry.summary.stream,
-            entry.get_sequences(),
-            entry.location.file,
-        );
+        let (stream, sequences, file) = (entry.summary.stream, entry.get_sequences(), entry.location.file);
         let find_extent = move |search: &mut Search<'_>| {
             search.reads_extents = false;
-            let nodes = search
-                .collect(SequenceRange::new(sequences.first, sequences.first), |_| {
-                    true
-                })?;
+            let nodes = search.collect(SequenceRange::new(sequences.first, sequences.first), |_| true)?;
             let mut entries = nodes.iter().filter_map(|node| node.get_entry());
             Ok(entries.find(|entry| entry.location.file == file).cloned())
         };
@@ -143,17 +109,11 @@ impl Shared {
             return Ok(None);
         };
         if !tier.is_shared() {
-            return Ok(self
-                .discard_blocks(vec![(extent, ReadError::Damaged(reason))])
-                .await?
-                .pop());
+            return Ok(self.discard_blocks(vec![(extent, ReadError::Damaged(reason))]).await?.pop());
         }
         let report = DamageReport {
             kind: DamageKind::Archive,
-            path: extent
-                .object
-                .map(|object| object.path.clone())
-                .unwrap_or_default(),
+            path: extent.object.map(|object| object.path.clone()).unwrap_or_default(),
             reason,
             ranges: vec![(stream, sequences)],
         };
@@ -161,25 +121,19 @@ impl Shared {
         Ok(Some(report))
     }
 
-    pub async fn scrub_extent(
-        self: &Arc<Self>,
-        extent: &Extent,
-    ) -> Result<Option<DamageReport>, StoreError> {
+    pub async fn scrub_extent(self: &Arc<Self>, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
         let mut level = vec![extent.to_entry(0, FileId::default())];
         while !level.is_empty() {
             let check = |entry: Entry| async move {
                 let children = match entry.target {
                     Target::ColdBlock { .. } => {
-                        (self.fetch_cold_block(&entry, WorkClass::Background).await)
-                            .map(|_| Vec::new())
+                        (self.fetch_cold_block(&entry, WorkClass::Background).await).map(|_| Vec::new())
                     }
                     _ => self.fetch_cold_page(&entry).await.map(|page| page.to_vec()),
                 };
                 children.map_err(|error| Box::new((entry, error)))
             };
-            let checks = stream::iter(level)
-                .map(check)
-                .buffered(MAX_CONCURRENT_SCRUB_READS);
+            let checks = stream::iter(level).map(check).buffered(MAX_CONCURRENT_SCRUB_READS);
             level = match checks.try_concat().await {
                 Ok(children) => children,
                 Err(failure) => return self.handle_cold_failure(&failure.0, failure.1).await,

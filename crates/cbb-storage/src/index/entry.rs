@@ -22,12 +22,7 @@ pub(crate) enum Target {
     /// A page in an index file.
     Page,
     /// The root page of an extent in an object. `owner` is the level 0 index that imported it.
-    Extent {
-        layer: Layer,
-        owner: FileId,
-        policy_tag: u64,
-        byte_count: u64,
-    },
+    Extent { layer: Layer, owner: FileId, policy_tag: u64, byte_count: u64 },
     /// A lower page of an extent.
     ColdPage { layer: Layer },
     /// A block of an extent.
@@ -77,10 +72,7 @@ impl Entry {
             summary: block.summary.clone(),
             times: TimeBounds::new(&block.summary),
             final_seal: block.encode_final_seal(),
-            target: Target::Block {
-                layer: block.layer,
-                metadata_length: block.metadata_length as u32,
-            },
+            target: Target::Block { layer: block.layer, metadata_length: block.metadata_length as u32 },
             location,
             object: None,
         }
@@ -93,19 +85,11 @@ impl Entry {
         for child in &children[1..] {
             summary.enclose(&child.summary);
             times = TimeBounds {
-                earliest_anchor_receipt: (times.earliest_anchor_receipt)
-                    .min(child.times.earliest_anchor_receipt),
+                earliest_anchor_receipt: (times.earliest_anchor_receipt).min(child.times.earliest_anchor_receipt),
                 latest_beacon: times.latest_beacon.max(child.times.latest_beacon),
             };
         }
-        Self {
-            summary,
-            times,
-            final_seal: Bytes::new(),
-            target,
-            location,
-            object: None,
-        }
+        Self { summary, times, final_seal: Bytes::new(), target, location, object: None }
     }
 
     pub fn get_sequences(&self) -> SequenceRange {

@@ -40,26 +40,15 @@ fn strip_checksum(mut bytes: &[u8]) -> Result<&[u8], ReadError> {
 fn append_page(file: FileId, entries: &[Entry], output: &mut Vec<u8>) -> Location {
     let offset = output.len();
     append_checksummed(output, |output| {
-        *output = postcard::to_extend(entries, std::mem::take(output))
-            .expect("serialization to a Vec cannot fail");
+        *output = postcard::to_extend(entries, std::mem::take(output)).expect("serialization to a Vec cannot fail");
     });
-    Location {
-        file,
-        offset: offset as u64,
-        length: (output.len() - offset) as u32,
-    }
+    Location { file, offset: offset as u64, length: (output.len() - offset) as u32 }
 }
 
 /// Appends the pages of a tree over `nodes`, which are not empty, and returns its root.
-pub(crate) fn append_tree(
-    file: FileId,
-    mut nodes: Vec<Entry>,
-    page_target: Target,
-    output: &mut Vec<u8>,
-) -> Entry {
+pub(crate) fn append_tree(file: FileId, mut nodes: Vec<Entry>, page_target: Target, output: &mut Vec<u8>) -> Entry {
     loop {
-        let create_parent =
-            |page: &[Entry]| Entry::for_page(page, page_target, append_page(file, page, output));
+        let create_parent = |page: &[Entry]| Entry::for_page(page, page_target, append_page(file, page, output));
         nodes = nodes.chunks(MAX_PAGE_ENTRIES).map(create_parent).collect();
         if nodes.len() == 1 {
             return nodes.remove(0);
@@ -84,12 +73,7 @@ pub(crate) fn write_index<'a>(
     for group in entries.chunk_by(|left, right| left.summary.stream == right.summary.stream) {
         roots.push(match group {
             [entry] => (*entry).clone(),
-            _ => append_tree(
-                id,
-                group.iter().copied().cloned().collect(),
-                Target::Page,
-                &mut output,
-            ),
+            _ => append_tree(id, group.iter().copied().cloned().collect(), Target::Page, &mut output),
         });
     }
     let roots_length = append_page(id, &roots, &mut output).length;
@@ -101,12 +85,7 @@ pub(crate) fn write_index<'a>(
     let file = directory.open_writable(id, FileKind::Index)?;
     file.write(&output, 0)?;
     file.sync()?;
-    Ok(IndexFile {
-        id,
-        level,
-        length: output.len() as u64,
-        roots: roots.into(),
-    })
+    Ok(IndexFile { id, level, length: output.len() as u64, roots: roots.into() })
 }
 
 pub(crate) fn read_page(directory: &Directory, location: Location) -> Result<Page, ReadError> {
@@ -117,11 +96,7 @@ pub(crate) fn read_page(directory: &Directory, location: Location) -> Result<Pag
 pub(crate) fn read_index(directory: &Directory, id: FileId) -> Result<IndexFile, ReadError> {
     let file_length = directory.get_length(id, FileKind::Index)?;
     let locate_before = |end: u64, length: u32| match end.checked_sub(length.into()) {
-        Some(offset) => Ok(Location {
-            file: id,
-            offset,
-            length,
-        }),
+        Some(offset) => Ok(Location { file: id, offset, length }),
         None => Err(ReadError::damaged("the file is truncated")),
     };
     let trailer_location = locate_before(file_length, TRAILER_LENGTH)?;
@@ -132,21 +107,13 @@ pub(crate) fn read_index(directory: &Directory, id: FileId) -> Result<IndexFile,
         id,
         level,
         length: file_length,
-        roots: read_page(
-            directory,
-            locate_before(trailer_location.offset, roots_length)?,
-        )?,
+        roots: read_page(directory, locate_before(trailer_location.offset, roots_length)?)?,
     })
 }
 
 /// Reads every page of an index, and returns the entries that point out of the file.
 pub(crate) fn read_all_entries(directory: &Directory, id: FileId) -> Result<Vec<Entry>, ReadError> {
-    let mut pending: Vec<Entry> = read_index(directory, id)?
-        .roots
-        .iter()
-        .rev()
-        .cloned()
-        .collect();
+    let mut pending: Vec<Entry> = read_index(directory, id)?.roots.iter().rev().cloned().collect();
     let mut entries = Vec::new();
     while let Some(entry) = pending.pop() {
         if entry.target == Target::Page && entry.location.file == id {

@@ -8,7 +8,5 @@ mod file;
 mod search;
 
 pub(crate) use entry::{Entry, Page, Target, TimeBounds};
-pub(crate) use file::{
-    IndexFile, append_tree, decode_page, read_all_entries, read_index, read_page, write_index,
-};
+pub(crate) use file::{IndexFile, append_tree, decode_page, read_all_entries, read_index, read_page, write_index};
 pub(crate) use search::{Interrupt, Node, Order, PinnedPages, Search, Snapshot};

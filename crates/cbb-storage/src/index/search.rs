@@ -112,14 +112,7 @@ pub(crate) struct Search<'a> {
 
 impl<'a> Search<'a> {
     pub fn new(shared: &'a Shared, snapshot: &'a Snapshot, can_block: bool) -> Self {
-        Self {
-            shared,
-            snapshot,
-            can_block,
-            includes_obsolete: false,
-            reads_extents: true,
-            pinned_pages: None,
-        }
+        Self { shared, snapshot, can_block, includes_obsolete: false, reads_extents: true, pinned_pages: None }
     }
 
     fn load_page(&self, location: Location) -> Result<Page, Interrupt> {
@@ -145,11 +138,7 @@ impl<'a> Search<'a> {
 
     fn get_cold_page(&self, location: Location) -> Option<Page> {
         let key = (self.snapshot.catalog.rebuild_count, location);
-        (self
-            .pinned_pages
-            .and_then(|pages| pages.get(&location))
-            .cloned())
-        .or_else(|| self.shared.page_cache.get(&key))
+        (self.pinned_pages.and_then(|pages| pages.get(&location)).cloned()).or_else(|| self.shared.page_cache.get(&key))
     }
 
     fn is_visible(&self, node: &Node) -> bool {
@@ -180,11 +169,7 @@ impl<'a> Search<'a> {
         mut visit_block: impl FnMut(Node) -> ControlFlow<()>,
     ) -> Result<(), Interrupt> {
         let manifest = &self.snapshot.catalog.manifest;
-        let mut queue = NodeQueue {
-            order,
-            keys: BinaryHeap::new(),
-            nodes: Vec::new(),
-        };
+        let mut queue = NodeQueue { order, keys: BinaryHeap::new(), nodes: Vec::new() };
         let overlaps = |summary: &Summary| summary.range.sequences.intersect(&sequences).is_some();
         let offer_entry = |queue: &mut NodeQueue, page: &Page, index: usize| {
             if overlaps(&page[index].summary) {
@@ -211,9 +196,7 @@ impl<'a> Search<'a> {
         {
             let page = match node.get_entry().map(|entry| (entry, entry.target)) {
                 Some((entry, Target::Page)) => self.load_page(entry.location)?,
-                Some((entry, Target::Extent { .. } | Target::ColdPage { .. }))
-                    if self.reads_extents =>
-                {
+                Some((entry, Target::Extent { .. } | Target::ColdPage { .. })) if self.reads_extents => {
                     let Some(page) = self.get_cold_page(entry.location) else {
                         missing_pages.push(entry.clone());
                         continue;
@@ -249,22 +232,12 @@ impl<'a> Search<'a> {
     }
 
     /// Returns all blocks that [`Search::visit`] would pass on, in ascending order.
-    pub fn collect(
-        &self,
-        sequences: SequenceRange,
-        predicate: impl Fn(&Node) -> bool,
-    ) -> Result<Vec<Node>, Interrupt> {
+    pub fn collect(&self, sequences: SequenceRange, predicate: impl Fn(&Node) -> bool) -> Result<Vec<Node>, Interrupt> {
         let mut nodes = Vec::new();
-        self.traverse(
-            sequences,
-            Order::Ascending,
-            MAX_MISSING_PAGES,
-            predicate,
-            |node| {
-                nodes.push(node);
-                ControlFlow::Continue(())
-            },
-        )?;
+        self.traverse(sequences, Order::Ascending, MAX_MISSING_PAGES, predicate, |node| {
+            nodes.push(node);
+            ControlFlow::Continue(())
+        })?;
         Ok(nodes)
     }
 }

@@ -21,10 +21,7 @@ async fn run_workload(
     for _ in 0..60 {
         let inserts: Vec<_> = (0..random.random_range(1..6))
             .map(|_| {
-                let (index, first) = (
-                    random.random_range(0..chains.len()),
-                    random.random_range(0..ENTRY_COUNT),
-                );
+                let (index, first) = (random.random_range(0..chains.len()), random.random_range(0..ENTRY_COUNT));
                 let last = (first + random.random_range(0..40)).min(ENTRY_COUNT - 1);
                 let record = chains[index].build_record(first, last);
                 let insert = store.insert(vec![record], PRIORITIES[random.random_range(0..2)]);
@@ -60,8 +57,7 @@ async fn power_loss_keeps_every_confirmed_record_and_reports_no_damage() {
         let (mut disk, mut confirmed) = (MemoryFileSystem::default(), Vec::new());
         for _ in 0..4 {
             let max_count = if random.random() { 30 } else { 500 };
-            disk.lock_faults().operations_until_power_loss =
-                Some(random.random_range(0..max_count));
+            disk.lock_faults().operations_until_power_loss = Some(random.random_range(0..max_count));
             let platform = create_memory_platform(&disk, random.random());
             if let Ok(store) = Store::open(platform, create_small_config()).await {
                 run_workload(&store, &chains, &mut random, &mut confirmed).await;
@@ -72,9 +68,7 @@ async fn power_loss_keeps_every_confirmed_record_and_reports_no_damage() {
             let store = open_store(&disk.copy_after_power_loss(0)).await;
             for (index, sequences) in &confirmed {
                 let ranges = store.get_ranges(&chains[*index].stream);
-                let is_held = ranges
-                    .iter()
-                    .any(|held| held.sequences.intersect(sequences) == Some(*sequences));
+                let is_held = ranges.iter().any(|held| held.sequences.intersect(sequences) == Some(*sequences));
                 assert!(is_held, "robot {index} lost {sequences}");
             }
             for chain in &chains {

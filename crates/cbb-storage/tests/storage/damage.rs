@@ -30,10 +30,7 @@ async fn a_damaged_block_is_not_served_and_can_be_refilled() {
     let report = store.take_damage_reports().try_recv().unwrap();
     let (stream, lost) = report.ranges[0];
     assert_eq!((report.kind, stream), (DamageKind::Block, chains[0].stream));
-    let expected = [
-        chains[0].get_range(0, lost.first - 1),
-        chains[0].get_range(lost.last + 1, 599),
-    ];
+    let expected = [chains[0].get_range(0, lost.first - 1), chains[0].get_range(lost.last + 1, 599)];
     assert_eq!(store.get_ranges(&stream), expected);
 
     let store = open_store(&disk.cut_power(1)).await;
@@ -48,10 +45,7 @@ async fn damage_in_an_unindexed_bulk_file_is_handled_too() {
     let store = open_store(&disk).await;
     insert_one(&store, chain.build_record(0, 9), Priority::Bulk).await;
     disk.flip_bit(&list_files(&disk, "data")[0].0, 500);
-    assert!(matches!(
-        read_stream(&store, &chain.stream).await,
-        Err(StoreError::Corrupt { .. })
-    ));
+    assert!(matches!(read_stream(&store, &chain.stream).await, Err(StoreError::Corrupt { .. })));
     assert_eq!(store.get_ranges(&chain.stream), []);
 }
 
@@ -71,10 +65,7 @@ async fn any_damaged_or_missing_index_or_manifest_is_rebuilt_without_loss() {
             assert_complete(&store, &chains).await;
             store.scrub(|_| ()).await.unwrap();
             let kinds = take_damage_kinds(&store);
-            assert!(
-                matches!(kinds[..], [DamageKind::Index | DamageKind::Manifest]),
-                "{path:?}: {kinds:?}"
-            );
+            assert!(matches!(kinds[..], [DamageKind::Index | DamageKind::Manifest]), "{path:?}: {kinds:?}");
         }
     }
 }
@@ -93,10 +84,7 @@ async fn corruption_in_the_middle_of_a_log_is_reported_and_later_records_survive
             disk.flip_bit(&list_files(&disk, extension)[0].0, offset);
             let store = open_store(&disk).await;
             assert_eq!(take_damage_kinds(&store), [DamageKind::Log]);
-            assert_eq!(
-                store.get_ranges(&chain.stream),
-                [chain.get_range(0, 9), chain.get_range(20, 39)]
-            );
+            assert_eq!(store.get_ranges(&chain.stream), [chain.get_range(0, 9), chain.get_range(20, 39)]);
         }
     }
 }
@@ -109,10 +97,7 @@ async fn a_missing_log_is_reported() {
     tokio::time::sleep(Duration::from_secs(2)).await;
     let disk = disk.cut_power(1);
     disk.remove_file(&list_files(&disk, "log")[0].0).unwrap();
-    assert_eq!(
-        take_damage_kinds(&open_store(&disk).await),
-        [DamageKind::MissingFile]
-    );
+    assert_eq!(take_damage_kinds(&open_store(&disk).await), [DamageKind::MissingFile]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -123,10 +108,7 @@ async fn the_background_scrubber_finds_damage_that_nobody_reads() {
     disk.flip_bit(&files[1].0, 1000);
     disk.remove_file(&files[4].0).unwrap();
     tokio::time::sleep(Duration::from_secs(700)).await;
-    assert_eq!(
-        take_damage_kinds(&store),
-        [DamageKind::Block, DamageKind::MissingFile]
-    );
+    assert_eq!(take_damage_kinds(&store), [DamageKind::Block, DamageKind::MissingFile]);
 }
 
 #[tokio::test(start_paused = true)]
@@ -134,10 +116,7 @@ async fn after_random_damage_the_ranges_match_the_readable_records() {
     let (original, chains) = create_filled_disk().await;
     for seed in 0..60 {
         println!("seed={seed}");
-        let (mut random, disk) = (
-            StdRng::seed_from_u64(seed),
-            original.copy_after_power_loss(0),
-        );
+        let (mut random, disk) = (StdRng::seed_from_u64(seed), original.copy_after_power_loss(0));
         let running_store = match seed % 2 {
             0 => Some(open_store(&disk).await),
             _ => None,
@@ -167,13 +146,9 @@ async fn refuses_a_newer_format_version_without_changing_anything() {
     let (disk, _) = create_filled_disk().await;
     let version = 99_u32.to_le_bytes();
     let manifest = [compute_checksum(&version).to_le_bytes(), version].concat();
-    disk.replace_file(Path::new("/store/MANIFEST"), &manifest)
-        .unwrap();
+    disk.replace_file(Path::new("/store/MANIFEST"), &manifest).unwrap();
     let files = disk.list_files();
     let result = Store::open(create_memory_platform(&disk, 1), StoreConfig::new("/store")).await;
-    assert!(matches!(
-        result,
-        Err(StoreError::UnsupportedVersion { actual: 99, .. })
-    ));
+    assert!(matches!(result, Err(StoreError::UnsupportedVersion { actual: 99, .. })));
     assert_eq!(disk.list_files(), files);
 }

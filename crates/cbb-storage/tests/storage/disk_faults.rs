@@ -30,15 +30,9 @@ async fn a_full_disk_refuses_inserts_and_recovers_when_space_returns() {
         disk.lock_faults().capacity_bytes = Some(capacity_bytes);
         let mut error = None;
         for record in chains[0].build_records(10) {
-            error = error.or(store
-                .insert(vec![record], PRIORITIES[index % 2])
-                .await
-                .err());
+            error = error.or(store.insert(vec![record], PRIORITIES[index % 2]).await.err());
         }
-        assert!(
-            matches!(error, Some(StoreError::DiskFull { .. })),
-            "{error:?}"
-        );
+        assert!(matches!(error, Some(StoreError::DiskFull { .. })), "{error:?}");
         assert_eq!(store.get_health(), DiskHealth::Full);
         if index % 3 == 0 {
             disk = disk.cut_power(1);
@@ -60,8 +54,6 @@ async fn keeps_the_reserved_space_free() {
     let disk = MemoryFileSystem::default();
     disk.lock_faults().capacity_bytes = Some(1 << 20);
     let store = open_store_with(&disk, StoreConfig::new("/store")).await;
-    let result = store
-        .insert(TestChain::generate(1, 10).build_records(10), Priority::Live)
-        .await;
+    let result = store.insert(TestChain::generate(1, 10).build_records(10), Priority::Live).await;
     assert!(matches!(result, Err(StoreError::DiskFull { .. })));
 }

@@ -16,41 +16,25 @@ fn get_fork_sequence(outcome: InsertOutcome) -> Option<u64> {
 
 #[tokio::test(start_paused = true)]
 async fn coalesces_ranges_when_a_hole_is_filled() {
-    let (store, chain) = (
-        open_store(&MemoryFileSystem::default()).await,
-        TestChain::generate(1, 30),
-    );
+    let (store, chain) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 30));
     insert_one(&store, chain.build_record(20, 29), Priority::Live).await;
     insert_one(&store, chain.build_record(0, 9), Priority::Bulk).await;
-    assert_eq!(
-        store.get_ranges(&chain.stream),
-        [chain.get_range(0, 9), chain.get_range(20, 29)]
-    );
+    assert_eq!(store.get_ranges(&chain.stream), [chain.get_range(0, 9), chain.get_range(20, 29)]);
     let version = store.get_version();
     assert!(store.list_changed_streams(version).1.is_empty());
     insert_one(&store, chain.build_record(10, 19), Priority::Bulk).await;
-    assert_eq!(
-        store.list_changed_streams(version).1[0].ranges,
-        [chain.get_range(0, 29)]
-    );
+    assert_eq!(store.list_changed_streams(version).1[0].ranges, [chain.get_range(0, 29)]);
     assert!(store.get_robot_version(chain.stream.robot) > version);
 }
 
 #[tokio::test(start_paused = true)]
 async fn recognizes_duplicates_with_any_boundaries() {
-    let (store, chain) = (
-        open_store(&MemoryFileSystem::default()).await,
-        TestChain::generate(1, 400),
-    );
+    let (store, chain) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 400));
     insert_chains(&store, std::slice::from_ref(&chain)).await;
     let inserted_bytes = store.get_stats().inserted_bytes;
     for (first, last) in [(0, 9), (390, 399), (3, 3), (15, 234), (0, 399), (200, 209)] {
         let outcome = insert_one(&store, chain.build_record(first, last), Priority::Live).await;
-        assert_eq!(
-            outcome,
-            InsertOutcome::Duplicate,
-            "first={first}, last={last}"
-        );
+        assert_eq!(outcome, InsertOutcome::Duplicate, "first={first}, last={last}");
     }
     assert_eq!(store.get_stats().inserted_bytes, inserted_bytes);
 }
@@ -62,13 +46,8 @@ async fn confirms_a_duplicate_only_when_the_first_copy_is_durable() {
         let (store, chain) = (open_store(&disk).await, TestChain::generate(1, 20));
         disk.lock_faults().fail_sync = true;
         drop(store.insert(vec![chain.build_record(0, 19)], Priority::Bulk));
-        let result = store
-            .insert(vec![chain.build_record(first, last)], Priority::Live)
-            .await;
-        assert!(
-            matches!(result, Err(StoreError::DiskFailed { .. })),
-            "{result:?}"
-        );
+        let result = store.insert(vec![chain.build_record(first, last)], Priority::Live).await;
+        assert!(matches!(result, Err(StoreError::DiskFailed { .. })), "{result:?}");
     }
 }
 
@@ -89,18 +68,10 @@ async fn random_overlaps_of_one_chain_are_never_forks() {
             })
             .collect();
         store.barrier().await.unwrap();
-        let held: Vec<_> = store
-            .get_ranges(&chain.stream)
-            .iter()
-            .map(|range| range.sequences)
-            .collect();
+        let held: Vec<_> = store.get_ranges(&chain.stream).iter().map(|range| range.sequences).collect();
         assert_eq!(held, expected.get_ranges(), "seed={seed}");
         for insert in inserts {
-            assert_eq!(
-                get_fork_sequence(insert.await.unwrap().remove(0)),
-                None,
-                "seed={seed}"
-            );
+            assert_eq!(get_fork_sequence(insert.await.unwrap().remove(0)), None, "seed={seed}");
         }
         assert_consistent(&store, &chain).await;
     }
@@ -121,21 +92,12 @@ async fn reports_a_fork_for_every_kind_of_contact() {
     ];
     for (held, inserted, expected) in cases {
         let store = open_store(&MemoryFileSystem::default()).await;
-        let records = [
-            chain.build_record(held.0, held.1),
-            branch.build_record(inserted.0, inserted.1),
-        ];
-        let outcomes = store
-            .insert(records.to_vec(), Priority::Live)
-            .await
-            .unwrap();
+        let records = [chain.build_record(held.0, held.1), branch.build_record(inserted.0, inserted.1)];
+        let outcomes = store.insert(records.to_vec(), Priority::Live).await.unwrap();
         let InsertOutcome::Fork(fork) = &outcomes[1] else {
             panic!("held={held:?}, inserted={inserted:?}, outcomes={outcomes:?}");
         };
-        assert_eq!(
-            (fork.sequence, &fork.held, &fork.inserted),
-            (expected, &records[0], &records[1])
-        );
+        assert_eq!((fork.sequence, &fork.held, &fork.inserted), (expected, &records[0], &records[1]));
         assert!(store.find_fork(&chain.stream).await.unwrap().is_some());
     }
 }
@@ -154,80 +116,42 @@ async fn keeps_both_branches_across_a_restart() {
     let store = open_store(&disk.cut_power(1)).await;
     let status = store.list_streams(chain.stream.robot).remove(0);
     assert!(status.is_forked);
-    assert_eq!(
-        status.ranges,
-        [chain.get_range(0, 99), branch.get_range(40, 99)]
-    );
+    assert_eq!(status.ranges, [chain.get_range(0, 99), branch.get_range(40, 99)]);
     assert_eq!(read_stream(&store, &chain.stream).await.unwrap().len(), 12);
     for (source, sequence) in [(&chain, 47), (&branch, 47), (&branch, 99), (&chain, 9)] {
         let hash = source.entries[sequence].hash;
-        assert_eq!(
-            store.contains(&chain.stream, sequence as u64, &hash).await,
-            Ok(true)
-        );
-        assert_eq!(
-            store
-                .contains(&chain.stream, sequence as u64 + 1, &hash)
-                .await,
-            Ok(false)
-        );
+        assert_eq!(store.contains(&chain.stream, sequence as u64, &hash).await, Ok(true));
+        assert_eq!(store.contains(&chain.stream, sequence as u64 + 1, &hash).await, Ok(false));
     }
     let resent = insert_one(&store, branch.build_record(40, 59), Priority::Live).await;
     assert_eq!(get_fork_sequence(resent), Some(45));
-    assert_eq!(
-        store
-            .find_fork(&chain.stream)
-            .await
-            .unwrap()
-            .unwrap()
-            .sequence,
-        45
-    );
+    assert_eq!(store.find_fork(&chain.stream).await.unwrap().unwrap().sequence, 45);
 }
 
 #[tokio::test(start_paused = true)]
 async fn flags_an_hlc_that_decreases_between_records() {
-    let (store, mut chain) = (
-        open_store(&MemoryFileSystem::default()).await,
-        TestChain::generate(1, 10),
-    );
+    let (store, mut chain) = (open_store(&MemoryFileSystem::default()).await, TestChain::generate(1, 10));
     chain.time = chain.get_time(5);
     chain.extend_to(20);
     for record in chain.build_records(10) {
         insert_one(&store, record, Priority::Bulk).await;
     }
-    let is_unmerged =
-        |summary: &cbb_format::Summary| summary.flags.intersects(SummaryFlags::UNMERGED);
-    let blocks = store
-        .find_blocks(&chain.stream, SequenceRange::ALL, is_unmerged)
-        .await
-        .unwrap();
-    assert_eq!(
-        blocks.iter().map(|block| block.range).collect::<Vec<_>>(),
-        [chain.get_range(10, 19)]
-    );
+    let is_unmerged = |summary: &cbb_format::Summary| summary.flags.intersects(SummaryFlags::UNMERGED);
+    let blocks = store.find_blocks(&chain.stream, SequenceRange::ALL, is_unmerged).await.unwrap();
+    assert_eq!(blocks.iter().map(|block| block.range).collect::<Vec<_>>(), [chain.get_range(10, 19)]);
 }
 
 #[tokio::test(start_paused = true)]
 async fn refuses_bulk_overload_without_refusing_live_records() {
-    let config = StoreConfig {
-        max_pending_bulk_bytes: 1,
-        ..create_small_config()
-    };
+    let config = StoreConfig { max_pending_bulk_bytes: 1, ..create_small_config() };
     let store = open_store_with(&MemoryFileSystem::default(), config).await;
     let records = TestChain::generate(1, 30).build_records(10);
     let first = store.insert(vec![records[0].clone()], Priority::Bulk);
     let refused = store.insert(vec![records[1].clone()], Priority::Bulk);
     let live = store.insert(vec![records[2].clone()], Priority::Live);
-    assert!(matches!(
-        refused.await,
-        Err(StoreError::Overloaded { limit: 1, .. })
-    ));
+    assert!(matches!(refused.await, Err(StoreError::Overloaded { limit: 1, .. })));
     assert!(first.await.is_ok() && live.await.is_ok());
-    assert_eq!(
-        insert_one(&store, records[1].clone(), Priority::Bulk).await,
-        InsertOutcome::Stored
-    );
+    assert_eq!(insert_one(&store, records[1].clone(), Priority::Bulk).await, InsertOutcome::Stored);
 }
 
 #[tokio::test(start_paused = true)]

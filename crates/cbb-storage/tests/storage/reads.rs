@@ -8,16 +8,11 @@ use crate::support::*;
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn returns_what_was_inserted_on_the_real_disk() {
     let directory = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
-    let config = StoreConfig {
-        directory: directory.path().join("store"),
-        ..create_small_config()
-    };
+    let config = StoreConfig { directory: directory.path().join("store"), ..create_small_config() };
     let chains = [1, 2, 3].map(|robot| TestChain::generate(robot, 400));
     // Spawning checks that the futures are `Send`.
     let task = tokio::spawn(async move {
-        let store = Store::open(Platform::system(), config.clone())
-            .await
-            .unwrap();
+        let store = Store::open(Platform::system(), config.clone()).await.unwrap();
         insert_chains(&store, &chains).await;
         assert_complete(&store, &chains).await;
         store.close().await;
@@ -41,23 +36,11 @@ async fn locates_a_window_between_proven_brackets() {
     for (first, last) in [(0, 10), (1000, 1200), (1234, 1234), (2960, 2999)] {
         let (from, to) = (chains[0].get_time(first), chains[0].get_time(last));
         for blocks in store.locate(streams.clone(), from, to).await.unwrap() {
-            assert!(
-                blocks
-                    .windows(2)
-                    .all(|pair| pair[0].range.is_continued_by(&pair[1].range))
-            );
+            assert!(blocks.windows(2).all(|pair| pair[0].range.is_continued_by(&pair[1].range)));
             let (start, end) = (&blocks[0], &blocks[blocks.len() - 1]);
-            assert!(
-                start.range.sequences.first == 0
-                    || (!start.anchors.is_empty() && start.received_at < from)
-            );
-            assert!(
-                end.range.sequences.last == 2999
-                    || end.anchors.iter().any(|anchor| anchor.proven_earliest > to)
-            );
-            assert!(
-                start.range.sequences.first + 260 > first && end.range.sequences.last < last + 260
-            );
+            assert!(start.range.sequences.first == 0 || (!start.anchors.is_empty() && start.received_at < from));
+            assert!(end.range.sequences.last == 2999 || end.anchors.iter().any(|anchor| anchor.proven_earliest > to));
+            assert!(start.range.sequences.first + 260 > first && end.range.sequences.last < last + 260);
         }
     }
 }
@@ -76,26 +59,14 @@ async fn finds_a_rare_type_and_starts_without_reading_the_history() {
 
     let (store, all) = (open_store(&disk).await, SequenceRange::ALL);
     let has_fault = |summary: &Summary| summary.types.contains(&NameHash::new("fault"));
-    let blocks = store
-        .find_blocks(&chain.stream, all, has_fault)
-        .await
-        .unwrap();
+    let blocks = store.find_blocks(&chain.stream, all, has_fault).await.unwrap();
     let stats = store.get_stats();
-    assert!(
-        stats.file_count > 200 && stats.read_bytes < stats.index_bytes / 4,
-        "{stats:?}"
-    );
+    assert!(stats.file_count > 200 && stats.read_bytes < stats.index_bytes / 4, "{stats:?}");
     assert_eq!(blocks.len(), 2);
     assert!(blocks[0].range.sequences.contains(first_fault));
     assert!(blocks[1].range.sequences.contains(last_fault));
-    assert_eq!(
-        store.find_first_block(&chain.stream, all, has_fault).await,
-        Ok(Some(blocks[0].clone()))
-    );
-    assert_eq!(
-        store.find_last_block(&chain.stream, all, has_fault).await,
-        Ok(Some(blocks[1].clone()))
-    );
+    assert_eq!(store.find_first_block(&chain.stream, all, has_fault).await, Ok(Some(blocks[0].clone())));
+    assert_eq!(store.find_last_block(&chain.stream, all, has_fault).await, Ok(Some(blocks[1].clone())));
 }
 
 #[tokio::test(start_paused = true)]
@@ -106,29 +77,12 @@ async fn reads_metadata_and_seals_from_memory_and_from_disk() {
     store.insert(records.clone(), Priority::Live).await.unwrap();
     for _ in 0..2 {
         let sequences = SequenceRange::new(15, 30);
-        let page = store
-            .read_metadata(&chain.stream, sequences, usize::MAX)
-            .await
-            .unwrap();
-        assert!(
-            page.records
-                .iter()
-                .eq(records[1..4].iter().map(|record| &record.metadata))
-        );
+        let page = store.read_metadata(&chain.stream, sequences, usize::MAX).await.unwrap();
+        assert!(page.records.iter().eq(records[1..4].iter().map(|record| &record.metadata)));
         let requests = [99, 49, 50].map(|sequence| (chain.stream, sequence));
         let seals = store.read_seals(requests.to_vec()).await.unwrap();
-        let hashes: Vec<_> = seals
-            .iter()
-            .map(|seal| Some(seal.as_ref()?.body.hash))
-            .collect();
-        assert_eq!(
-            hashes,
-            [
-                Some(chain.entries[99].hash),
-                Some(chain.entries[49].hash),
-                None
-            ]
-        );
+        let hashes: Vec<_> = seals.iter().map(|seal| Some(seal.as_ref()?.body.hash)).collect();
+        assert_eq!(hashes, [Some(chain.entries[99].hash), Some(chain.entries[49].hash), None]);
         store.flush().await.unwrap();
     }
 }

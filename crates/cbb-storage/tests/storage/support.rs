@@ -20,9 +20,7 @@ pub fn create_small_config() -> StoreConfig {
 }
 
 pub async fn open_store_with(disk: &MemoryFileSystem, config: StoreConfig) -> Store {
-    Store::open(create_memory_platform(disk, 1), config)
-        .await
-        .unwrap()
+    Store::open(create_memory_platform(disk, 1), config).await.unwrap()
 }
 
 pub async fn open_store(disk: &MemoryFileSystem) -> Store {
@@ -30,25 +28,15 @@ pub async fn open_store(disk: &MemoryFileSystem) -> Store {
 }
 
 pub async fn insert_one(store: &Store, record: StoredRecord, priority: Priority) -> InsertOutcome {
-    store
-        .insert(vec![record], priority)
-        .await
-        .unwrap()
-        .remove(0)
+    store.insert(vec![record], priority).await.unwrap().remove(0)
 }
 
 /// Inserts the chains in records of 10 entries, interleaved, alternating between the priorities.
 pub async fn insert_chains(store: &Store, chains: &[TestChain]) {
     let records: Vec<_> = chains.iter().map(|chain| chain.build_records(10)).collect();
     for index in 0..records[0].len() {
-        let batch = records
-            .iter()
-            .map(|records| records[index].clone())
-            .collect();
-        store
-            .insert(batch, PRIORITIES[index / 4 % 2])
-            .await
-            .unwrap();
+        let batch = records.iter().map(|records| records[index].clone()).collect();
+        store.insert(batch, PRIORITIES[index / 4 % 2]).await.unwrap();
     }
 }
 
@@ -64,15 +52,10 @@ pub async fn assert_complete(store: &Store, chains: &[TestChain]) {
 /// Asserts that the held ranges are true ranges of `chain`, and exactly those of its readable records.
 pub async fn assert_consistent(store: &Store, chain: &TestChain) {
     let records = read_stream(store, &chain.stream).await.unwrap();
-    let sequences = records
-        .iter()
-        .map(|record| record.get_summary().range.sequences);
-    let expected: Vec<_> = (sequences
-        .collect::<cbb_format::SequenceSet>()
-        .get_ranges()
-        .iter())
-    .map(|range| chain.get_range(range.first, range.last))
-    .collect();
+    let sequences = records.iter().map(|record| record.get_summary().range.sequences);
+    let expected: Vec<_> = (sequences.collect::<cbb_format::SequenceSet>().get_ranges().iter())
+        .map(|range| chain.get_range(range.first, range.last))
+        .collect();
     assert_eq!(store.get_ranges(&chain.stream), expected);
     for record in records {
         let sequences = record.get_summary().range.sequences;

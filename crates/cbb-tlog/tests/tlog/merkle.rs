@@ -8,10 +8,7 @@ struct ReferenceLog(Vec<tlog_tiles::Hash>);
 
 impl tlog_tiles::HashReader for ReferenceLog {
     fn read_hashes(&self, indexes: &[u64]) -> Result<Vec<tlog_tiles::Hash>, tlog_tiles::Error> {
-        Ok(indexes
-            .iter()
-            .map(|&index| self.0[index as usize])
-            .collect())
+        Ok(indexes.iter().map(|&index| self.0[index as usize]).collect())
     }
 }
 
@@ -20,17 +17,14 @@ fn convert_proof(proof: Vec<tlog_tiles::Hash>) -> Vec<Hash> {
 }
 
 fn build_leaf_hashes(size: u64) -> Vec<Hash> {
-    (0..size)
-        .map(|index| hash_leaf(&index.to_le_bytes()))
-        .collect()
+    (0..size).map(|index| hash_leaf(&index.to_le_bytes())).collect()
 }
 
 #[test]
 fn roots_and_proofs_equal_the_reference_implementation() {
     let mut reference = ReferenceLog::default();
     for size in 1..=70u64 {
-        let new_hashes =
-            tlog_tiles::stored_hashes(size - 1, &(size - 1).to_le_bytes(), &reference).unwrap();
+        let new_hashes = tlog_tiles::stored_hashes(size - 1, &(size - 1).to_le_bytes(), &reference).unwrap();
         reference.0.extend(new_hashes);
         let leaf_hashes = build_leaf_hashes(size);
         let tree = MerkleTree::new(leaf_hashes.clone());
@@ -39,26 +33,14 @@ fn roots_and_proofs_equal_the_reference_implementation() {
         assert_eq!(root, compute_root(&leaf_hashes));
         for index in 0..size {
             let proof = tree.prove_inclusion(index).unwrap();
-            assert_eq!(
-                proof,
-                convert_proof(tlog_tiles::prove_record(size, index, &reference).unwrap())
-            );
+            assert_eq!(proof, convert_proof(tlog_tiles::prove_record(size, index, &reference).unwrap()));
             verify_inclusion(&leaf_hashes[index as usize], index, size, &proof, &root).unwrap();
 
             let old_size = index + 1;
             let proof = tree.prove_consistency(old_size).unwrap();
-            assert_eq!(
-                proof,
-                convert_proof(tlog_tiles::prove_tree(size, old_size, &reference).unwrap())
-            );
-            verify_consistency(
-                old_size,
-                &compute_root(&leaf_hashes[..old_size as usize]),
-                size,
-                &root,
-                &proof,
-            )
-            .unwrap();
+            assert_eq!(proof, convert_proof(tlog_tiles::prove_tree(size, old_size, &reference).unwrap()));
+            verify_consistency(old_size, &compute_root(&leaf_hashes[..old_size as usize]), size, &root, &proof)
+                .unwrap();
         }
     }
 }
@@ -102,10 +84,7 @@ fn rejects_mutated_proofs_and_rewritten_trees() {
 #[test]
 fn handles_empty_and_largest_trees() {
     let empty_root = MerkleTree::new(Vec::new()).get_root();
-    assert_eq!(
-        hex::encode(empty_root),
-        "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855"
-    );
+    assert_eq!(hex::encode(empty_root), "e3b0c44298fc1c149afbf4c8996fb92427ae41e4649b934ca495991b7852b855");
     verify_consistency(0, &empty_root, 5, &[1; 32], &[]).unwrap();
     assert!(verify_consistency(0, &empty_root, 0, &[1; 32], &[]).is_err());
     assert!(verify_inclusion(&[0; 32], 0, 0, &[], &empty_root).is_err());
@@ -126,16 +105,10 @@ fn extensions_yield_the_roots_and_proof_nodes_of_the_whole_tree() {
         assert_eq!(frontier.compute_root(), tree.get_root());
         for index in 0..size {
             let hash_node = |node: std::ops::Range<u64>| {
-                let extension = extensions
-                    .iter()
-                    .find(|extension| extension.get_indexes().contains(&(node.end - 1)));
+                let extension = extensions.iter().find(|extension| extension.get_indexes().contains(&(node.end - 1)));
                 extension.unwrap().hash_node(node).unwrap()
             };
-            let proof: Vec<Hash> = list_inclusion_nodes(index, size)
-                .unwrap()
-                .into_iter()
-                .map(hash_node)
-                .collect();
+            let proof: Vec<Hash> = list_inclusion_nodes(index, size).unwrap().into_iter().map(hash_node).collect();
             assert_eq!(proof, tree.prove_inclusion(index).unwrap());
         }
     }

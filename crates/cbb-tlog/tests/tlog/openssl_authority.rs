@@ -40,11 +40,7 @@ impl OpensslAuthority {
             .current_dir(self.0.path())
             .output()
             .expect("openssl is installed");
-        assert!(
-            output.status.success(),
-            "openssl {arguments}: {}",
-            String::from_utf8_lossy(&output.stderr)
-        );
+        assert!(output.status.success(), "openssl {arguments}: {}", String::from_utf8_lossy(&output.stderr));
         output.stdout
     }
 }

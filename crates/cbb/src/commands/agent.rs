@@ -6,9 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_agent::messages::Command;
-use cbb_agent::{
-    DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, serve_stdio,
-};
+use cbb_agent::{DEFAULT_RESPONSE_TIMEOUT, DEFAULT_SOCKET_PATH, Recorder, SavedRanges, SocketServer, serve_stdio};
 use cbb_client::{ClientError, OfflineRobot, Robot};
 use cbb_platform::Platform;
 use tokio::signal::unix::{SignalKind, signal};
@@ -98,19 +96,14 @@ fn parse_seconds(text: &str) -> anyhow::Result<Duration> {
 /// Marks a directory that is not a valid robot directory as the user's error.
 pub fn classify_client_error(error: ClientError) -> anyhow::Error {
     match error {
-        ClientError::NotEnrolled(_) | ClientError::InvalidFile { .. } => {
-            BadInput::new(error).into()
-        }
+        ClientError::NotEnrolled(_) | ClientError::InvalidFile { .. } => BadInput::new(error).into(),
         error => error.into(),
     }
 }
 
 /// Returns a future that completes on SIGTERM or SIGINT, which no longer end the process.
 pub fn listen_for_termination() -> std::io::Result<impl Future<Output = ()>> {
-    let (mut terminate, mut interrupt) = (
-        signal(SignalKind::terminate())?,
-        signal(SignalKind::interrupt())?,
-    );
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
     Ok(async move {
         tokio::select! {
             _ = terminate.recv() => {}
@@ -123,13 +116,10 @@ impl UploadArguments {
     /// Starts a boot of the robot in `robot_directory`.
     pub fn open_robot(&self, robot_directory: &Path) -> anyhow::Result<OfflineRobot> {
         let robot = OfflineRobot::open_with(Platform::system(), robot_directory, |options| {
-            options.upload_limit_bytes_per_second =
-                self.upload_limit.or(options.upload_limit_bytes_per_second);
+            options.upload_limit_bytes_per_second = self.upload_limit.or(options.upload_limit_bytes_per_second);
             options.spool_limit_bytes = self.spool_limit.unwrap_or(options.spool_limit_bytes);
         });
-        Ok(robot
-            .map_err(classify_client_error)?
-            .with_upload_paused(self.offline))
+        Ok(robot.map_err(classify_client_error)?.with_upload_paused(self.offline))
     }
 
     /// Shuts `robot` down, and returns the exit status.
@@ -147,12 +137,7 @@ impl UploadArguments {
             "error: {} entries are not saved after drain_timeout={:?}, and stay in the spool; {}",
             status.unsaved_entry_count,
             self.drain_timeout,
-            escape_control_characters(
-                status
-                    .upload_error
-                    .as_deref()
-                    .unwrap_or("no node has refused them")
-            )
+            escape_control_characters(status.upload_error.as_deref().unwrap_or("no node has refused them"))
         );
         ExitStatus::Incomplete
     }
@@ -164,16 +149,8 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     }
     let (upload, stop) = (arguments.upload, listen_for_termination()?);
     // The socket is bound first, so that a wrong path does not leave an unclean boot in the chain.
-    let server = arguments
-        .socket
-        .as_deref()
-        .map(SocketServer::bind)
-        .transpose()?;
-    let robot = upload.open_robot(
-        &arguments
-            .robot_directory
-            .expect("clap requires it without a subcommand"),
-    )?;
+    let server = arguments.socket.as_deref().map(SocketServer::bind).transpose()?;
+    let robot = upload.open_robot(&arguments.robot_directory.expect("clap requires it without a subcommand"))?;
     if let Some(server) = server {
         let robot = robot.start(Arc::new(()));
         // On a worker thread, a request is served without a hand-over between threads.
@@ -184,15 +161,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
     let robot = robot.start(saved_ranges.clone());
     let (input, output) = (tokio::io::stdin(), tokio::io::stdout());
-    let is_saved = serve_stdio(
-        &robot,
-        &saved_ranges,
-        input,
-        output,
-        stop,
-        upload.drain_timeout,
-    )
-    .await?;
+    let is_saved = serve_stdio(&robot, &saved_ranges, input, output, stop, upload.drain_timeout).await?;
     Ok(upload.report_drain(&robot, is_saved))
 }
 
@@ -201,10 +170,7 @@ fn control_agent(control: Control) -> CommandResult {
         Control::Status(socket) => (Command::GetStatus {}, socket),
         Control::Pause(socket) => (Command::PauseUpload {}, socket),
         Control::Resume(socket) => (Command::ResumeUpload {}, socket),
-        Control::Limit {
-            bytes_per_second,
-            socket,
-        } => (Command::SetUploadLimit { bytes_per_second }, socket),
+        Control::Limit { bytes_per_second, socket } => (Command::SetUploadLimit { bytes_per_second }, socket),
         Control::Flush(socket) => (Command::Flush {}, socket),
         Control::RotateKey(socket) => (Command::RotateKey {}, socket),
     };

@@ -11,13 +11,11 @@ use crate::storage_job::{report_errors, run_rewrite, sum_counter};
 
 /// Move recorded data to the archive ahead of the schedule
 #[derive(clap::Args)]
-#[command(
-    after_help = "Without an archive, each node recompresses the data on its own disk.
+#[command(after_help = "Without an archive, each node recompresses the data on its own disk.
 
 Examples:
   cbb archive run --older-than 10m
-  cbb archive run --all"
-)]
+  cbb archive run --all")]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -39,12 +37,8 @@ enum Command {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Command::Run {
-        older_than, format, ..
-    } = arguments.command;
-    let kind = JobKind::Archive {
-        min_age_seconds: older_than.unwrap_or(0),
-    };
+    let Command::Run { older_than, format, .. } = arguments.command;
+    let kind = JobKind::Archive { min_age_seconds: older_than.unwrap_or(0) };
     let status = run_rewrite(&context.create_client()?, kind, "Archiving").await?;
     match format {
         ListFormat::Json => print_json(&status)?,

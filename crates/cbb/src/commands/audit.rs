@@ -57,19 +57,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         )?,
     }
     if list.truncated {
-        eprintln!(
-            "These are the newest {} entries; use --limit or --to for older ones.",
-            arguments.limit
-        );
+        eprintln!("These are the newest {} entries; use --limit or --to for older ones.", arguments.limit);
     }
     for problem in &list.problems {
         eprintln!("incomplete: {}", escape_control_characters(problem));
     }
-    Ok(if list.problems.is_empty() {
-        ExitStatus::Success
-    } else {
-        ExitStatus::Incomplete
-    })
+    Ok(if list.problems.is_empty() { ExitStatus::Success } else { ExitStatus::Incomplete })
 }
 
 fn format_row(entry: AuditEntryInfo) -> [String; 6] {
@@ -77,12 +70,5 @@ fn format_row(entry: AuditEntryInfo) -> [String; 6] {
     if let Some((index, _)) = details.char_indices().nth(DETAILS_CHARACTER_COUNT) {
         details.replace_range(index.., "...");
     }
-    [
-        shorten_time(&entry.time),
-        entry.user,
-        entry.action,
-        entry.site.unwrap_or("-".to_owned()),
-        entry.node,
-        details,
-    ]
+    [shorten_time(&entry.time), entry.user, entry.action, entry.site.unwrap_or("-".to_owned()), entry.node, details]
 }

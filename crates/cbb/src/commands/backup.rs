@@ -51,18 +51,11 @@ fn describe_backup(backup: &Backup) -> String {
 }
 
 pub async fn run_backup(arguments: BackupArguments, context: &Context) -> CommandResult {
-    let bytes = context
-        .create_client()?
-        .fetch_bytes(&Request::get(BACKUP_PATH))
-        .await?;
+    let bytes = context.create_client()?.fetch_bytes(&Request::get(BACKUP_PATH)).await?;
     let backup = Backup::decode(&bytes)?;
     let path = &arguments.output;
-    cbb_api::write_secret_file(path, &bytes)
-        .with_context(|| format!("cannot write {}", path.display()))?;
-    print_line(format!(
-        "Saved {}. The file holds private keys.",
-        describe_backup(&backup)
-    ))?;
+    cbb_api::write_secret_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
+    print_line(format!("Saved {}. The file holds private keys.", describe_backup(&backup)))?;
     if !backup.is_confirmed {
         eprintln!("The control plane has no majority, so the latest changes may be missing.");
     }
@@ -70,18 +63,11 @@ pub async fn run_backup(arguments: BackupArguments, context: &Context) -> Comman
         eprintln!("Node {name:?} did not answer, so a restore would give it a new key.");
     }
     let is_complete = backup.is_confirmed && backup.unreachable_nodes.is_empty();
-    Ok(if is_complete {
-        ExitStatus::Success
-    } else {
-        ExitStatus::Incomplete
-    })
+    Ok(if is_complete { ExitStatus::Success } else { ExitStatus::Incomplete })
 }
 
 pub async fn run_restore(arguments: RestoreArguments, context: &Context) -> CommandResult {
-    match restore_node(&arguments, context)
-        .await
-        .map_err(anyhow::Error::downcast::<BackupError>)
-    {
+    match restore_node(&arguments, context).await.map_err(anyhow::Error::downcast::<BackupError>) {
         Ok(()) => Ok(ExitStatus::Success),
         Err(Ok(error @ (BackupError::Io { .. } | BackupError::Control(_)))) => Err(error.into()),
         Err(Ok(error)) => Err(BadInput::new(error).into()),
@@ -91,25 +77,18 @@ pub async fn run_restore(arguments: RestoreArguments, context: &Context) -> Comm
 
 async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow::Result<()> {
     let (config, platform) = (super::node::load_config(context)?, Platform::system());
-    let bytes = std::fs::read(&arguments.file).map_err(|error| {
-        BadInput::new(format!("cannot read {}: {error}", arguments.file.display()))
-    })?;
+    let bytes = std::fs::read(&arguments.file)
+        .map_err(|error| BadInput::new(format!("cannot read {}: {error}", arguments.file.display())))?;
     let backup = Backup::decode(&bytes)?;
     if arguments.control_state {
         backup.check_cluster_stopped(&platform).await?;
     }
-    let verb = if backup.restore_identity(&arguments.node, &config)? {
-        "Restored"
-    } else {
-        "Kept"
-    };
+    let verb = if backup.restore_identity(&arguments.node, &config)? { "Restored" } else { "Kept" };
     print_line(format!("{verb} the identity of {}.", arguments.node))?;
     if arguments.control_state {
         backup.restore_control_state(&platform, &config).await?;
         print_line(format!("Restored {}.", describe_backup(&backup)))?;
-        print_line(
-            "Later changes are lost: repeat the enrolments, revocations, tokens and holds since then.",
-        )?;
+        print_line("Later changes are lost: repeat the enrolments, revocations, tokens and holds since then.")?;
     }
     Ok(())
 }

@@ -6,9 +6,7 @@ use std::path::PathBuf;
 use anyhow::Context as _;
 use cbb_api::nodes::NodeDescription;
 use cbb_platform::Platform;
-use cbb_server::bootstrap::{
-    self, BootstrapError, CLIENT_CONFIG_FILE_NAME, NewNode, TRUST_ROOT_FILE_NAME,
-};
+use cbb_server::bootstrap::{self, BootstrapError, CLIENT_CONFIG_FILE_NAME, NewNode, TRUST_ROOT_FILE_NAME};
 use cbb_server::config::NodeConfig;
 
 use crate::context::Context;
@@ -90,9 +88,7 @@ impl NodeArguments {
         };
         let [listen_address, api_listen_address] =
             [self.port, self.api_port].map(|port| SocketAddr::new(listen_ip, port).to_string());
-        let data_directory = std::path::absolute(&self.data_dir)?
-            .to_string_lossy()
-            .into_owned();
+        let data_directory = std::path::absolute(&self.data_dir)?.to_string_lossy().into_owned();
         let text = toml::toml! {
             identity_file = "identity.json"
             data_directory = data_directory
@@ -107,9 +103,8 @@ impl NodeArguments {
         bootstrap::check_uninitialized(&config).map_err(BadInput::new)?;
         let file_system = Platform::system().file_system;
         let path = directory.join("node.toml");
-        let written = file_system
-            .create_directories(&directory)
-            .and_then(|()| file_system.replace_file(&path, text.as_bytes()));
+        let written =
+            file_system.create_directories(&directory).and_then(|()| file_system.replace_file(&path, text.as_bytes()));
         written.with_context(|| format!("cannot write {}", path.display()))?;
         let description = NodeDescription {
             name: self.name.clone().unwrap_or_else(|| self.host.clone()),
@@ -118,10 +113,7 @@ impl NodeArguments {
             failure_domain: self.failure_domain.clone(),
             labels: self.labels.iter().cloned().collect(),
         };
-        Ok(NewNode {
-            description,
-            config,
-        })
+        Ok(NewNode { description, config })
     }
 
     fn print_start_command(&self) {
@@ -139,25 +131,18 @@ pub async fn run_init(arguments: InitArguments, _: &Context) -> CommandResult {
         result => result?,
     }
     println!("Created the cluster.");
-    println!(
-        "  {}: the administrator's credential",
-        directory.join(CLIENT_CONFIG_FILE_NAME).display()
-    );
-    println!(
-        "  {}: public keys for whoever verifies bundles",
-        directory.join(TRUST_ROOT_FILE_NAME).display()
-    );
+    println!("  {}: the administrator's credential", directory.join(CLIENT_CONFIG_FILE_NAME).display());
+    println!("  {}: public keys for whoever verifies bundles", directory.join(TRUST_ROOT_FILE_NAME).display());
     arguments.node.print_start_command();
-    println!(
-        "Then add nodes in two more failure domains with `cbb token create-join` and `cbb join`."
-    );
+    println!("Then add nodes in two more failure domains with `cbb token create-join` and `cbb join`.");
     Ok(ExitStatus::Success)
 }
 
 pub async fn run_join(arguments: JoinArguments, _: &Context) -> CommandResult {
-    let invitation = arguments.invitation.load()?.ok_or_else(|| {
-        BadInput::new("pass --token-file FILE or --token TOKEN, from `cbb token create-join`")
-    })?;
+    let invitation = arguments
+        .invitation
+        .load()?
+        .ok_or_else(|| BadInput::new("pass --token-file FILE or --token TOKEN, from `cbb token create-join`"))?;
     bootstrap::join_cluster(&invitation, &arguments.node.write_config()?).await?;
     println!("Joined the cluster.");
     arguments.node.print_start_command();

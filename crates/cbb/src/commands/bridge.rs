@@ -60,23 +60,15 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let password = std::env::var("CBB_MQTT_PASSWORD").unwrap_or_default();
     let options = BridgeOptions {
         host: arguments.host,
-        port: arguments.port.unwrap_or(if ca_certificates.is_some() {
-            8883
-        } else {
-            1883
-        }),
-        client_id: format!(
-            "cbb-{:016x}",
-            cbb_platform::Platform::system().generate_random::<u64>()
-        ),
+        port: arguments.port.unwrap_or(if ca_certificates.is_some() { 8883 } else { 1883 }),
+        client_id: format!("cbb-{:016x}", cbb_platform::Platform::system().generate_random::<u64>()),
         credentials: arguments.user.map(|user| (user, password)),
         ca_certificates,
         interfaces: arguments.interfaces,
     };
     let stop = listen_for_termination()?;
     // The recorder has its own runtime, which can be started and stopped only where blocking is allowed.
-    let recorder =
-        tokio::task::block_in_place(|| Recorder::open(&arguments.robot_directory, None, false));
+    let recorder = tokio::task::block_in_place(|| Recorder::open(&arguments.robot_directory, None, false));
     let recorder = recorder.map_err(|error| match error {
         AgentError::Client(error) => classify_client_error(error),
         error => error.into(),
@@ -87,9 +79,5 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     };
     let is_saved = tokio::task::block_in_place(move || recorder.close(DRAIN_TIMEOUT))?;
     result?;
-    Ok(if is_saved {
-        ExitStatus::Success
-    } else {
-        ExitStatus::Incomplete
-    })
+    Ok(if is_saved { ExitStatus::Success } else { ExitStatus::Incomplete })
 }

@@ -65,11 +65,7 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
         Err(error)
             if matches!(
                 error.downcast_ref(),
-                Some(
-                    ClusterError::NotFound(_)
-                        | ClusterError::NodeCount { .. }
-                        | ClusterError::NodeConfig(_)
-                )
+                Some(ClusterError::NotFound(_) | ClusterError::NodeCount { .. } | ClusterError::NodeConfig(_))
             ) =>
         {
             Err(BadInput::new(error).into())
@@ -80,32 +76,18 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
 
 async fn run_command(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Start {
-            location,
-            nodes,
-            node_settings,
-        } => {
-            let mut options = ClusterOptions {
-                node_count: nodes,
-                ..location.to_options()?
-            };
+        Command::Start { location, nodes, node_settings } => {
+            let mut options = ClusterOptions { node_count: nodes, ..location.to_options()? };
             if let Some(path) = node_settings {
-                options.node_settings = crate::input::read_text_file(&path)?
-                    .parse()
-                    .map_err(BadInput::new)?;
+                options.node_settings = crate::input::read_text_file(&path)?.parse().map_err(BadInput::new)?;
             }
             let cluster = LocalCluster::start(options).await?;
             println!("{} nodes are ready. To use them:", cluster.node_count());
             let config_path = cluster.get_client_config_path();
-            println!(
-                "  export CBB_CONFIG={}",
-                crate::output::quote_for_shell(&config_path.to_string_lossy())
-            );
+            println!("  export CBB_CONFIG={}", crate::output::quote_for_shell(&config_path.to_string_lossy()));
         }
         Command::Status { location, format } => {
-            let status = LocalCluster::open(location.to_options()?)?
-                .get_status()
-                .await?;
+            let status = LocalCluster::open(location.to_options()?)?.get_status().await?;
             if format == ListFormat::Json {
                 return Ok(print_json(&status)?);
             }
@@ -120,10 +102,7 @@ async fn run_command(command: Command) -> anyhow::Result<()> {
                 ]
             });
             print_table(["NODE", "STATE", "PID", "ADDRESS", "API", "DATA"], rows)?;
-            println!(
-                "Under-replicated segments: {}",
-                status.under_replicated_segments
-            );
+            println!("Under-replicated segments: {}", status.under_replicated_segments);
         }
         Command::Stop(location) => {
             let cluster = LocalCluster::open(location.to_options()?)?;

@@ -6,8 +6,7 @@ use std::path::{Path, PathBuf};
 use anyhow::{Context as _, ensure};
 use cbb_api::log::{LOG_PATH, LogChange, LogStatus, WitnessInfo};
 use cbb_api::query::{
-    EXPORT_PATH, EventRow, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, QueryResponse,
-    ResultSummary,
+    EXPORT_PATH, EventRow, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, QueryResponse, ResultSummary,
 };
 use cbb_api::{Client, Request};
 use cbb_cluster::{ClusterOptions, LocalCluster};
@@ -47,12 +46,8 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
             temporary_directory.path()
         }
     };
-    println!(
-        "1. Starting three nodes and an insurer's witness in {}",
-        directory.display()
-    );
-    let cluster =
-        LocalCluster::start(ClusterOptions::new(std::env::current_exe()?, directory)).await?;
+    println!("1. Starting three nodes and an insurer's witness in {}", directory.display());
+    let cluster = LocalCluster::start(ClusterOptions::new(std::env::current_exe()?, directory)).await?;
     let outcome = tokio::select! {
         outcome = run_demo(&cluster, arguments.exit) => outcome,
         () = termination => Ok(()),
@@ -65,43 +60,28 @@ async fn run_demo(cluster: &LocalCluster, should_exit: bool) -> anyhow::Result<(
     let client = cluster.client();
     start_witness(cluster).await?;
     let warehouse = Warehouse::start(client).await?;
-    let Incident {
-        selection,
-        offline_robot,
-        ..
-    } = &warehouse.incident;
+    let Incident { selection, offline_robot, .. } = &warehouse.incident;
     let zone = &selection.zones[0];
     println!(
         "\n2. {} machines have recorded 80 s of work. A cart and a forklift collided at {zone}.",
         warehouse.get_robot_count()
     );
 
-    let (from, to) = (
-        format_time_of_day(&selection.from),
-        format_time_of_day(&selection.to),
-    );
+    let (from, to) = (format_time_of_day(&selection.from), format_time_of_day(&selection.to));
     println!("\n3. What happened at {zone} between {from} and {to} UTC?");
     let answer = fetch_answer(client, &warehouse.incident).await?;
     print_orders(&answer, &warehouse.incident)?;
-    println!(
-        "Wall clocks put the brake before the forklift's move that caused it. Citations prove the true order.\n"
-    );
+    println!("Wall clocks put the brake before the forklift's move that caused it. Citations prove the true order.\n");
     print_coverage(&answer.summary);
     let incomplete_robots = answer.summary.incomplete.iter().map(|row| &row.robot);
-    ensure!(
-        incomplete_robots.clone().eq([offline_robot]),
-        "expected only {offline_robot} to be incomplete"
-    );
+    ensure!(incomplete_robots.clone().eq([offline_robot]), "expected only {offline_robot} to be incomplete");
 
     println!("\n4. {offline_robot} reconnects and uploads its backlog. The same question again:");
     warehouse.reconnect_offline_robot().await?;
     let answer = fetch_answer(client, &warehouse.incident).await?;
     print_orders(&answer, &warehouse.incident)?;
     print_coverage(&answer.summary);
-    ensure!(
-        answer.summary.covered.contains(offline_robot),
-        "expected {offline_robot} to be covered"
-    );
+    ensure!(answer.summary.covered.contains(offline_robot), "expected {offline_robot} to be covered");
 
     let bundle_path = export_and_verify(cluster, &warehouse.incident).await?;
     if !should_exit {
@@ -120,9 +100,7 @@ async fn start_witness(cluster: &LocalCluster) -> anyhow::Result<()> {
         key: directory.get_signer().verifier_key().to_string(),
         url: format!("http://{}", listener.local_addr()?),
     };
-    let _: LogStatus = client
-        .post_json(LOG_PATH, &LogChange::AddWitness(witness))
-        .await?;
+    let _: LogStatus = client.post_json(LOG_PATH, &LogChange::AddWitness(witness)).await?;
     let trust_root = client.fetch_bytes(&Request::get("/v1/trust-root")).await?;
     std::fs::write(&trust_root_path, &trust_root)
         .with_context(|| format!("cannot write {}", trust_root_path.display()))?;
@@ -132,10 +110,7 @@ async fn start_witness(cluster: &LocalCluster) -> anyhow::Result<()> {
 }
 
 async fn fetch_answer(client: &Client, incident: &Incident) -> anyhow::Result<QueryResponse> {
-    let request = QueryRequest {
-        selection: incident.selection.clone(),
-        format: QueryFormat::Json,
-    };
+    let request = QueryRequest { selection: incident.selection.clone(), format: QueryFormat::Json };
     Ok(client.post_json(QUERY_PATH, &request).await?)
 }
 
@@ -146,31 +121,16 @@ fn format_time_of_day(time: &str) -> &str {
 
 /// Prints the incident's events in the answer's order, beside their order by wall clock.
 fn print_orders(answer: &QueryResponse, incident: &Incident) -> std::io::Result<()> {
-    let events: Vec<&EventRow> = answer
-        .events
-        .iter()
-        .filter(|event| incident.event_types.contains(&event.event_type.as_str()))
-        .collect();
+    let events: Vec<&EventRow> =
+        answer.events.iter().filter(|event| incident.event_types.contains(&event.event_type.as_str())).collect();
     let mut events_by_wall_time = events.clone();
     events_by_wall_time.sort_by_key(|event| &event.wall_time);
-    let describe_event = |time: &str, event: &EventRow| {
-        format!(
-            "{} {} {}",
-            format_time_of_day(time),
-            event.robot,
-            event.event_type
-        )
-    };
+    let describe_event =
+        |time: &str, event: &EventRow| format!("{} {} {}", format_time_of_day(time), event.robot, event.event_type);
     let create_row = |(event, by_wall_time): (&&EventRow, &EventRow)| {
-        [
-            describe_event(&event.earliest, event),
-            describe_event(&by_wall_time.wall_time, by_wall_time),
-        ]
+        [describe_event(&event.earliest, event), describe_event(&by_wall_time.wall_time, by_wall_time)]
     };
-    println!(
-        "{} events; these are the decisions among them:\n",
-        answer.events.len()
-    );
+    println!("{} events; these are the decisions among them:\n", answer.events.len());
     print_table(
         ["TRUE ORDER", "ORDER BY THE ROBOTS' WALL CLOCKS"],
         events.iter().zip(events_by_wall_time).map(create_row),
@@ -180,21 +140,11 @@ fn print_orders(answer: &QueryResponse, incident: &Incident) -> std::io::Result<
 }
 
 fn print_coverage(summary: &ResultSummary) {
-    println!(
-        "Covered: {} robots. Incomplete: {}.",
-        summary.covered.len(),
-        summary.incomplete.len()
-    );
+    println!("Covered: {} robots. Incomplete: {}.", summary.covered.len(), summary.incomplete.len());
     for row in &summary.incomplete {
-        let (from, to, zone) = (
-            format_time_of_day(&row.from),
-            format_time_of_day(&row.to),
-            row.last_zone.as_deref().unwrap_or("no zone"),
-        );
-        println!(
-            "{} is incomplete ({}) from {from} to {to}; it was last seen in {zone}.",
-            row.robot, row.reason
-        );
+        let (from, to, zone) =
+            (format_time_of_day(&row.from), format_time_of_day(&row.to), row.last_zone.as_deref().unwrap_or("no zone"));
+        println!("{} is incomplete ({}) from {from} to {to}; it was last seen in {zone}.", row.robot, row.reason);
     }
 }
 
@@ -203,35 +153,17 @@ async fn export_and_verify(cluster: &LocalCluster, incident: &Incident) -> anyho
     let request = Request::post(EXPORT_PATH, &ExportRequest::new(incident.selection.clone()));
     let mut bundle = cluster.client().fetch_bytes(&request).await?.to_vec();
     let trust_root = TrustRoot::from_json(&std::fs::read(cluster.get_trust_root_path())?)?;
-    let write_and_verify = |path: &Path,
-                            bytes: &[u8]|
-     -> anyhow::Result<Result<VerifiedBundle, VerifyError>> {
+    let write_and_verify = |path: &Path, bytes: &[u8]| -> anyhow::Result<Result<VerifiedBundle, VerifyError>> {
         std::fs::write(path, bytes).with_context(|| format!("cannot write {}", path.display()))?;
-        Ok(verify_bundle(
-            std::fs::read(path)?.into(),
-            &trust_root,
-            DecodeOptions::default(),
-            &Threads::new(),
-        ))
+        Ok(verify_bundle(std::fs::read(path)?.into(), &trust_root, DecodeOptions::default(), &Threads::new()))
     };
     let bundle_path = cluster.directory().join("collision.cbb");
-    let verified =
-        write_and_verify(&bundle_path, &bundle)?.context("the exported bundle does not verify")?;
-    println!(
-        "\n5. Exported {} ({} bytes).",
-        bundle_path.display(),
-        bundle.len()
-    );
-    println!(
-        "Verified offline against the trust root: all {} events are authentic.",
-        verified.answer.len()
-    );
+    let verified = write_and_verify(&bundle_path, &bundle)?.context("the exported bundle does not verify")?;
+    println!("\n5. Exported {} ({} bytes).", bundle_path.display(), bundle.len());
+    println!("Verified offline against the trust root: all {} events are authentic.", verified.answer.len());
 
     ensure!(
-        verified
-            .ranges
-            .iter()
-            .all(|range| range.witnessed_before.is_some()),
+        verified.ranges.iter().all(|range| range.witnessed_before.is_some()),
         "expected every range to be witnessed"
     );
     println!("{WITNESS_NAME} has cosigned all of it, so not even the operator can rewrite it.");
@@ -250,19 +182,12 @@ fn print_next_steps(cluster: &LocalCluster, incident: &Incident, bundle_path: &P
     if let Some(address) = cluster.get_node_config(0).http.loopback_address {
         println!("\nThe web page is at http://{address}/");
     }
-    println!(
-        "\nIn another terminal:\n  export CBB_CONFIG={}",
-        cluster.get_client_config_path().display()
-    );
+    println!("\nIn another terminal:\n  export CBB_CONFIG={}", cluster.get_client_config_path().display());
     println!(
         "  cbb query --site {} --zone {} --from {} --to {}",
         selection.site, selection.zones[0], selection.from, selection.to
     );
     println!("  cbb explain {}", incident.reaction);
-    println!(
-        "  cbb verify {} --trust-root {}",
-        bundle_path.display(),
-        cluster.get_trust_root_path().display()
-    );
+    println!("  cbb verify {} --trust-root {}", bundle_path.display(), cluster.get_trust_root_path().display());
     println!("\nPress Ctrl-C to stop.");
 }

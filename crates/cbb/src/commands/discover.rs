@@ -19,18 +19,9 @@ pub struct Arguments {
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let config = context.load_config()?;
     let FleetInfo { endpoints, .. } = Client::new(&config)?.get_json(FLEET_PATH).await?;
-    let config = ClientConfig {
-        endpoints,
-        ..config
-    };
+    let config = ClientConfig { endpoints, ..config };
     match &arguments.output {
-        Some(path) => write_client_config(
-            path,
-            &ClientConfig {
-                token: None,
-                ..config.clone()
-            },
-        )?,
+        Some(path) => write_client_config(path, &ClientConfig { token: None, ..config.clone() })?,
         None => write_client_config(context.get_config_path()?, &config)?,
     }
     println!("{}", config.endpoints.join("\n"));

@@ -34,12 +34,7 @@ pub struct Arguments {
     #[arg(long, conflicts_with = "other_event")]
     limit: Option<usize>,
     /// For two events: also write their hash path as a small bundle, which `cbb verify` checks
-    #[arg(
-        long,
-        value_name = "FILE",
-        requires = "other_event",
-        conflicts_with = "bundle"
-    )]
+    #[arg(long, value_name = "FILE", requires = "other_event", conflicts_with = "bundle")]
     proof: Option<PathBuf>,
     #[command(flatten)]
     bundle: BundleArguments,
@@ -47,38 +42,19 @@ pub struct Arguments {
 
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Arguments {
-        event,
-        other_event,
-        limit,
-        ..
-    } = arguments;
-    let request = ExplainRequest {
-        event,
-        other_event,
-        limit,
-        proof: false,
-    };
+    let Arguments { event, other_event, limit, .. } = arguments;
+    let request = ExplainRequest { event, other_event, limit, proof: false };
     let question = convert_question(&request).map_err(BadInput::new)?;
     let json = match arguments.bundle.open_answer()? {
         Some(answer) => {
-            let list = question
-                .answer_from(&answer, false)
-                .map_err(BadInput::new)?;
+            let list = question.answer_from(&answer, false).map_err(BadInput::new)?;
             offline::encode_event_list(answer, list).await?
         }
-        None => {
-            context
-                .create_client()?
-                .fetch_bytes(&Request::post(EXPLAIN_PATH, &request))
-                .await?
-        }
+        None => context.create_client()?.fetch_bytes(&Request::post(EXPLAIN_PATH, &request)).await?,
     };
     let output = match (arguments.format, &request.other_event) {
         (ListFormat::Json, _) => json.to_vec(),
-        (ListFormat::Table, None) => {
-            describe_ancestors(&serde_json::from_slice(&json)?)?.into_bytes()
-        }
+        (ListFormat::Table, None) => describe_ancestors(&serde_json::from_slice(&json)?)?.into_bytes(),
         (ListFormat::Table, Some(other)) => {
             describe_relation(&request.event, other, &serde_json::from_slice(&json)?)?.into_bytes()
         }
@@ -87,89 +63,46 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     stdout.write_bytes(&output)?;
     stdout.commit()?;
     if let Some(path) = &arguments.proof {
-        write_proof(
-            context,
-            ExplainRequest {
-                proof: true,
-                ..request
-            },
-            path,
-        )
-        .await?;
+        write_proof(context, ExplainRequest { proof: true, ..request }, path).await?;
     }
     Ok(ExitStatus::Success)
 }
 
-async fn write_proof(
-    context: &Context,
-    request: ExplainRequest,
-    path: &Path,
-) -> anyhow::Result<()> {
+async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) -> anyhow::Result<()> {
     let mut destination = Destination::open(Some(path))?;
-    destination.write_bytes(
-        &context
-            .create_client()?
-            .fetch_bytes(&Request::post(EXPLAIN_PATH, &request))
-            .await?,
-    )?;
+    destination.write_bytes(&context.create_client()?.fetch_bytes(&Request::post(EXPLAIN_PATH, &request)).await?)?;
     destination.commit()?;
     eprintln!("wrote {}", path.display());
     Ok(())
 }
 
 fn describe_ancestors(response: &AncestorsResponse) -> anyhow::Result<String> {
-    let event = format!(
-        "{}:{}",
-        escape_control_characters(&response.robot),
-        response.sequence
-    );
+    let event = format!("{}:{}", escape_control_characters(&response.robot), response.sequence);
     let table = EventTable::new(&response.time_zone)?.format_events(&response.events);
-    let note = if response.truncated {
-        "\nEarlier ancestors are omitted; raise --limit to see more.\n"
-    } else {
-        ""
-    };
-    Ok(format!(
-        "What led to {event}, in causal order:\n\n{table}{note}"
-    ))
+    let note = if response.truncated { "\nEarlier ancestors are omitted; raise --limit to see more.\n" } else { "" };
+    Ok(format!("What led to {event}, in causal order:\n\n{table}{note}"))
 }
 
-fn describe_relation(
-    first: &str,
-    second: &str,
-    response: &RelationResponse,
-) -> anyhow::Result<String> {
-    let basis = response
-        .time_basis
-        .as_deref()
-        .unwrap_or_default()
-        .replace('_', " ");
+fn describe_relation(first: &str, second: &str, response: &RelationResponse) -> anyhow::Result<String> {
+    let basis = response.time_basis.as_deref().unwrap_or_default().replace('_', " ");
     let sentence = match response.relation.as_str() {
         "happened_before" => format!("{first} happened before {second}, along this hash path:"),
         "happened_after" => format!("{first} happened after {second}, along this hash path:"),
-        "earlier_by_time" => format!(
-            "{first} is earlier than {second} by {basis} time bounds; no hash path was found."
-        ),
-        "later_by_time" => format!(
-            "{first} is later than {second} by {basis} time bounds; no hash path was found."
-        ),
+        "earlier_by_time" => {
+            format!("{first} is earlier than {second} by {basis} time bounds; no hash path was found.")
+        }
+        "later_by_time" => format!("{first} is later than {second} by {basis} time bounds; no hash path was found."),
         _ => format!(
             "The order of {first} and {second} is unknown: neither a hash path nor their time bounds decide it."
         ),
     };
     let mut text = format!("{}\n", escape_control_characters(&sentence));
     if !response.path.is_empty() {
-        text += &format!(
-            "\n{}",
-            EventTable::new(&response.time_zone)?.format_events(&response.path)
-        );
+        text += &format!("\n{}", EventTable::new(&response.time_zone)?.format_events(&response.path));
     }
-    if response
-        .edges
-        .iter()
-        .any(|edge| edge == "chain_with_omissions")
-    {
-        text += "\nSome entries between two steps of one chain were not read; their sequence numbers order those steps.\n";
+    if response.edges.iter().any(|edge| edge == "chain_with_omissions") {
+        text +=
+            "\nSome entries between two steps of one chain were not read; their sequence numbers order those steps.\n";
     }
     if !response.search_complete {
         text += "A path may exist through entries that were not searched.\n";

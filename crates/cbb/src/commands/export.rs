@@ -47,34 +47,19 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let progress = destination.start_progress("gathering evidence");
     let mut response = client.send_request(&request).await?;
     let counts = ResultCounts::from_response(&response)?;
-    set_progress_template(
-        &progress,
-        "{spinner} downloading {bytes} at {bytes_per_sec}",
-    );
+    set_progress_template(&progress, "{spinner} downloading {bytes} at {bytes_per_sec}");
     while let Some(chunk) = response.read_chunk().await? {
         destination.write_bytes(&chunk)?;
         progress.inc(chunk.len() as u64);
     }
     destination.commit()?;
     progress.finish_and_clear();
-    eprintln!(
-        "wrote {} ({}): {counts}",
-        arguments.output.display(),
-        HumanBytes(progress.position())
-    );
-    if let Some(warning) = response
-        .headers()
-        .get(LOG_WARNING_HEADER)
-        .and_then(|value| value.to_str().ok())
-    {
+    eprintln!("wrote {} ({}): {counts}", arguments.output.display(), HumanBytes(progress.position()));
+    if let Some(warning) = response.headers().get(LOG_WARNING_HEADER).and_then(|value| value.to_str().ok()) {
         eprintln!(
             "warning: the bundle does not verify with the cluster's trust root: {warning}; check `cbb log status`, and export again"
         );
     }
     let is_refused = arguments.require_complete && counts.incomplete_count > 0;
-    Ok(if is_refused {
-        ExitStatus::Incomplete
-    } else {
-        ExitStatus::Success
-    })
+    Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
 }

@@ -1,9 +1,7 @@
 //! `cbb findings`.
 
 use cbb_api::Request;
-use cbb_api::findings::{
-    ANNOTATE_FINDING_PATH, AnnotateFinding, FINDINGS_PATH, FindingInfo, FindingList,
-};
+use cbb_api::findings::{ANNOTATE_FINDING_PATH, AnnotateFinding, FINDINGS_PATH, FindingInfo, FindingList};
 use cbb_format::FindingId;
 
 use crate::context::Context;
@@ -48,13 +46,8 @@ enum Command {
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let client = context.create_client()?;
     if let Some(Command::Annotate { id, text }) = arguments.command {
-        let finding: FindingInfo = client
-            .post_json(ANNOTATE_FINDING_PATH, &AnnotateFinding { id, text })
-            .await?;
-        println!(
-            "Finding {id} has {} annotation(s).",
-            finding.annotations.len()
-        );
+        let finding: FindingInfo = client.post_json(ANNOTATE_FINDING_PATH, &AnnotateFinding { id, text }).await?;
+        println!("Finding {id} has {} annotation(s).", finding.annotations.len());
         return Ok(ExitStatus::Success);
     }
     let request = Request::get(FINDINGS_PATH)
@@ -79,21 +72,13 @@ fn format_row(finding: &FindingInfo) -> [String; 6] {
         (Some(first), Some(last)) if first != last => format!("{first}-{last}"),
         (first, _) => first.map_or("-".to_owned(), |first| first.to_string()),
     };
-    let notes = finding
-        .annotations
-        .iter()
-        .map(|note| format!(" [{}: {}]", note.author, note.text));
+    let notes = finding.annotations.iter().map(|note| format!(" [{}: {}]", note.author, note.text));
     [
         finding.id.to_string(),
         crate::output::shorten_time(&finding.reported_at),
-        serde_json::json!(finding.kind)
-            .as_str()
-            .unwrap_or_default()
-            .to_owned(),
+        serde_json::json!(finding.kind).as_str().unwrap_or_default().to_owned(),
         finding.robot.clone().unwrap_or("-".to_owned()),
         sequences,
-        std::iter::once(finding.detail.clone())
-            .chain(notes)
-            .collect(),
+        std::iter::once(finding.detail.clone()).chain(notes).collect(),
     ]
 }

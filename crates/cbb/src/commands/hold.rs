@@ -1,8 +1,6 @@
 //! `cbb hold`.
 
-use cbb_api::history::{
-    CreateHold, CreatedHold, HOLDS_PATH, HoldInfo, HoldList, RELEASE_HOLD_PATH, ReleaseHold,
-};
+use cbb_api::history::{CreateHold, CreatedHold, HOLDS_PATH, HoldInfo, HoldList, RELEASE_HOLD_PATH, ReleaseHold};
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
@@ -47,21 +45,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let client = context.create_client()?;
     let holds: Vec<HoldInfo> = match arguments.command {
         Command::List => client.get_json::<HoldList>(HOLDS_PATH).await?.holds,
-        Command::Release { name } => vec![
-            client
-                .post_json(RELEASE_HOLD_PATH, &ReleaseHold { name })
-                .await?,
-        ],
-        Command::Create {
-            name,
-            reason,
-            selection,
-        } => {
-            let request = CreateHold {
-                name,
-                selection: selection.to_request()?,
-                reason,
-            };
+        Command::Release { name } => vec![client.post_json(RELEASE_HOLD_PATH, &ReleaseHold { name }).await?],
+        Command::Create { name, reason, selection } => {
+            let request = CreateHold { name, selection: selection.to_request()?, reason };
             let created: CreatedHold = client.post_json(HOLDS_PATH, &request).await?;
             if !created.expired_robots.is_empty() {
                 eprintln!(
@@ -75,16 +61,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     match arguments.format {
         ListFormat::Json => print_json(&HoldList { holds })?,
         ListFormat::Table => print_table(
-            [
-                "NAME",
-                "STATE",
-                "SITE",
-                "FROM",
-                "TO",
-                "FILTERS",
-                "CREATED BY",
-                "REASON",
-            ],
+            ["NAME", "STATE", "SITE", "FROM", "TO", "FILTERS", "CREATED BY", "REASON"],
             holds.into_iter().map(format_row),
         )?,
     }
@@ -93,31 +70,14 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
 
 fn format_row(hold: HoldInfo) -> [String; 8] {
     let selection = hold.selection;
-    let lists = [
-        ("zone", selection.zones),
-        ("robot", selection.robots),
-        ("type", selection.types),
-    ];
+    let lists = [("zone", selection.zones), ("robot", selection.robots), ("type", selection.types)];
     let filters: Vec<String> = (lists.into_iter())
-        .flat_map(|(name, values)| {
-            values
-                .into_iter()
-                .map(move |value| format!("{name}={value}"))
-        })
-        .chain(
-            selection
-                .near
-                .map(|near| format!("near={},{},{}", near.x, near.y, near.radius)),
-        )
+        .flat_map(|(name, values)| values.into_iter().map(move |value| format!("{name}={value}")))
+        .chain(selection.near.map(|near| format!("near={},{},{}", near.x, near.y, near.radius)))
         .collect();
     [
         hold.name,
-        if hold.released_at.is_some() {
-            "released"
-        } else {
-            "active"
-        }
-        .into(),
+        if hold.released_at.is_some() { "released" } else { "active" }.into(),
         selection.site,
         shorten_time(&selection.from),
         shorten_time(&selection.to),

@@ -2,10 +2,7 @@
 
 use std::path::PathBuf;
 
-use cbb_api::log::{
-    LOG_ENTRIES_PATH, LOG_PATH, LogChange, LogEntryList, LogStatus, MAX_LOG_ENTRY_COUNT,
-    WitnessInfo,
-};
+use cbb_api::log::{LOG_ENTRIES_PATH, LOG_PATH, LogChange, LogEntryList, LogStatus, MAX_LOG_ENTRY_COUNT, WitnessInfo};
 use cbb_api::{Client, Request};
 
 use crate::context::Context;
@@ -91,24 +88,17 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             return Ok(ExitStatus::Success);
         }
         Command::Entries { start, count } => {
-            let end = get_status()
-                .await?
-                .size
-                .min(start.saturating_add(count.unwrap_or(u64::MAX)));
+            let end = get_status().await?.size.min(start.saturating_add(count.unwrap_or(u64::MAX)));
             return print_entries(&client, start, end).await;
         }
         Command::AddWitness { key, url } => LogChange::AddWitness(WitnessInfo { key, url }),
         Command::RemoveWitness { name } => LogChange::RemoveWitness { name },
         Command::SetThreshold { threshold } => LogChange::SetThreshold { threshold },
-        Command::RotateKey => LogChange::RotateKey {
-            current_key: get_status().await?.active_keys.pop().unwrap_or_default(),
-        },
+        Command::RotateKey => {
+            LogChange::RotateKey { current_key: get_status().await?.active_keys.pop().unwrap_or_default() }
+        }
         Command::RetireKeys => LogChange::RetireOldKeys,
-        Command::EnableTimestamps {
-            url,
-            certificate,
-            interval,
-        } => LogChange::EnableTimestamps {
+        Command::EnableTimestamps { url, certificate, interval } => LogChange::EnableTimestamps {
             url,
             certificate: read_text_file(&certificate)?,
             interval_seconds: interval.try_into().unwrap_or(u32::MAX),
@@ -116,48 +106,30 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         Command::DisableTimestamps => LogChange::DisableTimestamps,
     };
     print_status(&client.post_json(LOG_PATH, &change).await?)?;
-    if !matches!(
-        change,
-        LogChange::RetireOldKeys | LogChange::DisableTimestamps
-    ) {
-        print_line(
-            "\nGive verifiers and witnesses the new trust root: cbb trust-root > trust-root.json",
-        )?;
+    if !matches!(change, LogChange::RetireOldKeys | LogChange::DisableTimestamps) {
+        print_line("\nGive verifiers and witnesses the new trust root: cbb trust-root > trust-root.json")?;
     }
     Ok(ExitStatus::Success)
 }
 
 fn print_status(status: &LogStatus) -> std::io::Result<()> {
-    let mut rows = vec![
-        ("Origin", status.origin.clone()),
-        ("Entries", status.size.to_string()),
-    ];
+    let mut rows = vec![("Origin", status.origin.clone()), ("Entries", status.size.to_string())];
     rows.extend(status.active_keys.iter().map(|key| ("Key", key.clone())));
-    rows.extend(
-        status
-            .witnesses
-            .iter()
-            .map(|witness| ("Witness", format!("{} at {}", witness.key, witness.url))),
-    );
+    rows.extend(status.witnesses.iter().map(|witness| ("Witness", format!("{} at {}", witness.key, witness.url))));
     rows.push(match status.witnesses.len() {
         0 => ("Witnessed", "nothing: no witness is configured".to_owned()),
         count => (
             "Witnessed",
-            format!(
-                "{} entries; {} of {count} witnesses required",
-                status.witnessed_size, status.witness_threshold
-            ),
+            format!("{} entries; {} of {count} witnesses required", status.witnessed_size, status.witness_threshold),
         ),
     });
-    rows.extend(status.timestamp_authority.iter().map(|subject| {
-        (
-            "Timestamped",
-            format!("{} entries, by {subject}", status.timestamped_size),
-        )
-    }));
-    rows.iter().try_for_each(|(label, value)| {
-        print_line(format!("{label:<12} {}", escape_control_characters(value)))
-    })
+    rows.extend(
+        status
+            .timestamp_authority
+            .iter()
+            .map(|subject| ("Timestamped", format!("{} entries, by {subject}", status.timestamped_size))),
+    );
+    rows.iter().try_for_each(|(label, value)| print_line(format!("{label:<12} {}", escape_control_characters(value))))
 }
 
 async fn print_entries(client: &Client, mut start: u64, end: u64) -> CommandResult {
@@ -166,10 +138,7 @@ async fn print_entries(client: &Client, mut start: u64, end: u64) -> CommandResu
             .with_parameter("start", Some(start))
             .with_parameter("count", Some(MAX_LOG_ENTRY_COUNT.min(end - start)));
         let list: LogEntryList = client.fetch_json(&request).await?;
-        anyhow::ensure!(
-            !list.entries.is_empty(),
-            "the node that answered does not have entry {start} yet"
-        );
+        anyhow::ensure!(!list.entries.is_empty(), "the node that answered does not have entry {start} yet");
         for entry in &list.entries {
             print_line(serde_json::to_string(entry)?)?;
         }

@@ -46,37 +46,22 @@ struct TokenResponse {
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut config = context.load_config()?;
-    if config
-        .token
-        .take()
-        .is_some_and(|token| token.expose_text().starts_with("cbb_"))
-    {
+    if config.token.take().is_some_and(|token| token.expose_text().starts_with("cbb_")) {
         return Err(BadInput::new("the configuration holds an API token, which login would overwrite; create a copy without it with `cbb discover --output FILE`").into());
     }
     let settings = fetch_login_settings(&config).await?;
-    let id_token =
-        tokio::time::timeout(LOGIN_TIMEOUT, obtain_id_token(&settings, arguments.port)).await;
+    let id_token = tokio::time::timeout(LOGIN_TIMEOUT, obtain_id_token(&settings, arguments.port)).await;
     config.token = Some(id_token.map_err(|_| anyhow!("no sign-in within {LOGIN_TIMEOUT:?}"))??);
     let caller: CallerInfo = Client::new(&config)?.get_json(CALLER_PATH).await?;
     write_client_config(context.get_config_path()?, &config)?;
-    println!(
-        "Signed in as {:?} with role {}.",
-        caller.name,
-        caller.role.as_str()
-    );
+    println!("Signed in as {:?} with role {}.", caller.name, caller.role.as_str());
     Ok(ExitStatus::Success)
 }
 
 /// Reads the provider from the refusal of a request without a credential.
 async fn fetch_login_settings(config: &ClientConfig) -> anyhow::Result<LoginSettings> {
-    match Client::new(config)?
-        .get_json::<CallerInfo>(CALLER_PATH)
-        .await
-    {
-        Err(ApiError::Refused(ErrorBody {
-            login: Some(settings),
-            ..
-        })) => Ok(*settings),
+    match Client::new(config)?.get_json::<CallerInfo>(CALLER_PATH).await {
+        Err(ApiError::Refused(ErrorBody { login: Some(settings), .. })) => Ok(*settings),
         Ok(_) | Err(ApiError::Refused(_)) => {
             bail!("the cluster has no [oidc] table in its node configuration; use an API token")
         }
@@ -88,15 +73,14 @@ async fn obtain_id_token(settings: &LoginSettings, port: u16) -> anyhow::Result<
     let client = ExternalClient::new()?;
     let provider = client.discover_provider(&settings.issuer).await?;
     let parse_url = |text: &str| {
-        parse_secure_url(text)
-            .map_err(|cause| anyhow!("the provider names the endpoint {text:?}: {cause}"))
+        parse_secure_url(text).map_err(|cause| anyhow!("the provider names the endpoint {text:?}: {cause}"))
     };
     let listener = TcpListener::bind((Ipv4Addr::LOCALHOST, port))
         .await
         .with_context(|| format!("cannot listen on port {port}"))?;
     let redirect_uri = format!("http://{}/callback", listener.local_addr()?);
-    let [state, verifier] = [(); 2]
-        .map(|()| BASE64_URL_SAFE_NO_PAD.encode(Platform::system().generate_random::<[u8; 32]>()));
+    let [state, verifier] =
+        [(); 2].map(|()| BASE64_URL_SAFE_NO_PAD.encode(Platform::system().generate_random::<[u8; 32]>()));
     let mut authorization_url = parse_url(&provider.authorization_endpoint)?;
     authorization_url.query_pairs_mut().extend_pairs([
         ("response_type", "code"),
@@ -104,10 +88,7 @@ async fn obtain_id_token(settings: &LoginSettings, port: u16) -> anyhow::Result<
         ("redirect_uri", &redirect_uri),
         ("scope", &settings.scopes.join(" ")),
         ("state", &state),
-        (
-            "code_challenge",
-            &BASE64_URL_SAFE_NO_PAD.encode(cbb_crypto::sha256(&[verifier.as_bytes()]).0),
-        ),
+        ("code_challenge", &BASE64_URL_SAFE_NO_PAD.encode(cbb_crypto::sha256(&[verifier.as_bytes()]).0)),
         ("code_challenge_method", "S256"),
     ]);
     println!("Open this address in a browser on this machine:\n{authorization_url}");
@@ -120,11 +101,7 @@ async fn obtain_id_token(settings: &LoginSettings, port: u16) -> anyhow::Result<
         ("redirect_uri", &redirect_uri),
         ("code_verifier", &verifier),
     ]);
-    Ok(
-        ExternalClient::fetch_json::<TokenResponse>(&token_url, request)
-            .await?
-            .id_token,
-    )
+    Ok(ExternalClient::fetch_json::<TokenResponse>(&token_url, request).await?.id_token)
 }
 
 /// Waits for the browser's redirect that carries `expected_state`, and returns its authorization code.
@@ -132,26 +109,12 @@ async fn receive_code(listener: TcpListener, expected_state: String) -> anyhow::
     let (sender, mut receiver) = tokio::sync::mpsc::channel(1);
     let handle_callback = async move |Query(callback): Query<Callback>| {
         if callback.state != expected_state || sender.try_send(callback).is_err() {
-            return (
-                StatusCode::BAD_REQUEST,
-                "This is not the sign-in that cbb is waiting for.",
-            );
+            return (StatusCode::BAD_REQUEST, "This is not the sign-in that cbb is waiting for.");
         }
-        (
-            StatusCode::OK,
-            "You can close this page and return to the terminal.",
-        )
+        (StatusCode::OK, "You can close this page and return to the terminal.")
     };
     let router = axum::Router::new().route("/callback", axum::routing::get(handle_callback));
     tokio::spawn(axum::serve(listener, router).into_future());
-    let callback = receiver
-        .recv()
-        .await
-        .context("the redirect listener stopped")?;
-    callback.code.with_context(|| {
-        format!(
-            "the provider refused the sign-in: {:?}",
-            callback.error.unwrap_or_default()
-        )
-    })
+    let callback = receiver.recv().await.context("the redirect listener stopped")?;
+    callback.code.with_context(|| format!("the provider refused the sign-in: {:?}", callback.error.unwrap_or_default()))
 }

@@ -40,9 +40,9 @@ pub struct Arguments {
 }
 
 pub(super) fn load_config(context: &Context) -> anyhow::Result<NodeConfig> {
-    let path = context.get_config_path().map_err(|_| {
-        BadInput::new("no node configuration: pass --config FILE with the path of node.toml")
-    })?;
+    let path = context
+        .get_config_path()
+        .map_err(|_| BadInput::new("no node configuration: pass --config FILE with the path of node.toml"))?;
     Ok(NodeConfig::load(path)?)
 }
 
@@ -82,12 +82,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         .file_system
         .create_directories(data_directory)
         .with_context(|| format!("cannot create data_directory {}", data_directory.display()))?;
-    for path in [Some(data_directory.join("lock")), config.pid_file.clone()]
-        .iter()
-        .flatten()
-    {
-        let lock =
-            lock_pid_file(path).with_context(|| format!("cannot lock {}", path.display()))?;
+    for path in [Some(data_directory.join("lock")), config.pid_file.clone()].iter().flatten() {
+        let lock = lock_pid_file(path).with_context(|| format!("cannot lock {}", path.display()))?;
         // A lock must outlive every thread, so only the process's exit releases it.
         std::mem::forget(lock);
     }
@@ -101,17 +97,9 @@ fn raise_open_file_limit() -> anyhow::Result<()> {
     setrlimit(Resource::Nofile, limit).context("cannot raise the limit on open files")
 }
 
-async fn serve_until_signal(
-    platform: Platform,
-    config: NodeConfig,
-    identity: NodeIdentity,
-) -> CommandResult {
-    let (mut terminate, mut interrupt) = (
-        signal(SignalKind::terminate())?,
-        signal(SignalKind::interrupt())?,
-    );
-    let mut wait_for_signal =
-        async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
+async fn serve_until_signal(platform: Platform, config: NodeConfig, identity: NodeIdentity) -> CommandResult {
+    let (mut terminate, mut interrupt) = (signal(SignalKind::terminate())?, signal(SignalKind::interrupt())?);
+    let mut wait_for_signal = async || tokio::select! { _ = terminate.recv() => (), _ = interrupt.recv() => () };
     tracing::info!(
         version = env!("CARGO_PKG_VERSION"),
         node = %identity.membership.node_id,
@@ -131,9 +119,7 @@ async fn serve_until_signal(
     if timeout(DRAIN_TIMEOUT, server.shut_down()).await.is_err() {
         tracing::warn!(timeout = ?DRAIN_TIMEOUT, "abandoned the requests in progress");
     }
-    timeout(SHUTDOWN_TIMEOUT, node.shut_down())
-        .await
-        .context("the components did not stop")?;
+    timeout(SHUTDOWN_TIMEOUT, node.shut_down()).await.context("the components did not stop")?;
     tracing::info!("stopped");
     Ok(ExitStatus::Success)
 }

@@ -92,10 +92,7 @@ struct Poller(Option<Instant>);
 
 impl Poller {
     fn new(timeout_seconds: Option<u64>) -> Self {
-        Self(
-            timeout_seconds
-                .and_then(|seconds| Instant::now().checked_add(Duration::from_secs(seconds))),
-        )
+        Self(timeout_seconds.and_then(|seconds| Instant::now().checked_add(Duration::from_secs(seconds))))
     }
 
     /// Returns whether `list_obstacles` returned an empty list before the deadline.
@@ -127,28 +124,14 @@ pub async fn run(command: Command, context: &Context) -> CommandResult {
         }
         Command::SafeToStop { node, wait } => {
             let poller = Poller::new(wait.or(Some(0)));
-            let is_safe = poller
-                .wait_until_clear(async || list_stop_blockers(client, &node).await)
-                .await?;
-            (
-                is_safe,
-                format!(
-                    "It is {} to stop {node}.",
-                    if is_safe { "safe" } else { "not safe" }
-                ),
-            )
+            let is_safe = poller.wait_until_clear(async || list_stop_blockers(client, &node).await).await?;
+            (is_safe, format!("It is {} to stop {node}.", if is_safe { "safe" } else { "not safe" }))
         }
-        Command::Drain {
-            target: WaitArguments { node, timeout },
-            no_wait,
-        } => {
+        Command::Drain { target: WaitArguments { node, timeout }, no_wait } => {
             change_membership(client, &node, MembershipAction::Drain).await?;
             let list_remains = async || list_drain_remains(client, &node).await;
             match !no_wait && Poller::new(timeout).wait_until_clear(list_remains).await? {
-                true => (
-                    true,
-                    format!("{node} is drained. `cbb node remove` removes it for good."),
-                ),
+                true => (true, format!("{node} is drained. `cbb node remove` removes it for good.")),
                 false => (no_wait, format!("{node} is draining.")),
             }
         }
@@ -164,103 +147,46 @@ pub async fn run(command: Command, context: &Context) -> CommandResult {
         }
         Command::DeclareLost { node } => {
             change_membership(client, &node, MembershipAction::DeclareLost).await?;
-            (
-                true,
-                format!(
-                    "{node} is declared lost. Its shards move to any spare nodes; then remove it."
-                ),
-            )
+            (true, format!("{node} is declared lost. Its shards move to any spare nodes; then remove it."))
         }
         Command::Remove { node } => {
             change_membership(client, &node, MembershipAction::Remove).await?;
-            (
-                true,
-                format!(
-                    "{node} is removed. Stop its process, and drop it from the endpoints in client.toml."
-                ),
-            )
+            (true, format!("{node} is removed. Stop its process, and drop it from the endpoints in client.toml."))
         }
-        Command::Update {
-            node,
-            address,
-            api_address,
-            failure_domain,
-            labels,
-        } => {
+        Command::Update { node, address, api_address, failure_domain, labels } => {
             let labels = labels.map(FromIterator::from_iter);
-            let change = NodeChange {
-                node,
-                address,
-                api_address,
-                failure_domain,
-                labels,
-            };
+            let change = NodeChange { node, address, api_address, failure_domain, labels };
             client.post_json::<()>(UPDATE_NODE_PATH, &change).await?;
             (true, format!("{} is updated.", change.node))
         }
         Command::RotateKey { node } => {
-            let rotation = KeyRotation {
-                old_key: fetch_node(client, &node).await?.public_key,
-                node,
-            };
+            let rotation = KeyRotation { old_key: fetch_node(client, &node).await?.public_key, node };
             let new_key: PublicKey = client.post_json(ROTATE_NODE_KEY_PATH, &rotation).await?;
-            (
-                true,
-                format!(
-                    "{} now has key {new_key}. Take a new backup.",
-                    rotation.node
-                ),
-            )
+            (true, format!("{} now has key {new_key}. Take a new backup.", rotation.node))
         }
     };
     print_line(message)?;
-    Ok(if is_complete {
-        ExitStatus::Success
-    } else {
-        ExitStatus::Incomplete
-    })
+    Ok(if is_complete { ExitStatus::Success } else { ExitStatus::Incomplete })
 }
 
-async fn change_membership(
-    client: &Client,
-    node: &str,
-    action: MembershipAction,
-) -> anyhow::Result<()> {
-    Ok(client
-        .post_json(
-            MEMBERSHIP_PATH,
-            &MembershipChange {
-                node: node.to_owned(),
-                action,
-            },
-        )
-        .await?)
+async fn change_membership(client: &Client, node: &str, action: MembershipAction) -> anyhow::Result<()> {
+    Ok(client.post_json(MEMBERSHIP_PATH, &MembershipChange { node: node.to_owned(), action }).await?)
 }
 
 async fn fetch_node(client: &Client, name: &str) -> anyhow::Result<NodeInfo> {
     let list: NodeList = client.get_json(NODES_PATH).await?;
     let node = list.nodes.into_iter().find(|node| node.name == name);
-    Ok(node.ok_or_else(|| {
-        BadInput::new(format!(
-            "unknown node {name:?}; `cbb node list` shows the nodes"
-        ))
-    })?)
+    Ok(node.ok_or_else(|| BadInput::new(format!("unknown node {name:?}; `cbb node list` shows the nodes")))?)
 }
 
 async fn list_stop_blockers(client: &Client, node: &str) -> anyhow::Result<Vec<String>> {
-    let check: StopCheck = client
-        .fetch_json(&Request::get(STOP_CHECK_PATH).with_parameter("node", Some(node)))
-        .await?;
+    let check: StopCheck = client.fetch_json(&Request::get(STOP_CHECK_PATH).with_parameter("node", Some(node))).await?;
     Ok(check.reasons)
 }
 
 async fn list_drain_remains(client: &Client, name: &str) -> anyhow::Result<Vec<String>> {
     let node = fetch_node(client, name).await?;
-    anyhow::ensure!(
-        node.membership == "draining",
-        "{name} is no longer draining, but {}",
-        node.membership
-    );
+    anyhow::ensure!(node.membership == "draining", "{name} is no longer draining, but {}", node.membership);
     let foreign_robot_count = node.health.map_or(0, |health| health.foreign_robot_count);
     Ok(vec![match (node.shard_count, foreign_robot_count) {
         (0, 0) if node.role == "follower" => return Ok(Vec::new()),
@@ -271,41 +197,29 @@ async fn list_drain_remains(client: &Client, name: &str) -> anyhow::Result<Vec<S
 }
 
 async fn replace_disk(client: &Client, name: &str, poller: Poller) -> anyhow::Result<bool> {
-    let incarnation = fetch_node(client, name)
-        .await?
-        .health
-        .map(|health| health.incarnation);
+    let incarnation = fetch_node(client, name).await?.health.map(|health| health.incarnation);
     let list_blockers = async || {
         let mut blockers = list_stop_blockers(client, name).await?;
         // Data of shards that have moved away may have no other complete copy yet.
         let health = fetch_node(client, name).await?.health;
         if health.is_some_and(|health| health.is_writable && health.foreign_robot_count > 0) {
-            blockers.push(format!(
-                "{name} is handing over the data of shards that have moved"
-            ));
+            blockers.push(format!("{name} is handing over the data of shards that have moved"));
         }
         Ok(blockers)
     };
     if !poller.wait_until_clear(list_blockers).await? {
         return Ok(false);
     }
-    print_line(format!(
-        "Stop {name}, give it an empty data directory, keep its identity file, and start it."
-    ))?;
+    print_line(format!("Stop {name}, give it an empty data directory, keep its identity file, and start it."))?;
     let list_remains = async || {
         let health = fetch_node(client, name).await?.health;
-        Ok(vec![
-            match health.filter(|health| Some(health.incarnation) != incarnation) {
-                None => format!("waiting for {name} to restart"),
-                Some(health) if health.can_vote && health.incomplete_shards.is_empty() => {
-                    return Ok(Vec::new());
-                }
-                Some(health) => format!(
-                    "{name} is refilling {} shard(s)",
-                    health.incomplete_shards.len()
-                ),
-            },
-        ])
+        Ok(vec![match health.filter(|health| Some(health.incarnation) != incarnation) {
+            None => format!("waiting for {name} to restart"),
+            Some(health) if health.can_vote && health.incomplete_shards.is_empty() => {
+                return Ok(Vec::new());
+            }
+            Some(health) => format!("{name} is refilling {} shard(s)", health.incomplete_shards.len()),
+        }])
     };
     poller.wait_until_clear(list_remains).await
 }
@@ -318,31 +232,13 @@ fn print_nodes(list: &NodeList, format: ListFormat) -> CommandResult {
             Some(_) => "recovering",
         };
         let (shard_count, load) = (node.shard_count.to_string(), node.load.to_string());
-        [
-            &*node.name,
-            state,
-            &node.membership,
-            &node.role,
-            &node.failure_domain,
-            &node.address,
-            &shard_count,
-            &load,
-        ]
-        .map(str::to_owned)
+        [&*node.name, state, &node.membership, &node.role, &node.failure_domain, &node.address, &shard_count, &load]
+            .map(str::to_owned)
     };
     match format {
         ListFormat::Json => print_json(list)?,
         ListFormat::Table => print_table(
-            [
-                "NODE",
-                "STATE",
-                "MEMBERSHIP",
-                "ROLE",
-                "FAILURE DOMAIN",
-                "ADDRESS",
-                "SHARDS",
-                "EVENTS/S",
-            ],
+            ["NODE", "STATE", "MEMBERSHIP", "ROLE", "FAILURE DOMAIN", "ADDRESS", "SHARDS", "EVENTS/S"],
             list.nodes.iter().map(format_row),
         )?,
     }

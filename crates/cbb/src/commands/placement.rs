@@ -65,10 +65,5 @@ fn print_placement(Placement { settings, shards }: &Placement) -> std::io::Resul
             shard.copying.join(", "),
         ]
     };
-    print_table(
-        [
-            "SHARD", "SITE", "ROBOTS", "EVENTS/S", "EPOCH", "REPLICAS", "COPYING",
-        ],
-        shards.iter().map(format_row),
-    )
+    print_table(["SHARD", "SITE", "ROBOTS", "EVENTS/S", "EPOCH", "REPLICAS", "COPYING"], shards.iter().map(format_row))
 }

@@ -12,14 +12,12 @@ use crate::storage_job::{report_errors, run_job, run_rewrite, sum_counter};
 
 /// Decide how long events are kept. Without a rule, nothing is ever deleted
 #[derive(clap::Args)]
-#[command(
-    after_help = "Ages count from the receipt of an event. Rules are applied daily, and holds override them.
+#[command(after_help = "Ages count from the receipt of an event. Rules are applied daily, and holds override them.
 
 Examples:
   cbb retention set --type lidar --type camera --max-age 30d --dry-run
   cbb retention set --other-types --max-age 396d
-  cbb retention apply"
-)]
+  cbb retention apply")]
 pub struct Arguments {
     #[command(subcommand)]
     command: Command,
@@ -71,34 +69,20 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let (client, format) = (context.create_client()?, arguments.format);
     let policy: RetentionPolicy = match arguments.command {
         Command::List => client.get_json(RETENTION_PATH).await?,
-        Command::Set {
-            class,
-            max_age,
-            dry_run,
-        } => {
-            let change = ChangeRetention {
-                types: class.types,
-                max_age_seconds: Some(max_age),
-            };
+        Command::Set { class, max_age, dry_run } => {
+            let change = ChangeRetention { types: class.types, max_age_seconds: Some(max_age) };
             if dry_run {
                 return preview_expiry(&client, Some(change), format).await;
             }
             client.post_json(RETENTION_PATH, &change).await?
         }
         Command::Remove { class } => {
-            let change = ChangeRetention {
-                types: class.types,
-                max_age_seconds: None,
-            };
+            let change = ChangeRetention { types: class.types, max_age_seconds: None };
             client.post_json(RETENTION_PATH, &change).await?
         }
         Command::Apply { dry_run: true } => return preview_expiry(&client, None, format).await,
         Command::Apply { dry_run: false } => {
-            return print_expiry(
-                &run_rewrite(&client, JobKind::Expire, "Expiring").await?,
-                "Deleted",
-                format,
-            );
+            return print_expiry(&run_rewrite(&client, JobKind::Expire, "Expiring").await?, "Deleted", format);
         }
     };
     match format {
@@ -108,11 +92,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     Ok(ExitStatus::Success)
 }
 
-async fn preview_expiry(
-    client: &Client,
-    change: Option<ChangeRetention>,
-    format: ListFormat,
-) -> CommandResult {
+async fn preview_expiry(client: &Client, change: Option<ChangeRetention>, format: ListFormat) -> CommandResult {
     let status = run_job(client, JobKind::PreviewExpiry { change }, "Counting").await?;
     print_expiry(&status, "Would delete", format)
 }
@@ -133,39 +113,23 @@ fn print_expiry(status: &JobStatus, verb: &str, format: ListFormat) -> CommandRe
 
 fn format_age(seconds: u64) -> String {
     let mut units = [(86_400, 'd'), (3600, 'h'), (60, 'm')].into_iter();
-    let (length, unit) = units
-        .find(|(length, _)| seconds.is_multiple_of(*length))
-        .unwrap_or((1, 's'));
+    let (length, unit) = units.find(|(length, _)| seconds.is_multiple_of(*length)).unwrap_or((1, 's'));
     format!("{}{unit}", seconds / length)
 }
 
 fn print_policy(policy: &RetentionPolicy) -> std::io::Result<()> {
     const LISTED_EXPIRY_COUNT: usize = 10;
-    let rules = policy
-        .type_max_age_seconds
-        .iter()
-        .map(|(name, age)| [name.clone(), format_age(*age)]);
-    let default_age = policy
-        .default_max_age_seconds
-        .map_or("for ever".into(), format_age);
-    print_table(
-        ["TYPE", "KEPT"],
-        rules.chain([["(other types)".into(), default_age]]),
-    )?;
+    let rules = policy.type_max_age_seconds.iter().map(|(name, age)| [name.clone(), format_age(*age)]);
+    let default_age = policy.default_max_age_seconds.map_or("for ever".into(), format_age);
+    print_table(["TYPE", "KEPT"], rules.chain([["(other types)".into(), default_age]]))?;
     if policy.expiries.is_empty() {
         return Ok(());
     }
-    let rows = policy
-        .expiries
-        .iter()
-        .rev()
-        .take(LISTED_EXPIRY_COUNT)
-        .map(|expiry| {
-            let [shard, node] = [expiry.shard, expiry.node].map(|id| id.to_string());
-            let [entries, payloads] =
-                [expiry.deleted_entries, expiry.redacted_events].map(|count| count.to_string());
-            [shorten_time(&expiry.time), shard, node, entries, payloads]
-        });
+    let rows = policy.expiries.iter().rev().take(LISTED_EXPIRY_COUNT).map(|expiry| {
+        let [shard, node] = [expiry.shard, expiry.node].map(|id| id.to_string());
+        let [entries, payloads] = [expiry.deleted_entries, expiry.redacted_events].map(|count| count.to_string());
+        [shorten_time(&expiry.time), shard, node, entries, payloads]
+    });
     print_line("")?;
     print_table(["EXPIRED", "SHARD", "NODE", "ENTRIES", "PAYLOADS"], rows)
 }

@@ -54,22 +54,9 @@ pub struct Arguments {
 
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Arguments {
-        text,
-        fields,
-        urgent,
-        newest_first,
-        limit,
-        ..
-    } = arguments;
-    let mut request = SearchRequest {
-        selection: SelectionRequest::default(),
-        text,
-        fields,
-        urgent,
-        newest_first,
-        limit,
-    };
+    let Arguments { text, fields, urgent, newest_first, limit, .. } = arguments;
+    let mut request =
+        SearchRequest { selection: SelectionRequest::default(), text, fields, urgent, newest_first, limit };
     let mut stdout = Destination::Stdout;
     let progress = crate::destination::start_spinner("searching");
     let json = match arguments.bundle.open_answer()? {
@@ -77,19 +64,14 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             let mut selection = offline::resolve_selection(&answer, &arguments.selection)?;
             // The bundle's own area is no default here, since it would filter single events.
             selection.zones.clone_from(&arguments.selection.zones);
-            selection.near = selection
-                .near
-                .filter(|_| arguments.selection.near.is_some());
+            selection.near = selection.near.filter(|_| arguments.selection.near.is_some());
             let search = convert_search(&request, selection).map_err(BadInput::new)?;
             let list = search.answer_from(&answer).map_err(BadInput::new)?;
             offline::encode_event_list(answer, list).await?
         }
         None => {
             request.selection = add_default_range(arguments.selection).to_request()?;
-            context
-                .create_client()?
-                .fetch_bytes(&Request::post(SEARCH_PATH, &request))
-                .await?
+            context.create_client()?.fetch_bytes(&Request::post(SEARCH_PATH, &request)).await?
         }
     };
     progress.finish_and_clear();
@@ -99,19 +81,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         ListFormat::Table => stdout.write_bytes(describe_matches(&response)?.as_bytes())?,
     }
     stdout.commit()?;
-    Ok(if response.timed_out {
-        ExitStatus::Incomplete
-    } else {
-        ExitStatus::Success
-    })
+    Ok(if response.timed_out { ExitStatus::Incomplete } else { ExitStatus::Success })
 }
 
 fn add_default_range(mut selection: SelectionArguments) -> SelectionArguments {
     let now = Timestamp::now();
     if selection.to.is_none() {
-        selection
-            .from
-            .get_or_insert_with(|| (now - DEFAULT_RANGE).to_string());
+        selection.from.get_or_insert_with(|| (now - DEFAULT_RANGE).to_string());
         selection.to = Some(now.to_string());
     }
     selection
@@ -120,32 +96,18 @@ fn add_default_range(mut selection: SelectionArguments) -> SelectionArguments {
 fn describe_matches(response: &SearchResponse) -> anyhow::Result<String> {
     let mut text = EventTable::new(&response.time_zone)?.format_events(&response.events);
     let separator = if text.is_empty() { "" } else { "\n" };
-    let more = if response.truncated {
-        "; there are more, so raise --limit or narrow the range"
-    } else {
-        ""
-    };
+    let more = if response.truncated { "; there are more, so raise --limit or narrow the range" } else { "" };
     text += &format!("{separator}matches: {}{more}\n", response.events.len());
     if response.timed_out {
         text += "INCOMPLETE: the search timed out; narrow the range, or name a robot or a type\n";
     }
     let robots = &response.possibly_incomplete;
     if !robots.is_empty() {
-        let names: Vec<_> = robots
-            .iter()
-            .take(MAX_NAMED_ROBOTS)
-            .map(|row| format!("{} ({})", row.robot, row.reason))
-            .collect();
-        let ellipsis = if robots.len() > MAX_NAMED_ROBOTS {
-            ", …"
-        } else {
-            ""
-        };
+        let names: Vec<_> =
+            robots.iter().take(MAX_NAMED_ROBOTS).map(|row| format!("{} ({})", row.robot, row.reason)).collect();
+        let ellipsis = if robots.len() > MAX_NAMED_ROBOTS { ", …" } else { "" };
         let names = escape_control_characters(&names.join(", ")).into_owned();
-        text += &format!(
-            "robots that may have further matches: {}: {names}{ellipsis}\n",
-            robots.len()
-        );
+        text += &format!("robots that may have further matches: {}: {names}{ellipsis}\n", robots.len());
     }
     Ok(text)
 }

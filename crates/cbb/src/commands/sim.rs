@@ -24,18 +24,9 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Arguments {
-        scenario,
-        partition,
-        coordinator,
-    } = arguments;
+    let Arguments { scenario, partition, coordinator } = arguments;
     let (plan, client) = (scenario.load_plan()?, context.create_client()?);
     let report_file = scenario.create_report_file()?;
-    let options = SimOptions {
-        client,
-        partition,
-        coordinator,
-        thread_count: scenario.get_thread_count(1),
-    };
+    let options = SimOptions { client, partition, coordinator, thread_count: scenario.get_thread_count(1) };
     report_file.write_report(&run_sim(plan, options).await?)
 }

@@ -72,30 +72,17 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         placement_labels: arguments.placement_labels.map(FromIterator::from_iter),
     };
     let site: SiteInfo = client.post_json(path, &settings).await?;
-    println!(
-        "{verb} site {:?}: time zone {}, {} zones.",
-        site.name,
-        site.time_zone,
-        site.zones.len()
-    );
+    println!("{verb} site {:?}: time zone {}, {} zones.", site.name, site.time_zone, site.zones.len());
     Ok(ExitStatus::Success)
 }
 
 fn print_sites(list: &SiteList, format: ListFormat) -> CommandResult {
     let format_row = |site: &SiteInfo| {
-        [
-            site.name.clone(),
-            site.time_zone.clone(),
-            site.robot_count.to_string(),
-            site.zones.len().to_string(),
-        ]
+        [site.name.clone(), site.time_zone.clone(), site.robot_count.to_string(), site.zones.len().to_string()]
     };
     match format {
         ListFormat::Json => print_json(list)?,
-        ListFormat::Table => print_table(
-            ["SITE", "TIME ZONE", "ROBOTS", "ZONES"],
-            list.sites.iter().map(format_row),
-        )?,
+        ListFormat::Table => print_table(["SITE", "TIME ZONE", "ROBOTS", "ZONES"], list.sites.iter().map(format_row))?,
     }
     Ok(ExitStatus::Success)
 }

@@ -19,127 +19,59 @@ pub struct Arguments {
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let status: ClusterStatus = context
-        .create_client()?
-        .get_json(CLUSTER_STATUS_PATH)
-        .await?;
+    let status: ClusterStatus = context.create_client()?.get_json(CLUSTER_STATUS_PATH).await?;
     match arguments.format {
         ListFormat::Json => print_json(&status)?,
         ListFormat::Table => print_status(&status)?,
     }
-    Ok(if arguments.check && !status.problems.is_empty() {
-        ExitStatus::Incomplete
-    } else {
-        ExitStatus::Success
-    })
+    Ok(if arguments.check && !status.problems.is_empty() { ExitStatus::Incomplete } else { ExitStatus::Success })
 }
 
 fn print_status(status: &ClusterStatus) -> std::io::Result<()> {
-    let verdict = if status.problems.is_empty() {
-        "healthy"
-    } else {
-        "needs attention"
-    };
-    let problems = status
-        .problems
-        .iter()
-        .map(|problem| ["Problem".to_owned(), problem.clone()]);
+    let verdict = if status.problems.is_empty() { "healthy" } else { "needs attention" };
+    let problems = status.problems.iter().map(|problem| ["Problem".to_owned(), problem.clone()]);
     let summary = build_summary(status).map(|(label, value)| [label.to_owned(), value]);
     print_table(
-        [
-            "Fleet",
-            &format!("{}: {verdict}", escape_control_characters(&status.fleet)),
-        ],
+        ["Fleet", &format!("{}: {verdict}", escape_control_characters(&status.fleet))],
         problems.chain(summary),
     )?;
     crate::output::print_line("")?;
-    print_table(
-        ["NODE", "STATE", "DOMAIN", "STORED", "FREE", "VERSION"],
-        status.nodes.iter().map(format_node),
-    )?;
-    let sites: Vec<_> = status
-        .sites
-        .iter()
-        .filter(|site| site.offline_robot_count > 0 || site.backlog_events > 0)
-        .collect();
+    print_table(["NODE", "STATE", "DOMAIN", "STORED", "FREE", "VERSION"], status.nodes.iter().map(format_node))?;
+    let sites: Vec<_> =
+        status.sites.iter().filter(|site| site.offline_robot_count > 0 || site.backlog_events > 0).collect();
     if !sites.is_empty() {
         crate::output::print_line("")?;
-        print_table(
-            ["SITE", "BACKLOG", "OFFLINE", "OFFLINE ROBOTS"],
-            sites.into_iter().map(format_site),
-        )?;
+        print_table(["SITE", "BACKLOG", "OFFLINE", "OFFLINE ROBOTS"], sites.into_iter().map(format_site))?;
     }
     Ok(())
 }
 
 fn build_summary(status: &ClusterStatus) -> [(&'static str, String); 8] {
-    let sum_sites =
-        |read: fn(&SiteStatus) -> u64| status.sites.iter().map(read).fold(0, u64::saturating_add);
-    let (robot_count, offline_count) = (
-        sum_sites(|site| site.robot_count as u64),
-        sum_sites(|site| site.offline_robot_count as u64),
-    );
-    let remaining_time = status
-        .backlog_remaining_seconds
-        .and_then(|seconds| std::time::Duration::try_from_secs_f64(seconds).ok());
+    let sum_sites = |read: fn(&SiteStatus) -> u64| status.sites.iter().map(read).fold(0, u64::saturating_add);
+    let (robot_count, offline_count) =
+        (sum_sites(|site| site.robot_count as u64), sum_sites(|site| site.offline_robot_count as u64));
+    let remaining_time =
+        status.backlog_remaining_seconds.and_then(|seconds| std::time::Duration::try_from_secs_f64(seconds).ok());
     let backlog = match sum_sites(|site| site.backlog_events) {
         0 => "none on connected robots".to_owned(),
         event_count => format!(
             "{} events, {}, {}",
             HumanCount(event_count),
             DecimalBytes(sum_sites(|site| site.backlog_bytes)),
-            remaining_time.map_or("not moving".to_owned(), |time| format!(
-                "done in about {}",
-                HumanDuration(time)
-            ))
+            remaining_time.map_or("not moving".to_owned(), |time| format!("done in about {}", HumanDuration(time)))
         ),
     };
-    let findings: Vec<_> = status
-        .findings
-        .iter()
-        .map(|(kind, count)| format!("{count} {kind}"))
-        .collect();
+    let findings: Vec<_> = status.findings.iter().map(|(kind, count)| format!("{count} {kind}")).collect();
     [
-        (
-            "Robots",
-            format!(
-                "{} in service, {} offline",
-                HumanCount(robot_count),
-                HumanCount(offline_count)
-            ),
-        ),
-        (
-            "Live events",
-            format!(
-                "{} a second",
-                HumanCount(status.live_events_per_second as u64)
-            ),
-        ),
+        ("Robots", format!("{} in service, {} offline", HumanCount(robot_count), HumanCount(offline_count))),
+        ("Live events", format!("{} a second", HumanCount(status.live_events_per_second as u64))),
         ("Backlog", backlog),
-        (
-            "Copies missing",
-            format!(
-                "{} events have fewer than three",
-                HumanCount(status.missing_copies.event_count)
-            ),
-        ),
-        (
-            "Pending citations",
-            HumanCount(status.pending_citations).to_string(),
-        ),
-        (
-            "Findings",
-            if findings.is_empty() {
-                "none".to_owned()
-            } else {
-                findings.join(", ")
-            },
-        ),
+        ("Copies missing", format!("{} events have fewer than three", HumanCount(status.missing_copies.event_count))),
+        ("Pending citations", HumanCount(status.pending_citations).to_string()),
+        ("Findings", if findings.is_empty() { "none".to_owned() } else { findings.join(", ") }),
         (
             "Checkpoint age",
-            status
-                .checkpoint_age_seconds
-                .map_or("no checkpoint yet".to_owned(), |age| format!("{age:.1} s")),
+            status.checkpoint_age_seconds.map_or("no checkpoint yet".to_owned(), |age| format!("{age:.1} s")),
         ),
         (
             "Days until full",
@@ -155,13 +87,8 @@ fn build_summary(status: &ClusterStatus) -> [(&'static str, String); 8] {
 fn format_node(node: &MemberStatus) -> [String; 6] {
     let details = node.details.as_ref();
     let membership = Some(node.membership.as_str()).filter(|membership| *membership != "active");
-    let leadership = details
-        .filter(|details| details.is_leader)
-        .map(|_| "leader");
-    let states: Vec<_> = [Some(node.state.as_str()), membership, leadership]
-        .into_iter()
-        .flatten()
-        .collect();
+    let leadership = details.filter(|details| details.is_leader).map(|_| "leader");
+    let states: Vec<_> = [Some(node.state.as_str()), membership, leadership].into_iter().flatten().collect();
     let [stored, free, version] = details.map_or(["-"; 3].map(str::to_owned), |details| {
         [
             DecimalBytes(details.stored_bytes).to_string(),
@@ -169,22 +96,11 @@ fn format_node(node: &MemberStatus) -> [String; 6] {
             details.version.clone(),
         ]
     });
-    [
-        node.name.clone(),
-        states.join(", "),
-        node.failure_domain.clone(),
-        stored,
-        free,
-        version,
-    ]
+    [node.name.clone(), states.join(", "), node.failure_domain.clone(), stored, free, version]
 }
 
 fn format_site(site: &SiteStatus) -> [String; 4] {
-    let ellipsis = if site.offline_robots.len() < site.offline_robot_count {
-        ", ..."
-    } else {
-        ""
-    };
+    let ellipsis = if site.offline_robots.len() < site.offline_robot_count { ", ..." } else { "" };
     [
         site.name.clone(),
         DecimalBytes(site.backlog_bytes).to_string(),

@@ -4,8 +4,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use cbb_api::access::{
-    CreateApiToken, CreateJoinToken, CreatedToken, CreatedTokens, JOIN_TOKENS_PATH,
-    REVOKE_TOKEN_PATH, RevokeToken, Role, TOKENS_PATH, TokenInfo, TokenList,
+    CreateApiToken, CreateJoinToken, CreatedToken, CreatedTokens, JOIN_TOKENS_PATH, REVOKE_TOKEN_PATH, RevokeToken,
+    Role, TOKENS_PATH, TokenInfo, TokenList,
 };
 use cbb_api::{Client, ClientConfig};
 use cbb_platform::Platform;
@@ -71,30 +71,18 @@ enum Command {
 }
 
 fn build_role_parser() -> impl TypedValueParser<Value = Role> {
-    PossibleValuesParser::new(Role::ALL.map(Role::as_str))
-        .try_map(|name| serde_json::from_value(name.into()))
+    PossibleValuesParser::new(Role::ALL.map(Role::as_str)).try_map(|name| serde_json::from_value(name.into()))
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     match arguments.command {
-        Command::Create {
-            name,
-            role,
-            sites,
-            expires_in,
-            output,
-            as_node,
-        } => {
+        Command::Create { name, role, sites, expires_in, output, as_node } => {
             let config = match as_node {
                 Some(path) => build_node_client_config(&path)?,
                 None => context.load_config()?,
             };
-            let request = CreateApiToken {
-                name,
-                role,
-                sites: sites.into_iter().collect(),
-                lifetime_seconds: expires_in,
-            };
+            let request =
+                CreateApiToken { name, role, sites: sites.into_iter().collect(), lifetime_seconds: expires_in };
             let (created, config) = create_token(config, TOKENS_PATH, &request).await?;
             match output {
                 Some(path) => write_client_config(&path, &config)?,
@@ -102,11 +90,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             }
         }
         Command::CreateJoin { expires_in } => {
-            let request = CreateJoinToken {
-                lifetime_seconds: expires_in,
-            };
-            let (_, config) =
-                create_token(context.load_config()?, JOIN_TOKENS_PATH, &request).await?;
+            let request = CreateJoinToken { lifetime_seconds: expires_in };
+            let (_, config) = create_token(context.load_config()?, JOIN_TOKENS_PATH, &request).await?;
             println!("{}", config.to_invitation().expose_text());
         }
         Command::List { format } => {
@@ -114,24 +99,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             match format {
                 ListFormat::Json => print_json(&list)?,
                 ListFormat::Table => print_table(
-                    [
-                        "ID",
-                        "NAME",
-                        "GRANT",
-                        "SITES",
-                        "STATE",
-                        "EXPIRES",
-                        "CREATED BY",
-                    ],
+                    ["ID", "NAME", "GRANT", "SITES", "STATE", "EXPIRES", "CREATED BY"],
                     list.tokens.into_iter().map(format_row),
                 )?,
             }
         }
         Command::Revoke { id } => {
-            let token: TokenInfo = context
-                .create_client()?
-                .post_json(REVOKE_TOKEN_PATH, &RevokeToken { id })
-                .await?;
+            let token: TokenInfo = context.create_client()?.post_json(REVOKE_TOKEN_PATH, &RevokeToken { id }).await?;
             println!("Revoked token {} of {:?}.", token.id, token.name);
         }
     }
@@ -150,22 +124,10 @@ async fn create_token(
     path: &str,
     request: &impl serde::Serialize,
 ) -> anyhow::Result<(CreatedToken, ClientConfig)> {
-    let CreatedTokens { tokens, endpoints } =
-        Client::new(&config)?.post_json(path, request).await?;
-    let created = tokens
-        .into_iter()
-        .next()
-        .context("the response has no token")?;
-    eprintln!(
-        "Created token {}, which expires at {}.",
-        created.id,
-        shorten_time(&created.expires_at)
-    );
-    let config = ClientConfig {
-        endpoints,
-        token: Some(created.token.clone()),
-        ..config
-    };
+    let CreatedTokens { tokens, endpoints } = Client::new(&config)?.post_json(path, request).await?;
+    let created = tokens.into_iter().next().context("the response has no token")?;
+    eprintln!("Created token {}, which expires at {}.", created.id, shorten_time(&created.expires_at));
+    let config = ClientConfig { endpoints, token: Some(created.token.clone()), ..config };
     Ok((created, config))
 }
 
@@ -173,27 +135,12 @@ fn build_node_client_config(node_config_path: &Path) -> anyhow::Result<ClientCon
     let identity = NodeIdentity::load(&NodeConfig::load(node_config_path)?.identity_file)?;
     Ok(ClientConfig {
         endpoints: vec![format!("https://{}", identity.membership.api_address)],
-        token: Some(create_node_credential(
-            &identity,
-            Platform::system().clock.get_wall_time(),
-        )),
+        token: Some(create_node_credential(&identity, Platform::system().clock.get_wall_time())),
         ca_certificate: identity.membership.authority.certificate,
     })
 }
 
 fn format_row(token: TokenInfo) -> [String; 7] {
-    let sites = if token.sites.is_empty() {
-        "all".to_owned()
-    } else {
-        Vec::from_iter(token.sites).join(",")
-    };
-    [
-        token.id,
-        token.name,
-        token.grant,
-        sites,
-        token.state,
-        shorten_time(&token.expires_at),
-        token.created_by,
-    ]
+    let sites = if token.sites.is_empty() { "all".to_owned() } else { Vec::from_iter(token.sites).join(",") };
+    [token.id, token.name, token.grant, sites, token.state, shorten_time(&token.expires_at), token.created_by]
 }

@@ -15,10 +15,7 @@ use crate::exit::{CommandResult, ExitStatus};
 pub struct Arguments {}
 
 pub async fn run(_: Arguments, context: &Context) -> CommandResult {
-    let json = context
-        .create_client()?
-        .fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH))
-        .await?;
+    let json = context.create_client()?.fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH)).await?;
     std::io::stdout().write_all(&json)?;
     Ok(ExitStatus::Success)
 }

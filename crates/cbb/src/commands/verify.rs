@@ -5,8 +5,8 @@ use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
 use cbb_evidence::{
-    AnswerSummary, DecodeOptions, RangeStatus, Redaction, Report, RosterStatus, Selection, Threads,
-    TrustRoot, VerifiedBundle, format_time, verify_bundle,
+    AnswerSummary, DecodeOptions, RangeStatus, Redaction, Report, RosterStatus, Selection, Threads, TrustRoot,
+    VerifiedBundle, format_time, verify_bundle,
 };
 use cbb_format::{FleetId, PublicKey};
 use serde::Serialize;
@@ -17,13 +17,11 @@ use crate::output::{escape_control_characters, print_json};
 
 /// Verify an evidence bundle offline, and say what it proves
 #[derive(clap::Args)]
-#[command(
-    after_help = "Exits 0 if the bundle is authentic, also when it names incomplete robots, and 1 if it is not.
+#[command(after_help = "Exits 0 if the bundle is authentic, also when it names incomplete robots, and 1 if it is not.
 
 Examples:
   cbb verify collision.cbb --trust-root trust-root.json
-  cbb verify collision.cbb --trust-root trust-root.json --format json"
-)]
+  cbb verify collision.cbb --trust-root trust-root.json --format json")]
 pub struct Arguments {
     /// The bundle
     file: PathBuf,
@@ -64,11 +62,7 @@ struct Document<'a> {
 
 /// Runs the command.
 pub async fn run(arguments: Arguments, _context: &Context) -> CommandResult {
-    let result = open_bundle(
-        &arguments.file,
-        &arguments.trust_root,
-        DecodeOptions::default(),
-    );
+    let result = open_bundle(&arguments.file, &arguments.trust_root, DecodeOptions::default());
     if let (Err(error), Format::Json) = (&result, arguments.format) {
         // A closed stdout must not replace the verdict.
         let _ = print_json(&serde_json::json!({"authentic": false, "error": format!("{error:#}")}));
@@ -85,17 +79,12 @@ pub async fn run(arguments: Arguments, _context: &Context) -> CommandResult {
 
 /// Reads and verifies the bundle at `path`. An unusable trust root is bad input; any defect of the
 /// bundle is a failure.
-pub fn open_bundle(
-    path: &Path,
-    trust_root_path: &Path,
-    options: DecodeOptions,
-) -> anyhow::Result<VerifiedBundle> {
+pub fn open_bundle(path: &Path, trust_root_path: &Path, options: DecodeOptions) -> anyhow::Result<VerifiedBundle> {
     let read_trust_root = || anyhow::Ok(TrustRoot::from_json(&std::fs::read(trust_root_path)?)?);
     let trust_root = read_trust_root()
         .with_context(|| format!("cannot use trust root {}", trust_root_path.display()))
         .map_err(BadInput::new)?;
-    let file =
-        std::fs::read(path).with_context(|| format!("cannot read bundle {}", path.display()))?;
+    let file = std::fs::read(path).with_context(|| format!("cannot read bundle {}", path.display()))?;
     verify_bundle(file.into(), &trust_root, options, &Threads)
         .with_context(|| format!("{} is NOT authentic", path.display()))
 }
@@ -121,32 +110,17 @@ fn create_document(bundle: &VerifiedBundle) -> Document<'_> {
 pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
     let mut stdout = io::BufWriter::new(io::stdout().lock());
     let mut print_line = |line: &str| writeln!(stdout, "{}", escape_control_characters(line));
-    let (header, summary, export) = (
-        bundle.answer.get_header(),
-        bundle.answer.get_summary(),
-        &bundle.manifest.export,
-    );
+    let (header, summary, export) = (bundle.answer.get_header(), bundle.answer.get_summary(), &bundle.manifest.export);
     print_line("The bundle is authentic.")?;
     print_line("")?;
     let mut fields = Vec::new();
     if header.path.is_empty() {
         let selection = &header.selection;
-        let mut incomplete: Vec<&str> = summary
-            .incomplete
-            .iter()
-            .map(|span| span.robot.as_str())
-            .collect();
+        let mut incomplete: Vec<&str> = summary.incomplete.iter().map(|span| span.robot.as_str()).collect();
         incomplete.dedup();
         fields.extend([
             ("Site", selection.site.clone()),
-            (
-                "Window",
-                format!(
-                    "{} to {}",
-                    format_time(selection.from),
-                    format_time(selection.to)
-                ),
-            ),
+            ("Window", format!("{} to {}", format_time(selection.from), format_time(selection.to))),
             ("Zones", selection.zones.join(", ")),
             (
                 "Near",
@@ -157,13 +131,7 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
             ),
             ("Only robots", selection.robots.join(", ")),
             ("Only types", selection.types.join(", ")),
-            (
-                "Events",
-                format!(
-                    "{}, and {} as context",
-                    summary.event_count, summary.context_count
-                ),
-            ),
+            ("Events", format!("{}, and {} as context", summary.event_count, summary.context_count)),
             (
                 "Robots",
                 format!(
@@ -179,14 +147,7 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
     fields.extend([
         ("Redacted types", export.redaction.types.join(", ")),
         ("Redacted robots", export.redaction.robots.join(", ")),
-        (
-            "Exported",
-            format!(
-                "{} by {}",
-                format_time(export.exported_at),
-                export.exported_by
-            ),
-        ),
+        ("Exported", format!("{} by {}", format_time(export.exported_at), export.exported_by)),
         ("Fleet", header.fleet.to_string()),
     ]);
     for (label, value) in fields.iter().filter(|(_, value)| !value.is_empty()) {
@@ -194,16 +155,9 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
     }
 
     let report = bundle.create_report();
-    let findings = summary
-        .findings
-        .iter()
-        .map(|finding| format!("{}: {}", finding.robot, finding.detail));
-    let get_texts = |statements: Vec<cbb_evidence::Statement>| {
-        statements
-            .into_iter()
-            .map(|statement| statement.text)
-            .collect()
-    };
+    let findings = summary.findings.iter().map(|finding| format!("{}: {}", finding.robot, finding.detail));
+    let get_texts =
+        |statements: Vec<cbb_evidence::Statement>| statements.into_iter().map(|statement| statement.text).collect();
     let sections: [(&str, Vec<String>); 5] = [
         ("Proven", get_texts(report.proven)),
         ("Only attested by the recorder", get_texts(report.attested)),
@@ -217,9 +171,7 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
         if lines.is_empty() {
             print_line("  Nothing.")?;
         }
-        lines
-            .iter()
-            .try_for_each(|line| print_line(&format!("  - {line}")))?;
+        lines.iter().try_for_each(|line| print_line(&format!("  - {line}")))?;
     }
     stdout.flush()
 }

@@ -43,11 +43,7 @@ enum Command {
         #[arg(long, value_name = "DIR")]
         data_dir: PathBuf,
         /// Witness the log of the fleet with this trust root; may repeat
-        #[arg(
-            long = "trust-root",
-            value_name = "FILE",
-            required_unless_present = "log_keys"
-        )]
+        #[arg(long = "trust-root", value_name = "FILE", required_unless_present = "log_keys")]
         trust_roots: Vec<PathBuf>,
         /// Witness the log with this verifier key, whose name is its origin; may repeat
         #[arg(long = "log-key", value_name = "KEY")]
@@ -72,34 +68,18 @@ pub async fn run(arguments: Arguments) -> CommandResult {
             let directory = WitnessDirectory::create(&data_dir, &name).map_err(BadInput::new)?;
             print_line(directory.get_signer().verifier_key())?;
         }
-        Command::Serve {
-            data_dir,
-            trust_roots,
-            mut log_keys,
-            listen,
-        } => {
+        Command::Serve { data_dir, trust_roots, mut log_keys, listen } => {
             for path in trust_roots {
                 let trust_root = TrustRoot::from_json(read_text_file(&path)?.as_bytes());
                 log_keys.extend(
-                    trust_root
-                        .map_err(|error| BadInput::new(format!("{}: {error}", path.display())))?
-                        .log
-                        .log_keys,
+                    trust_root.map_err(|error| BadInput::new(format!("{}: {error}", path.display())))?.log.log_keys,
                 );
             }
-            let policy = LogPolicy {
-                log_keys,
-                ..LogPolicy::default()
-            };
+            let policy = LogPolicy { log_keys, ..LogPolicy::default() };
             policy.validate().map_err(BadInput::new)?;
-            let witness = Witness::new(
-                WitnessDirectory::open(&data_dir).map_err(BadInput::new)?,
-                policy.log_keys,
-            )?;
+            let witness = Witness::new(WitnessDirectory::open(&data_dir).map_err(BadInput::new)?, policy.log_keys)?;
             let termination = listen_for_termination()?;
-            let listener = TcpListener::bind(listen)
-                .await
-                .with_context(|| format!("cannot listen on {listen}"))?;
+            let listener = TcpListener::bind(listen).await.with_context(|| format!("cannot listen on {listen}"))?;
             print_line(format!("Listening on http://{}", listener.local_addr()?))?;
             tokio::select! {
                 () = serve_witness(listener, witness) => {}
@@ -107,22 +87,14 @@ pub async fn run(arguments: Arguments) -> CommandResult {
             }
         }
         Command::Reports { data_dir, format } => {
-            let reports = WitnessDirectory::open(&data_dir)
-                .map_err(BadInput::new)?
-                .list_reports()?;
+            let reports = WitnessDirectory::open(&data_dir).map_err(BadInput::new)?.list_reports()?;
             match format {
                 ListFormat::Json => print_json(&serde_json::json!({ "reports": reports }))?,
-                ListFormat::Table if reports.is_empty() => {
-                    print_line("No checkpoint has been refused.")?
-                }
+                ListFormat::Table if reports.is_empty() => print_line("No checkpoint has been refused.")?,
                 ListFormat::Table => {
-                    let rows = reports.iter().map(|report| {
-                        [
-                            format!("{:.0}", report.time),
-                            report.origin.clone(),
-                            report.detail.clone(),
-                        ]
-                    });
+                    let rows = reports
+                        .iter()
+                        .map(|report| [format!("{:.0}", report.time), report.origin.clone(), report.detail.clone()]);
                     print_table(["TIME", "LOG", "DETAIL"], rows)?;
                 }
             }

@@ -13,29 +13,15 @@ use crate::http::{get_loopback_address, read_administrator_token, send_request};
 const WINDOW: &str = "--from 2027-01-01T00:00:00Z --to 2027-01-01T00:00:30Z";
 
 async fn create_token(cluster: &TestCluster, arguments: &str) -> String {
-    cluster
-        .run(&format!("token create {arguments}"))
-        .await
-        .assert_success()
-        .stdout
-        .trim()
-        .to_owned()
+    cluster.run(&format!("token create {arguments}")).await.assert_success().stdout.trim().to_owned()
 }
 
 /// Returns the method and path of each operation in the node's OpenAPI document.
 async fn list_operations(cluster: &TestCluster) -> Vec<(Method, String)> {
-    let document: Value = cluster
-        .nodes
-        .client()
-        .get_json("/v1/openapi.json")
-        .await
-        .unwrap();
+    let document: Value = cluster.nodes.client().get_json("/v1/openapi.json").await.unwrap();
     let paths = document["paths"].as_object().unwrap().iter();
     let operations = paths.flat_map(|(path, item)| {
-        item.as_object()
-            .unwrap()
-            .keys()
-            .map(|method| (method.to_uppercase().parse().unwrap(), path.clone()))
+        item.as_object().unwrap().keys().map(|method| (method.to_uppercase().parse().unwrap(), path.clone()))
     });
     operations.collect()
 }
@@ -46,31 +32,15 @@ async fn every_route_but_health_refuses_a_missing_or_wrong_credential() {
     let address = get_loopback_address(&cluster, 0);
     let unknown_token = format!("cbb_{}_0", "0".repeat(64));
     let future_token = format!("cbb_{}_{}", "0".repeat(64), u64::MAX);
-    let forged_node_credential = format!(
-        "cbbnode_1_{}_{}",
-        jiff::Timestamp::now().as_nanosecond() + 60_000_000_000,
-        "0".repeat(128)
-    );
+    let forged_node_credential =
+        format!("cbbnode_1_{}_{}", jiff::Timestamp::now().as_nanosecond() + 60_000_000_000, "0".repeat(128));
     let operations = list_operations(&cluster).await;
     assert!(operations.len() > 25, "{operations:?}");
     for (method, path) in operations {
-        for token in [
-            "",
-            "secret",
-            &unknown_token,
-            &future_token,
-            &forged_node_credential,
-        ] {
+        for token in ["", "secret", &unknown_token, &future_token, &forged_node_credential] {
             let (status, body) = send_request(address, method.clone(), &path, token, "{}").await;
-            let expected_status = if path.starts_with("/health") {
-                200
-            } else {
-                401
-            };
-            assert_eq!(
-                status, expected_status,
-                "{method} {path} with {token:?}: {body}"
-            );
+            let expected_status = if path.starts_with("/health") { 200 } else { 401 };
+            assert_eq!(status, expected_status, "{method} {path} with {token:?}: {body}");
         }
     }
 }
@@ -78,26 +48,13 @@ async fn every_route_but_health_refuses_a_missing_or_wrong_credential() {
 #[tokio::test]
 async fn one_use_token_reaches_only_its_own_route() {
     let cluster = TestCluster::start().await;
-    let invitation = cluster
-        .run("robot invite cart --site plant")
-        .await
-        .assert_success()
-        .stdout;
-    let token = cbb_api::ClientConfig::from_invitation(&invitation)
-        .unwrap()
-        .token
-        .unwrap();
+    let invitation = cluster.run("robot invite cart --site plant").await.assert_success().stdout;
+    let token = cbb_api::ClientConfig::from_invitation(&invitation).unwrap().token.unwrap();
     let node = json!({"name": "n", "address": "127.0.0.1:1", "api_address": "127.0.0.1:2", "failure_domain": "d"});
     let body = json!({"description": node, "public_key": "0".repeat(64)}).to_string();
     for (method, path) in list_operations(&cluster).await {
-        let (status, text) = send_request(
-            get_loopback_address(&cluster, 0),
-            method,
-            &path,
-            token.expose_text(),
-            &body,
-        )
-        .await;
+        let (status, text) =
+            send_request(get_loopback_address(&cluster, 0), method, &path, token.expose_text(), &body).await;
         match path.as_str() {
             "/health" | "/health/ready" | "/v1/enrollment" => {}
             "/v1/join" => assert_eq!(status, 403, "{text}"),
@@ -112,40 +69,19 @@ async fn each_role_can_do_exactly_its_job() {
     let query = format!("query --site plant {WINDOW}");
     let export = format!("export --site plant {WINDOW} --output bundle");
     let expectations: [(&str, &[&str]); 8] = [
-        (
-            "status",
-            &[
-                "administrator",
-                "operator",
-                "investigator",
-                "auditor",
-                "monitor",
-            ],
-        ),
-        (
-            "findings",
-            &["administrator", "operator", "investigator", "auditor"],
-        ),
+        ("status", &["administrator", "operator", "investigator", "auditor", "monitor"]),
+        ("findings", &["administrator", "operator", "investigator", "auditor"]),
         (&query, &["administrator", "investigator"]),
         (&export, &["administrator", "investigator"]),
-        (
-            "robot invite cart --site plant",
-            &["administrator", "operator"],
-        ),
+        ("robot invite cart --site plant", &["administrator", "operator"]),
         ("audit", &["administrator", "auditor"]),
         ("token create other --role monitor", &["administrator"]),
         ("token create-join", &["administrator"]),
     ];
     for role in expectations[0].1 {
-        create_token(
-            &cluster,
-            &format!("{role}-user --role {role} --output {role}.toml"),
-        )
-        .await;
+        create_token(&cluster, &format!("{role}-user --role {role} --output {role}.toml")).await;
         for (command, permitted_roles) in expectations {
-            let output = cluster
-                .run(&format!("{command} --config {role}.toml"))
-                .await;
+            let output = cluster.run(&format!("{command} --config {role}.toml")).await;
             match permitted_roles.contains(role) {
                 true => output.assert_success(),
                 false => output.assert_error(1, "lacks permission"),
@@ -158,59 +94,17 @@ async fn each_role_can_do_exactly_its_job() {
 async fn site_scope_hides_and_protects_other_sites() {
     let cluster = TestCluster::start().await;
     cluster.run("site create depot").await.assert_success();
-    cluster
-        .run("robot enroll cart --site plant --robot-dir cart")
-        .await
-        .assert_success();
-    cluster
-        .run("robot enroll lift --site depot --robot-dir lift")
-        .await
-        .assert_success();
-    create_token(
-        &cluster,
-        "local --role administrator --site plant --output local.toml",
-    )
-    .await;
+    cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
+    cluster.run("robot enroll lift --site depot --robot-dir lift").await.assert_success();
+    create_token(&cluster, "local --role administrator --site plant --output local.toml").await;
     let run = async |command: &str| cluster.run(&format!("{command} --config local.toml")).await;
 
-    assert_eq!(
-        list_field(
-            &run("site list --format json").await.parse_json()["sites"],
-            "name"
-        ),
-        ["plant"]
-    );
-    assert_eq!(
-        list_field(
-            &run("status --format json").await.parse_json()["sites"],
-            "name"
-        ),
-        ["plant"]
-    );
-    assert_eq!(
-        list_field(
-            &run("robot list --format json").await.parse_json()["robots"],
-            "name"
-        ),
-        ["cart"]
-    );
-    assert_eq!(
-        list_field(
-            &run("audit --format json").await.parse_json()["entries"],
-            "site"
-        ),
-        ["plant"; 2]
-    );
-    assert_eq!(
-        list_field(
-            &run("token list --format json").await.parse_json()["tokens"],
-            "name"
-        ),
-        ["local"]
-    );
-    run(&format!("query --site plant {WINDOW}"))
-        .await
-        .assert_success();
+    assert_eq!(list_field(&run("site list --format json").await.parse_json()["sites"], "name"), ["plant"]);
+    assert_eq!(list_field(&run("status --format json").await.parse_json()["sites"], "name"), ["plant"]);
+    assert_eq!(list_field(&run("robot list --format json").await.parse_json()["robots"], "name"), ["cart"]);
+    assert_eq!(list_field(&run("audit --format json").await.parse_json()["entries"], "site"), ["plant"; 2]);
+    assert_eq!(list_field(&run("token list --format json").await.parse_json()["tokens"], "name"), ["local"]);
+    run(&format!("query --site plant {WINDOW}")).await.assert_success();
     for command in [
         &format!("query --site depot {WINDOW}"),
         "robot revoke lift",
@@ -219,23 +113,12 @@ async fn site_scope_hides_and_protects_other_sites() {
         "robot invite other --site depot",
         "token create wider --role investigator --site plant --site depot",
     ] {
-        run(command)
-            .await
-            .assert_error(1, "no access to site \"depot\"");
+        run(command).await.assert_error(1, "no access to site \"depot\"");
     }
-    run("robot enroll lift --site plant --replace --robot-dir stolen")
-        .await
-        .assert_error(2, "at another site");
-    run("token create wider --role investigator")
-        .await
-        .assert_error(1, "restricted to sites");
-    run("token create-join")
-        .await
-        .assert_error(1, "restricted to sites");
-    let denials = cluster
-        .run("audit --action access.denied --format json")
-        .await
-        .parse_json();
+    run("robot enroll lift --site plant --replace --robot-dir stolen").await.assert_error(2, "at another site");
+    run("token create wider --role investigator").await.assert_error(1, "restricted to sites");
+    run("token create-join").await.assert_error(1, "restricted to sites");
+    let denials = cluster.run("audit --action access.denied --format json").await.parse_json();
     assert_eq!(list_field(&denials["entries"], "user"), ["local"; 8]);
 }
 
@@ -244,60 +127,30 @@ async fn token_works_on_every_node_until_it_expires_or_is_revoked() {
     let cluster = TestCluster::start().await;
     let token = create_token(&cluster, "alice --role investigator").await;
     let call_node = async |index, token: &str| {
-        send_request(
-            get_loopback_address(&cluster, index),
-            Method::GET,
-            "/v1/caller",
-            token,
-            "",
-        )
-        .await
+        send_request(get_loopback_address(&cluster, index), Method::GET, "/v1/caller", token, "").await
     };
     for index in 0..3 {
         assert_eq!(call_node(index, &token).await.0, 200);
     }
     let list = cluster.run("token list --format json").await.parse_json();
     assert!(!list.to_string().contains(&token[4..68]));
-    cluster
-        .run(&format!(
-            "token revoke {}",
-            list["tokens"][1]["id"].as_str().unwrap()
-        ))
-        .await
-        .assert_success();
+    cluster.run(&format!("token revoke {}", list["tokens"][1]["id"].as_str().unwrap())).await.assert_success();
     for index in 0..3 {
         wait_until("the revocation applies", async || {
-            call_node(index, &token)
-                .await
-                .1
-                .contains("revoked")
-                .then_some(())
+            call_node(index, &token).await.1.contains("revoked").then_some(())
         })
         .await;
     }
     let token = create_token(&cluster, "bob --role investigator --expires-in 1s").await;
-    wait_until("the token expires", async || {
-        call_node(0, &token)
-            .await
-            .1
-            .contains("expired at")
-            .then_some(())
-    })
-    .await;
-    cluster
-        .run("token create carol --role auditor --expires-in 400d")
-        .await
-        .assert_error(2, "366 days");
+    wait_until("the token expires", async || call_node(0, &token).await.1.contains("expired at").then_some(())).await;
+    cluster.run("token create carol --role auditor --expires-in 400d").await.assert_error(2, "366 days");
 }
 
 #[tokio::test]
 async fn node_key_recovers_a_lost_administrator_token() {
     let cluster = TestCluster::start().await;
     cluster.run("token create rescue --role administrator --as-node cluster/node-2/node.toml --output rescue.toml --config absent.toml").await.assert_success();
-    let audit = cluster
-        .run("audit --action token --format json --config rescue.toml")
-        .await
-        .parse_json();
+    let audit = cluster.run("audit --action token --format json --config rescue.toml").await.parse_json();
     assert_eq!(list_field(&audit["entries"], "user"), ["node:node-2"]);
 }
 
@@ -314,11 +167,7 @@ async fn client_trusts_only_its_own_cluster() {
         ..load_config("cluster/client.toml")
     };
     std::fs::write(cluster.get_path("mixed.toml"), config.to_toml()).unwrap();
-    cluster
-        .run("status --config mixed.toml")
-        .await
-        .assert_error(1, "UnknownIssuer")
-        .assert_error(1, "chmod 600");
+    cluster.run("status --config mixed.toml").await.assert_error(1, "UnknownIssuer").assert_error(1, "chmod 600");
 }
 
 fn get_mode(path: &Path) -> u32 {
@@ -329,11 +178,7 @@ fn get_mode(path: &Path) -> u32 {
 async fn secrets_are_private_files_and_never_logged() {
     let cluster = TestCluster::start().await;
     create_token(&cluster, "alice --role auditor --output alice.toml").await;
-    for name in [
-        "alice.toml",
-        "cluster/client.toml",
-        "cluster/node-1/identity.json",
-    ] {
+    for name in ["alice.toml", "cluster/client.toml", "cluster/node-1/identity.json"] {
         assert_eq!(get_mode(&cluster.get_path(name)), 0o600, "{name}");
     }
     assert_eq!(get_mode(cluster.nodes.get_node_data_directory(0)), 0o700);
@@ -342,72 +187,37 @@ async fn secrets_are_private_files_and_never_logged() {
     let mut command = cluster.build_command(["cluster", "start", "--data-dir", "cluster"]);
     let start = command.env("CBB_LOG", "debug").output().await.unwrap();
     assert!(start.status.success(), "{start:?}");
-    let audit = cluster
-        .run("audit --format json")
-        .await
-        .assert_success()
-        .stdout;
+    let audit = cluster.run("audit --format json").await.assert_success().stdout;
     let identity_path = cluster.get_path("cluster/node-1/identity.json");
-    let key_seed = cbb_server::NodeIdentity::load(&identity_path)
-        .unwrap()
-        .key_seed
-        .to_string();
+    let key_seed = cbb_server::NodeIdentity::load(&identity_path).unwrap().key_seed.to_string();
     let log = std::fs::read_to_string(cluster.nodes.get_node_log_path(0)).unwrap();
     assert!(log.contains("served a request"));
     for text in [log, audit, String::from_utf8(start.stderr).unwrap()] {
-        for secret in [
-            &read_administrator_token(&cluster)[4..68],
-            &key_seed,
-            "PRIVATE KEY",
-            "secret_seed",
-        ] {
+        for secret in [&read_administrator_token(&cluster)[4..68], &key_seed, "PRIVATE KEY", "secret_seed"] {
             assert!(!text.contains(secret), "{secret} in {text}");
         }
     }
 
     std::fs::set_permissions(identity_path, PermissionsExt::from_mode(0o644)).unwrap();
-    cluster
-        .run("node --check --config cluster/node-1/node.toml")
-        .await
-        .assert_error(2, "chmod 600");
+    cluster.run("node --check --config cluster/node-1/node.toml").await.assert_error(2, "chmod 600");
 }
 
 #[tokio::test]
 async fn refuses_requests_beyond_the_size_and_connection_limits() {
-    let cluster = TestCluster::start_with(
-        3,
-        "http.limits = { request_bytes = 10000, connections_per_address = 16 }",
-    )
-    .await;
-    let (address, token) = (
-        get_loopback_address(&cluster, 0),
-        read_administrator_token(&cluster),
-    );
-    let create_site =
-        async |body: &str| send_request(address, Method::POST, "/v1/sites", &token, body).await;
-    assert_eq!(
-        create_site(&json!({"name": "x".repeat(11_000)}).to_string())
-            .await
-            .0,
-        413
-    );
+    let cluster =
+        TestCluster::start_with(3, "http.limits = { request_bytes = 10000, connections_per_address = 16 }").await;
+    let (address, token) = (get_loopback_address(&cluster, 0), read_administrator_token(&cluster));
+    let create_site = async |body: &str| send_request(address, Method::POST, "/v1/sites", &token, body).await;
+    assert_eq!(create_site(&json!({"name": "x".repeat(11_000)}).to_string()).await.0, 413);
     assert_eq!(create_site("{\"name\": ").await.0, 400);
-    assert!(
-        create_site("{\"nmae\": \"x\"}")
-            .await
-            .1
-            .contains("unknown field `nmae`")
-    );
+    assert!(create_site("{\"nmae\": \"x\"}").await.1.contains("unknown field `nmae`"));
 
     let mut connections = Vec::new();
     for _ in 0..20 {
         connections.push(TcpStream::connect(address).await.unwrap());
     }
     let (status, body) = send_request(address, Method::GET, "/health", "", "").await;
-    assert!(
-        status == 429 && body.contains("connections_per_address=16"),
-        "{status} {body}"
-    );
+    assert!(status == 429 && body.contains("connections_per_address=16"), "{status} {body}");
     drop(connections);
     wait_until("connections are accepted again", async || {
         (create_site("{\"name\": \"depot\"}").await.0 == 200).then_some(())
@@ -417,25 +227,15 @@ async fn refuses_requests_beyond_the_size_and_connection_limits() {
 
 #[tokio::test]
 async fn one_user_over_the_rate_limit_does_not_affect_another() {
-    let cluster = TestCluster::start_with(
-        3,
-        "http.limits = { requests_per_second = 1, request_burst = 300 }",
-    )
-    .await;
-    let (greedy_token, other_token) = (
-        create_token(&cluster, "greedy --role monitor").await,
-        create_token(&cluster, "other --role monitor").await,
-    );
+    let cluster = TestCluster::start_with(3, "http.limits = { requests_per_second = 1, request_burst = 300 }").await;
+    let (greedy_token, other_token) =
+        (create_token(&cluster, "greedy --role monitor").await, create_token(&cluster, "other --role monitor").await);
     let address = get_loopback_address(&cluster, 0);
     let client = crate::http::create_http_client();
     let mut accepted_count = 0;
     let refusal = loop {
-        let response = client
-            .get(format!("http://{address}/v1/caller"))
-            .bearer_auth(&greedy_token)
-            .send()
-            .await
-            .unwrap();
+        let response =
+            client.get(format!("http://{address}/v1/caller")).bearer_auth(&greedy_token).send().await.unwrap();
         if response.status() != 200 {
             break response;
         }
@@ -444,17 +244,6 @@ async fn one_user_over_the_rate_limit_does_not_affect_another() {
     };
     assert!(accepted_count >= 300);
     assert_eq!(refusal.status(), 429);
-    assert!(
-        refusal
-            .text()
-            .await
-            .unwrap()
-            .contains("requests_per_second=1")
-    );
-    assert_eq!(
-        send_request(address, Method::GET, "/v1/caller", &other_token, "")
-            .await
-            .0,
-        200
-    );
+    assert!(refusal.text().await.unwrap().contains("requests_per_second=1"));
+    assert_eq!(send_request(address, Method::GET, "/v1/caller", &other_token, "").await.0, 200);
 }

@@ -25,34 +25,21 @@ async fn answers_each_line_in_order_and_records_the_valid_ones() {
         (r#"{"type": "a", "zones": "x"}"#, "zones"),
         (r#"{"type": "a", "payload_base64": "!"}"#, "payload_base64"),
         (r#"{"type": "a", "citations": ["x"]}"#, "citations[0]"),
-        (
-            r#"{"type": "a", "pose": {"x": 1e99, "y": 0, "heading": 0}}"#,
-            "pose",
-        ),
+        (r#"{"type": "a", "pose": {"x": 1e99, "y": 0, "heading": 0}}"#, "pose"),
         (r#"{"type": "cbb.shutdown"}"#, "reserved"),
         ("{\0\"\0t\0", "UTF-16"),
     ];
-    let first_line = json!({"type": "тормоз", "zone": "码头-7", "payload": "é\n", "pose": {"x": 1.5, "y": -2, "heading": 0}});
-    let invalid_text: String = invalid_lines
-        .iter()
-        .map(|(line, _)| format!("{line}\r\n"))
-        .collect();
-    let input = format!(
-        "\u{feff}{first_line}\r\n\r\n{invalid_text}{}",
-        json!({"type": "stop", "payload_base64": "AP8="})
-    );
-    let lines = run_agent(&cluster, "cart", "", &input)
-        .await
-        .parse_json_lines();
+    let first_line =
+        json!({"type": "тормоз", "zone": "码头-7", "payload": "é\n", "pose": {"x": 1.5, "y": -2, "heading": 0}});
+    let invalid_text: String = invalid_lines.iter().map(|(line, _)| format!("{line}\r\n")).collect();
+    let input =
+        format!("\u{feff}{first_line}\r\n\r\n{invalid_text}{}", json!({"type": "stop", "payload_base64": "AP8="}));
+    let lines = run_agent(&cluster, "cart", "", &input).await.parse_json_lines();
 
-    let (saved_lines, responses): (Vec<_>, Vec<_>) =
-        lines.iter().partition(|line| line["saved"].is_array());
+    let (saved_lines, responses): (Vec<_>, Vec<_>) = lines.iter().partition(|line| line["saved"].is_array());
     assert_eq!(responses.len(), invalid_lines.len() + 2);
     for (response, (_, cause)) in responses[1..].iter().zip(invalid_lines) {
-        assert!(
-            response["error"].as_str().unwrap().contains(cause),
-            "{response}"
-        );
+        assert!(response["error"].as_str().unwrap().contains(cause), "{response}");
     }
     let saved: BTreeSet<_> = saved_lines
         .iter()
@@ -64,18 +51,9 @@ async fn answers_each_line_in_order_and_records_the_valid_ones() {
     let events = list_events(&answer);
     assert_eq!(list_field(&answer["events"], "type"), ["тормоз", "stop"]);
     assert_eq!(list_field(&answer["events"], "zone"), ["码头-7"; 2]);
-    assert_eq!(
-        [decode_payload(events[0]), decode_payload(events[1])],
-        ["é\n".as_bytes(), &[0, 255]]
-    );
-    for (event, response) in events
-        .iter()
-        .zip([responses[0], responses[responses.len() - 1]])
-    {
-        assert_eq!(
-            (&event["sequence"], &event["hash"]),
-            (&response["sequence"], &response["hash"])
-        );
+    assert_eq!([decode_payload(events[0]), decode_payload(events[1])], ["é\n".as_bytes(), &[0, 255]]);
+    for (event, response) in events.iter().zip([responses[0], responses[responses.len() - 1]]) {
+        assert_eq!((&event["sequence"], &event["hash"]), (&response["sequence"], &response["hash"]));
     }
 }
 
@@ -83,44 +61,25 @@ async fn answers_each_line_in_order_and_records_the_valid_ones() {
 async fn keeps_unsaved_events_for_a_later_run() {
     let (cluster, start) = (TestCluster::start().await, Timestamp::now());
     enroll_robot(&cluster, "cart").await;
-    run_agent(&cluster, "missing", "", "")
-        .await
-        .assert_error(2, "not an enrolled robot directory");
-    run_agent(&cluster, "cart", "--offline", r#"{"type": "first"}"#)
-        .await
-        .assert_success();
+    run_agent(&cluster, "missing", "", "").await.assert_error(2, "not an enrolled robot directory");
+    run_agent(&cluster, "cart", "--offline", r#"{"type": "first"}"#).await.assert_success();
     for index in 0..2 {
         cluster.nodes.kill_node(index).await.unwrap();
     }
-    let output = run_agent(
-        &cluster,
-        "cart",
-        "--drain-timeout 1",
-        r#"{"type": "second"}"#,
-    )
-    .await
-    .assert_error(3, "not saved");
+    let output =
+        run_agent(&cluster, "cart", "--drain-timeout 1", r#"{"type": "second"}"#).await.assert_error(3, "not saved");
     assert!(!output.stdout.contains("saved"));
     for index in 0..2 {
         cluster.nodes.start_node(index).await.unwrap();
     }
     cluster.nodes.wait_until_ready().await.unwrap();
     run_agent(&cluster, "cart", "", "").await.assert_success();
-    assert_eq!(
-        list_field(
-            &run_query(&cluster, &select_since(start)).await["events"],
-            "type"
-        ),
-        ["first", "second"]
-    );
+    assert_eq!(list_field(&run_query(&cluster, &select_since(start)).await["events"], "type"), ["first", "second"]);
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
 
 async fn start_socket_agent(cluster: &TestCluster) -> Child {
-    let child = cluster
-        .build_command("agent --robot-dir cart --socket agent.sock".split(' '))
-        .spawn()
-        .unwrap();
+    let child = cluster.build_command("agent --robot-dir cart --socket agent.sock".split(' ')).spawn().unwrap();
     wait_until("the agent answers", async || {
         (cluster.run("agent status --socket agent.sock").await.status == 0).then_some(())
     })
@@ -142,54 +101,26 @@ async fn records_each_process_of_a_socket_with_its_source() {
     let (cluster, start) = (TestCluster::start().await, Timestamp::now());
     enroll_robot(&cluster, "cart").await;
     let agent = start_socket_agent(&cluster).await;
-    run_agent(&cluster, "cart", "", "")
-        .await
-        .assert_error(1, "lock");
+    run_agent(&cluster, "cart", "", "").await.assert_error(1, "lock");
     let control_agent = async |command: &str| -> Value {
-        cluster
-            .run(&format!("agent {command} --socket agent.sock"))
-            .await
-            .parse_json()
+        cluster.run(&format!("agent {command} --socket agent.sock")).await.parse_json()
     };
     assert_eq!(control_agent("pause").await["is_upload_paused"], true);
-    assert_eq!(
-        control_agent("limit 500000").await["upload_limit_bytes_per_second"],
-        500_000
-    );
+    assert_eq!(control_agent("limit 500000").await["upload_limit_bytes_per_second"], 500_000);
 
-    let connect =
-        |source| Recorder::connect(&cluster.get_path("agent.sock"), Some(source), TIMEOUT).unwrap();
-    let token = connect("perception")
-        .record(&Event {
-            event_type: "obstacle",
-            ..Event::default()
-        })
-        .unwrap()
-        .unwrap();
+    let connect = |source| Recorder::connect(&cluster.get_path("agent.sock"), Some(source), TIMEOUT).unwrap();
+    let token = connect("perception").record(&Event { event_type: "obstacle", ..Event::default() }).unwrap().unwrap();
     control_agent("rotate-key").await;
-    connect("planner")
-        .record(&Event {
-            event_type: "brake",
-            citations: &[token.into()],
-            ..Event::default()
-        })
-        .unwrap();
+    connect("planner").record(&Event { event_type: "brake", citations: &[token.into()], ..Event::default() }).unwrap();
     assert_eq!(control_agent("flush").await["is_connected"], false);
     control_agent("resume").await;
     stop_socket_agent(agent).await;
 
     let answer = run_query(&cluster, &select_since(start)).await;
-    let credentials = format!(
-        "pid={} uid={}",
-        std::process::id(),
-        rustix::process::getuid().as_raw()
-    );
+    let credentials = format!("pid={} uid={}", std::process::id(), rustix::process::getuid().as_raw());
     assert_eq!(
         list_field(&answer["events"], "source"),
-        [
-            format!("perception {credentials}"),
-            format!("planner {credentials}")
-        ]
+        [format!("perception {credentials}"), format!("planner {credentials}")]
     );
     assert_eq!(answer["events"][1]["citations"][0]["status"], "resolved");
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
@@ -200,46 +131,21 @@ async fn buffers_for_a_stalled_or_absent_agent_and_declares_what_it_drops() {
     let (cluster, start) = (TestCluster::start().await, Timestamp::now());
     enroll_robot(&cluster, "cart").await;
     let agent = start_socket_agent(&cluster).await;
-    let recorder = Recorder::connect(
-        &cluster.get_path("agent.sock"),
-        None,
-        Duration::from_millis(1),
-    )
-    .unwrap();
+    let recorder = Recorder::connect(&cluster.get_path("agent.sock"), None, Duration::from_millis(1)).unwrap();
     send_signal(&agent, Signal::STOP);
-    let event = Event {
-        event_type: "scan",
-        payload: &[7; 100_000],
-        ..Event::default()
-    };
-    let queued_count = std::iter::repeat_with(|| recorder.record(&event))
-        .take_while(Result::is_ok)
-        .count();
+    let event = Event { event_type: "scan", payload: &[7; 100_000], ..Event::default() };
+    let queued_count = std::iter::repeat_with(|| recorder.record(&event)).take_while(Result::is_ok).count();
     assert!(recorder.record(&event).unwrap_err().is_overflow());
     send_signal(&agent, Signal::CONT);
-    wait_until("the buffer is delivered", async || {
-        recorder.close(TIMEOUT).ok()
-    })
-    .await;
+    wait_until("the buffer is delivered", async || recorder.close(TIMEOUT).ok()).await;
     stop_socket_agent(agent).await;
 
-    assert_eq!(
-        recorder
-            .record(&Event {
-                event_type: "late",
-                ..Event::default()
-            })
-            .unwrap(),
-        None
-    );
+    assert_eq!(recorder.record(&Event { event_type: "late", ..Event::default() }).unwrap(), None);
     let agent = start_socket_agent(&cluster).await;
     assert!(recorder.close(TIMEOUT).unwrap());
     stop_socket_agent(agent).await;
 
     let answer = run_query(&cluster, &select_since(start)).await;
-    assert_eq!(
-        list_field(&answer["events"], "type"),
-        [vec!["scan"; queued_count], vec!["late"]].concat()
-    );
+    assert_eq!(list_field(&answer["events"], "type"), [vec!["scan"; queued_count], vec!["late"]].concat());
     assert!(list_field(&answer["incomplete"], "reason").contains(&"overflow"));
 }

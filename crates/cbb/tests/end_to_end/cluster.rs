@@ -7,19 +7,13 @@ use crate::harness::{TestCluster, Workspace, list_field, wait_until};
 const START: &str = "cluster start --data-dir cluster";
 
 async fn get_status(workspace: &Workspace) -> Value {
-    workspace
-        .run("cluster status --data-dir cluster --format json")
-        .await
-        .parse_json()
+    workspace.run("cluster status --data-dir cluster --format json").await.parse_json()
 }
 
 async fn list_sites_on_node(cluster: &TestCluster, index: usize) -> Vec<String> {
     let client = cluster.nodes.client().with_single_endpoint(index);
     let list: Value = client.get_json("/v1/sites").await.unwrap();
-    list_field(&list["sites"], "name")
-        .into_iter()
-        .map(str::to_owned)
-        .collect()
+    list_field(&list["sites"], "name").into_iter().map(str::to_owned).collect()
 }
 
 #[tokio::test]
@@ -36,23 +30,11 @@ async fn restarts_only_stopped_nodes_and_keeps_their_addresses() {
     assert_eq!(after["nodes"][1]["state"], "up");
     assert_eq!(after["nodes"][0]["pid"], before["nodes"][0]["pid"]);
     assert_ne!(after["nodes"][1]["pid"], before["nodes"][1]["pid"]);
-    assert_eq!(
-        list_field(&after["nodes"], "address"),
-        list_field(&before["nodes"], "address")
-    );
+    assert_eq!(list_field(&after["nodes"], "address"), list_field(&before["nodes"], "address"));
 
-    cluster
-        .run("cluster stop --data-dir cluster")
-        .await
-        .assert_success();
-    assert_eq!(
-        list_field(&get_status(&cluster).await["nodes"], "state"),
-        ["down"; 3]
-    );
-    cluster
-        .run("site list")
-        .await
-        .assert_error(1, "no node answered");
+    cluster.run("cluster stop --data-dir cluster").await.assert_success();
+    assert_eq!(list_field(&get_status(&cluster).await["nodes"], "state"), ["down"; 3]);
+    cluster.run("site list").await.assert_error(1, "no node answered");
     cluster.run(START).await.assert_success();
     assert_eq!(list_sites_on_node(&cluster, 2).await, ["plant"]);
 }
@@ -60,10 +42,7 @@ async fn restarts_only_stopped_nodes_and_keeps_their_addresses() {
 #[tokio::test]
 async fn node_with_an_empty_or_old_data_directory_catches_up() {
     let cluster = TestCluster::start().await;
-    let (data_directory, old_copy) = (
-        cluster.nodes.get_node_data_directory(0),
-        cluster.get_path("old"),
-    );
+    let (data_directory, old_copy) = (cluster.nodes.get_node_data_directory(0), cluster.get_path("old"));
     cluster.nodes.kill_node(0).await.unwrap();
     std::fs::rename(data_directory, &old_copy).unwrap();
     cluster.run("site create depot").await.assert_success();
@@ -84,76 +63,36 @@ async fn client_fails_over_past_a_paused_node() {
     assert_eq!(list_sites_on_node(&cluster, 0).await, ["plant"]);
     cluster.nodes.pause_node(0).unwrap();
     cluster.run("site create depot").await.assert_success();
-    let list: Value = cluster
-        .nodes
-        .client()
-        .with_preferred_endpoint(0)
-        .get_json("/v1/sites")
-        .await
-        .unwrap();
+    let list: Value = cluster.nodes.client().with_preferred_endpoint(0).get_json("/v1/sites").await.unwrap();
     assert_eq!(list_field(&list["sites"], "name"), ["plant", "depot"]);
     assert_eq!(get_status(&cluster).await["nodes"][0]["state"], "down");
     cluster.nodes.resume_node(0).unwrap();
-    wait_until("node 0 has caught up", async || {
-        (list_sites_on_node(&cluster, 0).await.len() == 2).then_some(())
-    })
-    .await;
+    wait_until("node 0 has caught up", async || (list_sites_on_node(&cluster, 0).await.len() == 2).then_some(())).await;
 }
 
 #[tokio::test]
 async fn grows_when_started_with_more_nodes() {
     let mut cluster = TestCluster::start().await;
     let index = cluster.nodes.add_node().await.unwrap();
-    cluster
-        .run(&format!("{START} --nodes 4"))
-        .await
-        .assert_success();
+    cluster.run(&format!("{START} --nodes 4")).await.assert_success();
     assert_eq!(list_sites_on_node(&cluster, index).await, ["plant"]);
-    cluster
-        .run(&format!("{START} --nodes 3"))
-        .await
-        .assert_error(2, "expected 4 to");
+    cluster.run(&format!("{START} --nodes 3")).await.assert_error(2, "expected 4 to");
 }
 
 #[tokio::test]
 async fn refuses_a_second_process_on_one_data_directory() {
     let cluster = TestCluster::start().await;
-    cluster
-        .run("node --config cluster/node-1/node.toml")
-        .await
-        .assert_error(1, "holds the lock");
-    cluster
-        .run("node --check --config cluster/node-1/node.toml")
-        .await
-        .assert_success();
-    cluster
-        .run("node --config cluster/client.toml")
-        .await
-        .assert_error(2, "unknown field");
+    cluster.run("node --config cluster/node-1/node.toml").await.assert_error(1, "holds the lock");
+    cluster.run("node --check --config cluster/node-1/node.toml").await.assert_success();
+    cluster.run("node --config cluster/client.toml").await.assert_error(2, "unknown field");
 }
 
 #[tokio::test]
 async fn wrong_usage_exits_with_status_2() {
     let workspace = Workspace::new();
-    workspace
-        .run("cluster status --data-dir missing")
-        .await
-        .assert_error(2, "holds no cluster");
-    workspace
-        .run("cluster start --data-dir two --nodes 2")
-        .await
-        .assert_error(2, "node count is 2");
-    workspace
-        .run("site list")
-        .await
-        .assert_error(2, "cannot read client configuration");
+    workspace.run("cluster status --data-dir missing").await.assert_error(2, "holds no cluster");
+    workspace.run("cluster start --data-dir two --nodes 2").await.assert_error(2, "node count is 2");
+    workspace.run("site list").await.assert_error(2, "cannot read client configuration");
     workspace.run("site").await.assert_error(2, "Usage");
-    assert!(
-        workspace
-            .run("completions bash")
-            .await
-            .assert_success()
-            .stdout
-            .contains("trust-root")
-    );
+    assert!(workspace.run("completions bash").await.assert_success().stdout.contains("trust-root"));
 }

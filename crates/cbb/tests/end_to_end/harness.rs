@@ -40,10 +40,7 @@ impl Output {
     #[track_caller]
     pub fn assert_error(self, expected_status: i32, expected_message: &str) -> Self {
         assert_eq!(self.status, expected_status, "{self:#?}");
-        assert!(
-            self.stderr.contains(expected_message),
-            "{expected_message:?} not in {self:#?}"
-        );
+        assert!(self.stderr.contains(expected_message), "{expected_message:?} not in {self:#?}");
         self
     }
 
@@ -57,10 +54,7 @@ impl Output {
     #[track_caller]
     pub fn parse_json_lines(self) -> Vec<Value> {
         let stdout = self.assert_success().stdout;
-        stdout
-            .lines()
-            .map(|line| serde_json::from_str(line).unwrap())
-            .collect()
+        stdout.lines().map(|line| serde_json::from_str(line).unwrap()).collect()
     }
 }
 
@@ -78,52 +72,29 @@ impl Workspace {
     }
 
     /// Returns a `cbb` command whose `CBB_CONFIG` is `cluster/client.toml`, for tests that keep it running.
-    pub fn build_command(
-        &self,
-        arguments: impl IntoIterator<Item: AsRef<OsStr>>,
-    ) -> tokio::process::Command {
+    pub fn build_command(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>) -> tokio::process::Command {
         let mut command = tokio::process::Command::new(EXECUTABLE);
-        command
-            .args(arguments)
-            .current_dir(self.0.path())
-            .env("CBB_CONFIG", "cluster/client.toml");
-        command
-            .stdin(Stdio::piped())
-            .stdout(Stdio::piped())
-            .stderr(Stdio::piped())
-            .kill_on_drop(true);
+        command.args(arguments).current_dir(self.0.path()).env("CBB_CONFIG", "cluster/client.toml");
+        command.stdin(Stdio::piped()).stdout(Stdio::piped()).stderr(Stdio::piped()).kill_on_drop(true);
         command
     }
 
     /// Runs `cbb` with `command_line` split at whitespace.
     pub async fn run(&self, command_line: &str) -> Output {
-        self.run_with_input(command_line.split_whitespace(), "")
-            .await
+        self.run_with_input(command_line.split_whitespace(), "").await
     }
 
     /// Runs `cbb` with `arguments`, and `input` on stdin.
-    pub async fn run_with_input(
-        &self,
-        arguments: impl IntoIterator<Item: AsRef<OsStr>>,
-        input: &str,
-    ) -> Output {
+    pub async fn run_with_input(&self, arguments: impl IntoIterator<Item: AsRef<OsStr>>, input: &str) -> Output {
         let mut command = self.build_command(arguments);
         let mut child = command.spawn().unwrap();
         let mut stdin = child.stdin.take().unwrap();
         // A command that fails early closes stdin; its exit status tells.
         let write_input = async move { drop(stdin.write_all(input.as_bytes()).await) };
-        let finished = timeout(TEST_TIMEOUT, async {
-            tokio::join!(child.wait_with_output(), write_input).0
-        })
-        .await;
-        let output = finished
-            .unwrap_or_else(|_| panic!("timeout of {command:?}"))
-            .unwrap();
+        let finished = timeout(TEST_TIMEOUT, async { tokio::join!(child.wait_with_output(), write_input).0 }).await;
+        let output = finished.unwrap_or_else(|_| panic!("timeout of {command:?}")).unwrap();
         Output {
-            status: output
-                .status
-                .code()
-                .unwrap_or_else(|| panic!("{command:?}: {output:?}")),
+            status: output.status.code().unwrap_or_else(|| panic!("{command:?}: {output:?}")),
             stdout: String::from_utf8_lossy(&output.stdout).into_owned(),
             stderr: String::from_utf8_lossy(&output.stderr).into_owned(),
         }
@@ -156,17 +127,9 @@ impl TestCluster {
         let workspace = Workspace::new();
         let mut options = ClusterOptions::new(EXECUTABLE, workspace.get_path("cluster"));
         options.node_count = Some(node_count);
-        options.node_settings = format!("worker_threads = 2\n{node_settings}")
-            .parse()
-            .unwrap();
-        let nodes = LocalCluster::start(options)
-            .await
-            .unwrap_or_else(|error| panic!("{error}"));
-        let cluster = Self {
-            nodes,
-            workspace,
-            _permit: permit,
-        };
+        options.node_settings = format!("worker_threads = 2\n{node_settings}").parse().unwrap();
+        let nodes = LocalCluster::start(options).await.unwrap_or_else(|error| panic!("{error}"));
+        let cluster = Self { nodes, workspace, _permit: permit };
         cluster.run("site create plant").await.assert_success();
         cluster
     }
@@ -183,13 +146,9 @@ impl Deref for TestCluster {
 impl Drop for TestCluster {
     fn drop(&mut self) {
         for index in 0..self.nodes.node_count() {
-            let log =
-                std::fs::read_to_string(self.nodes.get_node_log_path(index)).unwrap_or_default();
+            let log = std::fs::read_to_string(self.nodes.get_node_log_path(index)).unwrap_or_default();
             if std::thread::panicking() {
-                eprintln!(
-                    "--- log of node {index} ---\n{}",
-                    self.nodes.read_node_log_tail(index).unwrap_or_default()
-                );
+                eprintln!("--- log of node {index} ---\n{}", self.nodes.read_node_log_tail(index).unwrap_or_default());
             } else {
                 assert!(!log.contains("panicked"), "node {index} panicked:\n{log}");
             }
@@ -204,10 +163,7 @@ pub async fn wait_until<T>(description: &str, mut probe: impl AsyncFnMut() -> Op
         if let Some(value) = probe().await {
             return value;
         }
-        assert!(
-            Instant::now() < deadline,
-            "timeout while waiting until {description}"
-        );
+        assert!(Instant::now() < deadline, "timeout while waiting until {description}");
         sleep(Duration::from_millis(100)).await;
     }
 }
@@ -215,9 +171,5 @@ pub async fn wait_until<T>(description: &str, mut probe: impl AsyncFnMut() -> Op
 /// Returns the string `field` of each object in the JSON array `rows`.
 #[track_caller]
 pub fn list_field<'a>(rows: &'a Value, field: &str) -> Vec<&'a str> {
-    rows.as_array()
-        .unwrap()
-        .iter()
-        .map(|row| row[field].as_str().unwrap())
-        .collect()
+    rows.as_array().unwrap().iter().map(|row| row[field].as_str().unwrap()).collect()
 }

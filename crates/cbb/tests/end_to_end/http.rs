@@ -20,32 +20,16 @@ pub fn read_administrator_token(cluster: &TestCluster) -> String {
 
 /// Returns the plain HTTP address of node `index`.
 pub fn get_loopback_address(cluster: &TestCluster, index: usize) -> SocketAddr {
-    cluster
-        .nodes
-        .get_node_config(index)
-        .http
-        .loopback_address
-        .unwrap()
+    cluster.nodes.get_node_config(index).http.loopback_address.unwrap()
 }
 
 /// Sends a request, with `token` unless it is empty, and returns the status and the body.
-pub async fn send_request(
-    address: SocketAddr,
-    method: Method,
-    path: &str,
-    token: &str,
-    json: &str,
-) -> (u16, String) {
+pub async fn send_request(address: SocketAddr, method: Method, path: &str, token: &str, json: &str) -> (u16, String) {
     let mut request = create_http_client().request(method, format!("http://{address}{path}"));
     if !token.is_empty() {
         request = request.bearer_auth(token);
     }
-    let response = request
-        .header("content-type", "application/json")
-        .body(json.to_owned())
-        .send()
-        .await
-        .unwrap();
+    let response = request.header("content-type", "application/json").body(json.to_owned()).send().await.unwrap();
     (response.status().as_u16(), response.text().await.unwrap())
 }
 

@@ -28,10 +28,7 @@ struct ProviderKey {
 
 impl ProviderKey {
     fn generate(id: &'static str) -> Arc<Self> {
-        Arc::new(Self {
-            id,
-            pair: KeyPair::generate(KeySize::Rsa2048).unwrap(),
-        })
+        Arc::new(Self { id, pair: KeyPair::generate(KeySize::Rsa2048).unwrap() })
     }
 
     fn to_jwk(&self) -> Value {
@@ -45,12 +42,7 @@ impl ProviderKey {
             .join(".");
         let mut signature = vec![0; self.pair.public_modulus_len()];
         self.pair
-            .sign(
-                &RSA_PKCS1_SHA256,
-                &aws_lc_rs::rand::SystemRandom::new(),
-                message.as_bytes(),
-                &mut signature,
-            )
+            .sign(&RSA_PKCS1_SHA256, &aws_lc_rs::rand::SystemRandom::new(), message.as_bytes(), &mut signature)
             .unwrap();
         format!("{message}.{}", BASE64_URL_SAFE_NO_PAD.encode(signature))
     }
@@ -71,38 +63,20 @@ fn build_provider(issuer: &str, key: Arc<Mutex<Arc<ProviderKey>>>) -> Router {
     });
     let authorize = async |Query(query): Query<Parameters>| {
         assert_eq!(
-            (
-                &*query["client_id"],
-                &*query["code_challenge_method"],
-                &*query["scope"]
-            ),
+            (&*query["client_id"], &*query["code_challenge_method"], &*query["scope"]),
             ("cbb", "S256", "openid email")
         );
-        Redirect::to(&format!(
-            "{}?code={}&state={}",
-            query["redirect_uri"], query["code_challenge"], query["state"]
-        ))
+        Redirect::to(&format!("{}?code={}&state={}", query["redirect_uri"], query["code_challenge"], query["state"]))
     };
     let (claims, signing_key) = (build_claims(issuer), key.clone());
     let exchange_code = async move |Form(form): Form<Parameters>| {
-        let challenge = BASE64_URL_SAFE_NO_PAD
-            .encode(cbb_crypto::sha256(&[form["code_verifier"].as_bytes()]).0);
+        let challenge = BASE64_URL_SAFE_NO_PAD.encode(cbb_crypto::sha256(&[form["code_verifier"].as_bytes()]).0);
         let id_token = signing_key.lock().unwrap().sign_token("RS256", &claims);
-        (challenge == form["code"])
-            .then(|| Json(json!({ "id_token": id_token })))
-            .ok_or(StatusCode::BAD_REQUEST)
+        (challenge == form["code"]).then(|| Json(json!({ "id_token": id_token }))).ok_or(StatusCode::BAD_REQUEST)
     };
     Router::new()
-        .route(
-            "/.well-known/openid-configuration",
-            get(async move || Json(metadata)),
-        )
-        .route(
-            "/keys",
-            get(async move || {
-                Json(json!({"keys": [{"kty": "future"}, key.lock().unwrap().to_jwk()]}))
-            }),
-        )
+        .route("/.well-known/openid-configuration", get(async move || Json(metadata)))
+        .route("/keys", get(async move || Json(json!({"keys": [{"kty": "future"}, key.lock().unwrap().to_jwk()]}))))
         .route("/authorize", get(authorize))
         .route("/token", post(exchange_code))
 }
@@ -111,11 +85,7 @@ async fn start_cluster(key: Arc<Mutex<Arc<ProviderKey>>>) -> (TestCluster, Strin
     let issuer = start_mock_server(|issuer| build_provider(issuer, key)).await;
     let grants = "[{ users = ['root@example.com'], role = 'administrator' }, { groups = ['safety'], role = 'investigator', sites = ['plant'] }]";
     (
-        TestCluster::start_with(
-            3,
-            &format!("[oidc]\nissuer = '{issuer}'\nclient_id = 'cbb'\ngrants = {grants}"),
-        )
-        .await,
+        TestCluster::start_with(3, &format!("[oidc]\nissuer = '{issuer}'\nclient_id = 'cbb'\ngrants = {grants}")).await,
         issuer,
     )
 }
@@ -123,41 +93,17 @@ async fn start_cluster(key: Arc<Mutex<Arc<ProviderKey>>>) -> (TestCluster, Strin
 #[tokio::test]
 async fn signs_in_through_the_browser_and_is_audited_by_name() {
     let (cluster, _) = start_cluster(Arc::new(Mutex::new(ProviderKey::generate("first")))).await;
-    cluster
-        .run("login")
-        .await
-        .assert_error(2, "would overwrite");
-    cluster
-        .run("discover --output alice.toml")
-        .await
-        .assert_success();
-    cluster
-        .run("status --config alice.toml")
-        .await
-        .assert_error(1, "no credential");
+    cluster.run("login").await.assert_error(2, "would overwrite");
+    cluster.run("discover --output alice.toml").await.assert_success();
+    cluster.run("status --config alice.toml").await.assert_error(1, "no credential");
 
-    let mut login = cluster
-        .build_command(["login", "--config", "alice.toml"])
-        .spawn()
-        .unwrap();
+    let mut login = cluster.build_command(["login", "--config", "alice.toml"]).spawn().unwrap();
     let mut lines = BufReader::new(login.stdout.take().unwrap()).lines();
     lines.next_line().await.unwrap();
     let url: reqwest::Url = lines.next_line().await.unwrap().unwrap().parse().unwrap();
-    let redirect_uri = url
-        .query_pairs()
-        .find(|(name, _)| name == "redirect_uri")
-        .unwrap()
-        .1;
+    let redirect_uri = url.query_pairs().find(|(name, _)| name == "redirect_uri").unwrap().1;
     let browser = create_http_client();
-    assert_eq!(
-        browser
-            .get(format!("{redirect_uri}?code=x&state=wrong"))
-            .send()
-            .await
-            .unwrap()
-            .status(),
-        400
-    );
+    assert_eq!(browser.get(format!("{redirect_uri}?code=x&state=wrong")).send().await.unwrap().status(), 400);
     assert_eq!(browser.get(url.clone()).send().await.unwrap().status(), 200);
     assert_eq!(
         lines.next_line().await.unwrap().unwrap(),
@@ -165,19 +111,13 @@ async fn signs_in_through_the_browser_and_is_audited_by_name() {
     );
     assert!(login.wait().await.unwrap().success());
 
-    cluster.run("query --site plant --from 2027-01-01T00:00:00Z --to 2027-01-01T00:00:30Z --config alice.toml").await.assert_success();
     cluster
-        .run("site create depot --config alice.toml")
+        .run("query --site plant --from 2027-01-01T00:00:00Z --to 2027-01-01T00:00:30Z --config alice.toml")
         .await
-        .assert_error(1, "lacks permission");
-    let audit = cluster
-        .run("audit --user oidc:alice@example.com --format json")
-        .await
-        .parse_json();
-    assert_eq!(
-        list_field(&audit["entries"], "action"),
-        ["query", "access.denied"]
-    );
+        .assert_success();
+    cluster.run("site create depot --config alice.toml").await.assert_error(1, "lacks permission");
+    let audit = cluster.run("audit --user oidc:alice@example.com --format json").await.parse_json();
+    assert_eq!(list_field(&audit["entries"], "action"), ["query", "access.denied"]);
 }
 
 #[tokio::test]
@@ -185,16 +125,8 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
     let first_key = ProviderKey::generate("first");
     let published_key = Arc::new(Mutex::new(first_key.clone()));
     let (cluster, issuer) = start_cluster(published_key.clone()).await;
-    let call = async |token: &str| {
-        send_request(
-            get_loopback_address(&cluster, 0),
-            Method::GET,
-            "/v1/caller",
-            token,
-            "",
-        )
-        .await
-    };
+    let call =
+        async |token: &str| send_request(get_loopback_address(&cluster, 0), Method::GET, "/v1/caller", token, "").await;
     let claims = build_claims(&issuer);
     let valid_token = first_key.sign_token("RS256", &claims);
     assert_eq!(

@@ -15,14 +15,7 @@ async fn start_with_robot() -> (TestCluster, Timestamp) {
 }
 
 fn copy_directory(source: &Path, destination: &Path) {
-    assert!(
-        std::process::Command::new("cp")
-            .arg("-r")
-            .args([source, destination])
-            .status()
-            .unwrap()
-            .success()
-    );
+    assert!(std::process::Command::new("cp").arg("-r").args([source, destination]).status().unwrap().success());
 }
 
 /// Changes an option of `robot.toml` from its default.
@@ -74,10 +67,7 @@ async fn stays_covered_across_clean_reboots_a_killed_node_and_a_paused_node() {
     }
     let answer = query_sealed_window(&cluster, start).await;
     assert_eq!(list_field(&answer["events"], "hash"), hashes);
-    assert_eq!(
-        (&answer["covered"], &answer["incomplete"]),
-        (&json!(["cart"]), &json!([]))
-    );
+    assert_eq!((&answer["covered"], &answer["incomplete"]), (&json!(["cart"]), &json!([])));
     wait_for_findings(&cluster, &[]).await;
 }
 
@@ -85,25 +75,18 @@ async fn stays_covered_across_clean_reboots_a_killed_node_and_a_paused_node() {
 async fn reports_a_cited_entry_that_a_crash_lost_as_lost_tail() {
     let (cluster, start) = start_with_robot().await;
     enroll_robot(&cluster, "forklift").await;
-    for (name, value) in [
-        ("seal_interval_ms", 3_600_000),
-        ("heartbeat_interval_ms", 3_600_000),
-        ("tail_interval_ms", 0),
-    ] {
+    for (name, value) in
+        [("seal_interval_ms", 3_600_000), ("heartbeat_interval_ms", 3_600_000), ("tail_interval_ms", 0)]
+    {
         set_option(&cluster, name, value);
     }
     let mut agent = RunningAgent::start(&cluster, "cart", "--offline");
     agent.send_request(json!({"command": "flush"})).await;
     let token = agent.send_request(json!({"type": "lost"})).await["token"].take();
     agent.kill().await;
-    run_agent(
-        &cluster,
-        "forklift",
-        "",
-        &json!({"type": "brake", "citations": [token]}).to_string(),
-    )
-    .await
-    .assert_success();
+    run_agent(&cluster, "forklift", "", &json!({"type": "brake", "citations": [token]}).to_string())
+        .await
+        .assert_success();
 
     let answer = query_sealed_window(&cluster, start).await;
     assert_eq!(list_field(&answer["events"], "type"), ["brake"]);
@@ -115,33 +98,21 @@ async fn reports_a_cited_entry_that_a_crash_lost_as_lost_tail() {
 #[tokio::test]
 async fn names_the_span_in_which_the_spool_was_full() {
     let (cluster, start) = start_with_robot().await;
-    let input: String = (0..2000u64).map(|index| format!("{}\n", json!({"type": "scan", "payload": cbb_crypto::sha256(&[&index.to_le_bytes()]).to_string()}))).collect();
-    let responses = run_agent(&cluster, "cart", "--offline --spool-limit 65536", &input)
-        .await
-        .parse_json_lines();
-    let (refusals, receipts): (Vec<_>, Vec<_>) = responses
-        .iter()
-        .partition(|response| response["error"].is_string());
-    assert!(
-        refusals[0]["error"]
-            .as_str()
-            .unwrap()
-            .contains("spool is full")
-    );
+    let input: String = (0..2000u64)
+        .map(|index| {
+            format!("{}\n", json!({"type": "scan", "payload": cbb_crypto::sha256(&[&index.to_le_bytes()]).to_string()}))
+        })
+        .collect();
+    let responses = run_agent(&cluster, "cart", "--offline --spool-limit 65536", &input).await.parse_json_lines();
+    let (refusals, receipts): (Vec<_>, Vec<_>) = responses.iter().partition(|response| response["error"].is_string());
+    assert!(refusals[0]["error"].as_str().unwrap().contains("spool is full"));
 
     let answer = query_sealed_window(&cluster, start).await;
     assert_eq!(
         list_field(&answer["events"], "hash"),
-        receipts
-            .iter()
-            .map(|receipt| receipt["hash"].as_str().unwrap())
-            .collect::<Vec<_>>()
+        receipts.iter().map(|receipt| receipt["hash"].as_str().unwrap()).collect::<Vec<_>>()
     );
-    assert!(
-        list_field(&answer["incomplete"], "reason")
-            .iter()
-            .all(|reason| *reason == "overflow")
-    );
+    assert!(list_field(&answer["incomplete"], "reason").iter().all(|reason| *reason == "overflow"));
     assert_eq!(answer["covered"], json!([]));
 }
 
@@ -149,12 +120,8 @@ async fn names_the_span_in_which_the_spool_was_full() {
 async fn saves_both_branches_of_a_cloned_image() {
     let (cluster, start) = start_with_robot().await;
     copy_directory(&cluster.get_path("cart"), &cluster.get_path("clone"));
-    run_agent(&cluster, "cart", "", r#"{"type": "original"}"#)
-        .await
-        .assert_success();
-    run_agent(&cluster, "clone", "", r#"{"type": "clone"}"#)
-        .await
-        .assert_success();
+    run_agent(&cluster, "cart", "", r#"{"type": "original"}"#).await.assert_success();
+    run_agent(&cluster, "clone", "", r#"{"type": "clone"}"#).await.assert_success();
     wait_for_findings(&cluster, &["fork"]).await;
 
     let answer = run_query(&cluster, &select_since(start)).await;
@@ -167,13 +134,9 @@ async fn saves_both_branches_of_a_cloned_image() {
 #[tokio::test]
 async fn starts_a_new_chain_on_a_wiped_spool() {
     let (cluster, start) = start_with_robot().await;
-    run_agent(&cluster, "cart", "", r#"{"type": "before"}"#)
-        .await
-        .assert_success();
+    run_agent(&cluster, "cart", "", r#"{"type": "before"}"#).await.assert_success();
     std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
-    run_agent(&cluster, "cart", "", r#"{"type": "after"}"#)
-        .await
-        .assert_success();
+    run_agent(&cluster, "cart", "", r#"{"type": "after"}"#).await.assert_success();
     wait_for_findings(&cluster, &["chain_restart"]).await;
 
     let answer = run_query(&cluster, &select_since(start)).await;
@@ -185,14 +148,7 @@ async fn starts_a_new_chain_on_a_wiped_spool() {
 async fn reports_a_gap_when_a_spool_file_is_lost() {
     let (cluster, start) = start_with_robot().await;
     for event_type in ["first", "lost", "third"] {
-        run_agent(
-            &cluster,
-            "cart",
-            "--offline",
-            &json!({"type": event_type}).to_string(),
-        )
-        .await
-        .assert_success();
+        run_agent(&cluster, "cart", "--offline", &json!({"type": event_type}).to_string()).await.assert_success();
     }
     std::fs::remove_file(cluster.get_path("cart/spool/000000000002.journal")).unwrap();
     let answer = query_sealed_window(&cluster, start).await;
@@ -213,17 +169,12 @@ async fn salvages_a_wreck_with_its_unsealed_tail() {
     let impact = agent.send_request(json!({"type": "impact"})).await;
     let (platform, wreck) = (cbb_platform::Platform::system(), cluster.get_path("cart"));
     wait_until("the tail is written", async || {
-        let tail = cbb_client::SalvagedSpool::open(&platform, &wreck)
-            .ok()?
-            .get_unsealed_tail()?;
+        let tail = cbb_client::SalvagedSpool::open(&platform, &wreck).ok()?.get_unsealed_tail()?;
         (tail.sequences.last == impact["sequence"]).then_some(())
     })
     .await;
     agent.kill().await;
-    for file in std::fs::read_dir(&wreck)
-        .unwrap()
-        .map(|entry| entry.unwrap().path())
-    {
+    for file in std::fs::read_dir(&wreck).unwrap().map(|entry| entry.unwrap().path()) {
         if file.extension().is_some_and(|extension| extension == "key") {
             std::fs::remove_file(file).unwrap();
         }
@@ -231,14 +182,7 @@ async fn salvages_a_wreck_with_its_unsealed_tail() {
     copy_directory(&wreck, &cluster.get_path("copy"));
 
     for _ in 0..2 {
-        assert!(
-            cluster
-                .run("robot salvage cart")
-                .await
-                .assert_success()
-                .stdout
-                .contains("1 unsealed")
-        );
+        assert!(cluster.run("robot salvage cart").await.assert_success().stdout.contains("1 unsealed"));
     }
     assert!(
         std::process::Command::new("diff")
@@ -248,15 +192,9 @@ async fn salvages_a_wreck_with_its_unsealed_tail() {
             .unwrap()
             .success()
     );
-    cluster
-        .run("robot salvage cluster")
-        .await
-        .assert_error(2, "no spool");
+    cluster.run("robot salvage cluster").await.assert_error(2, "no spool");
     let answer = run_query(&cluster, &select_since(start)).await;
-    assert_eq!(
-        list_field(&answer["events"], "type"),
-        ["drive", "brake", "impact"]
-    );
+    assert_eq!(list_field(&answer["events"], "type"), ["drive", "brake", "impact"]);
     let is_unsealed = |index: usize| answer["events"][index]["unsealed"] == true;
     assert_eq!([0, 1, 2].map(is_unsealed), [false, false, true]);
     assert_eq!(list_field(&answer["incomplete"], "reason"), ["not_sealed"]);

@@ -22,25 +22,13 @@ pub fn find_test_data(name: &str) -> Option<PathBuf> {
 
 /// Enrolls `name` at the site `plant`, in the directory of the same name.
 pub async fn enroll_robot(cluster: &TestCluster, name: &str) {
-    cluster
-        .run(&format!(
-            "robot enroll {name} --site plant --robot-dir {name}"
-        ))
-        .await
-        .assert_success();
+    cluster.run(&format!("robot enroll {name} --site plant --robot-dir {name}")).await.assert_success();
 }
 
 /// Runs an agent in `directory` to the end of `input`.
-pub async fn run_agent(
-    workspace: &Workspace,
-    directory: &str,
-    options: &str,
-    input: &str,
-) -> Output {
+pub async fn run_agent(workspace: &Workspace, directory: &str, options: &str, input: &str) -> Output {
     let command_line = format!("agent --stdio --robot-dir {directory} {options}");
-    workspace
-        .run_with_input(command_line.split_whitespace(), input)
-        .await
+    workspace.run_with_input(command_line.split_whitespace(), input).await
 }
 
 /// An agent on stdio that is kept running.
@@ -52,35 +40,18 @@ pub struct RunningAgent {
 impl RunningAgent {
     pub fn start(workspace: &Workspace, directory: &str, options: &str) -> Self {
         let command_line = format!("agent --stdio --robot-dir {directory} {options}");
-        let mut child = workspace
-            .build_command(command_line.split_whitespace())
-            .spawn()
-            .unwrap();
+        let mut child = workspace.build_command(command_line.split_whitespace()).spawn().unwrap();
         let lines = BufReader::new(child.stdout.take().unwrap()).lines();
         Self { child, lines }
     }
 
     async fn read_line(&mut self) -> Value {
-        serde_json::from_str(
-            &self
-                .lines
-                .next_line()
-                .await
-                .unwrap()
-                .expect("the agent ended"),
-        )
-        .unwrap()
+        serde_json::from_str(&self.lines.next_line().await.unwrap().expect("the agent ended")).unwrap()
     }
 
     /// Sends `request` and returns its response.
     pub async fn send_request(&mut self, request: Value) -> Value {
-        self.child
-            .stdin
-            .as_mut()
-            .unwrap()
-            .write_all(format!("{request}\n").as_bytes())
-            .await
-            .unwrap();
+        self.child.stdin.as_mut().unwrap().write_all(format!("{request}\n").as_bytes()).await.unwrap();
         loop {
             let line = self.read_line().await;
             if line["saved"].is_null() {
@@ -116,44 +87,28 @@ impl RunningAgent {
 
 /// Returns the options that select the site `plant` from a minute before `start` until now.
 pub fn select_since(start: Timestamp) -> String {
-    format!(
-        "--site plant --from {} --to {}",
-        start - SignedDuration::from_mins(1),
-        Timestamp::now()
-    )
+    format!("--site plant --from {} --to {}", start - SignedDuration::from_mins(1), Timestamp::now())
 }
 
 /// Returns the answer to `cbb query` with `options`, as JSON.
 pub async fn run_query(workspace: &Workspace, options: &str) -> Value {
-    workspace
-        .run(&format!("query {options} --format json"))
-        .await
-        .parse_json()
+    workspace.run(&format!("query {options} --format json")).await.parse_json()
 }
 
 /// Returns the events of `answer` that are not context.
 pub fn list_events(answer: &Value) -> Vec<&Value> {
-    answer["events"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .filter(|event| event["context"] == false)
-        .collect()
+    answer["events"].as_array().unwrap().iter().filter(|event| event["context"] == false).collect()
 }
 
 pub fn decode_payload(event: &Value) -> Vec<u8> {
-    BASE64_STANDARD
-        .decode(event["payload_base64"].as_str().unwrap())
-        .unwrap()
+    BASE64_STANDARD.decode(event["payload_base64"].as_str().unwrap()).unwrap()
 }
 
 /// Returns the sorted kinds of all findings.
 pub async fn list_finding_kinds(workspace: &Workspace) -> Vec<String> {
     let findings = workspace.run("findings --format json").await.parse_json();
-    let mut kinds: Vec<_> = crate::harness::list_field(&findings["findings"], "kind")
-        .into_iter()
-        .map(String::from)
-        .collect();
+    let mut kinds: Vec<_> =
+        crate::harness::list_field(&findings["findings"], "kind").into_iter().map(String::from).collect();
     kinds.sort();
     kinds.dedup();
     kinds

@@ -26,11 +26,7 @@ classes = [
 /// Writes `scenario.toml`, which extends the small fleet by `text`.
 fn write_scenario(workspace: &Workspace, text: &str) {
     std::fs::write(workspace.get_path("fleet.toml"), SMALL_FLEET).unwrap();
-    std::fs::write(
-        workspace.get_path("scenario.toml"),
-        format!("extends = 'fleet.toml'\n{text}"),
-    )
-    .unwrap();
+    std::fs::write(workspace.get_path("scenario.toml"), format!("extends = 'fleet.toml'\n{text}")).unwrap();
 }
 
 fn read_report(workspace: &Workspace, name: &str) -> Value {
@@ -41,16 +37,8 @@ async fn run_bench(text: &str) -> (Output, Value) {
     let (_permit, workspace) = (acquire_cluster_permit().await, Workspace::new());
     write_scenario(&workspace, text);
     std::fs::create_dir(workspace.get_path("data")).unwrap();
-    let output = workspace
-        .run("bench scenario.toml --data-dir data --report report.json")
-        .await;
-    assert_eq!(
-        std::fs::read_dir(workspace.get_path("data"))
-            .unwrap()
-            .count(),
-        0,
-        "the cluster's directory is removed"
-    );
+    let output = workspace.run("bench scenario.toml --data-dir data --report report.json").await;
+    assert_eq!(std::fs::read_dir(workspace.get_path("data")).unwrap().count(), 0, "the cluster's directory is removed");
     assert!(!output.stdout.is_empty(), "{output:#?}");
     (output, read_report(&workspace, "report.json"))
 }
@@ -58,43 +46,16 @@ async fn run_bench(text: &str) -> (Output, Value) {
 #[tokio::test]
 async fn demo_shows_the_true_order_and_leaves_a_bundle_that_verifies() {
     let (_permit, workspace) = (acquire_cluster_permit().await, Workspace::new());
-    let stdout = workspace
-        .run("demo --data-dir demo --exit")
-        .await
-        .assert_success()
-        .stdout;
-    let list_columns =
-        |text: &str| Vec::from_iter(stdout.lines().filter_map(|line| line.find(text)).take(2));
+    let stdout = workspace.run("demo --data-dir demo --exit").await.assert_success().stdout;
+    let list_columns = |text: &str| Vec::from_iter(stdout.lines().filter_map(|line| line.find(text)).take(2));
     // In the first table, the left column has the cause first and the right column the reaction.
-    let (cause_columns, reaction_columns) = (
-        list_columns("forklift-07 reverse"),
-        list_columns("cart-0412 brake"),
-    );
-    assert!(
-        cause_columns[0] < cause_columns[1] && reaction_columns[0] > reaction_columns[1],
-        "{stdout}"
-    );
-    assert!(
-        stdout.contains("cart-0233 is incomplete (not_sealed)")
-            && stdout.contains("Incomplete: 0."),
-        "{stdout}"
-    );
+    let (cause_columns, reaction_columns) = (list_columns("forklift-07 reverse"), list_columns("cart-0412 brake"));
+    assert!(cause_columns[0] < cause_columns[1] && reaction_columns[0] > reaction_columns[1], "{stdout}");
+    assert!(stdout.contains("cart-0233 is incomplete (not_sealed)") && stdout.contains("Incomplete: 0."), "{stdout}");
 
-    workspace
-        .run("verify demo/collision.cbb --trust-root demo/trust-root.json")
-        .await
-        .assert_success();
-    assert_eq!(
-        workspace
-            .run("verify demo/tampered.cbb --trust-root demo/trust-root.json")
-            .await
-            .status,
-        1
-    );
-    let status = workspace
-        .run("cluster status --data-dir demo --format json")
-        .await
-        .parse_json();
+    workspace.run("verify demo/collision.cbb --trust-root demo/trust-root.json").await.assert_success();
+    assert_eq!(workspace.run("verify demo/tampered.cbb --trust-root demo/trust-root.json").await.status, 1);
+    let status = workspace.run("cluster status --data-dir demo --format json").await.parse_json();
     assert_eq!(list_field(&status["nodes"], "state"), ["down"; 3]);
 }
 
@@ -118,21 +79,10 @@ async fn bench_audits_every_event_of_a_storm_with_defects_and_a_power_loss() {
         "#,
     )
     .await;
-    assert!(
-        output
-            .assert_success()
-            .stdout
-            .starts_with("scenario: audit passed events_per_core_second=")
-    );
+    assert!(output.assert_success().stdout.starts_with("scenario: audit passed events_per_core_second="));
     assert_eq!(report["violations"], serde_json::json!([]));
     assert_eq!(report["events_audited"], report["events_saved"]);
-    assert_eq!(
-        (
-            &report["findings"]["fork"],
-            &report["findings"]["invalid_segment"]
-        ),
-        (&1.into(), &1.into())
-    );
+    assert_eq!((&report["findings"]["fork"], &report["findings"]["invalid_segment"]), (&1.into(), &1.into()));
     for field in [
         "events_saved",
         "server_cpu_seconds",
@@ -161,24 +111,17 @@ async fn bench_fails_when_every_copy_of_acknowledged_events_is_destroyed() {
     )
     .await;
     assert_eq!(output.status, 1, "{output:#?}");
-    assert!(
-        list_field(&report["violations"], "check").contains(&"lost_event"),
-        "{report:#}"
-    );
+    assert!(list_field(&report["violations"], "check").contains(&"lost_event"), "{report:#}");
 }
 
 #[tokio::test]
 async fn coordinated_partitions_cite_each_other_and_share_one_report() {
     let cluster = TestCluster::start().await;
     write_scenario(&cluster, "");
-    let address = std::net::TcpListener::bind("127.0.0.1:0")
-        .unwrap()
-        .local_addr()
-        .unwrap();
+    let address = std::net::TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap();
     let run_partition = async |index| {
-        let command_line = format!(
-            "sim scenario.toml --partition {index}/3 --coordinator {address} --report {index}.json"
-        );
+        let command_line =
+            format!("sim scenario.toml --partition {index}/3 --coordinator {address} --report {index}.json");
         cluster.run(&command_line).await.assert_success();
         read_report(&cluster, &format!("{index}.json"))
     };
@@ -193,19 +136,10 @@ async fn coordinated_partitions_cite_each_other_and_share_one_report() {
 async fn partition_without_a_coordinator_runs_only_its_own_robots() {
     let cluster = TestCluster::start().await;
     write_scenario(&cluster, "");
-    cluster
-        .run("sim scenario.toml --partition 1/2 --report report.json")
-        .await
-        .assert_success();
+    cluster.run("sim scenario.toml --partition 1/2 --report report.json").await.assert_success();
     let report = read_report(&cluster, "report.json");
     assert_eq!(report["events_audited"], report["events_recorded"]);
-    assert_eq!(
-        cluster.run("robot list --format json").await.parse_json()["robots"]
-            .as_array()
-            .unwrap()
-            .len(),
-        9
-    );
+    assert_eq!(cluster.run("robot list --format json").await.parse_json()["robots"].as_array().unwrap().len(), 9);
 }
 
 #[tokio::test]
@@ -214,46 +148,19 @@ async fn invalid_scenario_is_refused_with_its_cause() {
     for (text, expected_message) in [
         ("run.duraton_s = 1", "duraton_s"),
         ("robots.emission.rate = 1", "unknown field `rate`"),
-        (
-            "robots.payload.size_bytes = { uniform = [9, 1] }",
-            "reversed",
-        ),
-        (
-            "robots.payload.generators = [{ kind = 'mcap', file = 'missing.mcap' }]",
-            "missing.mcap",
-        ),
-        (
-            "groups = [{ name = 'empty', share = 0, settings.link.speed = 1 }]",
-            "`speed`",
-        ),
-        (
-            "groups = [{ name = 'group', sites = ['east'] }]",
-            "unknown site \"east\"",
-        ),
-        (
-            "timeline = [{ group = 'carts', action = { kind = 'vanish' } }]",
-            "unknown group \"carts\"",
-        ),
-        (
-            "timeline = [{ action = { kind = 'vanish', when = 1 } }]",
-            "`when`",
-        ),
-        (
-            "timeline = [{ at_s = -5, action = { kind = 'reboot' } }]",
-            "before the run",
-        ),
-        (
-            "server_faults = [{ kind = 'kill', node = 'node-9' }]",
-            "node-9",
-        ),
+        ("robots.payload.size_bytes = { uniform = [9, 1] }", "reversed"),
+        ("robots.payload.generators = [{ kind = 'mcap', file = 'missing.mcap' }]", "missing.mcap"),
+        ("groups = [{ name = 'empty', share = 0, settings.link.speed = 1 }]", "`speed`"),
+        ("groups = [{ name = 'group', sites = ['east'] }]", "unknown site \"east\""),
+        ("timeline = [{ group = 'carts', action = { kind = 'vanish' } }]", "unknown group \"carts\""),
+        ("timeline = [{ action = { kind = 'vanish', when = 1 } }]", "`when`"),
+        ("timeline = [{ at_s = -5, action = { kind = 'reboot' } }]", "before the run"),
+        ("server_faults = [{ kind = 'kill', node = 'node-9' }]", "node-9"),
         ("run.scale = -1", "scale must be positive"),
         ("run.scale = 1e9", "more than 2000000 robots"),
         ("[run", "line 2"),
     ] {
         write_scenario(&workspace, text);
-        workspace
-            .run("bench scenario.toml --report report.json")
-            .await
-            .assert_error(2, expected_message);
+        workspace.run("bench scenario.toml --report report.json").await.assert_error(2, expected_message);
     }
 }

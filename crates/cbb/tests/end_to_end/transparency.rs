@@ -18,47 +18,21 @@ use tokio::process::Child;
 use crate::harness::{Output, TestCluster, list_field, wait_until};
 use crate::http::start_mock_server;
 use crate::monitoring::find_leader_index;
-use crate::robot_session::{
-    RunningAgent, enroll_robot, list_finding_kinds, run_agent, select_since,
-};
+use crate::robot_session::{RunningAgent, enroll_robot, list_finding_kinds, run_agent, select_since};
 use openssl_authority::OpensslAuthority;
 
 async fn save_trust_root(cluster: &TestCluster, path: &str) {
-    std::fs::write(
-        cluster.get_path(path),
-        cluster.run("trust-root").await.assert_success().stdout,
-    )
-    .unwrap();
+    std::fs::write(cluster.get_path(path), cluster.run("trust-root").await.assert_success().stdout).unwrap();
 }
 
 /// Starts the witness whose name and directory are `name`, and registers it with the log.
 async fn start_witness(cluster: &TestCluster, name: &str) -> Child {
     save_trust_root(cluster, "witness-root.json").await;
-    let key = cluster
-        .run(&format!("witness init {name} --data-dir {name}"))
-        .await
-        .assert_success()
-        .stdout;
-    let command_line = format!(
-        "witness serve --data-dir {name} --trust-root witness-root.json --listen 127.0.0.1:0"
-    );
-    let mut child = cluster
-        .build_command(command_line.split_whitespace())
-        .spawn()
-        .unwrap();
-    let line = BufReader::new(child.stdout.take().unwrap())
-        .lines()
-        .next_line()
-        .await
-        .unwrap()
-        .unwrap();
-    cluster
-        .run(&format!(
-            "log add-witness {key} --url {}",
-            line.rsplit(' ').next().unwrap()
-        ))
-        .await
-        .assert_success();
+    let key = cluster.run(&format!("witness init {name} --data-dir {name}")).await.assert_success().stdout;
+    let command_line = format!("witness serve --data-dir {name} --trust-root witness-root.json --listen 127.0.0.1:0");
+    let mut child = cluster.build_command(command_line.split_whitespace()).spawn().unwrap();
+    let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
+    cluster.run(&format!("log add-witness {key} --url {}", line.rsplit(' ').next().unwrap())).await.assert_success();
     child
 }
 
@@ -67,39 +41,24 @@ async fn get_log_status(cluster: &TestCluster) -> Value {
 }
 
 fn parse_checkpoint(note: &Value) -> Checkpoint {
-    note.as_str()
-        .unwrap()
-        .parse::<Note>()
-        .unwrap()
-        .text
-        .parse()
-        .unwrap()
+    note.as_str().unwrap().parse::<Note>().unwrap().text.parse().unwrap()
 }
 
 /// Waits until the status field `name` reaches the log's present size.
 async fn wait_for_attestation(cluster: &TestCluster, name: &str) {
     let size = get_log_status(cluster).await["size"].as_u64();
-    wait_until(name, async || {
-        (get_log_status(cluster).await[name].as_u64() >= size).then_some(())
-    })
-    .await;
+    wait_until(name, async || (get_log_status(cluster).await[name].as_u64() >= size).then_some(())).await;
 }
 
 /// Records one event, and returns a selection that ends before the robot's last seal.
 async fn record_event(cluster: &TestCluster, robot: &str) -> String {
     let start = Timestamp::now();
-    run_agent(cluster, robot, "", r#"{"type": "brake"}"#)
-        .await
-        .assert_success();
+    run_agent(cluster, robot, "", r#"{"type": "brake"}"#).await.assert_success();
     select_since(start)
 }
 
 async fn verify_bundle(cluster: &TestCluster, bundle: &str, trust_root: &str) -> Output {
-    cluster
-        .run(&format!(
-            "verify {bundle} --trust-root {trust_root} --format json"
-        ))
-        .await
+    cluster.run(&format!("verify {bundle} --trust-root {trust_root} --format json")).await
 }
 
 /// Exports `selection` until `field` is set for every range, and returns the verifier's output.
@@ -107,10 +66,7 @@ async fn verify_bundle(cluster: &TestCluster, bundle: &str, trust_root: &str) ->
 async fn export_until(cluster: &TestCluster, selection: &str, bundle: &str, field: &str) -> Value {
     save_trust_root(cluster, "root.json").await;
     wait_until(field, async || {
-        cluster
-            .run(&format!("export {selection} --output {bundle}"))
-            .await
-            .assert_success();
+        cluster.run(&format!("export {selection} --output {bundle}")).await.assert_success();
         let output = verify_bundle(cluster, bundle, "root.json").await;
         if output.status != 0 {
             output.assert_error(1, "witness");
@@ -119,10 +75,7 @@ async fn export_until(cluster: &TestCluster, selection: &str, bundle: &str, fiel
         let document = output.parse_json();
         let ranges = document["ranges"].as_array().unwrap();
         assert!(!ranges.is_empty());
-        ranges
-            .iter()
-            .all(|range| range[field].is_string())
-            .then_some(document)
+        ranges.iter().all(|range| range[field].is_string()).then_some(document)
     })
     .await
 }
@@ -141,19 +94,13 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
     let mut checkpoints = Vec::new();
     let mut save_witnessed_events = async |zone: &str| {
         for _ in 0..2 {
-            agent
-                .save_event(json!({"type": "move", "zone": zone}))
-                .await;
+            agent.save_event(json!({"type": "move", "zone": zone})).await;
             let size = get_log_status(&cluster).await["size"].as_u64();
             let status = wait_until("a later checkpoint is witnessed", async || {
-                Some(get_log_status(&cluster).await)
-                    .filter(|status| status["witnessed_size"].as_u64() > size)
+                Some(get_log_status(&cluster).await).filter(|status| status["witnessed_size"].as_u64() > size)
             })
             .await;
-            checkpoints.extend(
-                ["checkpoint", "witnessed_checkpoint"]
-                    .map(|field| parse_checkpoint(&status[field])),
-            );
+            checkpoints.extend(["checkpoint", "witnessed_checkpoint"].map(|field| parse_checkpoint(&status[field])));
         }
     };
     save_witnessed_events("aisle").await;
@@ -170,26 +117,14 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
     agent.finish().await;
 
     let entries = cluster.run("log entries").await.parse_json_lines();
-    let hash_entry = |entry: &Value| {
-        hash_leaf(
-            &BASE64_STANDARD
-                .decode(entry["leaf_base64"].as_str().unwrap())
-                .unwrap(),
-        )
-    };
+    let hash_entry =
+        |entry: &Value| hash_leaf(&BASE64_STANDARD.decode(entry["leaf_base64"].as_str().unwrap()).unwrap());
     let leaf_hashes: Vec<_> = entries.iter().map(hash_entry).collect();
     for checkpoint in checkpoints {
-        assert_eq!(
-            compute_root(&leaf_hashes[..checkpoint.size as usize]),
-            checkpoint.root,
-            "size {}",
-            checkpoint.size
-        );
+        assert_eq!(compute_root(&leaf_hashes[..checkpoint.size as usize]), checkpoint.root, "size {}", checkpoint.size);
     }
-    let enrollment_count = entries
-        .iter()
-        .filter(|entry| entry["content"]["command"]["EnrollRobot"]["name"] == "cart")
-        .count();
+    let enrollment_count =
+        entries.iter().filter(|entry| entry["content"]["command"]["EnrollRobot"]["name"] == "cart").count();
     assert_eq!(enrollment_count, 1);
     assert_eq!(
         BTreeSet::from_iter(list_field(&entries.into(), "kind")),
@@ -198,15 +133,11 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 
     let document = export_until(&cluster, &selection, "all.cbb", "witnessed_before").await;
-    assert_eq!(
-        (&document["event_count"], &document["covered"]),
-        (&json!(6), &json!(["cart"]))
-    );
+    assert_eq!((&document["event_count"], &document["covered"]), (&json!(6), &json!(["cart"])));
     assert_eq!(document["unwitnessed"], json!([]));
     // A later export still shows when the early events were first witnessed.
     let export_time = Timestamp::now();
-    let early_document =
-        export_until(&cluster, &early_selection, "early.cbb", "witnessed_before").await;
+    let early_document = export_until(&cluster, &early_selection, "early.cbb", "witnessed_before").await;
     assert!(parse_time(&early_document["ranges"][0]["witnessed_before"]) < export_time);
 }
 
@@ -220,51 +151,28 @@ async fn verifier_enforces_the_threshold_and_bundles_survive_key_rotation() {
     save_trust_root(&cluster, "one-witness.json").await;
 
     let regulator = start_witness(&cluster, "regulator").await;
-    cluster
-        .run("log set-threshold 3")
-        .await
-        .assert_error(2, "exceeds the 2 listed witnesses");
+    cluster.run("log set-threshold 3").await.assert_error(2, "exceeds the 2 listed witnesses");
     cluster.run("log set-threshold 2").await.assert_success();
     export_until(&cluster, &selection, "two.cbb", "witnessed_before").await;
-    verify_bundle(&cluster, "one.cbb", "root.json")
-        .await
-        .assert_error(1, "witness");
+    verify_bundle(&cluster, "one.cbb", "root.json").await.assert_error(1, "witness");
 
     // While both keys sign, witnesses and verifiers that know only the old one keep working.
     cluster.run("log rotate-key").await.assert_success();
     let selection = record_event(&cluster, "cart").await;
     export_until(&cluster, &selection, "both-keys.cbb", "witnessed_before").await;
-    verify_bundle(&cluster, "both-keys.cbb", "one-witness.json")
-        .await
-        .assert_success();
+    verify_bundle(&cluster, "both-keys.cbb", "one-witness.json").await.assert_success();
 
     for mut witness in [insurer, regulator] {
         witness.kill().await.unwrap();
     }
     cluster.run("log retire-keys").await.assert_success();
-    assert_eq!(
-        get_log_status(&cluster).await["active_keys"]
-            .as_array()
-            .unwrap()
-            .len(),
-        1
-    );
-    let _witnesses = [
-        start_witness(&cluster, "insurer").await,
-        start_witness(&cluster, "regulator").await,
-    ];
+    assert_eq!(get_log_status(&cluster).await["active_keys"].as_array().unwrap().len(), 1);
+    let _witnesses = [start_witness(&cluster, "insurer").await, start_witness(&cluster, "regulator").await];
     let selection = record_event(&cluster, "cart").await;
     export_until(&cluster, &selection, "new-key.cbb", "witnessed_before").await;
-    verify_bundle(&cluster, "two.cbb", "root.json")
-        .await
-        .assert_success();
-    verify_bundle(&cluster, "new-key.cbb", "one-witness.json")
-        .await
-        .assert_error(1, "not signed by a trusted log key");
-    cluster
-        .run("witness reports --data-dir insurer")
-        .await
-        .assert_success();
+    verify_bundle(&cluster, "two.cbb", "root.json").await.assert_success();
+    verify_bundle(&cluster, "new-key.cbb", "one-witness.json").await.assert_error(1, "not signed by a trusted log key");
+    cluster.run("witness reports --data-dir insurer").await.assert_success();
 }
 
 /// The operator puts back a copy of every node's disk, to erase what was recorded since.
@@ -299,89 +207,45 @@ async fn witness_refuses_and_reports_a_cluster_that_was_rolled_back() {
 
     restart_cluster(r#"rm -r "$0" && mv "$0.copy" "$0""#).await;
     enroll_robot(&cluster, "forklift").await;
-    let has_refusal = async || {
-        list_finding_kinds(&cluster)
-            .await
-            .iter()
-            .any(|kind| kind == "witness_refusal")
-            .then_some(())
-    };
+    let has_refusal =
+        async || list_finding_kinds(&cluster).await.iter().any(|kind| kind == "witness_refusal").then_some(());
     wait_until("the refusal is a finding", has_refusal).await;
     let output = cluster.run("witness reports --data-dir insurer").await;
-    assert!(
-        output.status == 1 && output.stdout.contains("cbb/"),
-        "{output:?}"
-    );
-    let is_logged =
-        |entry: &Value| entry["kind"] == "finding" && entry["content"]["kind"] == "witness_refusal";
+    assert!(output.status == 1 && output.stdout.contains("cbb/"), "{output:?}");
+    let is_logged = |entry: &Value| entry["kind"] == "finding" && entry["content"]["kind"] == "witness_refusal";
     wait_until("the finding is in the log", async || {
-        cluster
-            .run("log entries")
-            .await
-            .parse_json_lines()
-            .iter()
-            .any(is_logged)
-            .then_some(())
+        cluster.run("log entries").await.parse_json_lines().iter().any(is_logged).then_some(())
     })
     .await;
 
     let selection = record_event(&cluster, "forklift").await;
-    cluster
-        .run(&format!("export {selection} --output false.cbb"))
-        .await
-        .assert_success();
-    verify_bundle(&cluster, "false.cbb", "root.json")
-        .await
-        .assert_error(1, "witness");
-    verify_bundle(&cluster, "true.cbb", "root.json")
-        .await
-        .assert_success();
+    cluster.run(&format!("export {selection} --output false.cbb")).await.assert_success();
+    verify_bundle(&cluster, "false.cbb", "root.json").await.assert_error(1, "witness");
+    verify_bundle(&cluster, "true.cbb", "root.json").await.assert_success();
 }
 
 #[tokio::test]
 async fn bundle_carries_the_timestamp_of_an_openssl_authority() {
     let cluster = TestCluster::start().await;
-    let authority = Arc::new(OpensslAuthority::new(
-        "ec -pkeyopt ec_paramgen_curve:P-256",
-        "signer_digest = sha256",
-    ));
-    std::fs::copy(
-        authority.get_certificate_path(),
-        cluster.get_path("tsa.pem"),
-    )
-    .unwrap();
+    let authority = Arc::new(OpensslAuthority::new("ec -pkeyopt ec_paramgen_curve:P-256", "signer_digest = sha256"));
+    std::fs::copy(authority.get_certificate_path(), cluster.get_path("tsa.pem")).unwrap();
     let answer = move |request: Bytes| async move { authority.answer_request(&request) };
-    let url =
-        start_mock_server(|_| axum::Router::new().route("/", axum::routing::post(answer))).await;
+    let url = start_mock_server(|_| axum::Router::new().route("/", axum::routing::post(answer))).await;
     let enable = async |certificate: &str| {
-        cluster
-            .run(&format!(
-                "log enable-timestamps --url {url} --certificate {certificate} --interval 3s"
-            ))
-            .await
+        cluster.run(&format!("log enable-timestamps --url {url} --certificate {certificate} --interval 3s")).await
     };
-    enable("cluster/trust-root.json")
-        .await
-        .assert_error(2, "no PEM certificate");
+    enable("cluster/trust-root.json").await.assert_error(2, "no PEM certificate");
     enable("tsa.pem").await.assert_success();
 
     enroll_robot(&cluster, "cart").await;
     let selection = record_event(&cluster, "cart").await;
     let document = export_until(&cluster, &selection, "bundle.cbb", "timestamped_before").await;
     let range = &document["ranges"][0];
-    assert!(
-        parse_time(&range["received_at"]) < parse_time(&range["timestamped_before"]),
-        "{range}"
-    );
+    assert!(parse_time(&range["received_at"]) < parse_time(&range["timestamped_before"]), "{range}");
     // The first trust root names no authority.
-    let document = verify_bundle(&cluster, "bundle.cbb", "cluster/trust-root.json")
-        .await
-        .parse_json();
+    let document = verify_bundle(&cluster, "bundle.cbb", "cluster/trust-root.json").await.parse_json();
     assert_eq!(
-        (
-            &document["ranges"][0]["logged"],
-            &document["ranges"][0]["timestamped_before"]
-        ),
+        (&document["ranges"][0]["logged"], &document["ranges"][0]["timestamped_before"]),
         (&json!(true), &Value::Null)
     );
 }
@@ -389,39 +253,17 @@ async fn bundle_carries_the_timestamp_of_an_openssl_authority() {
 #[tokio::test]
 async fn rejects_bad_settings_with_their_cause() {
     let cluster = TestCluster::start().await;
-    let key = cluster
-        .run("witness init insurer --data-dir insurer")
-        .await
-        .assert_success()
-        .stdout;
+    let key = cluster.run("witness init insurer --data-dir insurer").await.assert_success().stdout;
     let log_key = get_log_status(&cluster).await["active_keys"][0].take();
     for (command_line, expected) in [
-        (
-            "log add-witness insurer --url http://127.0.0.1:1".to_owned(),
-            "name+key_id+key",
-        ),
-        (
-            format!(
-                "log add-witness {} --url http://127.0.0.1:1",
-                log_key.as_str().unwrap()
-            ),
-            "signature type 0x04",
-        ),
+        ("log add-witness insurer --url http://127.0.0.1:1".to_owned(), "name+key_id+key"),
+        (format!("log add-witness {} --url http://127.0.0.1:1", log_key.as_str().unwrap()), "signature type 0x04"),
         (format!("log add-witness {key} --url witness"), "https://"),
         ("log remove-witness insurer".to_owned(), "unknown witness"),
-        (
-            "witness init other --data-dir insurer".to_owned(),
-            "already holds the key",
-        ),
+        ("witness init other --data-dir insurer".to_owned(), "already holds the key"),
         ("witness init a+b --data-dir other".to_owned(), "'+'"),
-        (
-            format!("witness serve --data-dir insurer --log-key {key}"),
-            "signature type 0x01",
-        ),
-        (
-            "witness reports --data-dir other".to_owned(),
-            "cbb witness init",
-        ),
+        (format!("witness serve --data-dir insurer --log-key {key}"), "signature type 0x01"),
+        ("witness reports --data-dir other".to_owned(), "cbb witness init"),
     ] {
         cluster.run(&command_line).await.assert_error(2, expected);
     }

@@ -41,14 +41,9 @@ impl Unreduced {
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn subtract(mut self, other: Self) -> Self {
         for index in 0..5 {
-            let modulus_limb = if index == 0 {
-                LIMB_MASK - 18
-            } else {
-                LIMB_MASK
-            };
+            let modulus_limb = if index == 0 { LIMB_MASK - 18 } else { LIMB_MASK };
             let offset = _mm512_set1_epi64((modulus_limb << 10) as i64);
-            self.0[index] =
-                _mm512_sub_epi64(_mm512_add_epi64(self.0[index], offset), other.0[index]);
+            self.0[index] = _mm512_sub_epi64(_mm512_add_epi64(self.0[index], offset), other.0[index]);
         }
         self
     }
@@ -65,10 +60,7 @@ impl Unreduced {
             _mm512_set1_epi64(19),
         );
         for (limb, lower_limb) in limbs[1..].iter_mut().zip(self.0) {
-            *limb = _mm512_add_epi64(
-                _mm512_and_si512(*limb, mask),
-                _mm512_srli_epi64::<51>(lower_limb),
-            );
+            *limb = _mm512_add_epi64(_mm512_and_si512(*limb, mask), _mm512_srli_epi64::<51>(lower_limb));
         }
         Reduced(limbs)
     }
@@ -100,8 +92,7 @@ impl Reduced {
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn from_lanes(lanes: [Limbs; LANE_COUNT]) -> Self {
-        let limbs: [[u64; LANE_COUNT]; 5] =
-            std::array::from_fn(|index| lanes.map(|lane| lane[index]));
+        let limbs: [[u64; LANE_COUNT]; 5] = std::array::from_fn(|index| lanes.map(|lane| lane[index]));
         Self(bytemuck::cast(limbs))
     }
 
@@ -131,10 +122,7 @@ impl Reduced {
     #[inline]
     #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn negate(self) -> Self {
-        Self::broadcast([0; 5])
-            .widen()
-            .subtract(self.widen())
-            .reduce()
+        Self::broadcast([0; 5]).widen().subtract(self.widen()).reduce()
     }
 
     /// Returns `self * other`.
@@ -214,14 +202,9 @@ impl Reduced {
         }
         // p - 2 = 8 (2^252 - 3) + 3.
         let cube = product.square_and_multiply(1, &product);
-        let mut inverse = product
-            .raise_to_root_exponent()
-            .square_and_multiply(3, &cube);
+        let mut inverse = product.raise_to_root_exponent().square_and_multiply(3, &cube);
         for (value, prefix_product) in values.iter_mut().zip(&prefix_products).rev() {
-            (*value, inverse) = (
-                inverse.multiply(prefix_product).reduce(),
-                inverse.multiply(value).reduce(),
-            );
+            (*value, inverse) = (inverse.multiply(prefix_product).reduce(), inverse.multiply(value).reduce());
         }
     }
 }
@@ -269,19 +252,13 @@ mod tests {
         let evaluate = |value: Reduced| {
             let (square, product) = (value.square(), value.multiply(&value));
             let sum = square.add(product).add(square.subtract(product));
-            [
-                sum.reduce(),
-                value.negate().widen().subtract(product).reduce(),
-            ]
-            .map(|result| encode_limbs(result.to_lanes()[0]))
+            [sum.reduce(), value.negate().widen().subtract(product).reduce()]
+                .map(|result| encode_limbs(result.to_lanes()[0]))
         };
         assert_eq!(evaluate(extreme), evaluate(small));
         let mut inverses = [extreme];
         Reduced::invert_all(&mut inverses);
-        assert_eq!(
-            encode_limbs(inverses[0].multiply(&extreme).reduce().to_lanes()[7]),
-            encode_limbs([1, 0, 0, 0, 0])
-        );
+        assert_eq!(encode_limbs(inverses[0].multiply(&extreme).reduce().to_lanes()[7]), encode_limbs([1, 0, 0, 0, 0]));
     }
 
     #[test]
@@ -295,14 +272,8 @@ mod tests {
     #[test]
     fn encoding_is_canonical_around_the_modulus() {
         let build_limbs = |lowest| [lowest, LIMB_MASK, LIMB_MASK, LIMB_MASK, LIMB_MASK];
-        assert_eq!(
-            decode_limbs(&encode_limbs(build_limbs(LIMB_MASK - 19))),
-            build_limbs(LIMB_MASK - 19)
-        );
+        assert_eq!(decode_limbs(&encode_limbs(build_limbs(LIMB_MASK - 19))), build_limbs(LIMB_MASK - 19));
         assert_eq!(encode_limbs(build_limbs(LIMB_MASK - 18)), [0; 32]);
-        assert_eq!(
-            decode_limbs(&encode_limbs(build_limbs(LIMB_MASK + 2))),
-            [20, 0, 0, 0, 0]
-        );
+        assert_eq!(decode_limbs(&encode_limbs(build_limbs(LIMB_MASK + 2))), [20, 0, 0, 0, 0]);
     }
 }

@@ -35,8 +35,7 @@ const MAX_CACHED_KEYS: usize = 32_768;
 
 type Table = Arc<[TableEntry]>;
 
-static KEY_TABLES: LazyLock<Cache<PublicKey, Table>> =
-    LazyLock::new(|| Cache::new(MAX_CACHED_KEYS));
+static KEY_TABLES: LazyLock<Cache<PublicKey, Table>> = LazyLock::new(|| Cache::new(MAX_CACHED_KEYS));
 
 /// Whether this processor has the instructions that the module needs.
 pub fn is_supported() -> bool {
@@ -48,10 +47,7 @@ pub fn is_supported() -> bool {
 pub fn confirm_signatures(items: &[SignedMessage<'_>]) -> Vec<bool> {
     static BASE_TABLE: OnceLock<Table> = OnceLock::new();
     let base_table = BASE_TABLE.get_or_init(|| {
-        let [table, ..] = build_tables(
-            [ED25519_BASEPOINT_COMPRESSED.as_bytes(); LANE_COUNT],
-            BASE_MULTIPLE_COUNT,
-        );
+        let [table, ..] = build_tables([ED25519_BASEPOINT_COMPRESSED.as_bytes(); LANE_COUNT], BASE_MULTIPLE_COUNT);
         table.expect("the base point is on the curve")
     });
     let key_tables = load_key_tables(items);
@@ -64,9 +60,7 @@ pub fn confirm_signatures(items: &[SignedMessage<'_>]) -> Vec<bool> {
         let mut base_digits = [[0; 32]; LANE_COUNT];
         for (lane, (item, key_table)) in group.iter().zip(group_tables).enumerate() {
             let [commitment, response]: [[u8; 32]; 2] = bytemuck::cast(item.signature.0);
-            let inputs = key_table
-                .as_ref()
-                .zip(Scalar::from_canonical_bytes(response).into_option());
+            let inputs = key_table.as_ref().zip(Scalar::from_canonical_bytes(response).into_option());
             is_well_formed.push(inputs.is_some());
             let Some((key_table, response)) = inputs else {
                 continue;
@@ -79,51 +73,30 @@ pub fn confirm_signatures(items: &[SignedMessage<'_>]) -> Vec<bool> {
                 .chain_update(item.message)
                 .finalize();
             lane_tables[lane] = key_table;
-            key_digits[lane] = recode_scalar(&Scalar::from_bytes_mod_order_wide(&challenge.into()))
-                .map(|digit| -digit);
+            key_digits[lane] = recode_scalar(&Scalar::from_bytes_mod_order_wide(&challenge.into())).map(|digit| -digit);
             base_digits[lane] = recode_scalar(&response);
         }
-        commitments.push(compute_commitments(
-            lane_tables,
-            &key_digits,
-            base_table,
-            &base_digits,
-        ));
+        commitments.push(compute_commitments(lane_tables, &key_digits, base_table, &base_digits));
     }
-    let matches = items
-        .iter()
-        .zip(Point::compress_all(&commitments))
-        .map(|(item, encoding)| item.signature.0[..32] == encoding);
-    matches
-        .zip(is_well_formed)
-        .map(|(is_match, is_well_formed)| is_match && is_well_formed)
-        .collect()
+    let matches =
+        items.iter().zip(Point::compress_all(&commitments)).map(|(item, encoding)| item.signature.0[..32] == encoding);
+    matches.zip(is_well_formed).map(|(is_match, is_well_formed)| is_match && is_well_formed).collect()
 }
 
 /// Returns the table of each item's key, from the cache or newly built, or `None` if the key is
 /// not a point of the curve.
 #[target_feature(enable = "avx512dq,avx512ifma")]
 fn load_key_tables(items: &[SignedMessage<'_>]) -> Vec<Option<Table>> {
-    let mut tables: Vec<_> = items
-        .iter()
-        .map(|item| KEY_TABLES.get(&item.public_key))
-        .collect();
-    let mut missing_indexes: Vec<usize> = (0..items.len())
-        .filter(|&index| tables[index].is_none())
-        .collect();
+    let mut tables: Vec<_> = items.iter().map(|item| KEY_TABLES.get(&item.public_key)).collect();
+    let mut missing_indexes: Vec<usize> = (0..items.len()).filter(|&index| tables[index].is_none()).collect();
     missing_indexes.sort_unstable_by_key(|&index| &items[index].public_key);
-    let indexes_by_key: Vec<&[usize]> = missing_indexes
-        .chunk_by(|&left, &right| items[left].public_key == items[right].public_key)
-        .collect();
+    let indexes_by_key: Vec<&[usize]> =
+        missing_indexes.chunk_by(|&left, &right| items[left].public_key == items[right].public_key).collect();
     for group in indexes_by_key.chunks(LANE_COUNT) {
-        let new_tables = build_tables(
-            fill_lanes(group).map(|indexes| &items[indexes[0]].public_key.0),
-            KEY_MULTIPLE_COUNT,
-        );
+        let new_tables =
+            build_tables(fill_lanes(group).map(|indexes| &items[indexes[0]].public_key.0), KEY_MULTIPLE_COUNT);
         for (indexes, table) in group.iter().zip(new_tables) {
-            indexes
-                .iter()
-                .for_each(|&index| tables[index].clone_from(&table));
+            indexes.iter().for_each(|&index| tables[index].clone_from(&table));
             if let Some(table) = table {
                 KEY_TABLES.insert(items[indexes[0]].public_key, table);
             }
@@ -143,8 +116,7 @@ fn recode_scalar<const DIGIT_COUNT: usize>(scalar: &Scalar) -> [i8; DIGIT_COUNT]
     let width = 256 / DIGIT_COUNT;
     let mut carry = 0;
     std::array::from_fn(|index| {
-        let bits = i32::from(scalar.as_bytes()[index * width / 8] >> (index * width % 8))
-            & ((1 << width) - 1);
+        let bits = i32::from(scalar.as_bytes()[index * width / 8] >> (index * width % 8)) & ((1 << width) - 1);
         let digit = bits + carry;
         carry = (digit + (1 << (width - 1))) >> width;
         (digit - (carry << width)) as i8
@@ -154,10 +126,7 @@ fn recode_scalar<const DIGIT_COUNT: usize>(scalar: &Scalar) -> [i8; DIGIT_COUNT]
 /// Returns each lane's table, in which entry `part * multiple_count + m - 1` is `m 2^(64 part) P`, or
 /// `None` if the lane's encoding is not a point of the curve.
 #[target_feature(enable = "avx512dq,avx512ifma")]
-fn build_tables(
-    encodings: [&[u8; 32]; LANE_COUNT],
-    multiple_count: usize,
-) -> [Option<Table>; LANE_COUNT] {
+fn build_tables(encodings: [&[u8; 32]; LANE_COUNT], multiple_count: usize) -> [Option<Table>; LANE_COUNT] {
     let (mut part_base, invalid_mask) = Point::decompress(encodings);
     let mut multiples = Vec::with_capacity(PART_COUNT * multiple_count);
     for part in 0..PART_COUNT {
@@ -194,12 +163,7 @@ fn compute_commitments(
             );
             if step % 2 == 0 {
                 let digits = base_digits.each_ref().map(|digits| digits[digit_index / 2]);
-                add_multiples(
-                    &mut sum,
-                    [base_table; LANE_COUNT],
-                    part * BASE_MULTIPLE_COUNT,
-                    digits,
-                );
+                add_multiples(&mut sum, [base_table; LANE_COUNT], part * BASE_MULTIPLE_COUNT, digits);
             }
         }
         for _ in 0..if step == 0 { 0 } else { 4 } {
@@ -211,17 +175,11 @@ fn compute_commitments(
 
 /// Adds `digit` times the point at `part_offset` of each lane's table to `sum`.
 #[target_feature(enable = "avx512dq,avx512ifma")]
-fn add_multiples(
-    sum: &mut Point,
-    tables: [&[TableEntry]; LANE_COUNT],
-    part_offset: usize,
-    digits: [i8; LANE_COUNT],
-) {
+fn add_multiples(sum: &mut Point, tables: [&[TableEntry]; LANE_COUNT], part_offset: usize, digits: [i8; LANE_COUNT]) {
     let mut entries = [&TableEntry::IDENTITY; LANE_COUNT];
     let mut negative_mask = 0;
     for lane in 0..LANE_COUNT {
-        let entry =
-            &tables[lane][part_offset + usize::from(digits[lane].unsigned_abs()).saturating_sub(1)];
+        let entry = &tables[lane][part_offset + usize::from(digits[lane].unsigned_abs()).saturating_sub(1)];
         entries[lane] = select_unpredictable(digits[lane] == 0, &TableEntry::IDENTITY, entry);
         negative_mask |= u8::from(digits[lane] < 0) << lane;
     }

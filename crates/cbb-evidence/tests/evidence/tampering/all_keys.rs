@@ -11,8 +11,8 @@ use crate::{SECOND, at};
 
 use super::Suite;
 use super::forgery::{
-    forge, forge_consistently, get_window_segment, list_leaves, open, replace_forklift_by_seal,
-    replace_payload, rewrite_forklift,
+    forge, forge_consistently, get_window_segment, list_leaves, open, replace_forklift_by_seal, replace_payload,
+    rewrite_forklift,
 };
 
 const WITNESSES: [&str; 2] = ["insurer", "regulator"];
@@ -23,9 +23,7 @@ impl Suite {
         let original = open(witnessed);
         let rewritten_robots = record_incident("accelerate");
         let rewritten = export_witnessed(&rewritten_robots, select_dock());
-        let file = forge(&rewritten, |contents| {
-            contents.log_proofs = original.log_proofs.clone()
-        });
+        let file = forge(&rewritten, |contents| contents.log_proofs = original.log_proofs.clone());
         self.reject(
             "resigned-chain",
             "A chain is rewritten and signed with the robot's real key",
@@ -36,9 +34,7 @@ impl Suite {
         let file = forge(&rewritten, |contents| {
             contents.log_proofs = original.log_proofs.clone();
             let shard = &mut contents.log_proofs.checkpoints[0].shards[0];
-            shard
-                .leaves
-                .retain(|proof| proof.leaf.chain != robots[FORKLIFT].get_chain().0);
+            shard.leaves.retain(|proof| proof.leaf.chain != robots[FORKLIFT].get_chain().0);
         });
         self.reject(
             "resigned-without-proofs",
@@ -64,8 +60,7 @@ impl Suite {
             file,
         );
         let file = forge(&rewritten, |contents| {
-            contents.log_proofs =
-                create_proofs(&list_leaves(contents), robots, &["insurer"], EXPORT_TIME)
+            contents.log_proofs = create_proofs(&list_leaves(contents), robots, &["insurer"], EXPORT_TIME)
         });
         self.reject(
             "resigned-with-one-witness",
@@ -76,12 +71,9 @@ impl Suite {
         );
         let file = forge(&rewritten, |contents| {
             contents.log_proofs = original.log_proofs.clone();
-            let is_common = |leaf: &RangeLeaf| {
-                leaf.chain != robots[FORKLIFT].get_chain().0 || leaf.last_received_ns < at(11_400)
-            };
-            contents.log_proofs.checkpoints[0].shards[0]
-                .leaves
-                .retain(|proof| is_common(&proof.leaf));
+            let is_common =
+                |leaf: &RangeLeaf| leaf.chain != robots[FORKLIFT].get_chain().0 || leaf.last_received_ns < at(11_400);
+            contents.log_proofs.checkpoints[0].shards[0].leaves.retain(|proof| is_common(&proof.leaf));
         });
         self.reject(
             "resigned-after-last-leaf",
@@ -104,9 +96,8 @@ impl Suite {
             "history was rewritten",
             file,
         );
-        let file = forge_consistently(witnessed, |contents| {
-            get_window_segment(contents).class = StreamClass::AfterRevocation
-        });
+        let file =
+            forge_consistently(witnessed, |contents| get_window_segment(contents).class = StreamClass::AfterRevocation);
         self.reject(
             "relabelled-class",
             "Sealed entries are passed off as signed with a revoked key",
@@ -117,9 +108,7 @@ impl Suite {
         let file = forge(witnessed, |contents| {
             rewrite_forklift(contents, |_, _, seals| {
                 let mut body = seals.pop().unwrap().body;
-                body.time_estimate
-                    .iter_mut()
-                    .for_each(|estimate| estimate.earliest -= SECOND);
+                body.time_estimate.iter_mut().for_each(|estimate| estimate.earliest -= SECOND);
                 seals.push(body.sign(&derive_key("forklift")));
             });
         });
@@ -131,20 +120,13 @@ impl Suite {
             file,
         );
         let file = forge_consistently(witnessed, |contents| {
-            let mut body = parse(get_window_segment(contents))
-                .seals
-                .pop()
-                .unwrap()
-                .body;
+            let mut body = parse(get_window_segment(contents)).seals.pop().unwrap().body;
             body.zone = "aisle-1".into();
             let last_sequence = body.sequence;
             replace_forklift_by_seal(contents, body.sign(&derive_key("forklift")));
-            let is_kept = |leaf: &RangeLeaf| {
-                leaf.chain != robots[FORKLIFT].get_chain().0 || leaf.last_sequence == last_sequence
-            };
-            contents.log_proofs.checkpoints[0].shards[0]
-                .leaves
-                .retain(|proof| is_kept(&proof.leaf));
+            let is_kept =
+                |leaf: &RangeLeaf| leaf.chain != robots[FORKLIFT].get_chain().0 || leaf.last_sequence == last_sequence;
+            contents.log_proofs.checkpoints[0].shards[0].leaves.retain(|proof| is_kept(&proof.leaf));
         });
         self.reject(
             "resigned-seal-zone",
@@ -166,41 +148,18 @@ impl Suite {
             "received later",
             file,
         );
-        let file = forge_consistently(witnessed, |contents| {
-            contents.evidence.header.node_keys.clear()
-        });
-        self.accept(
-            "omitted-node-keys",
-            "The beacon keys are dropped; the logged seal still fixes the time",
-            2,
-            file,
-        );
+        let file = forge_consistently(witnessed, |contents| contents.evidence.header.node_keys.clear());
+        self.accept("omitted-node-keys", "The beacon keys are dropped; the logged seal still fixes the time", 2, file);
         let file = forge(witnessed, |contents| {
-            contents.log_proofs = open(&export_witnessed(
-                robots,
-                Selection {
-                    from: at(20_000),
-                    to: at(21_000),
-                    ..select_dock()
-                },
-            ))
-            .log_proofs;
+            contents.log_proofs =
+                open(&export_witnessed(robots, Selection { from: at(20_000), to: at(21_000), ..select_dock() }))
+                    .log_proofs;
         });
-        self.reject(
-            "other-proofs",
-            "The proofs are those of another bundle",
-            0,
-            "which the bundle lacks",
-            file,
-        );
+        self.reject("other-proofs", "The proofs are those of another bundle", 0, "which the bundle lacks", file);
         self.add_roster_forgeries(robots, witnessed);
         let file = forge(&rewritten, |contents| {
-            contents.log_proofs = create_proofs(
-                &list_leaves(contents),
-                robots,
-                &WITNESSES,
-                EXPORT_TIME + 86_400 * SECOND,
-            );
+            contents.log_proofs =
+                create_proofs(&list_leaves(contents), robots, &WITNESSES, EXPORT_TIME + 86_400 * SECOND);
         });
         self.accept(
             "resigned-and-logged-late",
@@ -238,12 +197,7 @@ impl Suite {
         let file = forge_consistently(witnessed, |contents| {
             remove_cart(contents);
             contents.log_proofs.checkpoints[0].rosters.clear();
-            let mut old = create_proofs(
-                &list_leaves(contents)[..1],
-                &robots[CART + 1..],
-                &WITNESSES,
-                at(0),
-            );
+            let mut old = create_proofs(&list_leaves(contents)[..1], &robots[CART + 1..], &WITNESSES, at(0));
             old.checkpoints[0].shards.clear();
             contents.log_proofs.checkpoints.extend(old.checkpoints);
         });
@@ -264,9 +218,7 @@ impl Suite {
             "for longer than",
             file,
         );
-        let file = forge_consistently(witnessed, |contents| {
-            contents.evidence.robots[TUG].record.defects.clear()
-        });
+        let file = forge_consistently(witnessed, |contents| contents.evidence.robots[TUG].record.defects.clear());
         self.reject(
             "omitted-finding",
             "A gap finding is dropped, so that the hole looks like backlog",
@@ -275,19 +227,9 @@ impl Suite {
             file,
         );
         let file = forge_consistently(witnessed, |contents| {
-            let [forklift, tug] = contents
-                .evidence
-                .robots
-                .get_disjoint_mut([FORKLIFT, TUG])
-                .unwrap();
+            let [forklift, tug] = contents.evidence.robots.get_disjoint_mut([FORKLIFT, TUG]).unwrap();
             std::mem::swap(&mut forklift.record.name, &mut tug.record.name);
         });
-        self.reject(
-            "swapped-names",
-            "Two robots' names are swapped",
-            2,
-            "not the logged ones",
-            file,
-        );
+        self.reject("swapped-names", "Two robots' names are swapped", 2, "not the logged ones", file);
     }
 }

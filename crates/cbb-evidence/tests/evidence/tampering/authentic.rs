@@ -25,50 +25,21 @@ impl Suite {
             2,
             witnessed.to_vec(),
         );
-        let redaction = Redaction {
-            types: to_strings(&["camera"]),
-            robots: to_strings(&["cart"]),
-        };
+        let redaction = Redaction { types: to_strings(&["camera"]), robots: to_strings(&["cart"]) };
         self.accept(
             "redacted",
             "Payloads withheld by type and by robot",
             0,
-            export_answer(
-                &query(robots, select_dock()),
-                redaction,
-                &LogProofs::default(),
-            ),
+            export_answer(&query(robots, select_dock()), redaction, &LogProofs::default()),
         );
-        let near = Some(cbb_evidence::Circle {
-            x: 20.0,
-            y: 12.0,
-            radius: 3.0,
-        });
-        let selection = Selection {
-            near,
-            types: to_strings(&["reaction", "impact"]),
-            ..select(10_000, 14_000)
-        };
-        self.accept(
-            "radius-and-types",
-            "A radius query with a type filter",
-            0,
-            export(robots, selection),
-        );
-        self.accept(
-            "excerpts",
-            "Context entries as excerpts",
-            0,
-            export(&record_busy_pair(20), select_reader()),
-        );
-        self.accept(
-            "path",
-            "A proof that one event happened before another",
-            0,
-            export_path(robots),
-        );
+        let near = Some(cbb_evidence::Circle { x: 20.0, y: 12.0, radius: 3.0 });
+        let selection = Selection { near, types: to_strings(&["reaction", "impact"]), ..select(10_000, 14_000) };
+        self.accept("radius-and-types", "A radius query with a type filter", 0, export(robots, selection));
+        self.accept("excerpts", "Context entries as excerpts", 0, export(&record_busy_pair(20), select_reader()));
+        self.accept("path", "A proof that one event happened before another", 0, export_path(robots));
         let irregular = evaluate_all(&record_irregular_fleet(), select(1500, 8000));
-        let description = "A fork, an unclean restart, an overflow, an unsealed tail, a boot in 1970 and an offline boot";
+        let description =
+            "A fork, an unclean restart, an overflow, an unsealed tail, a boot in 1970 and an offline boot";
         self.accept(
             "irregular",
             description,
@@ -81,11 +52,7 @@ impl Suite {
 fn record_irregular_fleet() -> Vec<Robot> {
     let mut robots = ["epoch", "forked", "offline", "restarted", "wreck"].map(Robot::start);
     let [epoch, forked, offline, restarted, wreck] = &mut robots;
-    (
-        epoch.wall_offset,
-        epoch.offline_until,
-        offline.offline_until,
-    ) = (-crate::START, at(20_000), at(20_000));
+    (epoch.wall_offset, epoch.offline_until, offline.offline_until) = (-crate::START, at(20_000), at(20_000));
     for robot in [epoch, offline] {
         robot.record(at(5000), Input::new("scan"));
         robot.shut_down(at(5001));
@@ -102,11 +69,8 @@ fn record_irregular_fleet() -> Vec<Robot> {
     }
     forked.segments.extend(clone.segments.pop());
     restarted.boot(at(4000));
-    let overflow = cbb_format::system::SystemEvent::Overflow {
-        refused_count: 1,
-        first_monotonic_time: 0,
-        last_monotonic_time: 0,
-    };
+    let overflow =
+        cbb_format::system::SystemEvent::Overflow { refused_count: 1, first_monotonic_time: 0, last_monotonic_time: 0 };
     restarted.record_system(at(6000), &overflow);
     restarted.anchor(at(9000));
     wreck.record(at(7000), Input::new("impact"));

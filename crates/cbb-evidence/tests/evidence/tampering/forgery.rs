@@ -1,8 +1,7 @@
 //! Operations on the contents of a bundle.
 
 use cbb_evidence::{
-    BundleContents, Claims, DecodeOptions, EvidenceSegment, Serial, evaluate, read_bundle,
-    write_unchecked_bundle,
+    BundleContents, Claims, DecodeOptions, EvidenceSegment, Serial, evaluate, read_bundle, write_unchecked_bundle,
 };
 use cbb_format::{Compression, DecodedSegment, Entry, Payload, Salt, Seal, SegmentBuilder};
 use cbb_tlog::RangeLeaf;
@@ -27,15 +26,9 @@ pub fn forge(file: &[u8], change: impl FnOnce(&mut BundleContents)) -> Vec<u8> {
 pub fn forge_consistently(file: &[u8], change: impl FnOnce(&mut BundleContents)) -> Vec<u8> {
     forge(file, |contents| {
         change(contents);
-        let options = DecodeOptions {
-            verify_seals: false,
-            ..DecodeOptions::default()
-        };
-        contents.manifest.claims = Claims::new(
-            evaluate(contents.evidence.clone(), options, &Serial)
-                .unwrap()
-                .get_summary(),
-        );
+        let options = DecodeOptions { verify_seals: false, ..DecodeOptions::default() };
+        contents.manifest.claims =
+            Claims::new(evaluate(contents.evidence.clone(), options, &Serial).unwrap().get_summary());
     })
 }
 
@@ -48,17 +41,11 @@ pub fn rewrite_forklift(
     let segment = get_window_segment(contents);
     let (parsed, mut decoded) = (parse(segment), DecodedSegment::default());
     decoded.decode(&parsed).unwrap();
-    let (mut entries, mut seals): (Vec<_>, _) =
-        (decoded.iter_entries().collect(), parsed.seals.to_vec());
-    let reaction = entries
-        .iter()
-        .position(|entry| entry.event_type == "reaction")
-        .unwrap();
+    let (mut entries, mut seals): (Vec<_>, _) = (decoded.iter_entries().collect(), parsed.seals.to_vec());
+    let reaction = entries.iter().position(|entry| entry.event_type == "reaction").unwrap();
     change(&mut entries, reaction, &mut seals);
-    let (mut builder, mut hash) = (
-        SegmentBuilder::new(parsed.chain, parsed.sequences.first, parsed.previous_hash),
-        parsed.previous_hash,
-    );
+    let (mut builder, mut hash) =
+        (SegmentBuilder::new(parsed.chain, parsed.sequences.first, parsed.previous_hash), parsed.previous_hash);
     for (sequence, entry) in (parsed.sequences.first..).zip(&mut entries) {
         entry.header.sequence = sequence;
         hash = entry.compute_hash(&hash);
@@ -71,35 +58,22 @@ pub fn rewrite_forklift(
         builder.push_seal(seal);
     }
     segment.bytes = builder.finish(Compression::None);
-    segment
-        .earlier_receipts
-        .retain(|receipt| receipt.sequence < last_sequence);
+    segment.earlier_receipts.retain(|receipt| receipt.sequence < last_sequence);
 }
 
 /// Returns the forklift's segment that spans the window. Its others hold only time anchors.
 pub fn get_window_segment(contents: &mut BundleContents) -> &mut EvidenceSegment {
-    contents.evidence.robots[FORKLIFT]
-        .segments
-        .iter_mut()
-        .find(|segment| segment.received_at > at(14_000))
-        .unwrap()
+    contents.evidence.robots[FORKLIFT].segments.iter_mut().find(|segment| segment.received_at > at(14_000)).unwrap()
 }
 
 /// Replaces the forklift's segments with one `seal`, as if it were elsewhere.
 pub fn replace_forklift_by_seal(contents: &mut BundleContents, seal: Seal) {
     let forklift = &mut contents.evidence.robots[FORKLIFT];
-    (
-        forklift.segments,
-        forklift.presence_seals,
-        forklift.is_continuous,
-    ) = (Vec::new(), vec![seal], true);
+    (forklift.segments, forklift.presence_seals, forklift.is_continuous) = (Vec::new(), vec![seal], true);
 }
 
 pub fn replace_payload(entry: &mut Entry<'_>) {
-    entry.payload = Payload::Salted {
-        salt: Salt([0; 16]),
-        bytes: b"accelerate",
-    };
+    entry.payload = Payload::Salted { salt: Salt([0; 16]), bytes: b"accelerate" };
 }
 
 pub fn list_leaves(contents: &BundleContents) -> Vec<RangeLeaf> {
@@ -108,9 +82,6 @@ pub fn list_leaves(contents: &BundleContents) -> Vec<RangeLeaf> {
 
 /// Replaces the forklift's segments with its original ones that were received before `time`.
 pub fn truncate_forklift(contents: &mut BundleContents, robots: &[Robot], time: i64) {
-    let segments = robots[FORKLIFT]
-        .segments
-        .iter()
-        .filter(|segment| segment.received_at < time);
+    let segments = robots[FORKLIFT].segments.iter().filter(|segment| segment.received_at < time);
     contents.evidence.robots[FORKLIFT].segments = segments.cloned().collect();
 }

@@ -25,20 +25,8 @@ pub struct Case {
 struct Suite(Vec<Case>);
 
 impl Suite {
-    fn accept(
-        &mut self,
-        name: &'static str,
-        description: &'static str,
-        witness_threshold: usize,
-        file: Vec<u8>,
-    ) {
-        self.0.push(Case {
-            name,
-            description,
-            file,
-            witness_threshold,
-            expected_error: None,
-        });
+    fn accept(&mut self, name: &'static str, description: &'static str, witness_threshold: usize, file: Vec<u8>) {
+        self.0.push(Case { name, description, file, witness_threshold, expected_error: None });
     }
 
     fn reject(
@@ -49,23 +37,14 @@ impl Suite {
         error: &'static str,
         file: Vec<u8>,
     ) {
-        self.0.push(Case {
-            name,
-            description,
-            file,
-            witness_threshold,
-            expected_error: Some(error),
-        });
+        self.0.push(Case { name, description, file, witness_threshold, expected_error: Some(error) });
     }
 }
 
 /// Returns every authentic and forged bundle of the suite.
 pub fn list_cases() -> Vec<Case> {
     let robots = record_incident("brake");
-    let (plain, witnessed) = (
-        export(&robots, select_dock()),
-        export_witnessed(&robots, select_dock()),
-    );
+    let (plain, witnessed) = (export(&robots, select_dock()), export_witnessed(&robots, select_dock()));
     let mut suite = Suite::default();
     suite.add_authentic_bundles(&robots, &plain, &witnessed);
     suite.add_outsider_forgeries(&plain);
@@ -78,19 +57,14 @@ pub fn list_cases() -> Vec<Case> {
 fn rejects_each_forgery_for_its_own_reason() {
     let mut failures = Vec::new();
     for case in list_cases() {
-        let error = verify(&case.file, case.witness_threshold)
-            .err()
-            .map(|error| error.to_string());
+        let error = verify(&case.file, case.witness_threshold).err().map(|error| error.to_string());
         let is_expected = match (&error, case.expected_error) {
             (Some(error), Some(expected)) => error.contains(expected),
             (error, expected) => error.is_none() && expected.is_none(),
         };
-        failures.extend((!is_expected).then(|| {
-            format!(
-                "{}: expected {:?}, found {error:?}",
-                case.name, case.expected_error
-            )
-        }));
+        failures.extend(
+            (!is_expected).then(|| format!("{}: expected {:?}, found {error:?}", case.name, case.expected_error)),
+        );
     }
     assert!(failures.is_empty(), "{failures:#?}");
 }
@@ -99,33 +73,15 @@ fn rejects_each_forgery_for_its_own_reason() {
 fn labels_the_forgeries_that_cannot_be_rejected() {
     let list_codes = |file: &[u8], threshold| {
         let report = verify(file, threshold).unwrap().create_report();
-        report
-            .unwitnessed
-            .iter()
-            .chain(&report.missing)
-            .map(|statement| statement.code)
-            .collect::<Vec<_>>()
+        report.unwitnessed.iter().chain(&report.missing).map(|statement| statement.code).collect::<Vec<_>>()
     };
-    let late = list_cases()
-        .into_iter()
-        .find(|case| case.name == "resigned-and-logged-late")
-        .unwrap();
+    let late = list_cases().into_iter().find(|case| case.name == "resigned-and-logged-late").unwrap();
     assert!(list_codes(&late.file, 2).contains(&"late_witness"));
-    assert!(
-        list_codes(&export(&record_incident("accelerate"), select_dock()), 0).contains(&"unlogged")
-    );
+    assert!(list_codes(&export(&record_incident("accelerate"), select_dock()), 0).contains(&"unlogged"));
 
     let robots = record_incident("brake");
     let truncated = forge_consistently(&export(&robots, select_dock()), |contents| {
         truncate_forklift(contents, &robots, at(11_200))
     });
-    assert!(
-        verify(&truncated, 0)
-            .unwrap()
-            .answer
-            .get_summary()
-            .incomplete
-            .iter()
-            .any(|span| span.robot == "forklift")
-    );
+    assert!(verify(&truncated, 0).unwrap().answer.get_summary().incomplete.iter().any(|span| span.robot == "forklift"));
 }

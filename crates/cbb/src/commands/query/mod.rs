@@ -8,9 +8,7 @@ use std::path::PathBuf;
 use anyhow::Context as _;
 use bytes::Bytes;
 use cbb_api::Request;
-use cbb_api::query::{
-    EventRow, QUERY_PATH, QueryFormat, QueryRequest, ResultCounts, ResultSummary,
-};
+use cbb_api::query::{EventRow, QUERY_PATH, QueryFormat, QueryRequest, ResultCounts, ResultSummary};
 use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt};
 
@@ -68,38 +66,19 @@ pub struct EncodedResult {
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut destination = Destination::open(arguments.output.as_deref())?;
     let progress = destination.start_progress("gathering evidence");
-    let format = if arguments.format == Format::Json {
-        QueryFormat::Json
-    } else {
-        QueryFormat::Jsonl
-    };
+    let format = if arguments.format == Format::Json { QueryFormat::Json } else { QueryFormat::Jsonl };
     let EncodedResult { counts, mut chunks } = match arguments.bundle.open_answer()? {
-        Some(answer) => offline::encode_answer(
-            offline::select_answer(answer, &arguments.selection)?,
-            format,
-        ),
-        None => {
-            fetch_result(
-                context,
-                QueryRequest {
-                    selection: arguments.selection.to_request()?,
-                    format,
-                },
-            )
-            .await?
-        }
+        Some(answer) => offline::encode_answer(offline::select_answer(answer, &arguments.selection)?, format),
+        None => fetch_result(context, QueryRequest { selection: arguments.selection.to_request()?, format }).await?,
     };
     progress.set_length(counts.event_count);
     set_progress_template(&progress, "{wide_bar} {human_pos}/{human_len} events");
     // Both encodings put each event on a line of its own.
-    let count_lines =
-        |chunk: &Bytes| progress.inc(memchr::memchr_iter(b'\n', chunk).count() as u64);
+    let count_lines = |chunk: &Bytes| progress.inc(memchr::memchr_iter(b'\n', chunk).count() as u64);
     let mut chunks = chunks.by_ref().inspect_ok(count_lines).boxed();
 
     let note = match arguments.format {
-        Format::Json => copy_chunks(chunks, &mut destination)
-            .await
-            .map(|()| String::new())?,
+        Format::Json => copy_chunks(chunks, &mut destination).await.map(|()| String::new())?,
         Format::Jsonl => {
             let (summary, rest) = read_summary(&mut chunks).await?;
             destination.write_bytes(&rest)?;
@@ -108,36 +87,24 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             let summary: ResultSummary = serde_json::from_value(summary)?;
             EventTable::new(&summary.time_zone)?.format_coverage(&summary)
         }
-        Format::Table => write_table(chunks, &mut destination, counts)
-            .await
-            .map(|()| String::new())?,
+        Format::Table => write_table(chunks, &mut destination, counts).await.map(|()| String::new())?,
     };
     destination.commit()?;
     progress.finish_and_clear();
     eprint!("{note}");
     let is_refused = arguments.require_complete && counts.incomplete_count > 0;
-    Ok(if is_refused {
-        ExitStatus::Incomplete
-    } else {
-        ExitStatus::Success
-    })
+    Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
 }
 
 type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;
 
 async fn fetch_result(context: &Context, request: QueryRequest) -> anyhow::Result<EncodedResult> {
-    let response = context
-        .create_client()?
-        .send_request(&Request::post(QUERY_PATH, &request))
-        .await?;
+    let response = context.create_client()?.send_request(&Request::post(QUERY_PATH, &request)).await?;
     let counts = ResultCounts::from_response(&response)?;
     let chunks = futures::stream::try_unfold(response, |mut response| async move {
         Ok(response.read_chunk().await?.map(|chunk| (chunk, response)))
     });
-    Ok(EncodedResult {
-        counts,
-        chunks: chunks.boxed(),
-    })
+    Ok(EncodedResult { counts, chunks: chunks.boxed() })
 }
 
 async fn copy_chunks(mut chunks: Chunks<'_>, destination: &mut Destination) -> anyhow::Result<()> {
@@ -151,10 +118,7 @@ async fn copy_chunks(mut chunks: Chunks<'_>, destination: &mut Destination) -> a
 async fn read_summary(chunks: &mut Chunks<'_>) -> anyhow::Result<(serde_json::Value, Vec<u8>)> {
     let mut buffer = Vec::new();
     loop {
-        let chunk = chunks
-            .try_next()
-            .await?
-            .context("the result has no summary")?;
+        let chunk = chunks.try_next().await?.context("the result has no summary")?;
         let line_end = memchr::memchr(b'\n', &chunk).map(|index| buffer.len() + index + 1);
         buffer.extend_from_slice(&chunk);
         if let Some(line_end) = line_end {
@@ -197,10 +161,6 @@ async fn write_table(
         buffer.drain(..complete_length);
     }
     let separator = if counts.event_count > 0 { "\n" } else { "" };
-    let footer = format!(
-        "{separator}events: {}\n{}",
-        counts.event_count,
-        table.format_coverage(&summary)
-    );
+    let footer = format!("{separator}events: {}\n{}", counts.event_count, table.format_coverage(&summary));
     destination.write_bytes(footer.as_bytes())
 }

@@ -33,26 +33,17 @@ impl BundleArguments {
         let Some((bundle, trust_root)) = self.bundle.as_ref().zip(self.trust_root.as_ref()) else {
             return Ok(None);
         };
-        Ok(Some(
-            open_bundle(bundle, trust_root, DecodeOptions::default())?.answer,
-        ))
+        Ok(Some(open_bundle(bundle, trust_root, DecodeOptions::default())?.answer))
     }
 }
 
 /// Returns the selection that `arguments` give, with the bundle's own in place of those omitted.
-pub fn resolve_selection(
-    answer: &Answer,
-    arguments: &SelectionArguments,
-) -> Result<Selection, BadInput> {
+pub fn resolve_selection(answer: &Answer, arguments: &SelectionArguments) -> Result<Selection, BadInput> {
     let header = answer.get_header();
     let own = &header.selection;
     let defaults = SelectionRequest {
         zones: own.zones.clone(),
-        near: own.near.map(|circle| cbb_api::query::Circle {
-            x: circle.x,
-            y: circle.y,
-            radius: circle.radius,
-        }),
+        near: own.near.map(|circle| cbb_api::query::Circle { x: circle.x, y: circle.y, radius: circle.radius }),
         robots: own.robots.clone(),
         types: own.types.clone(),
         include_system: own.include_system,
@@ -60,16 +51,10 @@ pub fn resolve_selection(
     };
     let request = arguments.to_request_with_defaults(Some(&defaults))?;
     let is_known = |name: &&String| {
-        own.robots.contains(name)
-            || answer
-                .get_robots()
-                .iter()
-                .any(|robot| robot.get_record().name == **name)
+        own.robots.contains(name) || answer.get_robots().iter().any(|robot| robot.get_record().name == **name)
     };
     if let Some(name) = request.robots.iter().find(|name| !is_known(name)) {
-        return Err(BadInput::new(format!(
-            "unknown robot {name:?}: the bundle does not list it"
-        )));
+        return Err(BadInput::new(format!("unknown robot {name:?}: the bundle does not list it")));
     }
     convert_selection(&request, &header.site.time_zone).map_err(BadInput::new)
 }
@@ -86,22 +71,12 @@ pub fn select_answer(answer: Answer, arguments: &SelectionArguments) -> Result<A
 /// Encodes `answer` exactly as a node does.
 pub fn encode_answer(answer: Answer, format: QueryFormat) -> EncodedResult {
     let counts = count_result(&answer);
-    let chunks = cbb_query::encode_json(
-        Platform::system(),
-        Arc::new(Box::new(answer)),
-        convert_format(format),
-    );
-    EncodedResult {
-        counts,
-        chunks: chunks.err_into().boxed(),
-    }
+    let chunks = cbb_query::encode_json(Platform::system(), Arc::new(Box::new(answer)), convert_format(format));
+    EncodedResult { counts, chunks: chunks.err_into().boxed() }
 }
 
 /// Encodes the events of an explanation or a search exactly as a node does.
-pub async fn encode_event_list(
-    answer: Answer,
-    list: cbb_query::EventList,
-) -> anyhow::Result<Bytes> {
+pub async fn encode_event_list(answer: Answer, list: cbb_query::EventList) -> anyhow::Result<Bytes> {
     let chunks = cbb_query::encode_event_list(Platform::system(), Arc::new(Box::new(answer)), list);
     Ok(chunks.try_collect::<Vec<_>>().await?.concat().into())
 }

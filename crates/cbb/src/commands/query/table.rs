@@ -26,25 +26,17 @@ pub struct EventTable {
 impl EventTable {
     /// Creates a table whose times are in the IANA zone `time_zone`.
     pub fn new(time_zone: &str) -> anyhow::Result<Self> {
-        Ok(Self {
-            time_zone: TimeZone::get(time_zone)?,
-            widths: [0; HEADINGS.len()],
-            has_headings: false,
-        })
+        Ok(Self { time_zone: TimeZone::get(time_zone)?, widths: [0; HEADINGS.len()], has_headings: false })
     }
 
     /// Returns one line per event, after the headings if these are the first events.
     pub fn format_events<'a>(&mut self, events: impl IntoIterator<Item = &'a EventRow>) -> String {
-        let mut rows: Vec<_> = events
-            .into_iter()
-            .map(|event| self.build_cells(event))
-            .collect();
+        let mut rows: Vec<_> = events.into_iter().map(|event| self.build_cells(event)).collect();
         if !rows.is_empty() && !std::mem::replace(&mut self.has_headings, true) {
             rows.insert(0, HEADINGS.map(str::to_owned));
         }
         for (column, cell) in rows.iter().flat_map(|row| row.iter().enumerate()) {
-            self.widths[column] =
-                self.widths[column].max(cell.chars().count().min(MAX_COLUMN_WIDTH));
+            self.widths[column] = self.widths[column].max(cell.chars().count().min(MAX_COLUMN_WIDTH));
         }
         let mut text = String::new();
         for row in rows {
@@ -61,10 +53,7 @@ impl EventTable {
     pub fn format_coverage(&self, summary: &ResultSummary) -> String {
         let mut lines = vec![format!("covered: {} robots", summary.covered.len())];
         for span in &summary.incomplete {
-            let last_zone = span
-                .last_zone
-                .as_ref()
-                .map(|zone| format!(", last in {zone}"));
+            let last_zone = span.last_zone.as_ref().map(|zone| format!(", last in {zone}"));
             lines.push(format!(
                 "INCOMPLETE: {} {} from {} to {}{}",
                 span.robot,
@@ -76,48 +65,30 @@ impl EventTable {
         }
         for finding in &summary.findings {
             let get_field = |name: &str| finding[name].as_str().unwrap_or("-");
-            lines.push(format!(
-                "FINDING: {} {}: {}",
-                get_field("kind"),
-                get_field("robot"),
-                get_field("detail")
-            ));
+            lines.push(format!("FINDING: {} {}: {}", get_field("kind"), get_field("robot"), get_field("detail")));
         }
         if !summary.registry_confirmed {
-            lines.push(
-                "WARNING: the registry version could not be confirmed; a new robot may be missing"
-                    .into(),
-            );
+            lines.push("WARNING: the registry version could not be confirmed; a new robot may be missing".into());
         }
         if !summary.fork_absence_confirmed {
-            lines
-                .push("WARNING: too few replicas answered to confirm that there is no fork".into());
+            lines.push("WARNING: too few replicas answered to confirm that there is no fork".into());
         }
-        lines
-            .iter()
-            .map(|line| format!("{}\n", escape_control_characters(line)))
-            .collect()
+        lines.iter().map(|line| format!("{}\n", escape_control_characters(line))).collect()
     }
 
     fn format_time(&self, time: Timestamp) -> String {
-        time.to_zoned(self.time_zone.clone())
-            .strftime("%Y-%m-%dT%H:%M:%S%.3f%:z")
-            .to_string()
+        time.to_zoned(self.time_zone.clone()).strftime("%Y-%m-%dT%H:%M:%S%.3f%:z").to_string()
     }
 
     fn format_time_text(&self, text: &str) -> String {
-        text.parse()
-            .map_or_else(|_| text.to_owned(), |time| self.format_time(time))
+        text.parse().map_or_else(|_| text.to_owned(), |time| self.format_time(time))
     }
 
     fn build_cells(&self, event: &EventRow) -> [String; HEADINGS.len()] {
         let (time, error) = match (event.earliest.parse::<Timestamp>(), event.latest.parse()) {
             (Ok(earliest), Ok(latest)) => {
                 let radius = earliest.duration_until(latest) / 2;
-                (
-                    self.format_time(earliest + radius),
-                    format_radius(radius.as_secs_f64()),
-                )
+                (self.format_time(earliest + radius), format_radius(radius.as_secs_f64()))
             }
             _ => ("unknown".into(), String::new()),
         };
@@ -150,30 +121,15 @@ fn list_notes(event: &EventRow) -> Vec<String> {
         (event.after_revocation, "after revocation"),
         (event.observed, "observed"),
     ];
-    let mut notes: Vec<String> = flags
-        .into_iter()
-        .filter(|flag| flag.0)
-        .map(|flag| flag.1.into())
-        .collect();
+    let mut notes: Vec<String> = flags.into_iter().filter(|flag| flag.0).map(|flag| flag.1.into()).collect();
     for citation in event.citations.iter().take(MAX_LISTED_CITATIONS) {
         let robot = citation.robot.as_deref().unwrap_or("unknown chain");
-        let status = if citation.status == "resolved" {
-            String::new()
-        } else {
-            format!(" ({})", citation.status)
-        };
-        let verb = if event.observed {
-            "matched with"
-        } else {
-            "cites"
-        };
+        let status = if citation.status == "resolved" { String::new() } else { format!(" ({})", citation.status) };
+        let verb = if event.observed { "matched with" } else { "cites" };
         notes.push(format!("{verb} {robot}:{}{status}", citation.sequence));
     }
     if event.citations.len() > MAX_LISTED_CITATIONS {
-        notes.push(format!(
-            "and {} more",
-            event.citations.len() - MAX_LISTED_CITATIONS
-        ));
+        notes.push(format!("and {} more", event.citations.len() - MAX_LISTED_CITATIONS));
     }
     notes
 }
@@ -183,12 +139,10 @@ fn preview_payload(payload_base64: Option<&str>) -> String {
         return "(redacted)".into();
     };
     match str::from_utf8(&payload) {
-        Ok(text) if !text.contains('\0') => {
-            match text.char_indices().nth(PAYLOAD_PREVIEW_CHARACTERS) {
-                Some((end, _)) => format!("{}…", &text[..end]),
-                None => text.into(),
-            }
-        }
+        Ok(text) if !text.contains('\0') => match text.char_indices().nth(PAYLOAD_PREVIEW_CHARACTERS) {
+            Some((end, _)) => format!("{}…", &text[..end]),
+            None => text.into(),
+        },
         _ => format!("({} bytes)", payload.len()),
     }
 }

@@ -6,8 +6,8 @@ use anyhow::Context as _;
 use cbb_api::Client;
 use cbb_api::access::RobotPlacement;
 use cbb_api::robots::{
-    ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, FLEET_PATH,
-    FleetInfo, NewRobot, ROBOTS_PATH, RobotKeys,
+    ENROLLMENT_PATH, EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, FLEET_PATH, FleetInfo, NewRobot,
+    ROBOTS_PATH, RobotKeys,
 };
 use cbb_client::{ClientError, Enrollment, RobotDirectory, RobotOptions};
 use cbb_format::FleetId;
@@ -48,28 +48,18 @@ fn prepare_directory(
     name: &str,
     replace: bool,
 ) -> anyhow::Result<(Enrollment, RobotKeys)> {
-    if replace
-        && RobotDirectory::new(&Platform::system(), directory)
-            .read_config()
-            .is_ok()
-    {
+    if replace && RobotDirectory::new(&Platform::system(), directory).read_config().is_ok() {
         let message = format!(
             "{} is enrolled already and would keep its key; replace the robot's key in a new directory",
             directory.display()
         );
         return Err(BadInput::new(message).into());
     }
-    let enrollment =
-        Enrollment::prepare(&Platform::system(), directory, fleet, name).map_err(|error| {
-            match error {
-                ClientError::Record(error) => BadInput::new(error).into(),
-                error => classify_client_error(error),
-            }
-        })?;
-    let keys = RobotKeys {
-        public_key: enrollment.public_key,
-        chain: enrollment.chain,
-    };
+    let enrollment = Enrollment::prepare(&Platform::system(), directory, fleet, name).map_err(|error| match error {
+        ClientError::Record(error) => BadInput::new(error).into(),
+        error => classify_client_error(error),
+    })?;
+    let keys = RobotKeys { public_key: enrollment.public_key, chain: enrollment.chain };
     Ok((enrollment, keys))
 }
 
@@ -77,61 +67,29 @@ async fn enroll_with_token(
     client: &Client,
     arguments: &Arguments,
 ) -> anyhow::Result<(RobotPlacement, Enrollment, EnrolledRobot)> {
-    let EnrollmentOffer {
-        fleet,
-        robot,
-        replace,
-    } = client.get_json(ENROLLMENT_PATH).await?;
-    if [
-        (&arguments.name, &robot.name),
-        (&arguments.site, &robot.site),
-    ]
-    .iter()
-    .any(|(given, expected)| given.as_ref().is_some_and(|given| given != *expected))
+    let EnrollmentOffer { fleet, robot, replace } = client.get_json(ENROLLMENT_PATH).await?;
+    if [(&arguments.name, &robot.name), (&arguments.site, &robot.site)]
+        .iter()
+        .any(|(given, expected)| given.as_ref().is_some_and(|given| given != *expected))
     {
-        return Err(BadInput::new(format!(
-            "the token is for robot {:?} at site {:?}",
-            robot.name, robot.site
-        ))
-        .into());
+        return Err(BadInput::new(format!("the token is for robot {:?} at site {:?}", robot.name, robot.site)).into());
     }
     let (enrollment, keys) = prepare_directory(&arguments.robot_dir, fleet, &robot.name, replace)?;
-    Ok((
-        robot,
-        enrollment,
-        client.post_json(ENROLLMENT_PATH, &keys).await?,
-    ))
+    Ok((robot, enrollment, client.post_json(ENROLLMENT_PATH, &keys).await?))
 }
 
 async fn enroll_as_operator(
     client: &Client,
     arguments: &Arguments,
 ) -> anyhow::Result<(RobotPlacement, Enrollment, EnrolledRobot)> {
-    let (name, site) = arguments
-        .name
-        .clone()
-        .zip(arguments.site.clone())
-        .context("NAME and --site are required")?;
+    let (name, site) = arguments.name.clone().zip(arguments.site.clone()).context("NAME and --site are required")?;
     let fleet: FleetInfo = client.get_json(FLEET_PATH).await?;
-    let (enrollment, keys) =
-        prepare_directory(&arguments.robot_dir, fleet.id, &name, arguments.replace)?;
-    let robot = NewRobot {
-        name: name.clone(),
-        site: site.clone(),
-        keys,
-        in_service_from_ns: None,
-        events_per_second: None,
-    };
-    let request = EnrollRobots {
-        robots: vec![robot],
-        replace: arguments.replace,
-    };
+    let (enrollment, keys) = prepare_directory(&arguments.robot_dir, fleet.id, &name, arguments.replace)?;
+    let robot =
+        NewRobot { name: name.clone(), site: site.clone(), keys, in_service_from_ns: None, events_per_second: None };
+    let request = EnrollRobots { robots: vec![robot], replace: arguments.replace };
     let mut enrolled: EnrolledRobots = client.post_json(ROBOTS_PATH, &request).await?;
-    Ok((
-        RobotPlacement { name, site },
-        enrollment,
-        enrolled.robots.pop().context("the response has no robot")?,
-    ))
+    Ok((RobotPlacement { name, site }, enrollment, enrolled.robots.pop().context("the response has no robot")?))
 }
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
@@ -139,14 +97,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         Some(invitation) => enroll_with_token(&Client::new(&invitation)?, &arguments).await?,
         None => enroll_as_operator(&context.create_client()?, &arguments).await?,
     };
-    enrollment
-        .complete(enrolled.nodes, RobotOptions::default())
-        .map_err(classify_client_error)?;
-    println!(
-        "Enrolled {:?} at site {:?} with key {}.",
-        robot.name,
-        robot.site,
-        enrollment.public_key.get_id()
-    );
+    enrollment.complete(enrolled.nodes, RobotOptions::default()).map_err(classify_client_error)?;
+    println!("Enrolled {:?} at site {:?} with key {}.", robot.name, robot.site, enrollment.public_key.get_id());
     Ok(ExitStatus::Success)
 }

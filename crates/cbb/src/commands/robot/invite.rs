@@ -3,9 +3,7 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
-use cbb_api::access::{
-    CreateEnrollmentTokens, CreatedTokens, ENROLLMENT_TOKENS_PATH, RobotPlacement,
-};
+use cbb_api::access::{CreateEnrollmentTokens, CreatedTokens, ENROLLMENT_TOKENS_PATH, RobotPlacement};
 use cbb_api::{Client, ClientConfig, Secret};
 
 use super::roster::parse_roster;
@@ -24,11 +22,7 @@ On the robot:
   cbb robot enroll --token-file cart-0412.token --robot-dir /var/lib/cbb-robot")]
 pub struct Arguments {
     /// The robot's name
-    #[arg(
-        required_unless_present = "csv",
-        conflicts_with = "csv",
-        requires = "site"
-    )]
+    #[arg(required_unless_present = "csv", conflicts_with = "csv", requires = "site")]
     name: Option<String>,
     /// The robot's site; with --csv, the site of a file that has no `site` column
     #[arg(long)]
@@ -54,52 +48,26 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let robots = match &arguments.csv {
         Some(path) => parse_roster(&read_text_file(path)?, arguments.site.as_deref())
             .map_err(|error| BadInput::new(format!("{}: {error}", path.display())))?,
-        None => Vec::from_iter(
-            arguments
-                .name
-                .zip(arguments.site)
-                .map(|(name, site)| RobotPlacement { name, site }),
-        ),
+        None => Vec::from_iter(arguments.name.zip(arguments.site).map(|(name, site)| RobotPlacement { name, site })),
     };
     if arguments.dry_run {
-        print_table(
-            ["ROBOT", "SITE"],
-            robots.into_iter().map(|robot| [robot.name, robot.site]),
-        )?;
+        print_table(["ROBOT", "SITE"], robots.into_iter().map(|robot| [robot.name, robot.site]))?;
         return Ok(ExitStatus::Success);
     }
     if arguments.csv.is_some() && arguments.output.is_none() {
         return Err(BadInput::new("--csv needs --output FILE for the tokens, or --dry-run").into());
     }
     let config = context.load_config()?;
-    let request = CreateEnrollmentTokens {
-        robots,
-        replace: arguments.replace,
-        lifetime_seconds: arguments.expires_in,
-    };
-    let CreatedTokens { tokens, endpoints } = Client::new(&config)?
-        .post_json(ENROLLMENT_TOKENS_PATH, &request)
-        .await?;
-    let config = ClientConfig {
-        endpoints,
-        ..config
-    };
-    let invitations = tokens.into_iter().map(|created| {
-        ClientConfig {
-            token: Some(created.token),
-            ..config.clone()
-        }
-        .to_invitation()
-    });
+    let request = CreateEnrollmentTokens { robots, replace: arguments.replace, lifetime_seconds: arguments.expires_in };
+    let CreatedTokens { tokens, endpoints } = Client::new(&config)?.post_json(ENROLLMENT_TOKENS_PATH, &request).await?;
+    let config = ClientConfig { endpoints, ..config };
+    let invitations =
+        tokens.into_iter().map(|created| ClientConfig { token: Some(created.token), ..config.clone() }.to_invitation());
     match &arguments.output {
         Some(path) => {
             write_tokens(path, &request.robots, invitations)
                 .with_context(|| format!("cannot write {}", path.display()))?;
-            println!(
-                "Wrote {} one-use tokens to {}.",
-                request.robots.len(),
-                path.display()
-            );
+            println!("Wrote {} one-use tokens to {}.", request.robots.len(), path.display());
         }
         None => invitations.for_each(|invitation| println!("{}", invitation.expose_text())),
     }
@@ -113,20 +81,12 @@ fn write_tokens(
 ) -> anyhow::Result<()> {
     // A spreadsheet would run a cell that starts with one of these characters as a formula.
     let escape_formula = |text: &str| {
-        if text.starts_with(['=', '+', '-', '@']) {
-            format!("'{text}")
-        } else {
-            text.to_owned()
-        }
+        if text.starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text.to_owned() }
     };
     let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(["name", "site", "token"])?;
     for (robot, invitation) in robots.iter().zip(invitations) {
-        writer.write_record([
-            &escape_formula(&robot.name),
-            &escape_formula(&robot.site),
-            invitation.expose_text(),
-        ])?;
+        writer.write_record([&escape_formula(&robot.name), &escape_formula(&robot.site), invitation.expose_text()])?;
     }
     Ok(cbb_api::write_secret_file(path, &writer.into_inner()?)?)
 }

@@ -3,8 +3,7 @@
 use cbb_api::Request;
 use cbb_api::access::RobotPlacement;
 use cbb_api::robots::{
-    MOVE_ROBOT_PATH, RETIRE_ROBOT_PATH, REVOKE_ROBOT_PATH, ROBOTS_PATH, RetireRobot, RevokeRobot,
-    RobotInfo, RobotList,
+    MOVE_ROBOT_PATH, RETIRE_ROBOT_PATH, REVOKE_ROBOT_PATH, ROBOTS_PATH, RetireRobot, RevokeRobot, RobotInfo, RobotList,
 };
 use cbb_format::KeyId;
 
@@ -65,60 +64,27 @@ pub async fn run_list(arguments: ListArguments, context: &Context) -> CommandRes
     Ok(ExitStatus::Success)
 }
 
-pub async fn run_move(
-    MoveArguments { name, site }: MoveArguments,
-    context: &Context,
-) -> CommandResult {
+pub async fn run_move(MoveArguments { name, site }: MoveArguments, context: &Context) -> CommandResult {
     change_robot(context, MOVE_ROBOT_PATH, &RobotPlacement { name, site }).await
 }
 
-pub async fn run_revoke(
-    RevokeArguments { name, key, reason }: RevokeArguments,
-    context: &Context,
-) -> CommandResult {
-    change_robot(
-        context,
-        REVOKE_ROBOT_PATH,
-        &RevokeRobot { name, key, reason },
-    )
-    .await
+pub async fn run_revoke(RevokeArguments { name, key, reason }: RevokeArguments, context: &Context) -> CommandResult {
+    change_robot(context, REVOKE_ROBOT_PATH, &RevokeRobot { name, key, reason }).await
 }
 
-pub async fn run_retire(
-    RetireArguments { name }: RetireArguments,
-    context: &Context,
-) -> CommandResult {
+pub async fn run_retire(RetireArguments { name }: RetireArguments, context: &Context) -> CommandResult {
     change_robot(context, RETIRE_ROBOT_PATH, &RetireRobot { name }).await
 }
 
-async fn change_robot(
-    context: &Context,
-    path: &str,
-    request: &impl serde::Serialize,
-) -> CommandResult {
-    print_robots(vec![
-        context.create_client()?.post_json(path, request).await?,
-    ])?;
+async fn change_robot(context: &Context, path: &str, request: &impl serde::Serialize) -> CommandResult {
+    print_robots(vec![context.create_client()?.post_json(path, request).await?])?;
     Ok(ExitStatus::Success)
 }
 
 fn print_robots(robots: Vec<RobotInfo>) -> std::io::Result<()> {
     let format_row = |robot: RobotInfo| {
-        let key_id = robot
-            .keys
-            .last()
-            .map(|key| key.id.to_string())
-            .unwrap_or_default();
-        [
-            robot.name,
-            robot.site,
-            robot.state,
-            shorten_time(&robot.enrolled_at),
-            key_id,
-        ]
+        let key_id = robot.keys.last().map(|key| key.id.to_string()).unwrap_or_default();
+        [robot.name, robot.site, robot.state, shorten_time(&robot.enrolled_at), key_id]
     };
-    print_table(
-        ["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"],
-        robots.into_iter().map(format_row),
-    )
+    print_table(["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"], robots.into_iter().map(format_row))
 }

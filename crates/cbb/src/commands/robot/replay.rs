@@ -12,9 +12,7 @@ use crate::exit::{BadInput, CommandResult, ExitStatus};
 
 /// Record the messages of an MCAP file as live events, one type per topic, with their schemas
 #[derive(clap::Args)]
-#[command(
-    after_help = "Examples:\n  cbb robot replay drive.mcap --robot-dir /tmp/cart-1 --speed 0"
-)]
+#[command(after_help = "Examples:\n  cbb robot replay drive.mcap --robot-dir /tmp/cart-1 --speed 0")]
 pub struct Arguments {
     /// The recording
     #[arg(value_name = "FILE.mcap")]
@@ -31,33 +29,23 @@ pub struct Arguments {
 
 fn parse_speed(text: &str) -> anyhow::Result<f64> {
     let speed: f64 = text.parse()?;
-    anyhow::ensure!(
-        speed.is_finite() && speed >= 0.0,
-        "expected a finite number that is not negative"
-    );
+    anyhow::ensure!(speed.is_finite() && speed >= 0.0, "expected a finite number that is not negative");
     Ok(speed)
 }
 
 pub async fn run(arguments: Arguments) -> CommandResult {
     let path = &arguments.file;
-    let file = File::open(path)
-        .map_err(|error| BadInput::new(format!("cannot open {path:?}: {error}")))?;
+    let file = File::open(path).map_err(|error| BadInput::new(format!("cannot open {path:?}: {error}")))?;
     let mut reader = MessageReader::new(BufReader::new(file));
     let stop = listen_for_termination()?;
-    let robot = arguments
-        .upload
-        .open_robot(&arguments.robot_directory)?
-        .start(Arc::new(()));
+    let robot = arguments.upload.open_robot(&arguments.robot_directory)?.start(Arc::new(()));
     let mut totals = ReplayTotals::default();
     let result = tokio::select! {
         result = replay_messages(&mut reader, &robot, arguments.speed, &mut totals) => result.map(|()| true),
         () = stop => Ok(false),
     };
     let status = arguments.upload.shut_down(&robot).await?;
-    println!(
-        "recorded {} messages, refused {}",
-        totals.recorded_count, totals.refused_count
-    );
+    println!("recorded {} messages, refused {}", totals.recorded_count, totals.refused_count);
     match result {
         Ok(true) if totals.refused_count == 0 => Ok(status),
         Ok(_) => Ok(ExitStatus::Incomplete),

@@ -47,20 +47,14 @@ impl Uploader {
             self.report_loss(segment.sequences, "the stored segment is damaged");
             return Ok(());
         };
-        let signer = Some((
-            parsed.chain,
-            parsed.get_final_seal().map(|seal| seal.key_id),
-        ));
-        let is_full =
-            self.batch_bytes >= MAX_BATCH_BYTES || self.batch_ranges.len() >= MAX_SALVAGED_SEGMENTS;
+        let signer = Some((parsed.chain, parsed.get_final_seal().map(|seal| seal.key_id)));
+        let is_full = self.batch_bytes >= MAX_BATCH_BYTES || self.batch_ranges.len() >= MAX_SALVAGED_SEGMENTS;
         if std::mem::replace(&mut self.batch_signer, signer) != signer || is_full {
             self.send_batch().await?;
         }
         self.batch_bytes += parsed.get_bytes().len();
         self.batch_ranges.push(segment.sequences);
-        self.request
-            .segments_base64
-            .push(BASE64_STANDARD.encode(parsed.get_bytes()));
+        self.request.segments_base64.push(BASE64_STANDARD.encode(parsed.get_bytes()));
         Ok(())
     }
 
@@ -69,15 +63,8 @@ impl Uploader {
             return Ok(());
         }
         let response: SalvageResponse = self.client.post_json(SALVAGE_PATH, &self.request).await?;
-        for (index, range) in std::mem::take(&mut self.batch_ranges)
-            .into_iter()
-            .enumerate()
-        {
-            match response
-                .refused
-                .iter()
-                .find(|refused| refused.index == index)
-            {
+        for (index, range) in std::mem::take(&mut self.batch_ranges).into_iter().enumerate() {
+            match response.refused.iter().find(|refused| refused.index == index) {
                 Some(refused) => self.report_loss(range, &refused.cause),
                 None => self.saved_count += range.get_count(),
             }
@@ -88,10 +75,7 @@ impl Uploader {
     }
 
     fn report_loss(&mut self, range: SequenceRange, cause: &str) {
-        eprintln!(
-            "error: cannot salvage sequences={range}: {}",
-            escape_control_characters(cause)
-        );
+        eprintln!("error: cannot salvage sequences={range}: {}", escape_control_characters(cause));
         self.lost_count += range.get_count();
     }
 }
@@ -101,18 +85,11 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let spool = SalvagedSpool::open(&platform, path).map_err(classify_client_error)?;
     let robot = match arguments.robot {
         Some(name) => name,
-        None => RobotDirectory::new(&platform, path)
-            .read_config()
-            .map_err(classify_client_error)?
-            .name
-            .into(),
+        None => RobotDirectory::new(&platform, path).read_config().map_err(classify_client_error)?.name.into(),
     };
     let mut uploader = Uploader {
         client: context.create_client()?,
-        request: SalvageRequest {
-            robot,
-            segments_base64: Vec::new(),
-        },
+        request: SalvageRequest { robot, segments_base64: Vec::new() },
         batch_ranges: Vec::new(),
         batch_signer: None,
         batch_bytes: 0,
@@ -133,9 +110,5 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         uploader.saved_count - sealed_count,
         uploader.lost_count
     );
-    Ok(if uploader.lost_count == 0 {
-        ExitStatus::Success
-    } else {
-        ExitStatus::Incomplete
-    })
+    Ok(if uploader.lost_count == 0 { ExitStatus::Success } else { ExitStatus::Incomplete })
 }

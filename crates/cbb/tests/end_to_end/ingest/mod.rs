@@ -15,12 +15,7 @@ const BOOT: u64 = FIRST_EVENT - 1;
 async fn start_robot(node_settings: &str) -> (TestCluster, RawRobot) {
     let cluster = TestCluster::start_with(3, node_settings).await;
     let robot = RawRobot::enroll(&cluster, "cart").await;
-    robot
-        .connect(0)
-        .await
-        .upload(robot.genesis_segment.clone())
-        .await
-        .unwrap();
+    robot.connect(0).await.upload(robot.genesis_segment.clone()).await.unwrap();
     (cluster, robot)
 }
 
@@ -30,65 +25,41 @@ async fn list_findings(cluster: &TestCluster) -> Value {
 
 /// Waits until the findings have exactly the sorted `expected_kinds`.
 async fn wait_for_findings(cluster: &TestCluster, expected_kinds: &[&str]) -> Vec<Value> {
-    wait_until(
-        &format!("the findings are {expected_kinds:?}"),
-        async || {
-            let mut findings = list_findings(cluster).await;
-            findings
-                .as_array_mut()
-                .unwrap()
-                .sort_by_key(|finding| (finding["kind"].to_string(), finding["sequence"].as_u64()));
-            (list_field(&findings, "kind") == expected_kinds)
-                .then(|| findings.as_array().unwrap().clone())
-        },
-    )
+    wait_until(&format!("the findings are {expected_kinds:?}"), async || {
+        let mut findings = list_findings(cluster).await;
+        findings
+            .as_array_mut()
+            .unwrap()
+            .sort_by_key(|finding| (finding["kind"].to_string(), finding["sequence"].as_u64()));
+        (list_field(&findings, "kind") == expected_kinds).then(|| findings.as_array().unwrap().clone())
+    })
     .await
 }
 
 /// Returns the sequence number of each stored event.
 async fn list_sequences(cluster: &TestCluster) -> Vec<u64> {
-    let answer = cluster.run("query --site plant --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z --format json").await.parse_json();
-    answer["events"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .map(|event| event["sequence"].as_u64().unwrap())
-        .collect()
+    let answer = cluster
+        .run("query --site plant --from 2000-01-01T00:00:00Z --to 2100-01-01T00:00:00Z --format json")
+        .await
+        .parse_json();
+    answer["events"].as_array().unwrap().iter().map(|event| event["sequence"].as_u64().unwrap()).collect()
 }
 
 #[track_caller]
 fn assert_invalid(result: Result<SequenceRange, Refusal>, expected_cause: &str) {
-    assert!(
-        matches!(&result, Err(Refusal::Invalid { cause }) if cause.contains(expected_cause)),
-        "{result:?}"
-    );
+    assert!(matches!(&result, Err(Refusal::Invalid { cause }) if cause.contains(expected_cause)), "{result:?}");
 }
 
 #[tokio::test]
 async fn stores_resent_and_rebatched_entries_once_without_a_finding() {
     let (cluster, mut robot) = start_robot("").await;
     robot.record_events(30, "a");
-    let ranges = [
-        (BOOT, 10),
-        (BOOT, 10),
-        (20, 32),
-        (5, 7),
-        (8, 25),
-        (BOOT, 32),
-        (32, 32),
-    ];
+    let ranges = [(BOOT, 10), (BOOT, 10), (20, 32), (5, 7), (8, 25), (BOOT, 32), (32, 32)];
     for (index, (first, last)) in ranges.into_iter().enumerate() {
-        let saved = robot
-            .connect(index % 3)
-            .await
-            .upload(robot.build_segment(first, last))
-            .await;
+        let saved = robot.connect(index % 3).await.upload(robot.build_segment(first, last)).await;
         assert_eq!(saved, Ok(SequenceRange::new(first, last)));
     }
-    assert_eq!(
-        list_sequences(&cluster).await,
-        (FIRST_EVENT..=32).collect::<Vec<_>>()
-    );
+    assert_eq!(list_sequences(&cluster).await, (FIRST_EVENT..=32).collect::<Vec<_>>());
     assert_eq!(list_findings(&cluster).await, Value::Array(Vec::new()));
 }
 
@@ -100,23 +71,12 @@ async fn saves_both_branches_that_reach_different_nodes_at_once() {
     robot.record_events(2, "left");
     clone.record_events(3, "right");
     let (mut left, mut right) = tokio::join!(robot.connect(0), clone.connect(1));
-    let (left_result, right_result) = tokio::join!(
-        left.upload(robot.build_segment(BOOT, 7)),
-        right.upload(clone.build_segment(BOOT, 8))
-    );
-    assert_eq!(
-        (left_result, right_result),
-        (
-            Ok(SequenceRange::new(BOOT, 7)),
-            Ok(SequenceRange::new(BOOT, 8))
-        )
-    );
+    let (left_result, right_result) =
+        tokio::join!(left.upload(robot.build_segment(BOOT, 7)), right.upload(clone.build_segment(BOOT, 8)));
+    assert_eq!((left_result, right_result), (Ok(SequenceRange::new(BOOT, 7)), Ok(SequenceRange::new(BOOT, 8))));
 
     let fork = wait_for_findings(&cluster, &["fork"]).await.remove(0);
-    assert_eq!(
-        (&fork["robot"], &fork["sequence"], &fork["blames_robot"]),
-        (&"cart".into(), &6.into(), &true.into())
-    );
+    assert_eq!((&fork["robot"], &fork["sequence"], &fork["blames_robot"]), (&"cart".into(), &6.into(), &true.into()));
     let mut sequences = list_sequences(&cluster).await;
     sequences.sort_unstable();
     assert_eq!(sequences, [3, 4, 5, 6, 6, 7, 7, 8]);
@@ -130,49 +90,24 @@ async fn refuses_and_quarantines_invalid_segments_and_accepts_later_ones() {
 
     let mut edited = robot.clone();
     edited.edit_payload(4);
-    assert_invalid(
-        connection.upload(edited.build_segment(3, 5)).await,
-        "bad hash",
-    );
+    assert_invalid(connection.upload(edited.build_segment(3, 5)).await, "bad hash");
 
     let segment = robot.build_segment(4, 5);
-    let signature = cbb_format::Segment::parse(segment.clone()).unwrap().seals[0]
-        .signature
-        .0;
+    let signature = cbb_format::Segment::parse(segment.clone()).unwrap().seals[0].signature.0;
     let mut forged = segment.to_vec();
-    forged[segment
-        .windows(64)
-        .position(|window| window == signature)
-        .unwrap()] ^= 1;
+    forged[segment.windows(64).position(|window| window == signature).unwrap()] ^= 1;
     assert_invalid(connection.upload(forged.into()).await, "bad signature");
 
     let mut reordered = robot.clone();
     reordered.record("tick", b"", |header| header.hlc -= 5);
-    assert_invalid(
-        connection.upload(reordered.build_segment(9, 11)).await,
-        "bad order",
-    );
+    assert_invalid(connection.upload(reordered.build_segment(9, 11)).await, "bad order");
 
-    assert_eq!(
-        connection.upload(robot.build_segment(BOOT, 10)).await,
-        Ok(SequenceRange::new(BOOT, 10))
-    );
+    assert_eq!(connection.upload(robot.build_segment(BOOT, 10)).await, Ok(SequenceRange::new(BOOT, 10)));
     let findings = wait_for_findings(&cluster, &["invalid_segment"; 3]).await;
-    let blames: Vec<_> = findings
-        .iter()
-        .map(|finding| finding["blames_robot"].as_bool().unwrap())
-        .collect();
+    let blames: Vec<_> = findings.iter().map(|finding| finding["blames_robot"].as_bool().unwrap()).collect();
     assert_eq!(blames, [false, false, true]);
-    assert_eq!(
-        std::fs::read_dir(cluster.nodes.get_node_data_directory(0).join("quarantine"))
-            .unwrap()
-            .count(),
-        3
-    );
-    assert_eq!(
-        list_sequences(&cluster).await,
-        (FIRST_EVENT..=10).collect::<Vec<_>>()
-    );
+    assert_eq!(std::fs::read_dir(cluster.nodes.get_node_data_directory(0).join("quarantine")).unwrap().count(), 3);
+    assert_eq!(list_sequences(&cluster).await, (FIRST_EVENT..=10).collect::<Vec<_>>());
 }
 
 #[tokio::test]
@@ -180,24 +115,10 @@ async fn names_the_cause_of_a_bomb_a_truncated_segment_and_a_malformed_frame() {
     let (_cluster, mut robot) = start_robot("").await;
     (0..2).for_each(|_| robot.record("tick", &vec![0; 8 << 20], |_| {}));
     let mut connection = robot.connect(0).await;
-    assert_invalid(
-        connection.upload(robot.build_segment(3, 4)).await,
-        "above the limit",
-    );
-    assert_invalid(
-        connection
-            .upload(robot.build_segment(3, 3).slice(..90))
-            .await,
-        "truncated",
-    );
-    assert_invalid(
-        connection.upload(Bytes::from_static(b"\x09")).await,
-        "segment version is 9",
-    );
-    assert_eq!(
-        connection.upload(robot.build_segment(3, 3)).await,
-        Ok(SequenceRange::new(3, 3))
-    );
+    assert_invalid(connection.upload(robot.build_segment(3, 4)).await, "above the limit");
+    assert_invalid(connection.upload(robot.build_segment(3, 3).slice(..90)).await, "truncated");
+    assert_invalid(connection.upload(Bytes::from_static(b"\x09")).await, "segment version is 9");
+    assert_eq!(connection.upload(robot.build_segment(3, 3)).await, Ok(SequenceRange::new(3, 3)));
 
     connection.send_message(&99_u8, None).await;
     assert!(
@@ -211,27 +132,12 @@ async fn classifies_holes_by_what_the_robot_declares() {
     robot.record_events(38, "a");
     let mut connection = robot.connect(0).await;
     for (first, last) in [(BOOT, 5), (10, 15), (20, 25), (30, 40)] {
-        connection
-            .upload(robot.build_segment(first, last))
-            .await
-            .unwrap();
+        connection.upload(robot.build_segment(first, last)).await.unwrap();
     }
-    connection
-        .send_message(
-            &robot.declare_holdings(&[(6, 9)], &[(0, 5), (10, 15), (20, 40)]),
-            None,
-        )
-        .await;
+    connection.send_message(&robot.declare_holdings(&[(6, 9)], &[(0, 5), (10, 15), (20, 40)]), None).await;
     let findings = wait_for_findings(&cluster, &["gap", "recorder_loss"]).await;
-    assert_eq!(
-        (&findings[0]["sequence"], &findings[1]["sequence"]),
-        (&16.into(), &26.into())
-    );
-    assert!(
-        findings
-            .iter()
-            .all(|finding| finding["blames_robot"] == false)
-    );
+    assert_eq!((&findings[0]["sequence"], &findings[1]["sequence"]), (&16.into(), &26.into()));
+    assert!(findings.iter().all(|finding| finding["blames_robot"] == false));
 }
 
 #[tokio::test]
@@ -240,25 +146,14 @@ async fn reports_declared_backlog_that_is_never_sent_as_a_gap() {
     robot.record_events(10, "a");
     let (mut connection, mut last) = (robot.connect(0).await, 12);
     let gap = wait_until("the gap is reported", async || {
-        connection
-            .upload(robot.build_segment(10, last))
-            .await
-            .unwrap();
-        connection
-            .send_message(
-                &robot.declare_holdings(&[(BOOT, 9)], &[(0, 1), (10, last)]),
-                None,
-            )
-            .await;
+        connection.upload(robot.build_segment(10, last)).await.unwrap();
+        connection.send_message(&robot.declare_holdings(&[(BOOT, 9)], &[(0, 1), (10, last)]), None).await;
         robot.record_events(1, "a");
         last += 1;
         list_findings(&cluster).await.get(0).cloned()
     })
     .await;
-    assert_eq!(
-        (&gap["kind"], &gap["sequence"]),
-        (&"gap".into(), &BOOT.into())
-    );
+    assert_eq!((&gap["kind"], &gap["sequence"]), (&"gap".into(), &BOOT.into()));
 }
 
 #[tokio::test]
@@ -266,18 +161,8 @@ async fn saves_and_marks_segments_of_a_revoked_key() {
     let (cluster, mut robot) = start_robot("").await;
     robot.record_events(3, "a");
     cluster.run("robot revoke cart").await.assert_success();
-    assert_eq!(
-        robot
-            .connect(0)
-            .await
-            .upload(robot.build_segment(BOOT, 5))
-            .await,
-        Ok(SequenceRange::new(BOOT, 5))
-    );
-    assert_eq!(
-        wait_for_findings(&cluster, &["after_revocation"]).await[0]["blames_robot"],
-        false
-    );
+    assert_eq!(robot.connect(0).await.upload(robot.build_segment(BOOT, 5)).await, Ok(SequenceRange::new(BOOT, 5)));
+    assert_eq!(wait_for_findings(&cluster, &["after_revocation"]).await[0]["blames_robot"], false);
     assert_eq!(list_sequences(&cluster).await, [3, 4, 5]);
 }
 
@@ -290,14 +175,8 @@ async fn reports_an_unknown_key_without_naming_a_robot() {
     assert!(
         matches!(robot.connect(1).await.read_answer().await, NodeMessage::Rejected { cause } if cause.contains("not enrolled"))
     );
-    assert!(matches!(
-        connection.upload(robot.build_segment(BOOT, 5)).await,
-        Err(Refusal::Deferred { .. })
-    ));
-    assert_eq!(
-        wait_for_findings(&cluster, &["unknown_key"]).await[0]["robot"],
-        Value::Null
-    );
+    assert!(matches!(connection.upload(robot.build_segment(BOOT, 5)).await, Err(Refusal::Deferred { .. })));
+    assert_eq!(wait_for_findings(&cluster, &["unknown_key"]).await[0]["robot"], Value::Null);
     assert_eq!(list_sequences(&cluster).await, [0_u64; 0]);
 }
 
@@ -306,16 +185,6 @@ async fn refuses_a_segment_of_another_robots_chain() {
     let (cluster, mut victim) = start_robot("").await;
     victim.record_events(3, "a");
     victim.key = RawRobot::enroll(&cluster, "intruder").await.key;
-    assert_invalid(
-        victim
-            .connect(0)
-            .await
-            .upload(victim.build_segment(BOOT, 5))
-            .await,
-        "belongs to another robot",
-    );
-    assert_eq!(
-        wait_for_findings(&cluster, &["invalid_segment"]).await[0]["robot"],
-        "intruder"
-    );
+    assert_invalid(victim.connect(0).await.upload(victim.build_segment(BOOT, 5)).await, "belongs to another robot");
+    assert_eq!(wait_for_findings(&cluster, &["invalid_segment"]).await[0]["robot"], "intruder");
 }

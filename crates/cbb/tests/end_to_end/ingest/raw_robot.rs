@@ -4,14 +4,12 @@ use bytes::Bytes;
 use cbb_client::{Enrollment, RobotConfig, RobotDirectory};
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    ChainId, Compression, DecodedSegment, Entry, Hash, Header, Payload, SaltSeed, SealBody,
-    Segment, SegmentBuilder, SequenceRange, SigningKey,
+    ChainId, Compression, DecodedSegment, Entry, Hash, Header, Payload, SaltSeed, SealBody, Segment, SegmentBuilder,
+    SequenceRange, SigningKey,
 };
 use cbb_platform::Platform;
 use cbb_protocol::TlsIdentity;
-use cbb_protocol::robot::{
-    self, Holdings, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer,
-};
+use cbb_protocol::robot::{self, Holdings, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 
 use crate::harness::TestCluster;
 
@@ -28,10 +26,7 @@ struct RawEntry {
 
 impl RawEntry {
     fn as_entry(&self) -> Entry<'_> {
-        let payload = Payload::Seeded {
-            seed: SaltSeed([1; 16]),
-            bytes: &self.payload,
-        };
+        let payload = Payload::Seeded { seed: SaltSeed([1; 16]), bytes: &self.payload };
         Entry {
             header: self.header,
             event_type: self.event_type,
@@ -57,64 +52,34 @@ pub struct RawRobot {
 impl RawRobot {
     /// Enrols the robot, and records a boot entry.
     pub async fn enroll(cluster: &TestCluster, name: &str) -> Self {
-        cluster
-            .run(&format!(
-                "robot enroll {name} --site plant --robot-dir {name}"
-            ))
-            .await
-            .assert_success();
+        cluster.run(&format!("robot enroll {name} --site plant --robot-dir {name}")).await.assert_success();
         let (platform, path) = (Platform::system(), cluster.get_path(name));
         let directory = RobotDirectory::new(&platform, &path);
         let config = directory.read_config().unwrap();
-        let Enrollment {
-            chain,
-            genesis_segment,
-            ..
-        } = Enrollment::prepare(&platform, &path, config.fleet, name).unwrap();
+        let Enrollment { chain, genesis_segment, .. } =
+            Enrollment::prepare(&platform, &path, config.fleet, name).unwrap();
         let mut decoded = DecodedSegment::default();
-        decoded
-            .decode(&Segment::parse(genesis_segment.clone()).unwrap())
-            .unwrap();
+        decoded.decode(&Segment::parse(genesis_segment.clone()).unwrap()).unwrap();
         let head = RawEntry {
             header: *decoded.get_header(1),
             event_type: "",
             payload: Vec::new(),
             hash: decoded.get_hashes()[1],
         };
-        let mut robot = Self {
-            key: directory.read_identity_key().unwrap(),
-            genesis_segment,
-            config,
-            chain,
-            entries: vec![head],
-        };
-        let boot = SystemEvent::Boot {
-            last_sealed_sequence: 1,
-        };
+        let mut robot =
+            Self { key: directory.read_identity_key().unwrap(), genesis_segment, config, chain, entries: vec![head] };
+        let boot = SystemEvent::Boot { last_sealed_sequence: 1 };
         robot.record(boot.get_type(), &boot.encode(), |header| header.boot += 1);
         robot
     }
 
     /// Appends an entry whose header `change_header` may edit before it is hashed.
-    pub fn record(
-        &mut self,
-        event_type: &'static str,
-        payload: &[u8],
-        change_header: impl FnOnce(&mut Header),
-    ) {
+    pub fn record(&mut self, event_type: &'static str, payload: &[u8], change_header: impl FnOnce(&mut Header)) {
         let previous = self.entries.last().unwrap();
-        let mut header = Header {
-            sequence: previous.header.sequence + 1,
-            hlc: previous.header.hlc + 1,
-            ..previous.header
-        };
+        let mut header =
+            Header { sequence: previous.header.sequence + 1, hlc: previous.header.hlc + 1, ..previous.header };
         change_header(&mut header);
-        let mut entry = RawEntry {
-            header,
-            event_type,
-            payload: payload.to_vec(),
-            hash: Hash::ZERO,
-        };
+        let mut entry = RawEntry { header, event_type, payload: payload.to_vec(), hash: Hash::ZERO };
         entry.hash = entry.as_entry().compute_hash(&previous.hash);
         self.entries.push(entry);
     }
@@ -130,11 +95,8 @@ impl RawRobot {
 
     /// Encodes and seals the entries from `first` to `last`.
     pub fn build_segment(&self, first: u64, last: u64) -> Bytes {
-        let mut builder =
-            SegmentBuilder::new(self.chain, first, self.entries[first as usize - 2].hash);
-        self.entries[first as usize - 1..last as usize]
-            .iter()
-            .for_each(|entry| builder.push_entry(&entry.as_entry()));
+        let mut builder = SegmentBuilder::new(self.chain, first, self.entries[first as usize - 2].hash);
+        self.entries[first as usize - 1..last as usize].iter().for_each(|entry| builder.push_entry(&entry.as_entry()));
         let RawEntry { header, hash, .. } = self.entries[last as usize - 1];
         let seal = SealBody {
             chain: self.chain,
@@ -152,17 +114,9 @@ impl RawRobot {
         builder.finish(Compression::default())
     }
 
-    pub fn declare_holdings(
-        &self,
-        held: &[(u64, u64)],
-        acknowledged: &[(u64, u64)],
-    ) -> RobotMessage {
-        let [held, acknowledged] = [held, acknowledged].map(|ranges| {
-            ranges
-                .iter()
-                .map(|&(first, last)| SequenceRange::new(first, last))
-                .collect()
-        });
+    pub fn declare_holdings(&self, held: &[(u64, u64)], acknowledged: &[(u64, u64)]) -> RobotMessage {
+        let [held, acknowledged] = [held, acknowledged]
+            .map(|ranges| ranges.iter().map(|&(first, last)| SequenceRange::new(first, last)).collect());
         RobotMessage::Holdings(Holdings {
             chain: self.chain,
             sealed_count: self.entries.len() as u64 + 1,
@@ -174,15 +128,8 @@ impl RawRobot {
 
     pub async fn connect(&self, node_index: usize) -> Connection {
         let (identity, node) = (TlsIdentity::new(&self.key), &self.config.nodes[node_index]);
-        let (reader, writer) = robot::connect(
-            &Platform::system(),
-            &identity,
-            node,
-            self.config.fleet,
-            Lane::Live,
-        )
-        .await
-        .unwrap();
+        let (reader, writer) =
+            robot::connect(&Platform::system(), &identity, node, self.config.fleet, Lane::Live).await.unwrap();
         Connection { reader, writer }
     }
 }
@@ -193,11 +140,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub async fn send_message(
-        &mut self,
-        message: &impl serde::Serialize,
-        attachment: Option<Bytes>,
-    ) {
+    pub async fn send_message(&mut self, message: &impl serde::Serialize, attachment: Option<Bytes>) {
         self.writer.queue_frame(message, attachment);
         self.writer.flush().await.unwrap();
     }
@@ -206,12 +149,8 @@ impl Connection {
     pub async fn read_answer(&mut self) -> NodeMessage {
         loop {
             let message = self.reader.read_frame().await.unwrap().decode().unwrap();
-            if matches!(
-                message,
-                NodeMessage::Saved { .. }
-                    | NodeMessage::Refused { .. }
-                    | NodeMessage::Rejected { .. }
-            ) {
+            if matches!(message, NodeMessage::Saved { .. } | NodeMessage::Refused { .. } | NodeMessage::Rejected { .. })
+            {
                 return message;
             }
         }
@@ -220,19 +159,11 @@ impl Connection {
     /// Sends `segment` until the node is available, and returns the saved range or the refusal.
     pub async fn upload(&mut self, segment: Bytes) -> Result<SequenceRange, Refusal> {
         loop {
-            self.send_message(
-                &RobotMessage::Segment { is_expedited: true },
-                Some(segment.clone()),
-            )
-            .await;
+            self.send_message(&RobotMessage::Segment { is_expedited: true }, Some(segment.clone())).await;
             match self.read_answer().await {
                 NodeMessage::Saved { range, .. } => return Ok(range.sequences),
-                NodeMessage::Refused {
-                    refusal: Refusal::Unavailable { retry_after_ms, .. },
-                    ..
-                } => {
-                    tokio::time::sleep(std::time::Duration::from_millis(retry_after_ms.into()))
-                        .await;
+                NodeMessage::Refused { refusal: Refusal::Unavailable { retry_after_ms, .. }, .. } => {
+                    tokio::time::sleep(std::time::Duration::from_millis(retry_after_ms.into())).await;
                 }
                 NodeMessage::Refused { refusal, .. } => return Err(refusal),
                 other => panic!("unexpected answer {other:?}"),

@@ -7,10 +7,7 @@ use super::*;
 use crate::harness::list_field;
 
 async fn explain(cluster: &TestCluster, arguments: &str) -> Value {
-    cluster
-        .run(&format!("explain {arguments} --format json"))
-        .await
-        .parse_json()
+    cluster.run(&format!("explain {arguments} --format json")).await.parse_json()
 }
 
 #[tokio::test]
@@ -22,119 +19,52 @@ async fn finds_hash_path_through_another_robot() {
     let mut events = vec![json!({"type": "notice", "citations": [open["token"]]})];
     events.extend(vec![json!({"type": "tick"}); 3000]);
     events.push(json!({"type": "order"}));
-    let order = record_with(&cluster, "controller", "", &events)
-        .await
-        .pop()
-        .unwrap();
-    let brake = record_event(
-        &cluster,
-        "cart",
-        json!({"type": "brake", "citations": [order["token"]]}),
-    )
-    .await;
+    let order = record_with(&cluster, "controller", "", &events).await.pop().unwrap();
+    let brake = record_event(&cluster, "cart", json!({"type": "brake", "citations": [order["token"]]})).await;
     let selection = close_window(&cluster, start, &robots).await;
     let idle = record_event(&cluster, "bystander", json!({"type": "idle"})).await;
     let name_event = |robot: &str, receipt: &Value| format!("{robot}:{}", receipt["sequence"]);
-    let (open, brake, idle) = (
-        name_event("door", &open),
-        name_event("cart", &brake),
-        name_event("bystander", &idle),
-    );
-    cluster
-        .run(&format!("export {selection} --output incident.cbb"))
-        .await
-        .assert_success();
+    let (open, brake, idle) = (name_event("door", &open), name_event("cart", &brake), name_event("bystander", &idle));
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
 
     for source in ["", OFFLINE] {
         let relation = explain(&cluster, &format!("{open} {brake} {source}")).await;
         assert_eq!(relation["relation"], "happened_before");
-        assert_eq!(
-            list_field(&relation["path"], "type"),
-            ["open", "notice", "order", "brake"]
-        );
-        assert_eq!(
-            relation["edges"],
-            json!(["start", "citation", "chain", "citation"])
-        );
-        assert_eq!(
-            explain(&cluster, &format!("{brake} {open} {source}")).await["relation"],
-            "happened_after"
-        );
+        assert_eq!(list_field(&relation["path"], "type"), ["open", "notice", "order", "brake"]);
+        assert_eq!(relation["edges"], json!(["start", "citation", "chain", "citation"]));
+        assert_eq!(explain(&cluster, &format!("{brake} {open} {source}")).await["relation"], "happened_after");
         let ancestors = explain(&cluster, &format!("{brake} --limit 3 {source}")).await;
-        assert_eq!(
-            list_field(&ancestors["events"], "type"),
-            ["tick", "tick", "order", "brake"]
-        );
+        assert_eq!(list_field(&ancestors["events"], "type"), ["tick", "tick", "order", "brake"]);
         assert_eq!(ancestors["truncated"], true);
     }
     let relation = explain(&cluster, &format!("{open} {idle}")).await;
     assert_eq!(
-        (
-            &relation["relation"],
-            &relation["path"],
-            &relation["search_complete"]
-        ),
+        (&relation["relation"], &relation["path"], &relation["search_complete"]),
         (&json!("earlier_by_time"), &json!([]), &json!(true))
     );
-    assert_eq!(
-        explain(&cluster, &format!("{idle} {open}")).await["relation"],
-        "later_by_time"
-    );
+    assert_eq!(explain(&cluster, &format!("{idle} {open}")).await["relation"], "later_by_time");
 
-    let text = cluster
-        .run(&format!("explain {open} {brake} --proof path.cbb"))
-        .await
-        .assert_success()
-        .stdout;
-    assert!(
-        text.starts_with(&format!("{open} happened before {brake}")),
-        "{text}"
-    );
-    cluster
-        .run("verify path.cbb --trust-root cluster/trust-root.json")
-        .await
-        .assert_success();
-    cluster
-        .run(&format!("explain {open} {idle} --proof none.cbb"))
-        .await
-        .assert_error(2, "no proof");
-    for (event, expected_message) in [
-        ("cart", "ROBOT:SEQUENCE"),
-        ("ghost:1", "unknown robot"),
-        ("cart:99999", "no event cart:99999"),
-    ] {
-        cluster
-            .run(&format!("explain {event}"))
-            .await
-            .assert_error(2, expected_message);
+    let text = cluster.run(&format!("explain {open} {brake} --proof path.cbb")).await.assert_success().stdout;
+    assert!(text.starts_with(&format!("{open} happened before {brake}")), "{text}");
+    cluster.run("verify path.cbb --trust-root cluster/trust-root.json").await.assert_success();
+    cluster.run(&format!("explain {open} {idle} --proof none.cbb")).await.assert_error(2, "no proof");
+    for (event, expected_message) in
+        [("cart", "ROBOT:SEQUENCE"), ("ghost:1", "unknown robot"), ("cart:99999", "no event cart:99999")]
+    {
+        cluster.run(&format!("explain {event}")).await.assert_error(2, expected_message);
     }
 }
 
 #[tokio::test]
 async fn claims_no_order_for_a_citation_that_does_not_match() {
     let cluster = start_with_robots("", &["door", "cart"]).await;
-    let open = record_with(&cluster, "door", "--offline", &[json!({"type": "open"})])
-        .await
-        .remove(0);
+    let open = record_with(&cluster, "door", "--offline", &[json!({"type": "open"})]).await.remove(0);
     let citations = [super::stitching::change_hash(&open).to_string()];
-    let brake = record_with(
-        &cluster,
-        "cart",
-        "--offline",
-        &[json!({"type": "brake", "citations": citations})],
-    )
-    .await
-    .remove(0);
+    let brake =
+        record_with(&cluster, "cart", "--offline", &[json!({"type": "brake", "citations": citations})]).await.remove(0);
     close_window(&cluster, Timestamp::now(), &["door", "cart"]).await;
-    let relation = explain(
-        &cluster,
-        &format!("door:{} cart:{}", open["sequence"], brake["sequence"]),
-    )
-    .await;
-    assert!(
-        relation["relation"] == "unknown" || relation["relation"] == "earlier_by_time",
-        "{relation}"
-    );
+    let relation = explain(&cluster, &format!("door:{} cart:{}", open["sequence"], brake["sequence"])).await;
+    assert!(relation["relation"] == "unknown" || relation["relation"] == "earlier_by_time", "{relation}");
     assert_eq!(relation["path"], json!([]));
 }
 
@@ -145,23 +75,9 @@ async fn asks_for_the_hash_when_two_chains_have_the_sequence() {
     std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
     let new = record_with(&cluster, "cart", "", &vec![json!({"type": "new"}); 10]).await;
     let sequence = &old[5]["sequence"];
-    let new_hash = new
-        .iter()
-        .find(|receipt| receipt["sequence"] == *sequence)
-        .unwrap()["hash"]
-        .as_str()
-        .unwrap();
-    let output = cluster
-        .run(&format!("explain cart:{sequence}"))
-        .await
-        .assert_error(2, new_hash);
-    assert!(
-        output.stderr.contains(old[5]["hash"].as_str().unwrap()),
-        "{output:?}"
-    );
+    let new_hash = new.iter().find(|receipt| receipt["sequence"] == *sequence).unwrap()["hash"].as_str().unwrap();
+    let output = cluster.run(&format!("explain cart:{sequence}")).await.assert_error(2, new_hash);
+    assert!(output.stderr.contains(old[5]["hash"].as_str().unwrap()), "{output:?}");
     let ancestors = explain(&cluster, &format!("cart:{sequence}@{}", &new_hash[..8])).await;
-    assert_eq!(
-        list_field(&ancestors["events"], "hash").last(),
-        Some(&new_hash)
-    );
+    assert_eq!(list_field(&ancestors["events"], "hash").last(), Some(&new_hash));
 }

@@ -22,21 +22,11 @@ async fn start_with_robots(node_settings: &str, robots: &[&str]) -> TestCluster 
 }
 
 /// Records `events` in one run of the agent with `options`, and returns their receipts.
-async fn record_with(
-    cluster: &TestCluster,
-    robot: &str,
-    options: &str,
-    events: &[Value],
-) -> Vec<Value> {
+async fn record_with(cluster: &TestCluster, robot: &str, options: &str, events: &[Value]) -> Vec<Value> {
     let input: String = events.iter().map(|event| format!("{event}\n")).collect();
-    let mut lines = run_agent(cluster, robot, options, &input)
-        .await
-        .parse_json_lines();
+    let mut lines = run_agent(cluster, robot, options, &input).await.parse_json_lines();
     lines.retain(|line| line["saved"].is_null());
-    assert!(
-        lines.iter().all(|line| line["token"].is_string()),
-        "{lines:?}"
-    );
+    assert!(lines.iter().all(|line| line["token"].is_string()), "{lines:?}");
     lines
 }
 
@@ -51,15 +41,9 @@ async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&str]) 
     let seal_past_window = async |robot: &&str| {
         let probe = async || {
             record_with(cluster, robot, "", &[]).await;
-            let answer = crate::robot_session::run_query(
-                cluster,
-                &format!("{selection} --robot {robot} --type none"),
-            )
-            .await;
-            (!list_reasons(&answer)
-                .iter()
-                .any(|row| row.ends_with("not_sealed")))
-            .then_some(())
+            let answer =
+                crate::robot_session::run_query(cluster, &format!("{selection} --robot {robot} --type none")).await;
+            (!list_reasons(&answer).iter().any(|row| row.ends_with("not_sealed"))).then_some(())
         };
         crate::harness::wait_until("the robot is sealed past the window", probe).await;
     };
@@ -70,28 +54,13 @@ async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&str]) 
 /// Returns the type of each event, with a `*` after those that are context.
 fn list_types(events: &Value) -> Vec<String> {
     let describe = |event: &Value| {
-        format!(
-            "{}{}",
-            event["type"].as_str().unwrap(),
-            if event["context"] == true { "*" } else { "" }
-        )
+        format!("{}{}", event["type"].as_str().unwrap(), if event["context"] == true { "*" } else { "" })
     };
     events.as_array().unwrap().iter().map(describe).collect()
 }
 
 /// Returns `ROBOT REASON` for each missing span.
 fn list_reasons(answer: &Value) -> Vec<String> {
-    let describe = |row: &Value| {
-        format!(
-            "{} {}",
-            row["robot"].as_str().unwrap(),
-            row["reason"].as_str().unwrap()
-        )
-    };
-    answer["incomplete"]
-        .as_array()
-        .unwrap()
-        .iter()
-        .map(describe)
-        .collect()
+    let describe = |row: &Value| format!("{} {}", row["robot"].as_str().unwrap(), row["reason"].as_str().unwrap());
+    answer["incomplete"].as_array().unwrap().iter().map(describe).collect()
 }

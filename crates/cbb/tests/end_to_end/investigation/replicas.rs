@@ -27,13 +27,7 @@ async fn returns_every_saved_event_whichever_replica_missed_it() {
         cluster.nodes.pause_node(index).unwrap();
         let answer = run_query(&cluster, &format!("{selection} --require-complete")).await;
         assert_eq!(list_types(&answer["events"]), expected);
-        assert!(
-            answer["events"]
-                .as_array()
-                .unwrap()
-                .iter()
-                .all(|event| event["saved"] == true)
-        );
+        assert!(answer["events"].as_array().unwrap().iter().all(|event| event["saved"] == true));
         cluster.nodes.resume_node(index).unwrap();
         cluster.nodes.wait_until_ready().await.unwrap();
     }
@@ -45,33 +39,16 @@ async fn says_what_it_cannot_confirm_without_a_quorum() {
     let start = Timestamp::now();
     record_event(&cluster, "cart", json!({"type": "brake"})).await;
     let selection = format!("--site plant --from {start} --to 2100-01-01T00:00:00Z");
-    let has_three_copies = async || {
-        (cluster
-            .nodes
-            .get_status()
-            .await
-            .unwrap()
-            .under_replicated_segments
-            == 0)
-            .then_some(())
-    };
+    let has_three_copies =
+        async || (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(());
     wait_until("every replica has the event", has_three_copies).await;
     cluster.nodes.kill_node(0).await.unwrap();
     cluster.nodes.kill_node(1).await.unwrap();
 
     let answer = run_query(&cluster, &selection).await;
     assert_eq!(list_reasons(&answer), ["cart replicas_unavailable"]);
-    assert_eq!(
-        (&answer["events"][0]["type"], &answer["events"][0]["saved"]),
-        (&json!("brake"), &json!(false))
-    );
-    assert_eq!(
-        (
-            &answer["registry_confirmed"],
-            &answer["fork_absence_confirmed"]
-        ),
-        (&json!(false), &json!(false))
-    );
+    assert_eq!((&answer["events"][0]["type"], &answer["events"][0]["saved"]), (&json!("brake"), &json!(false)));
+    assert_eq!((&answer["registry_confirmed"], &answer["fork_absence_confirmed"]), (&json!(false), &json!(false)));
     // One replica cannot show that no event names a zone.
     run_query(&cluster, &format!("{selection} --zone moon")).await;
 
@@ -79,8 +56,5 @@ async fn says_what_it_cannot_confirm_without_a_quorum() {
     cluster.nodes.start_node(1).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     let answer = run_query(&cluster, &selection).await;
-    assert_eq!(
-        (list_reasons(&answer), &answer["events"][0]["saved"]),
-        (vec!["cart not_sealed".into()], &json!(true))
-    );
+    assert_eq!((list_reasons(&answer), &answer["events"][0]["saved"]), (vec!["cart not_sealed".into()], &json!(true)));
 }

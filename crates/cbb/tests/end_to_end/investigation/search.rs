@@ -12,24 +12,12 @@ async fn finds_events_by_each_condition_online_and_offline() {
     let create_reading = |event_type: &str, current: u32| json!({"type": event_type, "zone": "aisle", "payload": json!({"motor": {"current": current}}).to_string()});
     let mut events = vec![create_reading("normal", 3); 5000];
     events[10] = create_reading("first_peak", 20);
-    events[4000] =
-        json!({"type": "impact", "zone": "dock-7", "urgent": true, "payload": "hit an obstacle"});
-    let impact = record_with(&cluster, "cart", "", &events)
-        .await
-        .remove(4000);
+    events[4000] = json!({"type": "impact", "zone": "dock-7", "urgent": true, "payload": "hit an obstacle"});
+    let impact = record_with(&cluster, "cart", "", &events).await.remove(4000);
     let alarm = json!({"type": "alarm", "urgent": true, "citations": [impact["token"]]});
-    record_with(
-        &cluster,
-        "forklift",
-        "",
-        &[alarm, create_reading("second_peak", 30)],
-    )
-    .await;
+    record_with(&cluster, "forklift", "", &[alarm, create_reading("second_peak", 30)]).await;
     let selection = close_window(&cluster, start, &["cart", "forklift"]).await;
-    cluster
-        .run(&format!("export {selection} --output incident.cbb"))
-        .await
-        .assert_success();
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
 
     for source in [selection.as_str(), OFFLINE] {
         for (conditions, expected_types, is_truncated) in [
@@ -38,64 +26,21 @@ async fn finds_events_by_each_condition_online_and_offline() {
             ("--type normal --limit 2", &["normal", "normal"], true),
             ("--text obstacle", &["impact"], false),
             ("--zone dock-7", &["impact"], false),
-            (
-                "--field motor.current>12",
-                &["first_peak", "second_peak"],
-                false,
-            ),
-            (
-                "--field motor.current>12 --robot forklift",
-                &["second_peak"],
-                false,
-            ),
+            ("--field motor.current>12", &["first_peak", "second_peak"], false),
+            ("--field motor.current>12 --robot forklift", &["second_peak"], false),
             ("--type missing", &[], false),
         ] {
-            let found = cluster
-                .run(&format!("search {source} {conditions} --format json"))
-                .await
-                .parse_json();
-            assert_eq!(
-                list_types(&found["events"]),
-                expected_types,
-                "{source} {conditions}"
-            );
+            let found = cluster.run(&format!("search {source} {conditions} --format json")).await.parse_json();
+            assert_eq!(list_types(&found["events"]), expected_types, "{source} {conditions}");
             assert_eq!(found["truncated"], is_truncated, "{source} {conditions}");
         }
-        let found = cluster
-            .run(&format!("search {source} --urgent --format json"))
-            .await
-            .parse_json();
-        assert_eq!(
-            found["possibly_incomplete"],
-            json!([{"robot": "silent", "reason": "not_sealed"}])
-        );
+        let found = cluster.run(&format!("search {source} --urgent --format json")).await.parse_json();
+        assert_eq!(found["possibly_incomplete"], json!([{"robot": "silent", "reason": "not_sealed"}]));
     }
-    let table = cluster
-        .run("search --site plant --urgent --newest-first")
-        .await
-        .assert_success()
-        .stdout;
-    assert!(
-        table.contains("hit an obstacle") && table.contains("matches: 2"),
-        "{table}"
-    );
-    let long_range =
-        "--site plant --from 2000-01-01T00:00:00Z --robot cart --type impact --format json";
-    assert_eq!(
-        list_types(
-            &cluster
-                .run(&format!("search {long_range}"))
-                .await
-                .parse_json()["events"]
-        ),
-        ["impact"]
-    );
-    cluster
-        .run("search --site plant --field =1")
-        .await
-        .assert_error(2, "empty key");
-    cluster
-        .run("search --site plant --limit 0")
-        .await
-        .assert_error(2, "limit 0");
+    let table = cluster.run("search --site plant --urgent --newest-first").await.assert_success().stdout;
+    assert!(table.contains("hit an obstacle") && table.contains("matches: 2"), "{table}");
+    let long_range = "--site plant --from 2000-01-01T00:00:00Z --robot cart --type impact --format json";
+    assert_eq!(list_types(&cluster.run(&format!("search {long_range}")).await.parse_json()["events"]), ["impact"]);
+    cluster.run("search --site plant --field =1").await.assert_error(2, "empty key");
+    cluster.run("search --site plant --limit 0").await.assert_error(2, "limit 0");
 }

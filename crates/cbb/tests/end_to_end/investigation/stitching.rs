@@ -20,20 +20,17 @@ pub fn change_hash(receipt: &Value) -> Citation {
 
 /// Waits until all entries are stitched and the live nodes have `expected_count` pending citations.
 async fn wait_for_pending(cluster: &TestCluster, expected_count: u64) {
-    wait_until(
-        &format!("{expected_count} citations are pending"),
-        async || {
-            let (mut pending_count, mut unstitched_count) = (0, 0);
-            for index in 0..cluster.nodes.node_count() {
-                let client = cluster.nodes.client().with_single_endpoint(index);
-                if let Ok(status) = client.get_json::<NodeStatus>(NODE_STATUS_PATH).await {
-                    pending_count += status.pending_citations;
-                    unstitched_count += status.unstitched_events;
-                }
+    wait_until(&format!("{expected_count} citations are pending"), async || {
+        let (mut pending_count, mut unstitched_count) = (0, 0);
+        for index in 0..cluster.nodes.node_count() {
+            let client = cluster.nodes.client().with_single_endpoint(index);
+            if let Ok(status) = client.get_json::<NodeStatus>(NODE_STATUS_PATH).await {
+                pending_count += status.pending_citations;
+                unstitched_count += status.unstitched_events;
             }
-            (pending_count == expected_count && unstitched_count == 0).then_some(())
-        },
-    )
+        }
+        (pending_count == expected_count && unstitched_count == 0).then_some(())
+    })
     .await;
 }
 
@@ -51,17 +48,9 @@ async fn wait_for_one_finding(cluster: &TestCluster) -> Value {
 async fn keeps_citations_pending_across_a_restart_and_reports_only_the_mismatch() {
     let cluster = start_with_robots("", &["door", "cart"]).await;
     let start = Timestamp::now();
-    let targets = record_with(
-        &cluster,
-        "door",
-        "--offline",
-        &vec![json!({"type": "open"}); 50],
-    )
-    .await;
-    let mut events: Vec<_> = targets
-        .iter()
-        .map(|receipt| json!({"type": "react", "citations": [receipt["token"]]}))
-        .collect();
+    let targets = record_with(&cluster, "door", "--offline", &vec![json!({"type": "open"}); 50]).await;
+    let mut events: Vec<_> =
+        targets.iter().map(|receipt| json!({"type": "react", "citations": [receipt["token"]]})).collect();
     events.push(json!({"type": "forged", "citations": [change_hash(&targets[7]).to_string()]}));
     let mut unregistered = change_hash(&targets[0]);
     unregistered.token.chain.0[0] ^= 1;
@@ -72,9 +61,7 @@ async fn keeps_citations_pending_across_a_restart_and_reports_only_the_mismatch(
     for index in 0..3 {
         cluster.nodes.stop_node(index).await.unwrap();
     }
-    futures::future::try_join_all((0..3).map(|index| cluster.nodes.start_node(index)))
-        .await
-        .unwrap();
+    futures::future::try_join_all((0..3).map(|index| cluster.nodes.start_node(index))).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     wait_for_pending(&cluster, 52).await;
 
@@ -85,15 +72,8 @@ async fn keeps_citations_pending_across_a_restart_and_reports_only_the_mismatch(
         (&finding["kind"], &finding["robot"], &finding["other_robot"]),
         (&json!("mismatch"), &json!("cart"), &json!("door"))
     );
-    assert_eq!(
-        (&finding["sequence"], &finding["blames_robot"]),
-        (&receipts[50]["sequence"], &json!(false))
-    );
-    let answer = run_query(
-        &cluster,
-        &format!("{selection} --type forged --require-complete"),
-    )
-    .await;
+    assert_eq!((&finding["sequence"], &finding["blames_robot"]), (&receipts[50]["sequence"], &json!(false)));
+    let answer = run_query(&cluster, &format!("{selection} --type forged --require-complete")).await;
     assert_eq!(answer["events"][0]["citations"][0]["status"], "mismatch");
 }
 
@@ -102,29 +82,16 @@ async fn reports_fork_when_a_signed_token_contradicts_the_chain() {
     let cluster = start_with_robots("", &["door", "cart"]).await;
     let start = Timestamp::now();
     let open = record_event(&cluster, "door", json!({"type": "open"})).await;
-    let key = RobotDirectory::new(&Platform::system(), &cluster.get_path("door"))
-        .read_identity_key()
-        .unwrap();
+    let key = RobotDirectory::new(&Platform::system(), &cluster.get_path("door")).read_identity_key().unwrap();
     let signed = Citation::sign(change_hash(&open).token, &key);
-    record_event(
-        &cluster,
-        "cart",
-        json!({"type": "react", "citations": [signed.to_string()]}),
-    )
-    .await;
+    record_event(&cluster, "cart", json!({"type": "react", "citations": [signed.to_string()]})).await;
 
     let finding = wait_for_one_finding(&cluster).await;
     assert_eq!(
-        (
-            &finding["kind"],
-            &finding["robot"],
-            &finding["blames_robot"]
-        ),
+        (&finding["kind"], &finding["robot"], &finding["blames_robot"]),
         (&json!("fork"), &json!("door"), &json!(true))
     );
     let selection = close_window(&cluster, start, &["cart"]).await;
-    let is_named = async || {
-        (list_reasons(&run_query(&cluster, &selection).await) == ["door fork"]).then_some(())
-    };
+    let is_named = async || (list_reasons(&run_query(&cluster, &selection).await) == ["door fork"]).then_some(());
     wait_until("the query names the fork", is_named).await;
 }

@@ -9,26 +9,15 @@ use crate::harness::{TestCluster, list_field};
 
 async fn record_event(cluster: &TestCluster, robot: &str, event_type: &str) {
     let input = format!("{}\n", json!({"type": event_type}));
-    cluster
-        .run_with_input(["agent", "--stdio", "--robot-dir", robot], &input)
-        .await
-        .assert_success();
+    cluster.run_with_input(["agent", "--stdio", "--robot-dir", robot], &input).await.assert_success();
 }
 
 async fn enroll_robot(cluster: &TestCluster, name: &str) {
-    cluster
-        .run(&format!(
-            "robot enroll {name} --site plant --robot-dir {name}"
-        ))
-        .await
-        .assert_success();
+    cluster.run(&format!("robot enroll {name} --site plant --robot-dir {name}")).await.assert_success();
 }
 
 fn format_restore(index: usize, options: &str) -> String {
-    format!(
-        "restore backup --config cluster/node-{0}/node.toml --node node-{0} {options}",
-        index + 1
-    )
+    format!("restore backup --config cluster/node-{0}/node.toml --node node-{0} {options}", index + 1)
 }
 
 /// Kills node `index`, and deletes its data and its identity.
@@ -41,10 +30,7 @@ async fn destroy_node(cluster: &TestCluster, index: usize) {
 /// Restores and starts all nodes, with the control state on the first.
 async fn restore_cluster(cluster: &TestCluster) {
     for (index, options) in ["--control-state", "", ""].into_iter().enumerate() {
-        cluster
-            .run(&format_restore(index, options))
-            .await
-            .assert_success();
+        cluster.run(&format_restore(index, options)).await.assert_success();
     }
     for index in 0..3 {
         cluster.nodes.start_node(index).await.unwrap();
@@ -57,40 +43,20 @@ async fn sole_surviving_node_restores_the_cluster_with_its_data() {
     let cluster = TestCluster::start().await;
     enroll_robot(&cluster, "cart").await;
     record_event(&cluster, "cart", "before").await;
-    let is_replicated = async || {
-        (cluster
-            .nodes
-            .get_status()
-            .await
-            .unwrap()
-            .under_replicated_segments
-            == 0)
-            .then_some(())
-    };
+    let is_replicated =
+        async || (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(());
     crate::harness::wait_until("every node has the event", is_replicated).await;
     for index in 1..3 {
         destroy_node(&cluster, index).await;
     }
-    cluster
-        .run("backup --output backup")
-        .await
-        .assert_error(3, "\"node-3\" did not answer");
-    cluster
-        .run(&format_restore(0, "--control-state"))
-        .await
-        .assert_error(2, "node-1 is running");
+    cluster.run("backup --output backup").await.assert_error(3, "\"node-3\" did not answer");
+    cluster.run(&format_restore(0, "--control-state")).await.assert_error(2, "node-1 is running");
     cluster.nodes.stop_node(0).await.unwrap();
     restore_cluster(&cluster).await;
 
     record_event(&cluster, "cart", "after").await;
-    assert_eq!(
-        list_field(&query_site(&cluster).await["events"], "type"),
-        ["before", "after"]
-    );
-    assert_eq!(
-        cluster.run("findings --format json").await.parse_json()["findings"],
-        json!([])
-    );
+    assert_eq!(list_field(&query_site(&cluster).await["events"], "type"), ["before", "after"]);
+    assert_eq!(cluster.run("findings --format json").await.parse_json()["findings"], json!([]));
 }
 
 #[tokio::test]
@@ -98,19 +64,10 @@ async fn restore_refuses_a_damaged_backup_and_a_wrong_node() {
     let cluster = TestCluster::start().await;
     cluster.run("backup --output backup").await.assert_success();
     let path = cluster.get_path("backup");
-    assert_eq!(
-        std::fs::metadata(&path).unwrap().permissions().mode() & 0o777,
-        0o600
-    );
+    assert_eq!(std::fs::metadata(&path).unwrap().permissions().mode() & 0o777, 0o600);
     let restore = "restore backup --config cluster/node-1/node.toml --node";
-    cluster
-        .run(&format!("{restore} node-9"))
-        .await
-        .assert_error(2, "the backup has node-1, node-2, node-3");
-    cluster
-        .run(&format!("{restore} node-2"))
-        .await
-        .assert_error(2, "is not the identity of this node");
+    cluster.run(&format!("{restore} node-9")).await.assert_error(2, "the backup has node-1, node-2, node-3");
+    cluster.run(&format!("{restore} node-2")).await.assert_error(2, "is not the identity of this node");
 
     let bytes = std::fs::read(&path).unwrap();
     let variants: [(&[u8], &str); 4] = [
@@ -121,9 +78,6 @@ async fn restore_refuses_a_damaged_backup_and_a_wrong_node() {
     ];
     for (contents, expected_message) in variants {
         std::fs::write(&path, contents).unwrap();
-        cluster
-            .run(&format!("{restore} node-1"))
-            .await
-            .assert_error(2, expected_message);
+        cluster.run(&format!("{restore} node-1")).await.assert_error(2, expected_message);
     }
 }

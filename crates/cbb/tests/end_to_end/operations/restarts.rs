@@ -12,17 +12,11 @@ async fn rolling_restart_under_load_fails_no_query() {
     let workload = Workload::start(&cluster, 3).await;
     let restart_all = async {
         for index in 0..3 {
-            cluster
-                .run(&format!("node safe-to-stop node-{} --wait 2m", index + 1))
-                .await
-                .assert_success();
+            cluster.run(&format!("node safe-to-stop node-{} --wait 2m", index + 1)).await.assert_success();
             cluster.nodes.stop_node(index).await.unwrap();
             let other = (index + 1) % 3 + 1;
             let expected_reason = format!("node-{} does not answer", index + 1);
-            cluster
-                .run(&format!("node safe-to-stop node-{other}"))
-                .await
-                .assert_error(3, &expected_reason);
+            cluster.run(&format!("node safe-to-stop node-{other}")).await.assert_error(3, &expected_reason);
             workload.wait_for_progress().await;
             cluster.nodes.start_node(index).await.unwrap();
         }
@@ -38,19 +32,10 @@ async fn every_disk_is_replaced_in_turn_under_load() {
     let replace_all = async {
         for index in 0..3 {
             let name = format!("node-{}", index + 1);
-            let mut command = cluster
-                .build_command(["node", "replace-disk", &name, "--timeout", "2m"])
-                .spawn()
-                .unwrap();
+            let mut command =
+                cluster.build_command(["node", "replace-disk", &name, "--timeout", "2m"]).spawn().unwrap();
             let mut lines = BufReader::new(command.stdout.take().unwrap()).lines();
-            assert!(
-                lines
-                    .next_line()
-                    .await
-                    .unwrap()
-                    .unwrap()
-                    .starts_with(&format!("Stop {name}"))
-            );
+            assert!(lines.next_line().await.unwrap().unwrap().starts_with(&format!("Stop {name}")));
             cluster.nodes.stop_node(index).await.unwrap();
             std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(index)).unwrap();
             cluster.nodes.start_node(index).await.unwrap();
@@ -73,37 +58,21 @@ async fn cluster_restarts_with_one_node_gone_for_good() {
     }
     // The two nodes store new events, but cannot tell that nothing is missing from their disks.
     workload.wait_for_progress().await;
-    assert!(
-        list_field(&query_site(&cluster).await["incomplete"], "reason")
-            .contains(&"replicas_unavailable")
-    );
+    assert!(list_field(&query_site(&cluster).await["incomplete"], "reason").contains(&"replicas_unavailable"));
 
-    cluster
-        .run("node declare-lost node-3")
-        .await
-        .assert_success();
+    cluster.run("node declare-lost node-3").await.assert_success();
     for index in 0..2 {
         cluster.nodes.wait_until_node_ready(index).await.unwrap();
     }
     workload.check_query(&cluster).await;
-    assert!(
-        cluster
-            .run("audit")
-            .await
-            .assert_success()
-            .stdout
-            .contains("node.declare_lost")
-    );
+    assert!(cluster.run("audit").await.assert_success().stdout.contains("node.declare_lost"));
 
     cluster.nodes.add_node().await.unwrap();
     let remove = wait_until("the lost node is removed", async || {
         (cluster.run("node remove node-3").await.status == 0).then_some(())
     });
     workload.run_with_queries(&cluster, remove).await;
-    cluster
-        .run("node safe-to-stop node-1 --wait 2m")
-        .await
-        .assert_success();
+    cluster.run("node safe-to-stop node-1 --wait 2m").await.assert_success();
     cluster.nodes.kill_node(0).await.unwrap();
     workload.finish(&cluster).await;
 }
@@ -111,24 +80,15 @@ async fn cluster_restarts_with_one_node_gone_for_good() {
 #[tokio::test]
 async fn rotated_keys_serve_running_robots_offline_robots_and_stopped_peers() {
     let cluster = TestCluster::start().await;
-    cluster
-        .run("robot enroll offline --site plant --robot-dir offline")
-        .await
-        .assert_success();
+    cluster.run("robot enroll offline --site plant --robot-dir offline").await.assert_success();
     let workload = Workload::start(&cluster, 2).await;
     let old_nodes = list_nodes(&cluster).await;
     let rotate_all = async {
         cluster.run("node rotate-key node-3").await.assert_success();
         cluster.nodes.stop_node(2).await.unwrap();
-        cluster
-            .run("node rotate-key node-3")
-            .await
-            .assert_error(2, "cannot rotate its key");
+        cluster.run("node rotate-key node-3").await.assert_error(2, "cannot rotate its key");
         for id in 1..=2 {
-            cluster
-                .run(&format!("node rotate-key node-{id}"))
-                .await
-                .assert_success();
+            cluster.run(&format!("node rotate-key node-{id}")).await.assert_success();
         }
         cluster.nodes.start_node(2).await.unwrap();
         cluster.nodes.wait_until_ready().await.unwrap();
@@ -144,22 +104,10 @@ async fn rotated_keys_serve_running_robots_offline_robots_and_stopped_peers() {
     }
     cluster.nodes.wait_until_ready().await.unwrap();
     let agent = ["agent", "--stdio", "--robot-dir", "offline"];
-    cluster
-        .run_with_input(agent, "{\"type\": \"wake\"}\n")
-        .await
-        .assert_success();
+    cluster.run_with_input(agent, "{\"type\": \"wake\"}\n").await.assert_success();
     workload.finish(&cluster).await;
 
-    let [from, to] =
-        [-3600, 0].map(|seconds| jiff::Timestamp::now() + jiff::SignedDuration::from_secs(seconds));
-    cluster
-        .run(&format!(
-            "export --site plant --from {from} --to {to} --output all.cbb"
-        ))
-        .await
-        .assert_success();
-    cluster
-        .run("verify all.cbb --trust-root cluster/trust-root.json")
-        .await
-        .assert_success();
+    let [from, to] = [-3600, 0].map(|seconds| jiff::Timestamp::now() + jiff::SignedDuration::from_secs(seconds));
+    cluster.run(&format!("export --site plant --from {from} --to {to} --output all.cbb")).await.assert_success();
+    cluster.run("verify all.cbb --trust-root cluster/trust-root.json").await.assert_success();
 }

@@ -26,17 +26,9 @@ struct Answers {
 
 impl Answers {
     fn list_saved_hashes(&self) -> BTreeSet<String> {
-        let is_saved = |sequence: u64| {
-            self.saved_ranges
-                .iter()
-                .rev()
-                .any(|(first, last)| (*first..=*last).contains(&sequence))
-        };
-        self.recorded
-            .iter()
-            .filter(|(sequence, _)| is_saved(*sequence))
-            .map(|(_, hash)| hash.clone())
-            .collect()
+        let is_saved =
+            |sequence: u64| self.saved_ranges.iter().rev().any(|(first, last)| (*first..=*last).contains(&sequence));
+        self.recorded.iter().filter(|(sequence, _)| is_saved(*sequence)).map(|(_, hash)| hash.clone()).collect()
     }
 }
 
@@ -49,30 +41,16 @@ pub struct Workload {
 
 /// Returns the answer to a query for everything that the site `plant` has recorded in the last hour.
 pub async fn query_site(workspace: &Workspace) -> Value {
-    let [from, to] =
-        [-3600, 60].map(|seconds| Timestamp::now() + SignedDuration::from_secs(seconds));
-    workspace
-        .run(&format!(
-            "query --site plant --from {from} --to {to} --format json"
-        ))
-        .await
-        .parse_json()
+    let [from, to] = [-3600, 60].map(|seconds| Timestamp::now() + SignedDuration::from_secs(seconds));
+    workspace.run(&format!("query --site plant --from {from} --to {to} --format json")).await.parse_json()
 }
 
-async fn run_agent(
-    mut agent: Child,
-    answers: Arc<Mutex<Answers>>,
-    is_finished: watch::Receiver<bool>,
-) {
+async fn run_agent(mut agent: Child, answers: Arc<Mutex<Answers>>, is_finished: watch::Receiver<bool>) {
     let (mut input, output) = (agent.stdin.take().unwrap(), agent.stdout.take().unwrap());
     let write_events = async move {
         while !*is_finished.borrow() {
-            let event =
-                json!({"type": "step", "zone": "dock-7", "payload": Timestamp::now().to_string()});
-            input
-                .write_all(format!("{event}\n").as_bytes())
-                .await
-                .unwrap();
+            let event = json!({"type": "step", "zone": "dock-7", "payload": Timestamp::now().to_string()});
+            input.write_all(format!("{event}\n").as_bytes()).await.unwrap();
             tokio::time::sleep(EVENT_INTERVAL).await;
         }
     };
@@ -82,12 +60,8 @@ async fn run_agent(
             let mut answer: Value = serde_json::from_str(&line).unwrap();
             let mut answers = answers.lock().unwrap();
             match answer["sequence"].as_u64() {
-                Some(sequence) => answers
-                    .recorded
-                    .push((sequence, answer["hash"].as_str().unwrap().to_owned())),
-                None => answers
-                    .saved_ranges
-                    .push(serde_json::from_value(answer["saved"].take()).expect(&line)),
+                Some(sequence) => answers.recorded.push((sequence, answer["hash"].as_str().unwrap().to_owned())),
+                None => answers.saved_ranges.push(serde_json::from_value(answer["saved"].take()).expect(&line)),
             }
         }
     };
@@ -99,34 +73,13 @@ async fn run_agent(
 impl Workload {
     /// Enrolls `robot_count` robots at the site `plant`, starts them, and waits until each has saved an event.
     pub async fn start(workspace: &Workspace, robot_count: usize) -> Self {
-        let mut workload = Self {
-            robots: Vec::new(),
-            agents: JoinSet::new(),
-            is_finished: watch::Sender::new(false),
-        };
+        let mut workload = Self { robots: Vec::new(), agents: JoinSet::new(), is_finished: watch::Sender::new(false) };
         for name in (0..robot_count).map(|index| format!("cart-{index}")) {
-            workspace
-                .run(&format!(
-                    "robot enroll {name} --site plant --robot-dir {name}"
-                ))
-                .await
-                .assert_success();
-            let agent = workspace
-                .build_command([
-                    "agent",
-                    "--stdio",
-                    "--robot-dir",
-                    &name,
-                    "--drain-timeout",
-                    "120",
-                ])
-                .spawn();
+            workspace.run(&format!("robot enroll {name} --site plant --robot-dir {name}")).await.assert_success();
+            let agent =
+                workspace.build_command(["agent", "--stdio", "--robot-dir", &name, "--drain-timeout", "120"]).spawn();
             let answers = Arc::<Mutex<Answers>>::default();
-            workload.agents.spawn(run_agent(
-                agent.unwrap(),
-                answers.clone(),
-                workload.is_finished.subscribe(),
-            ));
+            workload.agents.spawn(run_agent(agent.unwrap(), answers.clone(), workload.is_finished.subscribe()));
             workload.robots.push(answers);
         }
         workload.wait_for_progress().await;
@@ -135,64 +88,32 @@ impl Workload {
 
     /// Waits until every robot has saved an event that it recorded after the call.
     pub async fn wait_for_progress(&self) {
-        let counts: Vec<usize> = self
-            .robots
-            .iter()
-            .map(|answers| answers.lock().unwrap().recorded.len())
-            .collect();
+        let counts: Vec<usize> = self.robots.iter().map(|answers| answers.lock().unwrap().recorded.len()).collect();
         let has_progressed = |(answers, count): (&Arc<Mutex<Answers>>, &usize)| {
             let answers = answers.lock().unwrap();
             let next = answers.recorded.get(*count);
-            next.is_some_and(|(sequence, _)| {
-                answers
-                    .saved_ranges
-                    .iter()
-                    .any(|(_, last)| last >= sequence)
-            })
+            next.is_some_and(|(sequence, _)| answers.saved_ranges.iter().any(|(_, last)| last >= sequence))
         };
         wait_until("every robot has saved a new event", async || {
-            self.robots
-                .iter()
-                .zip(&counts)
-                .all(has_progressed)
-                .then_some(())
+            self.robots.iter().zip(&counts).all(has_progressed).then_some(())
         })
         .await;
     }
 
     /// Checks that one query succeeds, has a quorum for every robot and returns every saved event.
     pub async fn check_query(&self, workspace: &Workspace) {
-        let saved: BTreeSet<_> = self
-            .robots
-            .iter()
-            .flat_map(|answers| answers.lock().unwrap().list_saved_hashes())
-            .collect();
+        let saved: BTreeSet<_> =
+            self.robots.iter().flat_map(|answers| answers.lock().unwrap().list_saved_hashes()).collect();
         let answer = query_site(workspace).await;
-        let returned = crate::harness::list_field(&answer["events"], "hash")
-            .into_iter()
-            .map(str::to_owned)
-            .collect();
-        assert_eq!(
-            saved.difference(&returned).count(),
-            0,
-            "saved events are missing; {}",
-            answer["incomplete"]
-        );
+        let returned = crate::harness::list_field(&answer["events"], "hash").into_iter().map(str::to_owned).collect();
+        assert_eq!(saved.difference(&returned).count(), 0, "saved events are missing; {}", answer["incomplete"]);
         for reason in crate::harness::list_field(&answer["incomplete"], "reason") {
-            assert!(
-                ["not_sealed", "backlog_pending"].contains(&reason),
-                "{}",
-                answer["incomplete"]
-            );
+            assert!(["not_sealed", "backlog_pending"].contains(&reason), "{}", answer["incomplete"]);
         }
     }
 
     /// Runs `operation` while checking one query after another, and then waits for new events.
-    pub async fn run_with_queries<T>(
-        &self,
-        workspace: &Workspace,
-        operation: impl Future<Output = T>,
-    ) -> T {
+    pub async fn run_with_queries<T>(&self, workspace: &Workspace, operation: impl Future<Output = T>) -> T {
         let is_done = watch::Sender::new(false);
         let operate = async {
             let result = operation.await;
@@ -218,9 +139,6 @@ impl Workload {
             assert_eq!(answers.list_saved_hashes().len(), answers.recorded.len());
         }
         self.check_query(workspace).await;
-        assert_eq!(
-            workspace.run("findings --format json").await.parse_json()["findings"],
-            json!([])
-        );
+        assert_eq!(workspace.run("findings --format json").await.parse_json()["findings"], json!([]));
     }
 }
