@@ -126,6 +126,14 @@ pub enum QueryFormat {
     Json,
     /// A line `{"summary": ...}`, then one line per event.
     Jsonl,
+    /// One row per event. The coverage needs `summary_line`.
+    Csv,
+    /// Apache Parquet, with the coverage in its metadata.
+    Parquet,
+    /// MCAP with the recorded schemas, and the coverage in a metadata record.
+    Mcap,
+    /// A JSON trace for Perfetto, with citations as flows, and the coverage.
+    Perfetto,
 }
 
 /// Asks for the causally ordered events of a selection.
@@ -137,6 +145,16 @@ pub struct QueryRequest {
     /// The encoding of the response.
     #[serde(default)]
     pub format: QueryFormat,
+    /// Starts a `csv`, `parquet`, `mcap` or `perfetto` response with the first line of `jsonl`.
+    #[serde(default)]
+    pub summary_line: bool,
+}
+
+impl QueryRequest {
+    /// Asks for `selection` in `format`, without a summary line.
+    pub fn new(selection: SelectionRequest, format: QueryFormat) -> Self {
+        Self { selection, format, summary_line: false }
+    }
 }
 
 /// Asks for the evidence bundle of a selection.

@@ -14,9 +14,9 @@ pub fn format_time(time: i64) -> String {
     format!("{timestamp:.9}")
 }
 
-/// Formats times like [`format_time`], reusing the text up to the minute.
+/// Formats times like [`format_time`] as JSON strings, reusing the text up to the minute.
 #[derive(Debug, Default)]
-struct TimeWriter {
+pub struct TimeWriter {
     minute: Option<i64>,
     prefix: String,
 }
@@ -25,7 +25,8 @@ impl TimeWriter {
     const NANOSECONDS_PER_MINUTE: i64 = 60 * NANOSECONDS_PER_SECOND;
     const SUFFIX: [u8; 14] = *b"00.000000000Z\"";
 
-    fn write(&mut self, time: i64, output: &mut Vec<u8>) {
+    /// Appends `time` with its quotation marks.
+    pub fn write(&mut self, time: i64, output: &mut Vec<u8>) {
         let minute = Some(time.div_euclid(Self::NANOSECONDS_PER_MINUTE));
         if self.minute != minute {
             self.minute = minute;
@@ -118,7 +119,8 @@ impl<'a> EventWriter<'a> {
             STANDARD.encode_slice(payload, &mut output[start..]).expect("the slice has the encoded length");
             output.push(b'"');
         }
-        write_citations(event, output);
+        output.extend_from_slice(b",\"citations\":");
+        write_citation_array(event, output);
         output.push(b'}');
         Ok(())
     }
@@ -144,8 +146,9 @@ impl Answer {
     }
 }
 
-fn write_citations(event: &Event<'_>, output: &mut Vec<u8>) {
-    output.extend_from_slice(b",\"citations\":[");
+/// Appends the citations of `event` as a JSON array.
+pub fn write_citation_array(event: &Event<'_>, output: &mut Vec<u8>) {
+    output.push(b'[');
     for (index, citation) in event.citations().enumerate() {
         write_string(if index == 0 { b"{\"robot\":" } else { b",{\"robot\":" }, citation.robot, output);
         write_integer(b",\"sequence\":", citation.token.sequence, output);

@@ -41,7 +41,7 @@ pub use error::{EvidenceError, VerifyError};
 pub use event::Event;
 pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence};
 pub use executor::{Executor, Serial, Threads};
-pub use json::{EventWriter, format_time};
+pub use json::{EventWriter, TimeWriter, format_time, write_citation_array};
 pub use listing::list_missing_targets;
 pub use path::EntryReference;
 pub use payload::PayloadReader;

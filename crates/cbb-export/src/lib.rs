@@ -1,5 +1,16 @@
-//! Converts an answer to the formats of other tools.
+//! Converts an answer to the formats of other tools. `docs/exports.md` describes each format.
 
+mod causal_time;
+mod csv_file;
+mod encoder;
+mod mcap_file;
+mod parquet_file;
+mod perfetto_file;
 mod table;
 
-pub use table::{build_event_batch, build_event_batches};
+pub use csv_file::CsvEncoder;
+pub use encoder::{ExportError, FileEncoder, split_into_parts};
+pub use mcap_file::McapEncoder;
+pub use parquet_file::ParquetEncoder;
+pub use perfetto_file::PerfettoEncoder;
+pub use table::build_event_batches;

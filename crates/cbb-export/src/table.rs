@@ -23,8 +23,8 @@ pub fn build_event_batches(answer: &Answer, executor: &impl Executor) -> Result<
 }
 
 /// Converts the listed events at `positions`.
-pub fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Result<RecordBatch, EvidenceError> {
-    let events: Vec<_> = positions.map(|position| answer.get_event(position)).collect();
+pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Result<RecordBatch, EvidenceError> {
+    let events: Vec<_> = positions.clone().map(|position| answer.get_event(position)).collect();
     let events = &events[..];
     let build_flags = |get: fn(&Event<'_>) -> bool| -> ArrayRef {
         Arc::new(BooleanArray::from(events.iter().map(get).collect::<Vec<_>>()))
@@ -35,7 +35,8 @@ pub fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Result<Rec
     let build_pose_part = |get: fn((f64, f64, f64)) -> f64| -> ArrayRef {
         Arc::new(events.iter().map(|event| Some(get(event.pose()?.to_metres()))).collect::<Float64Array>())
     };
-    let columns: [(&str, ArrayRef, bool); 26] = [
+    let columns: [(&str, ArrayRef, bool); 27] = [
+        ("position", build_integers(positions.map(|position| position as u64)), false),
         ("robot", build_texts(events.iter().map(|event| Some(event.robot()))), false),
         ("chain", build_hashes(events.iter().map(|event| event.chain().0)), false),
         ("boot", build_integers(events.iter().map(|event| event.boot().into())), false),

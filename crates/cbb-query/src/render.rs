@@ -37,7 +37,7 @@ pub enum JsonLayout {
 }
 
 /// An answer, with the memory that it is charged for.
-struct ChargedAnswer {
+pub struct ChargedAnswer {
     answer: Answer,
     _reservation: Reservation,
 }
@@ -70,9 +70,9 @@ impl QueryResult {
         &self.charged.answer
     }
 
-    /// Starts streaming the answer as JSON.
-    pub fn into_json(self, layout: JsonLayout) -> Body {
-        let source = encode_json(self.engine.platform.clone(), self.charged, layout);
+    /// Starts streaming what `encode` produces from the answer.
+    pub fn into_body(self, encode: impl FnOnce(Platform, Arc<ChargedAnswer>) -> Body) -> Body {
+        let source = encode(self.engine.platform.clone(), self.charged);
         self.engine.responder.start_body(source, self.slot)
     }
 

@@ -45,6 +45,11 @@ impl Destination {
         }
     }
 
+    /// Returns whether the output is standard output on a terminal.
+    pub fn is_terminal(&self) -> bool {
+        matches!(self, Self::Stdout) && io::stdout().is_terminal()
+    }
+
     /// Writes all of `bytes`.
     pub fn write_bytes(&mut self, bytes: &[u8]) -> anyhow::Result<()> {
         let (result, path) = match self {
@@ -70,7 +75,7 @@ impl Destination {
     /// Starts a spinner on stderr, unless the result itself goes to the terminal.
     /// It disappears when it is dropped.
     pub fn start_progress(&self, message: &'static str) -> ProgressBar {
-        if matches!(self, Self::Stdout) && io::stdout().is_terminal() {
+        if self.is_terminal() {
             return ProgressBar::hidden();
         }
         start_spinner(message)

@@ -20,6 +20,7 @@ mod openapi;
 mod placement;
 mod principal;
 pub mod query;
+pub mod query_encoding;
 mod request_metrics;
 mod robots;
 mod salvage;

@@ -8,16 +8,15 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
-use cbb_api::query::{
-    ExportRequest, LOG_WARNING_HEADER, QueryFormat, QueryRequest, QueryResponse, ResultCounts, SelectionRequest,
-};
+use cbb_api::query::{ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest};
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, Circle, ExportInfo, Redaction, Selection};
-use cbb_query::{JsonLayout, LogEvidence, QueryError, QueryResult};
+use cbb_query::{LogEvidence, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::lookup::find_site;
+use super::query_encoding::{describe_encoding, encode_answer};
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
@@ -50,14 +49,6 @@ pub fn convert_selection(request: &SelectionRequest, time_zone: &str) -> Result<
         types: request.types.clone(),
         include_system: request.include_system,
     })
-}
-
-/// Returns the layout that encodes `format`.
-pub fn convert_format(format: QueryFormat) -> JsonLayout {
-    match format {
-        QueryFormat::Json => JsonLayout::Document,
-        QueryFormat::Jsonl => JsonLayout::Lines,
-    }
 }
 
 /// Counts the events and robots of `answer`.
@@ -99,13 +90,11 @@ async fn run_query(
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let ((), result) = tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?;
-    let content_type = match request.format {
-        QueryFormat::Json => "application/json",
-        QueryFormat::Jsonl => "application/jsonl",
-    };
-    let headers = count_result(result.get_answer()).to_headers();
-    let body = Body::from_stream(result.into_json(convert_format(request.format)));
-    Ok(([(CONTENT_TYPE, content_type)], headers, body).into_response())
+    let QueryRequest { format, summary_line, .. } = request;
+    let counts = count_result(result.get_answer()).to_headers();
+    let encoding = describe_encoding(result.get_answer(), format, summary_line);
+    let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
+    Ok((encoding, counts, Body::from_stream(body)).into_response())
 }
 
 /// Streams the evidence bundle of a selection.

@@ -110,7 +110,7 @@ async fn start_witness(cluster: &LocalCluster) -> anyhow::Result<()> {
 }
 
 async fn fetch_answer(client: &Client, incident: &Incident) -> anyhow::Result<QueryResponse> {
-    let request = QueryRequest { selection: incident.selection.clone(), format: QueryFormat::Json };
+    let request = QueryRequest::new(incident.selection.clone(), QueryFormat::Json);
     Ok(client.post_json(QUERY_PATH, &request).await?)
 }
 

@@ -16,7 +16,7 @@ use self::offline::BundleArguments;
 use self::table::EventTable;
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::selection::SelectionArguments;
 
 /// The JSON that is turned into table rows at once, and so sets the first column widths.
@@ -28,7 +28,8 @@ const TABLE_BATCH_BYTES: usize = 1 << 20;
   cbb query --site plant --zone dock-7 --date 2027-01-08 --from 14:02:10 --to 14:02:40
   cbb query --site plant --from 2027-01-08T13:02:10Z --to 2027-01-08T13:02:40Z \\
       --robot cart-0412 --type brake --format json --require-complete
-  cbb query --bundle incident.cbb --trust-root trust-root.json --type brake")]
+  cbb query --bundle incident.cbb --trust-root trust-root.json --type brake
+  cbb query --bundle incident.cbb --trust-root trust-root.json --format mcap --output incident.mcap")]
 pub struct Arguments {
     /// The output format
     #[arg(long, value_enum, default_value_t)]
@@ -54,6 +55,27 @@ enum Format {
     Json,
     /// One event per line; the coverage goes to stderr, and to FILE.coverage.json with --output
     Jsonl,
+    /// One row per event, for spreadsheets; the coverage goes where that of jsonl does
+    Csv,
+    /// Apache Parquet, for DuckDB and pandas
+    Parquet,
+    /// MCAP with the recorded schemas, for Foxglove and ROS tools
+    Mcap,
+    /// A JSON trace with citations as flows, for Perfetto
+    Perfetto,
+}
+
+impl Format {
+    fn get_encoding(self) -> QueryFormat {
+        match self {
+            Self::Json => QueryFormat::Json,
+            Self::Table | Self::Jsonl => QueryFormat::Jsonl,
+            Self::Csv => QueryFormat::Csv,
+            Self::Parquet => QueryFormat::Parquet,
+            Self::Mcap => QueryFormat::Mcap,
+            Self::Perfetto => QueryFormat::Perfetto,
+        }
+    }
 }
 
 /// A result in the encoding of the HTTP API, from a cluster or from a bundle.
@@ -65,25 +87,39 @@ pub struct EncodedResult {
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut destination = Destination::open(arguments.output.as_deref())?;
+    if matches!(arguments.format, Format::Parquet | Format::Mcap) && destination.is_terminal() {
+        return Err(BadInput::new("this format is binary; give --output FILE, or redirect standard output").into());
+    }
     let progress = destination.start_progress("gathering evidence");
-    let format = if arguments.format == Format::Json { QueryFormat::Json } else { QueryFormat::Jsonl };
+    let format = arguments.format.get_encoding();
     let EncodedResult { counts, mut chunks } = match arguments.bundle.open_answer()? {
         Some(answer) => offline::encode_answer(offline::select_answer(answer, &arguments.selection)?, format),
-        None => fetch_result(context, QueryRequest { selection: arguments.selection.to_request()?, format }).await?,
+        None => {
+            let selection = arguments.selection.to_request()?;
+            fetch_result(context, QueryRequest { selection, format, summary_line: true }).await?
+        }
     };
-    progress.set_length(counts.event_count);
-    set_progress_template(&progress, "{wide_bar} {human_pos}/{human_len} events");
-    // Both encodings put each event on a line of its own.
-    let count_lines = |chunk: &Bytes| progress.inc(memchr::memchr_iter(b'\n', chunk).count() as u64);
-    let mut chunks = chunks.by_ref().inspect_ok(count_lines).boxed();
+    let has_line_per_event = matches!(format, QueryFormat::Json | QueryFormat::Jsonl);
+    if has_line_per_event {
+        progress.set_length(counts.event_count);
+        set_progress_template(&progress, "{wide_bar} {human_pos}/{human_len} events");
+    } else {
+        set_progress_template(&progress, "{spinner} wrote {bytes} at {bytes_per_sec}");
+    }
+    let report_progress = |chunk: &Bytes| {
+        progress.inc(if has_line_per_event { memchr::memchr_iter(b'\n', chunk).count() } else { chunk.len() } as u64);
+    };
+    let mut chunks = chunks.by_ref().inspect_ok(report_progress).boxed();
 
     let note = match arguments.format {
         Format::Json => copy_chunks(chunks, &mut destination).await.map(|()| String::new())?,
-        Format::Jsonl => {
+        Format::Jsonl | Format::Csv | Format::Parquet | Format::Mcap | Format::Perfetto => {
             let (summary, rest) = read_summary(&mut chunks).await?;
             destination.write_bytes(&rest)?;
             copy_chunks(chunks, &mut destination).await?;
-            write_coverage_file(&destination, &summary)?;
+            if matches!(arguments.format, Format::Jsonl | Format::Csv) {
+                write_coverage_file(&destination, &summary)?;
+            }
             let summary: ResultSummary = serde_json::from_value(summary)?;
             EventTable::new(&summary.time_zone)?.format_coverage(&summary)
         }

@@ -7,7 +7,8 @@ use bytes::Bytes;
 use cbb_api::query::{QueryFormat, SelectionRequest};
 use cbb_evidence::{Answer, DecodeOptions, Selection};
 use cbb_platform::Platform;
-use cbb_server::http::query::{convert_format, convert_selection, count_result};
+use cbb_server::http::query::{convert_selection, count_result};
+use cbb_server::http::query_encoding;
 use futures::{StreamExt, TryStreamExt};
 
 use super::EncodedResult;
@@ -68,10 +69,10 @@ pub fn select_answer(answer: Answer, arguments: &SelectionArguments) -> Result<A
     answer.reselect(selection).map_err(BadInput::new)
 }
 
-/// Encodes `answer` exactly as a node does.
+/// Encodes `answer` exactly as a node does for a request with `summary_line`.
 pub fn encode_answer(answer: Answer, format: QueryFormat) -> EncodedResult {
     let counts = count_result(&answer);
-    let chunks = cbb_query::encode_json(Platform::system(), Arc::new(Box::new(answer)), convert_format(format));
+    let chunks = query_encoding::encode_answer(Platform::system(), Arc::new(Box::new(answer)), format, true);
     EncodedResult { counts, chunks: chunks.err_into().boxed() }
 }
 

@@ -16,7 +16,7 @@ async fn start_with_events(node_settings: &str) -> (TestCluster, QueryRequest) {
         (0..EVENT_COUNT).map(|index| json!({"type": "scan", "payload": format!("{index:600}")})).collect();
     record_with(&cluster, "cart", "", &events).await;
     let selection = SelectionRequest::new("plant", start, Timestamp::now().as_nanosecond() as i64);
-    (cluster, QueryRequest { selection, format: QueryFormat::Json })
+    (cluster, QueryRequest::new(selection, QueryFormat::Json))
 }
 
 #[tokio::test]

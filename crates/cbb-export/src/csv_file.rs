@@ -1,0 +1,215 @@
+//! CSV whose text a spreadsheet neither evaluates nor converts.
+
+use std::ops::Range;
+
+use base64::Engine;
+use base64::prelude::BASE64_STANDARD;
+use cbb_evidence::{Answer, Event, TimeWriter, write_citation_array};
+
+use crate::encoder::decode_text;
+use crate::{ExportError, FileEncoder};
+
+/// Without the byte order mark, Excel reads the file in the system's legacy encoding.
+const HEADER: &str = "\u{feff}position,robot,chain,boot,sequence,hash,type,zone,earliest,latest,time_basis,\
+wall_time,saved,context,unsealed,after_revocation,urgent,retained,observed,redacted,source,x,y,heading,\
+subjects,citations,payload,payload_base64\r\n";
+/// Excel continues a cell of over 32,767 characters as a new cell, which it may evaluate.
+const MAX_PAYLOAD_TEXT_BYTES: usize = 32_000;
+/// The words that a spreadsheet accepts inside a number, a date or a time.
+const VALUE_WORDS: [&str; 28] = [
+    "e",
+    "t",
+    "am",
+    "pm",
+    "jan",
+    "january",
+    "feb",
+    "february",
+    "mar",
+    "march",
+    "apr",
+    "april",
+    "may",
+    "jun",
+    "june",
+    "jul",
+    "july",
+    "aug",
+    "august",
+    "sep",
+    "sept",
+    "september",
+    "oct",
+    "october",
+    "nov",
+    "november",
+    "dec",
+    "december",
+];
+
+/// Writes RFC 4180 CSV with one row per event. The format has no room for the coverage.
+pub struct CsvEncoder;
+
+impl FileEncoder for CsvEncoder {
+    type Part = Vec<u8>;
+    type Writer = ();
+    const PART_BYTES: usize = 1 << 20;
+
+    fn start_file(_: &Answer) -> Result<(Self, ()), ExportError> {
+        Ok((Self, ()))
+    }
+
+    fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Vec<u8>, ExportError> {
+        let mut output = Vec::with_capacity(2 * Self::PART_BYTES);
+        if positions.start == 0 {
+            output.extend_from_slice(HEADER.as_bytes());
+        }
+        let mut writer = csv::WriterBuilder::new().terminator(csv::Terminator::CRLF).from_writer(output);
+        let (mut row, mut payloads) = (Row::default(), answer.payload_reader());
+        for position in positions {
+            let event = answer.get_event(position);
+            row.set_event(position, &event, payloads.read(&event)?);
+            writer.write_byte_record(&row.cells).expect("all rows have the same length");
+        }
+        Ok(writer.into_inner().expect("writing to a Vec cannot fail"))
+    }
+
+    fn append_part((): &mut (), part: Vec<u8>) -> Result<Vec<u8>, ExportError> {
+        Ok(part)
+    }
+
+    fn finish_file((): ()) -> Result<Vec<u8>, ExportError> {
+        Ok(Vec::new())
+    }
+}
+
+/// The reusable buffers of one row.
+#[derive(Default)]
+struct Row {
+    cells: csv::ByteRecord,
+    cell: Vec<u8>,
+    base64_text: String,
+    /// For `earliest`, `latest` and `wall_time`.
+    time_writers: [TimeWriter; 3],
+}
+
+impl Row {
+    fn set_event(&mut self, position: usize, event: &Event<'_>, payload: Option<&[u8]>) {
+        self.cells.clear();
+        self.push_integer(position as u64);
+        self.push_text(event.robot());
+        self.push_hash(event.chain().0);
+        self.push_integer(event.boot().into());
+        self.push_integer(event.sequence());
+        self.push_hash(event.hash().0);
+        self.push_text(event.event_type());
+        self.push_text(event.zone().unwrap_or_default());
+        self.push_time(0, event.interval().earliest);
+        self.push_time(1, event.interval().latest);
+        self.push_text(event.time_basis().as_str());
+        self.push_time(2, event.wall_time());
+        for is_set in [
+            event.is_saved(),
+            event.is_context(),
+            event.is_unsealed(),
+            event.is_after_revocation(),
+            event.is_urgent(),
+            event.is_retained(),
+            event.header().flags.observed,
+            payload.is_none(),
+        ] {
+            self.cells.push_field(if is_set { b"true" } else { b"false" });
+        }
+        self.push_text(event.source().unwrap_or_default());
+        let pose = event.pose().map(|pose| <[f64; 3]>::from(pose.to_metres()));
+        (0..3).for_each(|index| self.push_json(pose.map(|pose| pose[index])));
+        self.push_json(Some(event.subjects()).filter(|subjects| !subjects.is_empty()));
+        if event.citations().len() > 0 {
+            write_citation_array(event, &mut self.cell);
+        }
+        self.push_cell();
+        let payload = payload.unwrap_or_default();
+        self.push_text(decode_text(payload).filter(|text| text.len() <= MAX_PAYLOAD_TEXT_BYTES).unwrap_or_default());
+        let mut base64_text = std::mem::take(&mut self.base64_text);
+        base64_text.clear();
+        BASE64_STANDARD.encode_string(payload, &mut base64_text);
+        self.push_text(&base64_text);
+        self.base64_text = base64_text;
+    }
+
+    fn push_cell(&mut self) {
+        self.cells.push_field(&self.cell);
+        self.cell.clear();
+    }
+
+    fn push_text(&mut self, text: &str) {
+        if !needs_apostrophe(text) {
+            return self.cells.push_field(text.as_bytes());
+        }
+        self.cell.push(b'\'');
+        self.cell.extend_from_slice(text.as_bytes());
+        self.push_cell();
+    }
+
+    fn push_integer(&mut self, value: u64) {
+        self.cells.push_field(itoa::Buffer::new().format(value).as_bytes());
+    }
+
+    fn push_hash(&mut self, hash: [u8; 32]) {
+        let mut text = [0; 64];
+        hex::encode_to_slice(hash, &mut text).expect("the array has the encoded length");
+        self.cells.push_field(&text);
+    }
+
+    fn push_time(&mut self, writer_index: usize, time: i64) {
+        self.time_writers[writer_index].write(time, &mut self.cell);
+        // The writer produces a JSON string; the cell is its contents.
+        self.cells.push_field(&self.cell[1..self.cell.len() - 1]);
+        self.cell.clear();
+    }
+
+    fn push_json(&mut self, value: Option<impl serde::Serialize>) {
+        if let Some(value) = value {
+            serde_json::to_writer(&mut self.cell, &value).expect("writing to a Vec cannot fail");
+        }
+        self.push_cell();
+    }
+}
+
+/// Returns whether a spreadsheet could read `text` as a formula, a number, a date or a Boolean.
+/// A leading apostrophe also counts, so that removing one apostrophe always restores the text.
+fn needs_apostrophe(text: &str) -> bool {
+    match text.chars().next() {
+        None | Some('{' | '[') => false,
+        Some('=' | '+' | '-' | '@' | '\'' | '#' | '＝' | '＋' | '－' | '＠') => true,
+        Some(first) if first.is_whitespace() || first.is_control() => true,
+        Some(_) if ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word)) => true,
+        Some(_) => {
+            let mut words = text.split(|character: char| !character.is_alphabetic()).filter(|word| !word.is_empty());
+            words.all(|word| VALUE_WORDS.iter().any(|value_word| word.eq_ignore_ascii_case(value_word)))
+                && text.contains(char::is_numeric)
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::needs_apostrophe;
+
+    #[test]
+    fn protects_formulas_numbers_and_dates() {
+        let formulas = ["=1+1", "+A1", "-A1", "@SUM(A1)", "\t=1", "\r=1", " =1", "＝1", "'quoted", "#N/A"];
+        let values = ["007", "1e5", "3-4", "12:30 PM", "(5)", "$5", "50%", ".5", "SEP-2", "TRUE", "2027-01-08T10:00"];
+        for text in formulas.into_iter().chain(values) {
+            assert!(needs_apostrophe(text), "{text:?}");
+        }
+    }
+
+    #[test]
+    fn keeps_other_text_unchanged() {
+        for text in ["", "cart-0412", "dock-7", "/odom", "3d-camera", "{\"a\":1}", "[1,2]", "障害物1", "may", "a=b"]
+        {
+            assert!(!needs_apostrophe(text), "{text:?}");
+        }
+    }
+}

@@ -1,0 +1,98 @@
+//! What all file formats have in common.
+
+use std::io;
+use std::ops::Range;
+use std::sync::Arc;
+
+use cbb_evidence::{Answer, EvidenceError};
+use parking_lot::Mutex;
+
+/// The name under which a file's metadata holds the answer's summary.
+pub(crate) const COVERAGE_KEY: &str = "cbb.coverage";
+/// About how many bytes an encoded event has beside its payload.
+const EVENT_OVERHEAD_BYTES: usize = 300;
+
+/// A failure to encode an answer.
+#[derive(Debug, thiserror::Error)]
+pub enum ExportError {
+    /// A payload cannot be decompressed.
+    #[error(transparent)]
+    Evidence(#[from] EvidenceError),
+    /// The answer exceeds a limit of MCAP.
+    #[error("cannot write MCAP: {0}")]
+    Mcap(#[from] mcap::McapError),
+    /// The answer exceeds a limit of Parquet.
+    #[error("cannot write Parquet: {0}")]
+    Parquet(#[from] parquet::errors::ParquetError),
+}
+
+/// Encodes one answer as a stream, in parts, so that memory does not grow with the file.
+///
+/// The parts of [`split_into_parts`] may be encoded in parallel, and are then appended in order.
+/// The file is the concatenation of what `append_part` and `finish_file` return.
+pub trait FileEncoder: Send + Sync + Sized + 'static {
+    /// The encoded events of one part.
+    type Part: Send + 'static;
+    /// The state of the sequential step.
+    type Writer: Send + 'static;
+    /// The approximate uncompressed size of a part.
+    const PART_BYTES: usize;
+
+    /// Prepares the encoding of `answer`, which `encode_part` must also get.
+    fn start_file(answer: &Answer) -> Result<(Self, Self::Writer), ExportError>;
+
+    /// Encodes the listed events at `positions`.
+    fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Self::Part, ExportError>;
+
+    /// Appends the next part, and returns the next bytes of the file.
+    fn append_part(writer: &mut Self::Writer, part: Self::Part) -> Result<Vec<u8>, ExportError>;
+
+    /// Returns the last bytes of the file.
+    fn finish_file(writer: Self::Writer) -> Result<Vec<u8>, ExportError>;
+}
+
+/// Splits the listed events into ranges of about `part_bytes`. An empty answer has one empty range.
+pub fn split_into_parts(answer: &Answer, part_bytes: usize) -> Vec<Range<usize>> {
+    let (mut parts, mut start, mut byte_count) = (Vec::new(), 0, 0);
+    for (position, event) in answer.events().enumerate() {
+        if byte_count >= part_bytes {
+            parts.push(start..position);
+            (start, byte_count) = (position, 0);
+        }
+        byte_count += EVENT_OVERHEAD_BYTES + event.estimate_length();
+    }
+    parts.push(start..answer.len());
+    parts
+}
+
+/// Returns the coverage, the findings and the counts of `answer` as JSON.
+pub(crate) fn encode_coverage(answer: &Answer) -> String {
+    serde_json::to_string(answer.get_summary()).expect("all keys are strings")
+}
+
+/// Returns `payload` if it is UTF-8 without control characters other than tabs and line ends.
+pub(crate) fn decode_text(payload: &[u8]) -> Option<&str> {
+    let is_binary = |byte: &u8| byte.is_ascii_control() && !matches!(byte, b'\t' | b'\n' | b'\r');
+    str::from_utf8(payload).ok().filter(|_| !payload.iter().any(is_binary))
+}
+
+/// An output that can be drained while a library's writer owns a clone of it.
+#[derive(Clone, Default)]
+pub(crate) struct SharedBuffer(Arc<Mutex<Vec<u8>>>);
+
+impl SharedBuffer {
+    pub fn take_bytes(&self) -> Vec<u8> {
+        std::mem::take(&mut self.0.lock())
+    }
+}
+
+impl io::Write for SharedBuffer {
+    fn write(&mut self, bytes: &[u8]) -> io::Result<usize> {
+        self.0.lock().extend_from_slice(bytes);
+        Ok(bytes.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}

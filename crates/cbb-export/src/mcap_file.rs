@@ -1,0 +1,203 @@
+//! MCAP with the recorded schemas, and log times in causal order.
+
+use std::collections::{BTreeMap, HashMap};
+use std::ops::Range;
+
+use cbb_evidence::{Answer, Event};
+use cbb_format::{ChainId, ChannelSchema};
+use mcap::records::{MessageHeader, Metadata};
+use mcap::write::NoSeek;
+
+use crate::causal_time::assign_causal_times;
+use crate::encoder::{COVERAGE_KEY, SharedBuffer, encode_coverage};
+use crate::{ExportError, FileEncoder};
+
+const CHUNK_BYTES: u64 = 1 << 20;
+
+/// Writes indexed MCAP. A metadata record has the coverage.
+pub struct McapEncoder {
+    /// One element per listed event.
+    log_times: Vec<u64>,
+    /// The schema entries by chain, described event type and sequence number.
+    schemas: HashMap<ChainId, HashMap<String, BTreeMap<u64, Option<ChannelSchema>>>>,
+    has_several_robots: bool,
+}
+
+/// The file that messages are appended to.
+pub struct McapWriter {
+    file: mcap::Writer<NoSeek<SharedBuffer>>,
+    output: SharedBuffer,
+    redacted_count: usize,
+}
+
+/// The messages of one part.
+#[derive(Default)]
+pub struct McapPart {
+    /// The distinct channels of `messages`, each with its topic.
+    channels: Vec<(String, ChannelSchema)>,
+    /// For each message: its index in `channels`, its header without the channel, and its range in `payloads`.
+    messages: Vec<(usize, MessageHeader, Range<usize>)>,
+    payloads: Vec<u8>,
+    redacted_count: usize,
+}
+
+/// How a message's payload is to be read.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Encoding {
+    /// By the schema entry with this sequence number.
+    Recorded(u64),
+    Json,
+    Opaque,
+}
+
+impl FileEncoder for McapEncoder {
+    type Part = McapPart;
+    type Writer = McapWriter;
+    const PART_BYTES: usize = 2 << 20;
+
+    fn start_file(answer: &Answer) -> Result<(Self, McapWriter), ExportError> {
+        let mut robots = answer.events().map(|event| event.robot());
+        let has_several_robots = robots.next().is_some_and(|first| robots.any(|robot| robot != first));
+        let mut encoder =
+            Self { log_times: assign_causal_times(answer, 1), schemas: HashMap::new(), has_several_robots };
+        encoder.load_schemas(answer)?;
+
+        let output = SharedBuffer::default();
+        let mut file = mcap::WriteOptions::new()
+            .library(concat!("cbb ", env!("CARGO_PKG_VERSION")))
+            .disable_seeking(true)
+            .chunk_size(Some(CHUNK_BYTES))
+            .compression_level(1)
+            .compression_threads(0)
+            .create(NoSeek::new(output.clone()))?;
+        let metadata = BTreeMap::from([("json".to_owned(), encode_coverage(answer))]);
+        file.write_metadata(&Metadata { name: COVERAGE_KEY.into(), metadata })?;
+        Ok((encoder, McapWriter { file, output, redacted_count: 0 }))
+    }
+
+    fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<McapPart, ExportError> {
+        let (mut part, mut payloads) = (McapPart::default(), answer.payload_reader());
+        let mut channel_indexes = HashMap::new();
+        for position in positions {
+            let event = answer.get_event(position);
+            let Some(payload) = payloads.read(&event)? else {
+                part.redacted_count += 1;
+                continue;
+            };
+            let schema = self.find_schema(&event);
+            let encoding = match schema {
+                Some((sequence, _)) => Encoding::Recorded(sequence),
+                None if is_json_object(payload) => Encoding::Json,
+                None => Encoding::Opaque,
+            };
+            let key = (event.id().lane, event.event_type(), encoding, list_labels(&event).map(|(_, is_set)| is_set));
+            let channel_index = *channel_indexes.entry(key).or_insert_with(|| {
+                part.channels.push(self.describe_channel(&event, encoding, schema.map(|(_, schema)| schema)));
+                part.channels.len() - 1
+            });
+            let header = MessageHeader {
+                channel_id: 0,
+                sequence: event.sequence() as u32,
+                log_time: self.log_times[position],
+                publish_time: event.wall_time().max(0) as u64,
+            };
+            let start = part.payloads.len();
+            part.payloads.extend_from_slice(payload);
+            part.messages.push((channel_index, header, start..part.payloads.len()));
+        }
+        Ok(part)
+    }
+
+    fn append_part(writer: &mut McapWriter, part: McapPart) -> Result<Vec<u8>, ExportError> {
+        // The file returns the existing id for a schema or channel that it already has.
+        let mut channel_ids = Vec::with_capacity(part.channels.len());
+        for (topic, channel) in &part.channels {
+            let schema_id = match &channel.schema {
+                Some(schema) => writer.file.add_schema(&schema.name, &schema.encoding, &schema.data)?,
+                None => 0,
+            };
+            channel_ids.push(writer.file.add_channel(
+                schema_id,
+                topic,
+                &channel.message_encoding,
+                &channel.metadata,
+            )?);
+        }
+        for (channel_index, header, range) in part.messages {
+            let header = MessageHeader { channel_id: channel_ids[channel_index], ..header };
+            writer.file.write_to_known_channel(&header, &part.payloads[range])?;
+        }
+        writer.redacted_count += part.redacted_count;
+        Ok(writer.output.take_bytes())
+    }
+
+    fn finish_file(mut writer: McapWriter) -> Result<Vec<u8>, ExportError> {
+        if writer.redacted_count > 0 {
+            let metadata = BTreeMap::from([("omitted_event_count".to_owned(), writer.redacted_count.to_string())]);
+            writer.file.write_metadata(&Metadata { name: "cbb.redaction".into(), metadata })?;
+        }
+        writer.file.finish()?;
+        Ok(writer.output.take_bytes())
+    }
+}
+
+impl McapEncoder {
+    fn load_schemas(&mut self, answer: &Answer) -> Result<(), ExportError> {
+        let mut payloads = answer.payload_reader();
+        for event in answer.loaded_events().filter(Event::is_retained) {
+            if let Some(event_type) = event.event_type().strip_prefix(ChannelSchema::TYPE_PREFIX) {
+                // A malformed or redacted entry still ends the validity of the one before it.
+                let schema = payloads.read(&event)?.and_then(|payload| ChannelSchema::decode(payload).ok());
+                let versions = self.schemas.entry(event.chain()).or_default().entry(event_type.to_owned()).or_default();
+                versions.insert(event.sequence(), schema);
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the schema that is in force for `event`, with the sequence number of its entry.
+    fn find_schema(&self, event: &Event<'_>) -> Option<(u64, &ChannelSchema)> {
+        let versions = self.schemas.get(&event.chain())?.get(event.event_type())?;
+        let (&sequence, schema) = versions.range(..event.sequence()).next_back()?;
+        Some((sequence, schema.as_ref()?))
+    }
+
+    fn describe_channel(
+        &self,
+        event: &Event<'_>,
+        encoding: Encoding,
+        schema: Option<&ChannelSchema>,
+    ) -> (String, ChannelSchema) {
+        let mut channel = schema.cloned().unwrap_or_default();
+        if encoding == Encoding::Json {
+            channel.message_encoding = "json".into();
+        }
+        let (robot, event_type) = (event.robot(), event.event_type());
+        let labels = list_labels(event).into_iter().filter(|(_, is_set)| *is_set).map(|(name, _)| (name, "true"));
+        let metadata = [("cbb.robot", robot), ("cbb.type", event_type)].into_iter().chain(labels);
+        // A recording that was exported before has these keys, and they describe its earlier events.
+        channel.metadata.retain(|key, _| !key.starts_with("cbb."));
+        channel.metadata.extend(metadata.map(|(key, value)| (key.to_owned(), value.to_owned())));
+        let topic = if self.has_several_robots {
+            format!("/{robot}/{}", event_type.strip_prefix('/').unwrap_or(event_type))
+        } else {
+            event_type.to_owned()
+        };
+        (topic, channel)
+    }
+}
+
+/// Returns the channel metadata keys that qualify an event's authenticity, and whether each applies.
+fn list_labels(event: &Event<'_>) -> [(&'static str, bool); 4] {
+    [
+        ("cbb.observed", event.header().flags.observed),
+        ("cbb.unsealed", event.is_unsealed()),
+        ("cbb.after_revocation", event.is_after_revocation()),
+        ("cbb.unsaved", !event.is_saved()),
+    ]
+}
+
+fn is_json_object(payload: &[u8]) -> bool {
+    payload.trim_ascii_start().starts_with(b"{")
+        && str::from_utf8(payload).is_ok_and(|text| serde_json::from_str::<serde::de::IgnoredAny>(text).is_ok())
+}
