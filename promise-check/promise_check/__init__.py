@@ -1,0 +1,1 @@
+"""A black-box check of the promises of `cbb`, under injected faults."""

@@ -1,0 +1,86 @@
+"""The command line: `run` records and checks a history, and `check` checks an existing one."""
+
+import argparse
+import os
+import shlex
+import shutil
+import sys
+import tempfile
+from pathlib import Path
+
+from promise_check.checkers import find_violations
+from promise_check.faults.schedule import FAULTS
+from promise_check.history.file import read_history
+from promise_check.model.history import History
+from promise_check.report import print_report
+from promise_check.run import HISTORY_FILE_NAME, RunSettings, record_history
+from promise_check.system.network import UNSHARE_COMMAND
+
+
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="python -m promise_check")
+    commands = parser.add_subparsers(dest="command", required=True)
+    run = commands.add_parser("run", help="record a history under faults, and check it")
+    run.add_argument("--binary", type=Path, required=True, help="the cbb executable")
+    run.add_argument("--seed", type=int, default=1)
+    run.add_argument("--nodes", type=int, choices=[3, 5], default=3)
+    run.add_argument("--robots", type=int, default=12, help="robots that run at once")
+    run.add_argument("--rate", type=float, default=25, help="events per second of each robot")
+    run.add_argument("--duration", type=float, default=60, help="seconds in which faults start")
+    run.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    run.add_argument(
+        "--small-limits",
+        action="store_true",
+        help="use small memory budgets and shards, and replace a dead node after 5 s",
+    )
+    run.add_argument("--keep", action="store_true", help="keep the directory of a run that passes")
+    check = commands.add_parser("check", help="check the history in a kept directory")
+    check.add_argument("directory", type=Path)
+    for command in (run, check):
+        command.add_argument(
+            "--time-limits", action="store_true", help="also require findings within 5 s"
+        )
+        command.add_argument(
+            "--examples", type=int, default=3, help="violations to print for each checker"
+        )
+    return parser.parse_args()
+
+
+def check_directory(directory: Path, arguments: argparse.Namespace) -> int:
+    history = History(read_history(directory / HISTORY_FILE_NAME))
+    violations = find_violations(history, has_time_limits=arguments.time_limits)
+    print_report(history, violations, arguments.examples)
+    return 1 if violations else 0
+
+
+def main() -> int:
+    arguments = parse_arguments()
+    if arguments.command == "check":
+        return check_directory(arguments.directory, arguments)
+    if "PROMISE_CHECK_UNSHARED" not in os.environ:
+        os.environ["PROMISE_CHECK_UNSHARED"] = "1"
+        os.execvp("unshare", [*UNSHARE_COMMAND, sys.executable, *sys.orig_argv[1:]])
+    directory = Path(tempfile.mkdtemp(prefix=f"promise-check-{arguments.seed}-"))
+    print(f"command: python -m promise_check {shlex.join(sys.argv[1:])}")
+    print(f"directory: {directory}", flush=True)
+    record_history(
+        RunSettings(
+            binary=arguments.binary.resolve(),
+            output_directory=directory,
+            seed=arguments.seed,
+            node_count=arguments.nodes,
+            robot_count=arguments.robots,
+            events_per_second=arguments.rate,
+            duration_seconds=arguments.duration,
+            faults=arguments.faults,
+            has_small_limits=arguments.small_limits,
+        )
+    )
+    status = check_directory(directory, arguments)
+    if status == 0 and not arguments.keep:
+        shutil.rmtree(directory)
+    return status
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,68 @@
+"""One function for each promise, from a history to its violations."""
+
+from collections.abc import Callable, Iterator
+
+from promise_check.checkers import (
+    access,
+    availability,
+    coverage,
+    durability,
+    events,
+    evidence,
+    explanations,
+    findings,
+    order,
+)
+from promise_check.checkers.violation import Violation
+from promise_check.model.history import History
+
+Checker = Callable[[History], Iterator[Violation]]
+
+CHECKERS: tuple[Checker, ...] = (
+    availability.check_run_is_not_empty,
+    availability.check_procedures_succeed,
+    availability.check_agents_exit_cleanly,
+    availability.check_one_fault_is_masked,
+    durability.check_saved_events_survive,
+    durability.check_spooled_events_arrive,
+    durability.check_acknowledged_events_are_read,
+    durability.check_observed_events_remain,
+    findings.check_no_false_findings,
+    findings.check_defects_are_reported,
+    findings.check_findings_remain,
+    order.check_causal_order,
+    order.check_chain_order,
+    explanations.check_explanations,
+    coverage.check_every_robot_is_classified,
+    coverage.check_absent_events_are_named,
+    coverage.check_sealed_robots_are_covered,
+    coverage.check_reasons_are_true,
+    events.check_event_contents,
+    events.check_events_match_selection,
+    events.check_time_intervals,
+    events.check_citation_statuses,
+    evidence.check_bundles_verify,
+    evidence.check_tampering_is_rejected,
+    evidence.check_log_is_append_only,
+    access.check_access_rules,
+    access.check_reads_are_audited,
+)
+FINAL_STATE_CHECKERS: tuple[Checker, ...] = (
+    durability.check_saved_events_survive,
+    durability.check_spooled_events_arrive,
+    findings.check_defects_are_reported,
+    findings.check_findings_remain,
+    events.check_citation_statuses,
+)
+# These can fail on an overloaded machine.
+TIMED_CHECKERS: tuple[Checker, ...] = (findings.check_defects_are_reported_in_time,)
+
+
+def find_violations(history: History, *, has_time_limits: bool) -> dict[str, list[Violation]]:
+    """Map the name of each checker that fails to its violations."""
+    checkers = CHECKERS + (TIMED_CHECKERS if has_time_limits else ())
+    if not history.final_hashes:
+        # `check_run_is_not_empty` fails; these would only repeat that for each event.
+        checkers = tuple(checker for checker in checkers if checker not in FINAL_STATE_CHECKERS)
+    results = {checker.__name__: sorted(checker(history)) for checker in checkers}
+    return {name: violations for name, violations in results.items() if violations}

@@ -1,0 +1,53 @@
+"""The role table and the audit log of docs/access.md."""
+
+from collections import Counter
+from collections.abc import Iterator
+
+from promise_check.checkers.violation import Violation
+from promise_check.history.records import AccessAttempt, AuditRead
+from promise_check.model.history import History
+
+EVENT_READERS = {"administrator", "investigator"}
+PERMITTED_ROLES = {
+    "sites": {"administrator", "operator", "investigator", "auditor", "monitor"},
+    "findings": {"administrator", "operator", "investigator", "auditor"},
+    "query": EVENT_READERS,
+    "search": EVENT_READERS,
+    "explain": EVENT_READERS,
+    "export": EVENT_READERS,
+    "hold": EVENT_READERS,
+    "audit": {"administrator", "auditor"},
+    "token": {"administrator"},
+}
+# With a site scope, these list that site only.
+FILTERED_ACTIONS = {"sites", "audit"}
+
+
+def check_access_rules(history: History) -> Iterator[Violation]:
+    for attempt in history.get_records(AccessAttempt):
+        call = attempt.call
+        is_in_scope = attempt.scope in (None, attempt.site) or attempt.action in FILTERED_ACTIONS
+        if attempt.role in PERMITTED_ROLES[attempt.action] and is_in_scope:
+            expected = {0, 3}
+            if attempt.action == "explain":
+                # The event may not be saved yet, and its causes may be outside the scope.
+                expected = {0, 1, 2} if attempt.scope else {0, 2}
+            if call.status not in expected and not history.overlaps_outage(call):
+                yield Violation.from_exit(call)
+        elif call.status in (0, 3):
+            message = f"role={attempt.role} with scope={attempt.scope} was not refused"
+            yield Violation.from_call(call, message)
+
+
+def check_reads_are_audited(history: History) -> Iterator[Violation]:
+    performed = Counter((query.user, query.source) for query, _ in history.answers)
+    for read in history.get_records(AuditRead):
+        if read.call.status != 0:
+            yield Violation.from_exit(read.call)
+        if read.log is None or read.log.truncated:
+            continue
+        audited = Counter((entry.user, entry.action) for entry in read.log.entries)
+        for (user, action), performed_count in performed.items():
+            if (audited_count := audited[user, action]) < performed_count:
+                message = f"{user=}, {action=} has {performed_count=} but {audited_count=}"
+                yield Violation.from_call(read.call, message)

@@ -1,0 +1,37 @@
+"""With one faulty node everything keeps working, and the cluster recovers from every fault."""
+
+from collections.abc import Iterator
+
+from promise_check.checkers.violation import Violation
+from promise_check.history.records import Failure, FindingsRead, Query
+from promise_check.model.history import History
+
+
+def check_one_fault_is_masked(history: History) -> Iterator[Violation]:
+    calls = [query.call for query in history.get_records(Query)]
+    calls += [read.call for read in history.get_records(FindingsRead)]
+    for call in calls:
+        if call.status != 0 and not history.overlaps_outage(call):
+            yield Violation.from_exit(call)
+    for query, answer in history.answers:
+        robots = {span.robot for span in answer.incomplete if span.reason == "replicas_unavailable"}
+        if robots and not history.overlaps_outage(query.call):
+            message = f"{len(robots)} robots are replicas_unavailable, such as {min(robots)}"
+            yield Violation.from_call(query.call, message)
+
+
+def check_procedures_succeed(history: History) -> Iterator[Violation]:
+    for failure in history.get_records(Failure):
+        yield Violation.from_time(failure.time, failure.message)
+
+
+def check_agents_exit_cleanly(history: History) -> Iterator[Violation]:
+    for agent, record in history.exits.items():
+        # A negative status is the signal that ended the process.
+        if record.status != (-9 if record.was_killed else 0):
+            yield Violation.from_time(record.time, f"{agent=} exited with status={record.status}")
+
+
+def check_run_is_not_empty(history: History) -> Iterator[Violation]:
+    if not history.final_hashes:
+        yield Violation.from_time(0, "no final answer has an event")

@@ -1,0 +1,122 @@
+"""P4: an answer is complete, or names exactly what is missing."""
+
+from collections.abc import Iterator
+
+from msgspec.structs import replace
+
+from promise_check.checkers.violation import Violation
+from promise_check.history.records import NotRecorded, Recorded
+from promise_check.history.times import SECOND
+from promise_check.model.history import History
+from promise_check.model.selection import is_in_result, is_requested_robot, select_robots
+from promise_check.model.storage import NEVER, find_sequence_times
+
+# Exceeds the documented error of a correct wall clock, 2 s.
+TIME_MARGIN = 3 * SECOND
+
+
+def check_every_robot_is_classified(history: History) -> Iterator[Violation]:
+    for query, answer in history.answers:
+        selection = query.selection
+        candidates = [
+            enrolment
+            for enrolment in history.enrolments.values()
+            if enrolment.site == selection.site and is_requested_robot(selection, enrolment.robot)
+        ]
+        incomplete = {span.robot for span in answer.incomplete}
+        named = incomplete.union(answer.covered)
+        cutoff = min(selection.end, query.call.started)
+        expected = {enrolment.robot for enrolment in candidates if enrolment.finished < cutoff}
+        problems = {
+            "both covered and incomplete": incomplete.intersection(answer.covered),
+            "outside the selection": named - {enrolment.robot for enrolment in candidates},
+        }
+        if answer.registry_confirmed:
+            problems["neither covered nor incomplete"] = expected - named
+        for problem, robots in problems.items():
+            if robots:
+                yield Violation.from_call(query.call, f"robots={sorted(robots)} are {problem}")
+
+
+def check_absent_events_are_named(history: History) -> Iterator[Violation]:
+    """Every event that is absent, also a refused or lost one, lies in a missing span."""
+    refused = [record for record in history.get_records(NotRecorded) if record.error]
+    for query, answer in history.answers:
+        selection = query.selection
+        named = {span.robot for span in answer.incomplete}.union(answer.covered)
+        # The cluster cannot know of a fork's second branch before it is uploaded.
+        robots = {robot for robot in named if not history.has_fault(robot, "fork")}
+        events = history.list_events_in_window(selection)
+        selected = select_robots(selection, events).intersection(answer.covered)
+        selected.update(answer.selected)
+        listed_hashes = {event.hash for event in answer.events if not event.context}
+        absent: list[Recorded | NotRecorded] = [
+            *(record for record in events if record.hash not in listed_hashes),
+            *(
+                record
+                for record in refused
+                if selection.start <= record.sent and record.answered <= selection.end
+            ),
+        ]
+        for record in absent:
+            if (
+                record.robot in robots
+                and is_in_result(selection, selected, record.robot, record.event)
+                and not any(
+                    span.start <= record.answered and record.sent <= span.end
+                    for span in answer.incomplete
+                    if span.robot == record.robot
+                )
+            ):
+                yield Violation.from_call(query.call, f"{record} is absent, and in no missing span")
+                break
+
+
+def check_sealed_robots_are_covered(history: History) -> Iterator[Violation]:
+    """A robot is covered if one boot was acknowledged from before the window to after it."""
+    sequence_times = find_sequence_times(history)
+    overflowed_agents = {record.agent for record in history.get_records(NotRecorded)}
+    for query, answer in history.answers:
+        start, end = query.selection.start - TIME_MARGIN, query.selection.end + TIME_MARGIN
+        events = history.list_events_in_window(
+            replace(query.selection, start=start - SECOND, end=end + SECOND)
+        )
+        before = {event.agent: event for event in events if event.answered < start}
+        after = {event.agent: event for event in reversed(events) if event.sent > end}
+        for agent in sorted((before.keys() & after.keys()) - overflowed_agents):
+            robot = history.agents[agent].robot
+            spans = [
+                span
+                for span in answer.incomplete
+                if span.robot == robot and span.reason != "replicas_unavailable"
+            ]
+            if (
+                spans
+                and not history.has_fault(robot, "fork", "clock")
+                and all(
+                    sequence_times[agent].get(sequence, NEVER) < query.call.started
+                    for sequence in range(before[agent].sequence, after[agent].sequence + 1)
+                )
+            ):
+                message = f"{robot} is saved past the window, but has {spans[0]}"
+                yield Violation.from_call(query.call, message)
+
+
+def check_reasons_are_true(history: History) -> Iterator[Violation]:
+    overflowed = {record.robot for record in history.get_records(NotRecorded)}
+    for query, answer in history.answers:
+        for span in answer.incomplete:
+            robot = span.robot
+            is_possible = {
+                "not_sealed": True,
+                "backlog_pending": not query.is_final or history.has_fault(robot, "wipe"),
+                "gap": history.has_fault(robot, "wipe", "damage", "fork"),
+                "fork": history.has_fault(robot, "fork"),
+                "overflow": robot in overflowed,
+                "unclean_restart": robot in history.killed_robots,
+                # `check_one_fault_is_masked` tests this one.
+                "replicas_unavailable": True,
+            }
+            if not is_possible.get(span.reason, False):
+                message = f"{robot} has reason={span.reason}, which no injected fault explains"
+                yield Violation.from_call(query.call, message)

@@ -1,0 +1,103 @@
+"""Faults of one node's disk."""
+
+import errno
+import shutil
+from collections.abc import Callable
+from pathlib import Path
+
+from promise_check.faults.corruption import flip_bit, truncate_content
+from promise_check.faults.target import Target
+
+
+def erase_disk(target: Target) -> None:
+    node = target.node
+    node.stop()
+    node.shim.replace_directory(node.data_directory, None)
+    node.start()
+
+
+def restore_old_disk(target: Target) -> None:
+    snapshot = _take_snapshot(target)
+    target.require_progress()
+    target.node.stop()
+    target.node.shim.replace_directory(target.node.data_directory, snapshot)
+    target.node.start()
+
+
+def restore_old_disk_beside_stale_peer(target: Target) -> None:
+    """Leave saved events on one node only, and stop it while the other two replicas run."""
+    stale_peer, current_peer = target.random.sample(target.get_peers(), 2)
+    target.details.append(f"stale_peer={stale_peer.name} current_peer={current_peer.name}")
+    snapshot = _take_snapshot(target)
+    stale_peer.stop()
+    target.require_progress()
+    current_peer.stop()
+    target.node.stop()
+    target.node.shim.replace_directory(target.node.data_directory, snapshot)
+    target.node.start()
+    stale_peer.start()
+    target.sleep_randomly()
+    current_peer.start()
+
+
+def flip_bits(target: Target) -> None:
+    _damage_files(target, lambda path: path.write_bytes(flip_bit(path.read_bytes(), target.random)))
+
+
+def truncate_files(target: Target) -> None:
+    _damage_files(
+        target, lambda path: path.write_bytes(truncate_content(path.read_bytes(), target.random))
+    )
+
+
+def delete_files(target: Target) -> None:
+    _damage_files(target, Path.unlink)
+
+
+def delay_syncs(target: Target) -> None:
+    target.node.shim.set_faults(sync_delay_us=target.random.choice([200_000, 3_000_000]))
+    target.require_progress()
+    target.node.shim.set_faults()
+
+
+def fail_syncs(target: Target) -> None:
+    target.node.shim.set_faults(sync_errno=errno.EIO)
+    _restart_after_disk_errors(target)
+
+
+def fill_disk(target: Target) -> None:
+    target.node.shim.set_faults(write_errno=errno.ENOSPC)
+    _restart_after_disk_errors(target)
+
+
+def _restart_after_disk_errors(target: Target) -> None:
+    node = target.node
+    target.require_progress()
+    node.stop()
+    node.shim.set_faults()
+    node.shim.drop_unsynced_writes(node.data_directory, target.random)
+    node.start()
+
+
+def _take_snapshot(target: Target) -> Path:
+    snapshot = target.node.directory / "snapshot"
+    target.node.stop()
+    shutil.copytree(target.node.data_directory, snapshot)
+    target.node.start()
+    target.cluster.wait_until_recovered()
+    return snapshot
+
+
+def _damage_files(target: Target, damage_file: Callable[[Path], object]) -> None:
+    """Damage up to four files, and scrub, so that no damage is left when the next fault starts."""
+    node = target.node
+    node.stop()
+    paths = sorted(node.data_directory.rglob("*"))
+    paths = [path for path in paths if path.is_file() and path.stat().st_size > 0]
+    for path in target.random.sample(paths, min(len(paths), target.random.randint(1, 4))):
+        target.details.append(str(path.relative_to(node.data_directory)))
+        damage_file(path)
+    node.start()
+    target.require_progress()
+    target.cluster.wait_until_recovered()
+    target.cluster.run_as_administrator("scrub")

@@ -1,0 +1,1 @@
+"""The history: everything that clients sent and received, and the injected faults."""

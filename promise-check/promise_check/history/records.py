@@ -1,0 +1,212 @@
+"""The records of a history. Times are nanoseconds of the unmodified system clock."""
+
+from typing import Literal
+
+from msgspec import Struct
+
+from promise_check.history.answers import Answer, AuditLog, Finding, Relation
+
+RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock"]
+
+
+class Call(Struct, frozen=True):
+    """One invocation of `cbb`. `status` is None after a timeout."""
+
+    command: str
+    started: int
+    finished: int
+    status: int | None
+    stderr: str = ""
+
+    def __str__(self) -> str:
+        return f"`{self.command}`"
+
+    def describe_exit(self) -> str:
+        return f"{self} exited with status={self.status}, stderr={self.stderr!r}"
+
+
+class Event(Struct, frozen=True, omit_defaults=True):
+    """What a robot asked its agent to record. `citations` are the hashes in the cited tokens."""
+
+    type: str
+    zone: str
+    position: tuple[float, float]
+    payload_digest: str
+    citations: tuple[str, ...] = ()
+    subjects: tuple[str, ...] = ()
+    has_forged_citations: bool = False
+
+
+class Selection(Struct, frozen=True, omit_defaults=True):
+    site: str
+    start: int
+    end: int
+    zones: tuple[str, ...] = ()
+    near: tuple[float, float, float] | None = None
+    robots: tuple[str, ...] = ()
+    types: tuple[str, ...] = ()
+    include_system: bool = False
+
+
+class _Record(Struct, frozen=True, tag=True, tag_field="record", omit_defaults=True):
+    pass
+
+
+class Enrolled(_Record, frozen=True):
+    """The enrolment took effect between `started` and `finished`."""
+
+    robot: str
+    site: str
+    started: int
+    finished: int
+
+
+class AgentStarted(_Record, frozen=True):
+    """One agent process. `parent` is the agent that last wrote the spool that it opens."""
+
+    agent: str
+    robot: str
+    parent: str | None
+    time: int
+    is_offline: bool = False
+
+
+class AgentExited(_Record, frozen=True):
+    agent: str
+    time: int
+    status: int
+    was_killed: bool = False
+
+
+class Recorded(_Record, frozen=True):
+    """The agent accepted `event`, so its true time is between `sent` and `answered`."""
+
+    agent: str
+    robot: str
+    sent: int
+    answered: int
+    event: Event
+    chain: str
+    sequence: int
+    hash: str
+    durable_count: int
+
+    def __str__(self) -> str:
+        return f"{self.robot}:{self.sequence}@{self.hash[:8]}"
+
+
+class NotRecorded(_Record, frozen=True):
+    """The agent refused `event` with `error`, or exited without an answer if `error` is None."""
+
+    agent: str
+    robot: str
+    sent: int
+    answered: int
+    event: Event
+    error: str | None
+
+
+class Saved(_Record, frozen=True):
+    agent: str
+    time: int
+    first: int
+    last: int
+
+
+class Query(_Record, frozen=True):
+    """An answer. For a bundle, `call` is the export and `answer` was computed offline."""
+
+    call: Call
+    selection: Selection
+    answer: Answer | None
+    user: str = ""
+    source: Literal["query", "export"] = "query"
+    redacted_types: tuple[str, ...] = ()
+    is_final: bool = False
+
+
+class Verification(_Record, frozen=True):
+    """An offline check of an exported bundle. `mutation` is None if the input is unmodified."""
+
+    export: Call
+    call: Call
+    mutation: str | None
+
+
+class WitnessReport(_Record, frozen=True):
+    """The witness's list of refused checkpoints; status 0 means that it is empty."""
+
+    call: Call
+    stdout: str
+
+
+class Explanation(_Record, frozen=True):
+    call: Call
+    first_hash: str
+    second_hash: str
+    answer: Relation | None
+
+
+class FindingsRead(_Record, frozen=True):
+    call: Call
+    findings: tuple[Finding, ...] | None
+    is_final: bool = False
+
+
+class AccessAttempt(_Record, frozen=True):
+    """A request about `site` by a user whose role is restricted to `scope`, unless that is None."""
+
+    call: Call
+    user: str
+    role: str
+    scope: str | None
+    action: str
+    site: str | None
+
+
+class AuditRead(_Record, frozen=True):
+    call: Call
+    log: AuditLog | None
+
+
+class NodeFault(_Record, frozen=True):
+    """A fault from its injection until recovery. `is_tolerated` means one faulty node at most."""
+
+    kind: str
+    detail: str
+    started: int
+    finished: int
+    is_tolerated: bool
+
+
+class RobotFault(_Record, frozen=True):
+    kind: RobotFaultKind
+    robot: str
+    time: int
+
+
+class Failure(_Record, frozen=True):
+    """A documented procedure failed or timed out, or a node exited by itself."""
+
+    time: int
+    message: str
+
+
+Record = (
+    Enrolled
+    | AgentStarted
+    | AgentExited
+    | Recorded
+    | NotRecorded
+    | Saved
+    | Query
+    | Verification
+    | WitnessReport
+    | Explanation
+    | FindingsRead
+    | AccessAttempt
+    | AuditRead
+    | NodeFault
+    | RobotFault
+    | Failure
+)

@@ -1,0 +1,1 @@
+"""The ground truth that follows from a history."""

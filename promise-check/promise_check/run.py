@@ -1,0 +1,108 @@
+"""One run: start a cluster, record a history under faults, and read the final state."""
+
+import time
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from promise_check.faults.schedule import inject_faults
+from promise_check.history.file import HistoryWriter
+from promise_check.history.records import Record, Selection
+from promise_check.system import network
+from promise_check.system.cluster import SMALL_LIMITS, Cluster
+from promise_check.system.context import Context, ProcedureError
+from promise_check.system.shim import build_shim
+from promise_check.system.witness import Witness
+from promise_check.workload.access import read_audit_log
+from promise_check.workload.clients import Client, create_robot_clients, create_user_clients
+from promise_check.workload.exporter import Exporter
+from promise_check.workload.fleet import SITES, Fleet, format_site_map
+from promise_check.workload.investigator import read_findings, run_query
+from promise_check.workload.user import User
+
+HISTORY_FILE_NAME = "history.jsonl"
+# Longer than the 5 s within which a defect must be reported.
+FINAL_READ_DELAY_SECONDS = 6
+
+
+@dataclass(frozen=True)
+class RunSettings:
+    binary: Path
+    output_directory: Path
+    seed: int
+    node_count: int
+    robot_count: int
+    events_per_second: float
+    duration_seconds: float
+    faults: Sequence[str]
+    has_small_limits: bool
+
+
+def record_history(settings: RunSettings) -> None:
+    """Write the history into `output_directory`. The caller provides private namespaces."""
+    directory = settings.output_directory
+    network.create_router()
+    with (directory / HISTORY_FILE_NAME).open("wb") as file:
+        history = HistoryWriter(file)
+        context = Context(settings.binary, build_shim(directory), directory, settings.seed, history)
+        cluster = Cluster(context, SMALL_LIMITS if settings.has_small_limits else "")
+        _run_client(context, lambda: _run_workload(context, cluster, settings))
+        for node in cluster.nodes + cluster.removed_nodes:
+            node.stop()
+            for line in node.log_file.read_text().splitlines():
+                if "panic" in line:
+                    context.record_failure(f"{node.name} logged a panic: {line[:600]}")
+
+
+def _run_client(context: Context, client: Client) -> None:
+    """Run `client`. When it ends, for whatever reason, all other clients stop."""
+    try:
+        client()
+    except ProcedureError as error:
+        context.record_failure(str(error))
+    finally:
+        context.stop_requested.set()
+
+
+def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> None:
+    started = time.time_ns()
+    cluster.wait_until_recovered()
+    while len(cluster.nodes) < settings.node_count:
+        cluster.add_node()
+    cluster.wait_until_recovered()
+    if settings.has_small_limits:
+        cluster.run_as_administrator(
+            "placement", "--replacement-grace=5s", "--min-shard-load=20", "--max-shard-load=60"
+        )
+    map_file = context.directory / "map.geojson"
+    map_file.write_text(format_site_map())
+    for site in SITES:
+        cluster.run_as_administrator("site", "create", site, "--map", map_file)
+    witness = Witness(context, cluster)
+    fleet = Fleet(settings.events_per_second)
+    final_user = User(context, cluster, "final", "administrator")
+    exporter = Exporter(context, User(context, cluster, "export", "investigator"))
+    clients = create_robot_clients(context, cluster, fleet, settings.robot_count)
+    clients += create_user_clients(context, cluster, fleet, exporter)
+    cluster.wait_until_recovered()
+
+    def run_faults() -> None:
+        fleet.wait_for_acknowledgements()
+        inject_faults(context, cluster, fleet, settings.faults, settings.duration_seconds)
+
+    clients.append(run_faults)
+    with ThreadPoolExecutor(len(clients)) as executor:
+        list(executor.map(lambda client: _run_client(context, client), clients))
+
+    time.sleep(FINAL_READ_DELAY_SECONDS)
+    cluster.wait_until_recovered()
+    records: list[Record] = []
+    for site in SITES:
+        selection = Selection(site, started, time.time_ns())
+        records.append(run_query(final_user, selection, is_final=True))
+        records += exporter.export_selection(selection, witness.trust_root)
+    records += [*read_findings(final_user, is_final=True), read_audit_log(final_user)]
+    for record in records:
+        context.history.append(record)
+    witness.stop_and_report()

@@ -1,0 +1,1 @@
+"""Control of the processes, network and disks under test."""

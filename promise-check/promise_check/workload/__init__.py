@@ -1,0 +1,1 @@
+"""The clients: robots, investigators and users with restricted roles."""

@@ -1,0 +1,61 @@
+"""Requests by users of every role, and with invalid credentials."""
+
+import json
+import time
+
+from promise_check.history.answers import AuditLog
+from promise_check.history.records import AccessAttempt, AuditRead, Selection
+from promise_check.system.cluster import Cluster
+from promise_check.system.context import Context
+from promise_check.workload.fleet import SITES, Fleet
+from promise_check.workload.selections import format_selection
+from promise_check.workload.user import User
+
+ROLES = ("administrator", "operator", "investigator", "auditor", "monitor")
+MAX_AUDIT_ENTRIES = 100_000
+
+
+class AccessClient:
+    def __init__(self, context: Context, cluster: Cluster) -> None:
+        self._random = context.create_random("access")
+        self._bundle = context.directory / "access.cbb"
+        self._users = [
+            User(context, cluster, f"{role}-{scope or 'all'}", role, scope)
+            for role in ROLES
+            for scope in (None, SITES[0])
+        ]
+        revoked_user = User(context, cluster, "revoked", "administrator")
+        revoked_user.role = "revoked"
+        self._users.append(revoked_user)
+        listing = json.loads(cluster.run_as_administrator("token", "list", "--format=json"))
+        for token in listing["tokens"]:
+            if token["name"] == revoked_user.name:
+                cluster.run_as_administrator("token", "revoke", token["id"])
+
+    def attempt_random_action(self, fleet: Fleet) -> list[AccessAttempt]:
+        user = self._random.choice(self._users)
+        recorded, _ = fleet.choose_message(self._random, max_age=5000)
+        site = next(site for site in SITES if recorded.robot in fleet.robots[site])
+        selection = format_selection(Selection(site, recorded.sent, recorded.answered))
+        site_actions = {
+            "query": ["query", *selection],
+            "search": ["search", *selection],
+            "explain": ["explain", str(recorded)],
+            "export": ["export", *selection, f"--output={self._bundle}"],
+            "hold": ["hold", "create", f"hold-{time.time_ns()}", *selection],
+            "findings": ["findings", f"--site={site}"],
+        }
+        cluster_actions = {
+            "sites": ["site", "list"],
+            "audit": ["audit", "--limit=1"],
+            "token": ["token", "create", "unused", "--role=monitor"],
+        }
+        action, arguments = self._random.choice(list((site_actions | cluster_actions).items()))
+        call, _ = user.run_command(*arguments)
+        self._bundle.unlink(missing_ok=True)
+        target = site if action in site_actions else None
+        return [AccessAttempt(call, user.name, user.role, user.scope, action, target)]
+
+
+def read_audit_log(user: User) -> AuditRead:
+    return AuditRead(*user.fetch_document(AuditLog, "audit", f"--limit={MAX_AUDIT_ENTRIES}"))

@@ -1,0 +1,90 @@
+"""The main loops of the concurrent clients. Each returns once a stop is requested."""
+
+from collections.abc import Callable, Sequence
+from functools import partial
+
+from promise_check.faults.robots import DEFECT_SCENARIOS, HONEST_SCENARIOS
+from promise_check.faults.schedule import cycle_shuffled
+from promise_check.history.records import Record
+from promise_check.system.cluster import Cluster
+from promise_check.system.context import Context
+from promise_check.workload.access import AccessClient
+from promise_check.workload.exporter import Exporter
+from promise_check.workload.fleet import SITES, Fleet
+from promise_check.workload.investigator import explain_random_pair, read_findings, run_random_query
+from promise_check.workload.robot import Robot
+from promise_check.workload.user import User
+
+Client = Callable[[], None]
+Request = Callable[[], Sequence[Record]]
+REQUEST_INTERVAL_SECONDS = 0.3
+
+
+def create_robot_clients(
+    context: Context, cluster: Cluster, fleet: Fleet, robot_count: int
+) -> list[Client]:
+    """A third of the robots has no faults, a third has honest ones, and a third has defects."""
+    clients: list[Client] = []
+    for index in range(robot_count):
+        site = SITES[index % len(SITES)]
+        if index % 3 == 2:
+            clients.append(partial(_run_defective_robots, context, cluster, fleet, index, site))
+            continue
+        is_steady = index % 3 == 0
+        name = f"steady-{index}" if is_steady else f"honest-{index}"
+        robot = Robot(context, cluster, fleet, name, site)
+        robot.enroll()
+        if is_steady:
+            fleet.saved_until[name] = 0
+        run_robot = _run_steady_robot if is_steady else _run_honest_robot
+        clients.append(partial(run_robot, context, robot))
+    return clients
+
+
+def create_user_clients(
+    context: Context, cluster: Cluster, fleet: Fleet, exporter: Exporter
+) -> list[Client]:
+    create_user = partial(User, context, cluster, role="investigator")
+    requests: list[Request] = [
+        *(partial(run_random_query, create_user(f"query-{index}"), fleet) for index in range(3)),
+        partial(explain_random_pair, create_user("explain"), fleet),
+        partial(read_findings, create_user("findings")),
+        partial(exporter.export_random_selection, fleet, cluster.trust_root),
+        partial(AccessClient(context, cluster).attempt_random_action, fleet),
+    ]
+    return [partial(_repeat_request, context, fleet, request) for request in requests]
+
+
+def _repeat_request(context: Context, fleet: Fleet, send_request: Request) -> None:
+    while not context.stop_requested.wait(REQUEST_INTERVAL_SECONDS):
+        if fleet.messages:
+            for record in send_request():
+                context.history.append(record)
+
+
+def _run_steady_robot(context: Context, robot: Robot) -> None:
+    agent = robot.start_agent()
+    while not context.stop_requested.is_set():
+        robot.send_events(agent, 0.2)
+    agent.stop()
+
+
+def _run_honest_robot(context: Context, robot: Robot) -> None:
+    scenarios = cycle_shuffled(HONEST_SCENARIOS, context.create_random(f"{robot.name}/scenarios"))
+    while not context.stop_requested.is_set():
+        next(scenarios)(robot)
+    robot.run_agent(0)
+
+
+def _run_defective_robots(
+    context: Context, cluster: Cluster, fleet: Fleet, client_index: int, site: str
+) -> None:
+    random = context.create_random(f"defects-{client_index}")
+    for index, run_scenario in enumerate(cycle_shuffled(DEFECT_SCENARIOS, random)):
+        name = f"{run_scenario.__name__.partition('_')[0]}-{client_index}-{index}"
+        robot = Robot(context, cluster, fleet, name, site)
+        robot.enroll()
+        run_scenario(robot)
+        # The delay grows, so that a long run does not enroll thousands of robots.
+        if context.stop_requested.wait(index):
+            return

@@ -1,0 +1,69 @@
+"""Generates the events of one robot."""
+
+import base64
+import json
+from random import Random
+
+from promise_check.history.answers import compute_digest
+from promise_check.history.records import Event
+from promise_check.workload.fleet import EVENT_TYPES, SITE_SIZE_METRES, ZONES, Fleet
+from promise_check.workload.tokens import Token, encode_token
+
+
+class EventGenerator:
+    def __init__(self, fleet: Fleet, site: str, random: Random) -> None:
+        self._fleet = fleet
+        self._site = site
+        self._random = random
+        self.forgery_probability = 0.0
+        self._change_location()
+
+    def generate_event(self, payload_bytes: int) -> tuple[Event, str]:
+        """Return an event with a unique payload, and its line for the agent."""
+        random = self._random
+        if random.random() < 0.3 / self._fleet.events_per_second:
+            self._change_location()
+        tokens = self._choose_tokens()
+        is_forged = bool(tokens) and random.random() < self.forgery_probability
+        if is_forged:
+            tokens = [self._forge_token(token) for token in tokens]
+        payload = random.randbytes(payload_bytes)
+        has_subject = random.random() < 0.02
+        event = Event(
+            type=random.choice(EVENT_TYPES),
+            zone=self._zone,
+            position=self._position,
+            payload_digest=compute_digest(payload),
+            citations=tuple(token.hash.hex() for token in tokens),
+            subjects=(random.choice(self._fleet.robots[self._site]),) if has_subject else (),
+            has_forged_citations=is_forged,
+        )
+        request = {
+            "type": event.type,
+            "zone": event.zone,
+            "pose": {"x": event.position[0], "y": event.position[1], "heading": 0},
+            "payload_base64": base64.b64encode(payload).decode(),
+            "citations": [encode_token(token) for token in tokens],
+            "subjects": event.subjects,
+            "urgent": random.random() < 0.01,
+        }
+        return event, json.dumps(request)
+
+    def _change_location(self) -> None:
+        self._zone = self._random.choice(ZONES)
+        x, y = (float(self._random.randrange(SITE_SIZE_METRES)) for _ in range(2))
+        self._position = (x, y)
+
+    def _choose_tokens(self) -> list[Token]:
+        count = self._random.choice([0, 0, 0, 0, 1, 1, 2]) if self._fleet.messages else 0
+        max_age = self._random.choice([2, 2, 20, 2000])
+        return sorted({self._fleet.choose_message(self._random, max_age)[1] for _ in range(count)})
+
+    def _forge_token(self, token: Token) -> Token:
+        return self._random.choice(
+            [
+                token._replace(hash=self._random.randbytes(32)),
+                token._replace(hlc=2**64 - 1),
+                token._replace(sequence=token.sequence + 10**9),
+            ]
+        )

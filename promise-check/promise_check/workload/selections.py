@@ -1,0 +1,48 @@
+"""Generates selections, and formats them as command-line arguments."""
+
+import time
+from random import Random
+
+from promise_check.history.records import Selection
+from promise_check.history.times import SECOND, format_time
+from promise_check.workload.fleet import EVENT_TYPES, SITE_SIZE_METRES, SITES, ZONES, Fleet
+
+
+def generate_selection(fleet: Fleet, random: Random) -> Selection:
+    """Return a window at the present, in the recent past or anywhere in the run."""
+    now = time.time_ns()
+    max_age = random.choice([2 * SECOND, 10 * SECOND, now - fleet.messages[0][0].sent])
+    start = now - int(random.random() * max_age)
+    site = random.choice(SITES)
+
+    def sample_filter(values: tuple[str, ...]) -> tuple[str, ...]:
+        count = min(len(values), random.choice([0, 0, 0, 0, 1, 2]))
+        return tuple(random.sample(values, count))
+
+    x, y, radius = (random.randrange(SITE_SIZE_METRES) + 0.25 for _ in range(3))
+    return Selection(
+        site=site,
+        start=start,
+        end=start + int(random.uniform(0.05, 3) * SECOND),
+        zones=sample_filter(ZONES),
+        near=(x, y, radius / 2) if random.random() < 0.15 else None,
+        robots=sample_filter(tuple(fleet.robots[site])),
+        types=sample_filter(EVENT_TYPES),
+        include_system=random.random() < 0.2,
+    )
+
+
+def format_selection(selection: Selection) -> list[str]:
+    arguments = [
+        f"--site={selection.site}",
+        f"--from={format_time(selection.start)}",
+        f"--to={format_time(selection.end)}",
+        *(f"--zone={zone}" for zone in selection.zones),
+        *(f"--robot={robot}" for robot in selection.robots),
+        *(f"--type={event_type}" for event_type in selection.types),
+    ]
+    if selection.near:
+        arguments.append("--near=" + ",".join(map(str, selection.near)))
+    if selection.include_system:
+        arguments.append("--include-system")
+    return arguments

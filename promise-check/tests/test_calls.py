@@ -1,0 +1,58 @@
+import pytest
+from msgspec.structs import replace
+
+from promise_check.checkers import find_violations
+from promise_check.history.answers import AuditLog
+from promise_check.history.records import (
+    AccessAttempt,
+    Failure,
+    Verification,
+    WitnessReport,
+)
+from promise_check.model.history import History
+from tests.planting import (
+    ONE_FAULT,
+    OUTAGE,
+    list_failed_checkers,
+)
+from tests.valid_history import (
+    AUDIT,
+    EXITS,
+    QUERY,
+    create_call,
+)
+
+SUCCESS = create_call(40)
+FAILURE = create_call(40, status=1)
+
+
+@pytest.mark.parametrize(
+    ("record", "expected"),
+    [
+        (Verification(SUCCESS, FAILURE, None), "check_bundles_verify"),
+        (Verification(SUCCESS, SUCCESS, "flip_bit"), "check_tampering_is_rejected"),
+        (Verification(SUCCESS, create_call(40, 101), "flip_bit"), "check_tampering_is_rejected"),
+        (WitnessReport(FAILURE, "inconsistent checkpoint"), "check_log_is_append_only"),
+        (AccessAttempt(SUCCESS, "bob", "operator", None, "query", "north"), "check_access_rules"),
+        (AccessAttempt(SUCCESS, "bob", "revoked", None, "sites", None), "check_access_rules"),
+        (
+            AccessAttempt(SUCCESS, "bob", "investigator", "south", "query", "north"),
+            "check_access_rules",
+        ),
+        (AccessAttempt(FAILURE, "bob", "auditor", None, "audit", None), "check_access_rules"),
+        (replace(QUERY, call=FAILURE, answer=None), "check_one_fault_is_masked"),
+        (Failure(0, "node-1 exited"), "check_procedures_succeed"),
+        (replace(EXITS["tug"], status=3), "check_agents_exit_cleanly"),
+        (replace(AUDIT, log=AuditLog((), False)), "check_reads_are_audited"),
+    ],
+)
+def test_detects_wrong_result(record, expected):
+    assert list_failed_checkers(ONE_FAULT, record) == {expected}
+
+
+def test_accepts_failed_query_in_an_outage():
+    assert list_failed_checkers(OUTAGE, replace(QUERY, call=FAILURE, answer=None)) == set()
+
+
+def test_rejects_empty_history():
+    assert set(find_violations(History([]), has_time_limits=False)) == {"check_run_is_not_empty"}
