@@ -1,0 +1,63 @@
+"""Bundles that real node processes export. `cbb` must be on PATH."""
+
+import json
+import subprocess
+from collections.abc import Iterator
+from datetime import datetime
+from pathlib import Path
+
+import pytest
+
+from verify_bundle import build_json_report, main, parse_trust_root, verify_bundle
+
+
+def run_cbb(*arguments: str | Path) -> str:
+    return subprocess.check_output(["cbb", *arguments], text=True, timeout=600)
+
+
+def parse_time(text: str) -> int:
+    seconds, nanoseconds = text.removesuffix("Z").split(".")
+    return int(datetime.fromisoformat(f"{seconds}Z").timestamp()) * 10**9 + int(nanoseconds)
+
+
+@pytest.fixture(scope="module")
+def demo_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
+    """Run the demo, and start its cluster again for further exports."""
+    directory = tmp_path_factory.mktemp("demo") / "cluster"
+    run_cbb("demo", "--exit", "--data-dir", directory)
+    try:
+        run_cbb("cluster", "start", "--data-dir", directory)
+        yield directory
+    finally:
+        run_cbb("cluster", "stop", "--data-dir", directory)
+
+
+def assert_verifiers_agree(bundle: Path, trust_root: Path) -> dict:
+    policy = parse_trust_root(trust_root.read_bytes())
+    assert policy.log.witness_threshold == 1
+    report = build_json_report(verify_bundle(bundle.read_bytes(), policy))
+    output = run_cbb("query", "--bundle", bundle, "--trust-root", trust_root, "--format", "json")
+    expected = json.loads(output)
+    for event in expected["events"]:
+        event.update(earliest=parse_time(event["earliest"]), latest=parse_time(event["latest"]))
+    columns = ("hash", "robot", "sequence", "context", "earliest", "latest", "payload_base64")
+    actual_rows, expected_rows = (
+        sorted([event.get(column) for column in columns] for event in answer["events"])
+        for answer in (report, expected)
+    )
+    assert actual_rows and actual_rows == expected_rows
+    assert report["covered"] == expected["covered"]
+    return report
+
+
+def test_accepts_demo_bundle(demo_directory: Path) -> None:
+    trust_root = demo_directory / "trust-root.json"
+    report = assert_verifiers_agree(demo_directory / "collision.cbb", trust_root)
+    assert {"cart-0412", "forklift-07"} <= set(report["selected"]) < set(report["covered"])
+    assert "collision" in {event["type"] for event in report["events"]}
+    assert report["incomplete"] == []
+
+
+def test_rejects_tampered_demo_bundle(demo_directory: Path) -> None:
+    trust_root = demo_directory / "trust-root.json"
+    assert main([str(demo_directory / "tampered.cbb"), "--trust-root", str(trust_root)]) == 1

@@ -1,0 +1,71 @@
+"""The published test vectors of the record format and the bundle format."""
+
+import json
+from pathlib import Path
+from typing import Any
+
+import pytest
+
+from verify_bundle import VerificationError, main, verify_segment
+
+VECTOR_DIRECTORY = Path(__file__).parents[2] / "test-vectors"
+BUNDLE_DIRECTORY = VECTOR_DIRECTORY / "bundles"
+RECORD = json.loads((VECTOR_DIRECTORY / "record.json").read_bytes())
+BUNDLES = json.loads((BUNDLE_DIRECTORY / "index.json").read_bytes())
+ROBOT_KEYS = [bytes.fromhex(RECORD["robot_key"]["public_key"])]
+Vector = dict[str, Any]
+Capture = pytest.CaptureFixture[str]
+
+
+def get_name(vector: Vector) -> str:
+    return vector["name"]
+
+
+def run_verifier(vector: Vector, *options: str) -> int:
+    bundle = BUNDLE_DIRECTORY / f"{vector['name']}.cbb"
+    trust_root = BUNDLE_DIRECTORY / vector["trust_root"]
+    return main([str(bundle), "--trust-root", str(trust_root), *options])
+
+
+@pytest.mark.parametrize("vector", RECORD["valid_segments"], ids=get_name)
+def test_decodes_valid_segment(vector: Vector) -> None:
+    segment = verify_segment(bytes.fromhex(vector["segment"]), ROBOT_KEYS)
+    expected = RECORD["entries"][vector["first_sequence"] : vector["last_sequence"] + 1]
+    assert [entry.hash.hex() for entry in segment.entries] == [entry["hash"] for entry in expected]
+    assert [seal.message.hex() for seal in segment.seals] == vector["seal_messages"]
+
+
+@pytest.mark.parametrize("vector", RECORD["invalid_segments"], ids=get_name)
+def test_rejects_invalid_segment(vector: Vector) -> None:
+    with pytest.raises(VerificationError):
+        verify_segment(bytes.fromhex(vector["segment"]), ROBOT_KEYS)
+
+
+@pytest.mark.parametrize("vector", [v for v in BUNDLES if v["authentic"]], ids=get_name)
+def test_reaches_published_conclusions(vector: Vector, capsys: Capture) -> None:
+    assert run_verifier(vector, "--format", "json") == 0
+    report = json.loads(capsys.readouterr().out)
+    expected = json.loads((BUNDLE_DIRECTORY / f"{vector['name']}.answer.json").read_bytes())
+    assert report["covered"] == expected["covered"]
+    assert report["selected"] == expected["selected"]
+    assert [list(span.values()) for span in report["incomplete"]] == expected["incomplete"]
+    columns = ("robot", "sequence", "context", "earliest", "latest")
+    events = [[event[column] for column in columns] for event in report["events"]]
+    assert sorted(events) == sorted(expected["events"])
+
+    assert run_verifier(vector) == 0
+    missing_section = capsys.readouterr().out.split("Missing:")[1]
+    assert all(repr(robot) in missing_section for robot, *_ in expected["incomplete"])
+
+
+@pytest.mark.parametrize("vector", [v for v in BUNDLES if not v["authentic"]], ids=get_name)
+def test_rejects_forgery(vector: Vector, capsys: Capture) -> None:
+    assert run_verifier(vector) == 1
+    assert capsys.readouterr().err.startswith("NOT AUTHENTIC")
+
+
+@pytest.mark.parametrize("trust_root", ["absent.json", "index.json", "zone.cbb"])
+def test_unusable_trust_root_is_a_usage_error(trust_root: str, capsys: Capture) -> None:
+    with pytest.raises(SystemExit, match="2"):
+        run_verifier({"name": "zone", "trust_root": trust_root})
+    assert trust_root in capsys.readouterr().err

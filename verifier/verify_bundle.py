@@ -1,0 +1,1860 @@
+#!/usr/bin/env python3
+"""Verify a cbb evidence bundle offline, without any of the recorder's code.
+
+    pip install cryptography pydantic zstandard
+    python3 verify_bundle.py BUNDLE --trust-root trust-root.json [--format json]
+
+The exit status is 0 if the bundle is authentic, 1 if it is not, and 2 for wrong usage.
+
+The parts of this file follow the headings of docs/record-format.md and then of
+docs/bundle-format.md. To read it from the top down, start at `verify_bundle`.
+"""
+
+from __future__ import annotations
+
+import argparse
+import base64
+import hashlib
+import json
+import re
+import struct
+import sys
+from collections import defaultdict
+from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass, field
+from datetime import UTC, datetime, timedelta
+from itertools import accumulate, groupby, pairwise
+from pathlib import Path
+from typing import Annotated, Any, Literal, NamedTuple, TypeVar
+
+import zstandard
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PublicKey
+from pydantic import BaseModel, ConfigDict, Field, ValidationError
+
+T = TypeVar("T")
+MIN, MAX = -(2**63), 2**63 - 1
+MAX_U64 = 2**64 - 1
+MIB = 2**20
+SEALED, AFTER_REVOCATION, UNSEALED = 0, 1, 2
+
+
+class VerificationError(Exception):
+    """The input breaks a rule of the format."""
+
+
+def require(condition: object, message: str) -> None:
+    if not condition:
+        raise VerificationError(message)
+
+
+def hash_bytes(*parts: bytes) -> bytes:
+    return hashlib.sha256(b"".join(parts)).digest()
+
+
+# ---- Record format: Ed25519 by the rules of ZIP-215 ----------------------------------------------
+
+FIELD_PRIME = 2**255 - 19
+GROUP_ORDER = 2**252 + 27742317777372353535851937790883648493
+CURVE_D = -121665 * pow(121666, -1, FIELD_PRIME) % FIELD_PRIME
+ENCODED_BASE_POINT = b"\x58" + b"\x66" * 31
+Point = tuple[int, int, int, int]  # Extended coordinates X, Y, Z, T of RFC 8032, section 5.1.4.
+
+
+def add_points(left: Point, right: Point) -> Point:
+    a = (left[1] - left[0]) * (right[1] - right[0])
+    b = (left[1] + left[0]) * (right[1] + right[0])
+    c = 2 * left[3] * right[3] * CURVE_D
+    d = 2 * left[2] * right[2]
+    e, f, g, h = b - a, d - c, d + c, b + a
+    return e * f % FIELD_PRIME, g * h % FIELD_PRIME, f * g % FIELD_PRIME, e * h % FIELD_PRIME
+
+
+def multiply_point(scalar: int, point: Point) -> Point:
+    product = (0, 1, 1, 0)
+    for bit in f"{scalar:b}":
+        product = add_points(product, product)
+        if bit == "1":
+            product = add_points(product, point)
+    return product
+
+
+def decode_point(encoded: bytes) -> Point | None:
+    """Decode a point, accepting non-canonical encodings. Return None if it is not on the curve."""
+    sign, y = divmod(int.from_bytes(encoded, "little"), 2**255)
+    x_squared = (y * y - 1) * pow(CURVE_D * y * y + 1, -1, FIELD_PRIME) % FIELD_PRIME
+    x = pow(x_squared, (FIELD_PRIME + 3) // 8, FIELD_PRIME)
+    if x * x % FIELD_PRIME != x_squared:
+        x = x * pow(2, (FIELD_PRIME - 1) // 4, FIELD_PRIME) % FIELD_PRIME
+    if x * x % FIELD_PRIME != x_squared:
+        return None
+    if x % 2 != sign:
+        x = -x
+    return x, y, 1, x * y
+
+
+def satisfies_zip215(public_key: bytes, signature: bytes, message: bytes) -> bool:
+    """Check that S is below the group order and that [8][S]B = [8]R + [8][k]A."""
+    base, a, r = map(decode_point, (ENCODED_BASE_POINT, public_key, signature[:32]))
+    s = int.from_bytes(signature[32:], "little")
+    if len(signature) != 64 or base is None or a is None or r is None or s >= GROUP_ORDER:
+        return False
+    k = int.from_bytes(hashlib.sha512(signature[:32] + public_key + message).digest(), "little")
+    left = multiply_point(8 * s, base)
+    right = multiply_point(8, add_points(r, multiply_point(k % GROUP_ORDER, a)))
+    return all((left[i] * right[2] - right[i] * left[2]) % FIELD_PRIME == 0 for i in (0, 1))
+
+
+def is_valid_signature(public_key: bytes, signature: bytes, message: bytes) -> bool:
+    """Apply ZIP-215. OpenSSL's much faster check, [S]B = R + [k]A, implies its equation."""
+    try:
+        Ed25519PublicKey.from_public_bytes(public_key).verify(signature, message)
+    except InvalidSignature:
+        return satisfies_zip215(public_key, signature, message)
+    return True
+
+
+def is_signed_by(keys: list[bytes], key_id: bytes, signature: bytes, message: bytes) -> bool:
+    return any(
+        hash_bytes(key)[:8] == key_id and is_valid_signature(key, signature, message)
+        for key in keys
+    )
+
+
+# ---- Record format: notation ---------------------------------------------------------------------
+
+
+class Interval(NamedTuple):
+    """Nanoseconds since 1970, with both ends included."""
+
+    earliest: int = MIN
+    latest: int = MAX
+
+    def is_empty(self) -> bool:
+        return self.earliest > self.latest
+
+    def intersect(self, other: Interval) -> Interval:
+        return Interval(max(self.earliest, other.earliest), min(self.latest, other.latest))
+
+    def is_before(self, other: Interval) -> bool:
+        return self.latest < other.earliest
+
+    def overlaps(self, other: Interval) -> bool:
+        return not self.is_before(other) and not other.is_before(self)
+
+
+def wrap_signed(value: int, bit_count: int = 64) -> int:
+    offset = 1 << (bit_count - 1)
+    return (value + offset) % (2 * offset) - offset
+
+
+def saturate_time(value: int) -> int:
+    return max(MIN, min(MAX, value))
+
+
+def decode_text(encoded: bytes) -> str:
+    try:
+        return encoded.decode()
+    except UnicodeDecodeError as error:
+        raise VerificationError(f"invalid text: {error}") from error
+
+
+def decode_base64(text: str) -> bytes:
+    try:
+        return base64.b64decode(text, validate=True)
+    except ValueError as error:
+        raise VerificationError(f"invalid base64: {error}") from error
+
+
+def decompress_frame(frame: bytes, expected_length: int) -> bytes:
+    try:
+        # The declared size overrides max_output_size, so it is checked first.
+        require(zstandard.frame_content_size(frame) in (-1, expected_length), "wrong zstd size")
+        content = zstandard.ZstdDecompressor().decompress(
+            frame, max_output_size=expected_length + 1, allow_extra_data=False
+        )
+    except zstandard.ZstdError as error:
+        raise VerificationError(f"invalid zstd frame: {error}") from error
+    require(len(content) == expected_length, f"a zstd frame does not hold {expected_length} bytes")
+    return content
+
+
+@dataclass
+class Reader:
+    data: bytes
+    offset: int = 0
+
+    def is_at_end(self) -> bool:
+        return self.offset == len(self.data)
+
+    def require_end(self, description: str) -> None:
+        require(self.is_at_end(), f"{description} has trailing bytes")
+
+    def read_bytes(self, length: int) -> bytes:
+        self.offset += length
+        require(self.offset <= len(self.data), "the data is truncated")
+        return self.data[self.offset - length : self.offset]
+
+    def read_remainder(self) -> bytes:
+        return self.read_bytes(len(self.data) - self.offset)
+
+    def read_hash(self) -> bytes:
+        return self.read_bytes(32)
+
+    def read_byte(self, maximum: int = 255) -> int:
+        value = self.read_bytes(1)[0]
+        if value > maximum:
+            raise VerificationError(f"byte {value} exceeds its limit of {maximum}")
+        return value
+
+    def read_integers(self, layout: str) -> tuple[int, ...]:
+        """Read one integer for each letter of `layout`: I is u32, i i32, Q u64 and q i64."""
+        return struct.unpack("<" + layout, self.read_bytes(struct.calcsize("<" + layout)))
+
+    def read_varint(self, maximum: int = MAX_U64) -> int:
+        value = 0
+        for shift in range(0, 70, 7):
+            byte = self.read_byte()
+            value |= (byte & 0x7F) << shift
+            if value > maximum:
+                raise VerificationError(f"varint {value} exceeds its limit of {maximum}")
+            if byte < 0x80:
+                return value
+        raise VerificationError("a varint is longer than 10 bytes")
+
+    def read_zigzag(self) -> int:
+        value = self.read_varint()
+        return (value >> 1) ^ -(value & 1)
+
+    def read_blob(self) -> bytes:
+        return self.read_bytes(self.read_varint())
+
+    def read_name(self) -> str:
+        return decode_text(self.read_bytes(self.read_byte()))
+
+    def read_interval(self) -> Interval:
+        return Interval(*self.read_integers("qq"))
+
+    def read_option(self, read_value: Callable[[], T]) -> T | None:
+        return read_value() if self.read_byte(1) else None
+
+    def read_list(self, read_item: Callable[[], T], maximum: int = MAX_U64) -> list[T]:
+        return [read_item() for _ in range(self.read_varint(maximum))]
+
+    def read_reference(self, dictionary: list[T], read_item: Callable[[], T]) -> T:
+        index = self.read_varint(len(dictionary))
+        if index == len(dictionary):
+            dictionary.append(read_item())
+        return dictionary[index]
+
+
+# ---- Record format: entries, tokens and seals ----------------------------------------------------
+
+
+class Token(NamedTuple):
+    chain: bytes
+    sequence: int
+    boot: int
+    hlc: int
+    durable_count: int
+    hash: bytes
+
+
+class Citation(NamedTuple):
+    token: Token
+    key_id_and_signature: bytes | None
+
+    def encode(self) -> bytes:
+        option = b"\x01" + self.key_id_and_signature if self.key_id_and_signature else b"\x00"
+        return struct.pack("<32sQIQQ32s", *self.token) + option
+
+
+EntryId = tuple[bytes, int, bytes]  # Chain, sequence and hash.
+
+
+@dataclass(eq=False, slots=True)
+class Entry:
+    chain: bytes
+    previous_hash: bytes
+    sequence: int
+    boot: int
+    monotonic_time: int
+    wall_time: int
+    hlc: int
+    durable_count: int
+    flags: int  # The sum of 1 (urgent), 2 (retained) and 4 (observed).
+    type: str
+    zone: str
+    source: str
+    pose: tuple[int, ...] | None  # x, y and heading.
+    subjects: list[str]
+    citations: list[Citation]
+    payload: bytes | None  # None if it is redacted.
+    payload_digest: bytes
+    hash: bytes = b""
+    # The remaining fields are conclusions from the whole bundle.
+    entry_class: int = UNSEALED
+    predecessor: Entry | None = field(default=None, repr=False)  # Set if the entry is linked.
+    anchors: list[Anchor] = field(default_factory=list)
+    time: Interval = field(default_factory=Interval)
+    time_basis: str = "attested"
+
+    def get_id(self) -> EntryId:
+        return self.chain, self.sequence, self.hash
+
+    def get_token(self) -> Token:
+        return Token(self.chain, self.sequence, self.boot, self.hlc, self.durable_count, self.hash)
+
+
+def encode_name(name: str) -> bytes:
+    encoded = name.encode()
+    return bytes([len(encoded)]) + encoded
+
+
+def compute_entry_hash(entry: Entry) -> bytes:
+    flags = entry.flags + 8 * bool(entry.pose) + 16 * bool(entry.subjects)
+    flags += 32 * bool(entry.citations)
+    prefix = struct.pack("<BBQIQ", 0x10, flags, entry.sequence, entry.boot, entry.monotonic_time)
+    prefix += struct.pack("<qQQ", entry.wall_time, entry.hlc, entry.durable_count)
+    prefix += entry.payload_digest
+    prefix += encode_name(entry.type) + encode_name(entry.zone) + encode_name(entry.source)
+    if entry.pose:
+        prefix += struct.pack("<iii", *entry.pose)
+    if entry.subjects:
+        prefix += struct.pack("<H", len(entry.subjects))
+        prefix += b"".join(map(encode_name, entry.subjects))
+    if entry.citations:
+        prefix += struct.pack("<H", len(entry.citations))
+        prefix += b"".join(citation.encode() for citation in entry.citations)
+    return hash_bytes(prefix, bytes(-len(prefix) % 64), entry.previous_hash)
+
+
+@dataclass
+class Seal:
+    chain: bytes
+    key_id: bytes
+    sequence: int
+    hash: bytes
+    boot: int
+    monotonic_time: int
+    time_estimate: Interval | None
+    zone: str
+    zone_since_sequence: int
+    zone_since_monotonic_time: int
+    bounds: tuple[int, ...] | None  # min_x, min_y, max_x and max_y.
+    message: bytes
+    signature: bytes
+
+
+def read_seal(reader: Reader, chain: bytes) -> Seal:
+    start = reader.offset
+    return Seal(
+        chain=chain,
+        key_id=reader.read_bytes(8),
+        sequence=reader.read_integers("Q")[0],
+        hash=reader.read_hash(),
+        boot=reader.read_integers("I")[0],
+        monotonic_time=reader.read_integers("Q")[0],
+        time_estimate=reader.read_option(reader.read_interval),
+        zone=reader.read_name(),
+        zone_since_sequence=reader.read_integers("Q")[0],
+        zone_since_monotonic_time=reader.read_integers("Q")[0],
+        bounds=reader.read_option(lambda: reader.read_integers("iiii")),
+        message=b"cbb seal v1\x00" + chain + reader.data[start : reader.offset],
+        signature=reader.read_bytes(64),
+    )
+
+
+def check_seal_signature(seal: Seal, keys: list[bytes]) -> None:
+    is_valid = is_signed_by(keys, seal.key_id, seal.signature, seal.message)
+    require(is_valid, f"the seal at sequence {seal.sequence} has no valid signature")
+
+
+FIXED_PAYLOAD_LENGTHS = {
+    "cbb.boot": 8,
+    "cbb.anchor": 124,
+    "cbb.heartbeat": 0,
+    "cbb.shutdown": 0,
+    "cbb.overflow": 24,
+    "cbb.key": 33,
+}
+
+
+def decode_genesis(payload: bytes) -> tuple[bytes, str, bytes]:
+    """Return the fleet id, the robot's name and its public key."""
+    reader = Reader(payload)
+    fleet, robot_name = reader.read_bytes(16), reader.read_name()
+    require(reader.read_byte() == 1, "cbb.genesis has an unknown key algorithm")
+    public_key = reader.read_bytes(32)
+    reader.read_option(lambda: reader.read_bytes(72))
+    reader.require_end("cbb.genesis")
+    return fleet, robot_name, public_key
+
+
+def check_system_payload(entry_type: str, payload: bytes | None) -> None:
+    if payload is None:
+        raise VerificationError(f"the payload of {entry_type!r} is redacted")
+    expected_length = FIXED_PAYLOAD_LENGTHS.get(entry_type, len(payload))
+    require(len(payload) == expected_length, f"{entry_type!r} needs {expected_length} bytes")
+    if entry_type == "cbb.key":
+        require(payload[0] == 1, "cbb.key has an unknown key algorithm")
+    if entry_type == "cbb.genesis":
+        decode_genesis(payload)
+
+
+# ---- Record format: segments ---------------------------------------------------------------------
+
+
+@dataclass
+class Segment:
+    chain: bytes
+    entries: list[Entry]
+    seals: list[Seal]
+    # The bundle states the remaining fields. A receipt is a sequence and a time.
+    stated_class: int = SEALED
+    receipts: list[tuple[int, int]] = field(default_factory=list)
+
+
+def read_segment_section(reader: Reader, length_limit: int) -> Reader:
+    is_compressed = reader.read_byte(1)
+    raw_length = reader.read_varint(length_limit)
+    stored = reader.read_bytes(reader.read_varint(raw_length))
+    require(is_compressed or len(stored) == raw_length, "a raw section has two different lengths")
+    return Reader(decompress_frame(stored, raw_length) if is_compressed else stored)
+
+
+def read_citation(rows: Reader, chains: list[bytes], citing_hlc: int) -> Citation:
+    chain = rows.read_reference(chains, rows.read_hash)
+    sequence, boot = rows.read_varint(), rows.read_varint(2**32 - 1)
+    hlc = (citing_hlc - rows.read_zigzag()) % 2**64
+    durable_count = (sequence - rows.read_zigzag()) % 2**64
+    token = Token(chain, sequence, boot, hlc, durable_count, rows.read_hash())
+    return Citation(token, rows.read_option(lambda: rows.read_bytes(72)))
+
+
+def read_entries(
+    rows: Reader, payloads: Reader, chain: bytes, sequences: range, previous_hash: bytes
+) -> Iterator[Entry]:
+    monotonic_time = wall_time = hlc = boot = durable_count = subject_count = 0
+    pose: tuple[int, ...] = (0, 0, 0)
+    zone = source = ""
+    seed = b""
+    names: list[str] = []
+    chains: list[bytes] = []
+
+    def read_name_reference() -> str:
+        return rows.read_reference(names, rows.read_name)
+
+    for sequence in sequences:
+        flags = rows.read_varint(0x1FFF)
+        entry_type = read_name_reference()
+        elapsed = rows.read_zigzag()
+        monotonic_time = (monotonic_time + elapsed) % 2**64
+        wall_time = wrap_signed(wall_time + elapsed + rows.read_zigzag())
+        hlc = (hlc + elapsed + rows.read_zigzag()) % 2**64
+        if flags & 0x80:
+            boot = rows.read_varint(2**32 - 1)
+        if flags & 0x08:
+            durable_count = (sequence - rows.read_zigzag()) % 2**64
+        if flags & 0x04:
+            zone = read_name_reference()
+        if flags & 0x20:
+            source = read_name_reference()
+        if flags & 0x01:
+            pose = tuple(wrap_signed(value + rows.read_zigzag(), 32) for value in pose)
+        subjects = rows.read_list(read_name_reference, 1024) if flags & 0x40 else []
+        subject_count += len(subjects)
+        require(subject_count <= 262_144, "a segment has more than 262144 subjects")
+        citation_count = rows.read_varint(1024) if flags & 0x02 else 0
+        citations = [read_citation(rows, chains, hlc) for _ in range(citation_count)]
+
+        require((flags & 0x1810).bit_count() <= 1, "a row has two of seed, salt and digest")
+        if flags & 0x10:
+            seed = rows.read_bytes(16)
+        if flags & 0x1000:
+            payload, payload_digest = None, rows.read_hash()
+        else:
+            if flags & 0x800:
+                salt = rows.read_bytes(16)
+            else:
+                require(seed, "a row has no seed, salt or digest")
+                salt = hash_bytes(b"\x12", seed, struct.pack("<Q", sequence))[:16]
+            payload = payloads.read_bytes(rows.read_varint(8 * MIB))
+            payload_digest = hash_bytes(b"\x11", salt, payload)
+
+        entry = Entry(
+            chain=chain,
+            previous_hash=previous_hash,
+            sequence=sequence,
+            boot=boot,
+            monotonic_time=monotonic_time,
+            wall_time=wall_time,
+            hlc=hlc,
+            durable_count=durable_count,
+            flags=(flags >> 8) & 7,
+            type=entry_type,
+            zone=zone,
+            source=source,
+            pose=pose if flags & 0x01 else None,
+            subjects=subjects,
+            citations=citations,
+            payload=payload,
+            payload_digest=payload_digest,
+        )
+        previous_hash = entry.hash = compute_entry_hash(entry)
+        yield entry
+    rows.require_end("the header section")
+    payloads.require_end("the payload section")
+
+
+def check_entry_order(earlier: Entry, later: Entry) -> None:
+    if later.type == "cbb.boot":
+        is_ordered = later.boot > earlier.boot
+    else:
+        is_ordered = later.boot == earlier.boot and later.monotonic_time >= earlier.monotonic_time
+    require(
+        is_ordered and later.hlc > earlier.hlc,
+        f"boot, monotonic_time or hlc is out of order at sequence {later.sequence}",
+    )
+
+
+def check_seal_fields(seal: Seal, entries: list[Entry]) -> None:
+    """Check that `seal` describes its head, the last of `entries`, and the head's stay."""
+    head = entries[-1]
+    require(
+        (seal.hash, seal.boot, seal.monotonic_time, seal.zone)
+        == (head.hash, head.boot, head.monotonic_time, head.zone),
+        f"the seal at sequence {seal.sequence} does not match the entries",
+    )
+    message = f"the seal at sequence {seal.sequence} misstates the stay in its zone"
+    stay_start = head
+    for entry in reversed(entries):
+        if (entry.zone, entry.boot) != (head.zone, head.boot):
+            break
+        stay_start = entry
+        if entry.pose:
+            box, (x, y, _) = seal.bounds, entry.pose
+            require(box and box[0] <= x <= box[2] and box[1] <= y <= box[3], message)
+    if stay_start is entries[0] and seal.zone_since_sequence < stay_start.sequence:
+        require(seal.zone_since_monotonic_time <= stay_start.monotonic_time, message)
+    else:
+        require(seal.zone_since_sequence == stay_start.sequence, message)
+        require(seal.zone_since_monotonic_time == stay_start.monotonic_time, message)
+
+
+def verify_segment(encoded: bytes, keys: list[bytes]) -> Segment:
+    """Decode a segment and apply the eight rules of "Verifying a segment"."""
+    require(len(encoded) <= 15 * MIB, "a segment is larger than 15 MiB")
+    reader = Reader(encoded)
+    require(reader.read_bytes(2) == b"\x01\x01", "a segment has an unknown version or algorithm")
+    chain, first_sequence = reader.read_hash(), reader.read_varint()
+    sequences = range(first_sequence, first_sequence + reader.read_varint(65_536))
+    require(sequences and sequences.stop <= 2**62, f"a segment has invalid sequences {sequences}")
+    previous_hash = reader.read_hash()
+    seals = reader.read_list(lambda: read_seal(reader, chain), 1024)
+    rows = read_segment_section(reader, 2 * MIB)
+    payloads = read_segment_section(reader, 12 * MIB)
+    reader.require_end("a segment")
+    entries = list(read_entries(rows, payloads, chain, sequences, previous_hash))
+
+    for entry in entries:
+        require(entry.type, "an entry has an empty type")
+        require((entry.type == "cbb.genesis") == (entry.sequence == 0), "misplaced cbb.genesis")
+        if entry.type.startswith("cbb."):
+            check_system_payload(entry.type, entry.payload)
+    if first_sequence == 0:
+        require(previous_hash == bytes(32), "previous_hash of entry 0 is not zero")
+        require(entries[0].hash == chain, "the hash of entry 0 is not the chain id")
+    for earlier, later in pairwise(entries):
+        check_entry_order(earlier, later)
+    require(all(a.sequence < b.sequence for a, b in pairwise(seals)), "seals are out of order")
+    for seal in seals:
+        require(seal.sequence in sequences, f"seal {seal.sequence} is outside its segment")
+        check_seal_fields(seal, entries[: seal.sequence - first_sequence + 1])
+        check_seal_signature(seal, keys)
+    return Segment(chain, entries, seals)
+
+
+# ---- Bundle format: the JSON objects -------------------------------------------------------------
+
+I64 = Annotated[int, Field(ge=MIN, le=MAX)]
+U64 = Annotated[int, Field(ge=0, le=MAX_U64)]
+Bytes16 = Annotated[bytes, Field(min_length=16, max_length=16)]
+Bytes32 = Annotated[bytes, Field(min_length=32, max_length=32)]
+
+
+class JsonObject(BaseModel):
+    model_config = ConfigDict(
+        strict=True, extra="forbid", allow_inf_nan=False, val_json_bytes="hex"
+    )
+
+
+JsonObjectT = TypeVar("JsonObjectT", bound=JsonObject)
+
+
+def parse_json(model: type[JsonObjectT], encoded: bytes) -> JsonObjectT:
+    try:
+        return model.model_validate_json(encoded)
+    except ValidationError as error:
+        detail = error.errors()[0]
+        location = ".".join(map(str, (model.__name__, *detail["loc"])))
+        raise VerificationError(f"invalid JSON at {location!r}: {detail['msg']}") from error
+
+
+class LogPolicy(JsonObject):
+    log_keys: list[str] = []
+    witnesses: list[str] = []
+    witness_threshold: U64 = 0
+    timestamp_authorities: list[str] = []
+
+
+class TrustRoot(JsonObject):
+    version: Literal[1]
+    fleet: Bytes16
+    recorder_keys: list[Bytes32]
+    log: LogPolicy = LogPolicy()
+
+
+class Redaction(JsonObject):
+    types: list[str]
+    robots: list[str]
+
+
+class Export(JsonObject):
+    exported_by: str
+    exported_at: I64
+    redaction: Redaction
+
+
+class Claims(JsonObject):
+    covered: list[str]
+    incomplete: list[tuple[str, str]]
+    selected: list[str]
+    event_count: U64
+
+
+class Manifest(JsonObject):
+    export: Export
+    claims: Claims
+    sections: list[Bytes32]
+
+
+class Disc(JsonObject):
+    x: float
+    y: float
+    radius: float = Field(ge=0)
+
+    def meets_box(self, box: tuple[int, ...] | None) -> bool:
+        if box is None:
+            return False
+        dx = max(box[0] / 1000 - self.x, self.x - box[2] / 1000, 0)
+        dy = max(box[1] / 1000 - self.y, self.y - box[3] / 1000, 0)
+        return dx * dx + dy * dy <= self.radius * self.radius
+
+    def meets_pose(self, pose: tuple[int, ...]) -> bool:
+        return self.meets_box((pose[0], pose[1], pose[0], pose[1]))
+
+
+class Selection(JsonObject):
+    site: str
+    start: I64 = Field(alias="from")
+    end: I64 = Field(alias="to")
+    zones: list[str]
+    near: Disc | None
+    robots: list[str]
+    types: list[str]
+    include_system: bool
+
+    @property
+    def window(self) -> Interval:
+        return Interval(self.start, self.end)
+
+
+class Site(JsonObject):
+    name: str
+    time_zone: str
+    clock_error_bound_ns: I64
+
+
+class PathStep(JsonObject):
+    chain: Bytes32
+    sequence: U64
+    hash: Bytes32
+
+
+class Header(JsonObject):
+    fleet: Bytes16
+    selection: Selection
+    site: Site
+    node_keys: list[Bytes32]
+    registry_version: U64
+    is_registry_confirmed: bool
+    is_fork_absence_confirmed: bool
+    context_depth: U64
+    path: list[PathStep]
+
+
+class Placement(JsonObject):
+    site: str
+    start: I64 = Field(alias="from")
+    end: I64 | None = Field(alias="to")
+
+
+class ChainRecord(JsonObject):
+    id: Bytes32
+    registered_at: I64
+
+
+class Defect(JsonObject):
+    chain: Bytes32
+    reason: str
+    first_sequence: U64
+    last_sequence: U64
+
+
+class RobotRecord(JsonObject):
+    name: str
+    placements: list[Placement]
+    keys: list[Bytes32]
+    chains: list[ChainRecord]
+    defects: list[Defect]
+
+
+class RobotState(JsonObject):
+    record: RobotRecord
+    is_available: bool
+    is_continuous: bool
+    presence_seals: list[str]
+    reference_seal: str | None
+    findings: list[dict[str, Any]]
+
+
+class Registry(JsonObject):
+    header: Header
+    robots: list[RobotState]
+
+
+class Roster(JsonObject):
+    site: Site
+    robots: list[RobotRecord]
+
+
+# ---- Bundle format, 1: file ----------------------------------------------------------------------
+
+SEGMENTS, REGISTRY, LOG_PROOFS, MANIFEST, EXCERPTS = 1, 2, 3, 4, 5
+
+
+class Section(NamedTuple):
+    kind: int
+    body: bytes
+
+
+@dataclass(eq=False)
+class Robot:
+    state: RobotState
+    record: RobotRecord
+    presence_seals: list[Seal]
+    reference_seal: Seal | None
+    segments: list[Segment] = field(default_factory=list)
+    excerpts: list[Entry] = field(default_factory=list)
+    # The remaining fields are conclusions.
+    entries: dict[EntryId, Entry] = field(default_factory=dict)
+    branches: list[Branch] = field(default_factory=list)
+    is_candidate: bool = False
+    is_selected: bool = False
+    is_accountable: bool = False
+    missing_spans: list[MissingSpan] = field(default_factory=list)
+
+    def get_standalone_seals(self) -> list[Seal]:
+        return self.presence_seals + ([self.reference_seal] if self.reference_seal else [])
+
+
+def decompress_block(block: bytes) -> bytes:
+    reader = Reader(block)
+    (length,) = reader.read_integers("Q")
+    require(length <= 2**28, f"a compressed block of {length} bytes exceeds the limit of 2^28")
+    return decompress_frame(reader.read_remainder(), length)
+
+
+def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, list[Section]]:
+    """Return the manifest and the other sections, all covered by a recorder key's signature."""
+    require(data.startswith(b"cbb bundle\n\x01"), "the file is not a bundle of version 1")
+    reader = Reader(data, offset=12)
+    sections = []
+    while not reader.is_at_end():
+        sections.append(Section(reader.read_byte(), reader.read_bytes(*reader.read_integers("Q"))))
+    kinds = [section.kind for section in sections]
+    require(
+        kinds[-3:] == [REGISTRY, LOG_PROOFS, MANIFEST] and set(kinds[:-3]) <= {SEGMENTS, EXCERPTS},
+        "sections are missing or out of order",
+    )
+    reader = Reader(sections.pop().body)
+    key, signature, encoded = reader.read_bytes(32), reader.read_bytes(64), reader.read_remainder()
+    require(key in trust_root.recorder_keys, f"the trust root lacks the signing key {key.hex()}")
+    is_valid = is_valid_signature(key, signature, b"cbb manifest v1\x00" + encoded)
+    require(is_valid, "the manifest's signature is invalid")
+    manifest = parse_json(Manifest, encoded)
+    digests = [hash_bytes(struct.pack("<BQ", kind, len(body)), body) for kind, body in sections]
+    require(digests == manifest.sections, "the sections do not match the signed manifest")
+    return manifest, sections
+
+
+def load_robot(state: RobotState) -> Robot:
+    def verify_standalone_seal(text: str) -> Seal:
+        require(state.record.chains, f"robot {state.record.name!r} has a seal but no chain")
+        reader = Reader(decode_base64(text))
+        seal = read_seal(reader, state.record.chains[0].id)
+        reader.require_end("a standalone seal")
+        check_seal_signature(seal, state.record.keys)
+        return seal
+
+    presence_seals = [verify_standalone_seal(text) for text in state.presence_seals]
+    text = state.reference_seal
+    reference_seal = None if text is None else verify_standalone_seal(text)
+    return Robot(state, state.record, presence_seals, reference_seal)
+
+
+def read_robot_segment(reader: Reader, record: RobotRecord, fleet: bytes) -> Segment:
+    try:
+        segment = verify_segment(reader.read_blob(), record.keys)
+        require(any(chain.id == segment.chain for chain in record.chains), "unregistered chain")
+        if segment.entries[0].sequence == 0:
+            genesis_fleet, name, key = decode_genesis(segment.entries[0].payload or b"")
+            is_own = (genesis_fleet, name) == (fleet, record.name) and key in record.keys
+            require(is_own, "cbb.genesis names another fleet, robot or key")
+    except VerificationError as error:
+        raise VerificationError(f"invalid segment of robot {record.name!r}: {error}") from error
+    return segment
+
+
+def read_segment_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Segment:
+    stated_class, _is_saved = reader.read_byte(UNSEALED), reader.read_byte(1)
+    (received_at,) = reader.read_integers("q")
+    deltas = reader.read_list(lambda: (reader.read_varint(), reader.read_zigzag()), 65_536)
+    segment = read_robot_segment(reader, record, fleet)
+    first_sequence, last_sequence = segment.entries[0].sequence, segment.entries[-1].sequence
+    segment.stated_class = stated_class
+    segment.receipts.append((last_sequence, received_at))
+    sequence, time = 0, received_at
+    for sequence_delta, time_delta in deltas:
+        sequence, time = (sequence + sequence_delta) % 2**64, wrap_signed(time + time_delta)
+        require(first_sequence <= sequence <= last_sequence, "a receipt is outside its segment")
+        segment.receipts.append((sequence, time))
+    return segment
+
+
+def read_excerpt_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Entry:
+    _is_saved, (earliest,) = reader.read_byte(1), reader.read_integers("q")
+    time = Interval(earliest, wrap_signed(earliest + reader.read_zigzag()))
+    entries = read_robot_segment(reader, record, fleet).entries
+    require(len(entries) == 1 and not time.is_empty(), f"invalid excerpt of {record.name!r}")
+    entries[0].time, entries[0].entry_class = time, SEALED
+    return entries[0]
+
+
+def load_robots(registry: Registry, sections: list[Section]) -> list[Robot]:
+    robots = [load_robot(state) for state in registry.robots]
+    chain_ids = [chain.id for robot in robots for chain in robot.record.chains]
+    require(len({robot.record.name for robot in robots}) == len(robots), "a robot is listed twice")
+    require(len(set(chain_ids)) == len(chain_ids), "a chain is listed twice")
+    for kind, body in sections:
+        reader = Reader(body if kind == SEGMENTS else decompress_block(body))
+        robot = robots[reader.read_varint(len(robots) - 1)]
+        record, fleet = robot.record, registry.header.fleet
+        while not reader.is_at_end():
+            if kind == SEGMENTS:
+                robot.segments.append(read_segment_item(reader, record, fleet))
+            else:
+                robot.excerpts.append(read_excerpt_item(reader, record, fleet))
+        has_both = robot.segments and robot.excerpts
+        require(not has_both, f"robot {record.name!r} has both segments and excerpts")
+    return robots
+
+
+# ---- Bundle format, 2: entries -------------------------------------------------------------------
+
+
+@dataclass(eq=False)
+class Branch:
+    chain: bytes
+    entry_class: int
+    ancestors: list[Entry]  # The parent's branch up to the parent, recursively.
+    entries: list[Entry] = field(default_factory=list)
+
+    def get_entries_through(self, sequence: int) -> list[Entry]:
+        return [entry for entry in self.ancestors + self.entries if entry.sequence <= sequence]
+
+
+def link_entries(robot: Robot) -> None:
+    """Merge the robot's duplicate entries, give each its class and predecessor, and branch them."""
+    parts: list[tuple[int, list[Entry]]] = []
+    for segment in robot.segments:
+        entries = [robot.entries.setdefault(entry.get_id(), entry) for entry in segment.entries]
+        segment.entries = entries
+        has_sealed_part = segment.seals and segment.stated_class != UNSEALED
+        count = segment.seals[-1].sequence - entries[0].sequence + 1 if has_sealed_part else 0
+        parts += [(segment.stated_class, entries[:count]), (UNSEALED, entries[count:])]
+    for entry in robot.entries.values():
+        predecessor_id = (entry.chain, entry.sequence - 1, entry.previous_hash)
+        entry.predecessor = robot.entries.get(predecessor_id)
+    for entry in robot.excerpts:
+        robot.entries.setdefault(entry.get_id(), entry)
+
+    parts = [part for part in parts if part[1]]
+    parts.sort(key=lambda part: (part[0], part[1][0].sequence, part[1][0].hash))
+    branch_by_entry: dict[Entry, Branch] = {}
+    for entry_class, entries in parts:
+        for entry in entries:
+            if entry not in branch_by_entry:
+                entry.entry_class = entry_class
+                branch = branch_by_entry[entry] = choose_branch(robot, entry, branch_by_entry)
+                if not branch.entries:
+                    robot.branches.append(branch)
+                branch.entries.append(entry)
+
+
+def get_sealed_branches(robot: Robot, chain: bytes) -> list[Branch]:
+    """Return the trunk of `chain`, followed by the branches that show forks."""
+    return [b for b in robot.branches if b.chain == chain and b.entry_class == SEALED]
+
+
+def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branch]) -> Branch:
+    """Return the branch that `entry` extends, which is new and empty if `entry` starts one."""
+    ancestors = []
+    if entry.predecessor in branch_by_entry:
+        branch = branch_by_entry[entry.predecessor]
+        if branch.entry_class == entry.entry_class and branch.entries[-1] is entry.predecessor:
+            return branch
+        ancestors = branch.get_entries_through(entry.sequence - 1)
+    elif len(sealed_branches := get_sealed_branches(robot, entry.chain)) == 1:
+        trunk = sealed_branches[0]
+        if entry.entry_class != SEALED:
+            ancestors = trunk.get_entries_through(entry.sequence - 2)
+        elif trunk.entries[-1].sequence + 1 < entry.sequence:
+            return trunk
+    return Branch(entry.chain, entry.entry_class, ancestors)
+
+
+# ---- Bundle format, 3: time ----------------------------------------------------------------------
+
+
+def compute_drift(elapsed: int) -> int:
+    return (abs(elapsed) + 999_999) // 1_000_000 * 201
+
+
+class Anchor(NamedTuple):
+    monotonic_time: int
+    interval: Interval
+    is_proven: bool = False
+
+    def carry_to(self, monotonic_time: int) -> Interval:
+        elapsed = min(monotonic_time, MAX) - min(self.monotonic_time, MAX)
+        (earliest, latest), drift = self.interval, compute_drift(elapsed)
+        return Interval(
+            MIN if earliest == MIN else saturate_time(earliest + elapsed - drift),
+            MAX if latest == MAX else saturate_time(latest + elapsed + drift),
+        )
+
+
+def decode_anchors(entry: Entry, node_keys: list[bytes]) -> list[Anchor]:
+    reader = Reader(entry.payload or b"")
+    _node_id, key_id, issued = reader.read_bytes(4), reader.read_bytes(8), reader.read_interval()
+    message = b"cbb beacon v1\x00" + reader.data[: reader.offset]
+    if not is_signed_by(node_keys, key_id, reader.read_bytes(64), message):
+        return []
+    (request_time, reply_time), node_time = reader.read_integers("QQ"), reader.read_interval()
+    return [
+        Anchor(entry.monotonic_time, Interval(earliest=issued.earliest), is_proven=True),
+        Anchor(reply_time, Interval(earliest=node_time.earliest)),
+        Anchor(request_time, Interval(latest=node_time.latest)),
+    ]
+
+
+def attach_anchors(robot: Robot, node_keys: list[bytes]) -> None:
+    for entry in robot.entries.values():
+        if entry.type == "cbb.anchor":
+            entry.anchors += decode_anchors(entry, node_keys)
+    continued = {entry.predecessor for branch in robot.branches for entry in branch.entries[1:]}
+    for segment in robot.segments:
+        for sequence, time in segment.receipts:
+            entry = segment.entries[sequence - segment.entries[0].sequence]
+            receipt = Anchor(entry.monotonic_time, Interval(latest=time), is_proven=True)
+            entry.anchors.append(receipt)
+        last_entry = segment.entries[-1]
+        if segment.stated_class != UNSEALED and last_entry not in continued:
+            for seal in segment.seals:
+                if seal.sequence == last_entry.sequence and seal.time_estimate:
+                    last_entry.anchors.append(Anchor(seal.monotonic_time, seal.time_estimate))
+
+
+@dataclass
+class Boot:
+    entries: list[Entry]
+    proven_bounds: list[Interval]
+    intervals: list[Interval]
+    basis: Literal["estimated", "wall_clock", "proven"] = "estimated"
+
+    def has_empty_interval(self) -> bool:
+        return any(interval.is_empty() for interval in self.intervals)
+
+    def widen_intervals(self) -> None:
+        self.intervals = [Interval(*sorted(bounds)) for bounds in self.proven_bounds]
+        self.basis = "proven"
+
+    def carry_anchors(self, backwards: bool) -> None:
+        lower = upper = Anchor(0, Interval())
+        for index in sorted(range(len(self.entries)), reverse=backwards):
+            now = self.entries[index].monotonic_time
+            for anchor in sorted(self.entries[index].anchors, reverse=backwards):
+                if anchor.carry_to(now).earliest > lower.carry_to(now).earliest:
+                    lower = anchor
+                if anchor.carry_to(now).latest < upper.carry_to(now).latest:
+                    upper = anchor
+            carried = Interval(lower.carry_to(now).earliest, upper.carry_to(now).latest)
+            self.intervals[index] = self.intervals[index].intersect(carried)
+
+    def narrow_intervals(self, error_bound: int, enrolled_at: int) -> bool:
+        """Apply steps 1 to 4 of "Each boot". Return False if one fails."""
+        times = [min(entry.monotonic_time, MAX) for entry in self.entries]
+        if self.has_empty_interval() or times != sorted(times):
+            return False
+        self.carry_anchors(backwards=False)
+        self.carry_anchors(backwards=True)
+        if all(a.interval.earliest == MIN for entry in self.entries for a in entry.anchors):
+            self.basis = "wall_clock"
+            offsets = [
+                saturate_time(e.wall_time - min(e.monotonic_time, MAX)) for e in self.entries
+            ]
+            low, high = min(offsets), max(offsets)
+            if high - low > 2 * error_bound + compute_drift(times[-1] - times[0]):
+                return False
+            if any(e.sequence and e.wall_time + error_bound < enrolled_at for e in self.entries):
+                return False
+            for index, time in enumerate(times):
+                bounds = map(saturate_time, (time + low - error_bound, time + high + error_bound))
+                self.intervals[index] = self.intervals[index].intersect(Interval(*bounds))
+        return not self.has_empty_interval()
+
+
+def compute_proven_bounds(entries: list[Entry]) -> dict[Entry, Interval]:
+    proven = [[a.interval for a in entry.anchors if a.is_proven] for entry in entries]
+    own_earliest = [max((i.earliest for i in intervals), default=MIN) for intervals in proven]
+    own_latest = [min((i.latest for i in intervals), default=MAX) for intervals in proven]
+    earliest = accumulate(own_earliest, max)
+    latest = reversed(list(accumulate(reversed(own_latest), min)))
+    return dict(zip(entries, map(Interval, earliest, latest), strict=True))
+
+
+def assign_times(branch: Branch, record: RobotRecord, site: Site) -> None:
+    entries = branch.ancestors + branch.entries
+    proven_bounds = compute_proven_bounds(entries)
+    enrolled_at = record.placements[0].start if record.placements else MIN
+    boots = []
+    for _, group in groupby(entries, key=lambda entry: entry.boot):
+        boot_entries = list(group)
+        bounds = [proven_bounds[entry] for entry in boot_entries]
+        boots.append(Boot(boot_entries, bounds, list(bounds)))
+        if not boots[-1].narrow_intervals(site.clock_error_bound_ns, enrolled_at):
+            boots[-1].widen_intervals()
+    for basis in ("wall_clock", "estimated"):
+        conflicts = [
+            (a, b) for a, b in pairwise(boots) if b.intervals[0].is_before(a.intervals[-1])
+        ]
+        for boot in [boot for pair in conflicts for boot in pair if boot.basis == basis]:
+            boot.widen_intervals()
+
+    intervals = [interval for boot in boots for interval in boot.intervals]
+    bases = [boot.basis for boot in boots for _ in boot.entries]
+    earliest = list(accumulate((interval.earliest for interval in intervals), max))
+    latest = MAX
+    for index in reversed(range(len(branch.ancestors), len(entries))):
+        latest = min(latest, max(intervals[index].latest, earliest[index]))
+        entries[index].time = Interval(earliest[index], latest)
+        entries[index].time_basis = bases[index]
+
+
+# ---- Bundle format, 4: coverage and selection ----------------------------------------------------
+
+
+class MissingSpan(NamedTuple):
+    interval: Interval
+    reason: str
+
+
+def get_site_windows(
+    record: RobotRecord, selection: Selection, has_open_ends: bool = False
+) -> list[Interval]:
+    """Return the robot's site windows, or its event windows if `has_open_ends`."""
+    windows = []
+    for placement in record.placements:
+        start, end = placement.start, MAX if placement.end is None else placement.end
+        if has_open_ends and placement is record.placements[0]:
+            start = MIN
+        if has_open_ends and placement is record.placements[-1]:
+            end = MAX
+        window = selection.window.intersect(Interval(start, end))
+        if placement.site == selection.site and not window.is_empty():
+            windows.append(window)
+    return windows
+
+
+def is_candidate(record: RobotRecord, selection: Selection) -> bool:
+    is_named = not selection.robots or record.name in selection.robots
+    return is_named and bool(get_site_windows(record, selection))
+
+
+def clip_spans(spans: Iterable[MissingSpan], windows: list[Interval]) -> list[MissingSpan]:
+    clipped = [MissingSpan(s.interval.intersect(w), s.reason) for s in spans for w in windows]
+    return [span for span in clipped if not span.interval.is_empty()]
+
+
+def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) -> str:
+    """Return the reason why sequences `first` to `last` of `chain` are missing."""
+    if not robot.state.is_available:
+        return "replicas_unavailable"
+    reasons = {
+        defect.reason
+        for defect in robot.record.defects
+        if defect.chain == chain and defect.first_sequence <= last and first <= defect.last_sequence
+    }
+    return next((r for r in ("recorder_loss", "expired", "gap") if r in reasons), default)
+
+
+def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
+    defects = [d for d in robot.record.defects if d.chain == chain and d.reason == "fork"]
+    starts = [branch.entries[0] for branch in get_sealed_branches(robot, chain)[1:]]
+    shown = [entry.sequence if entry.predecessor else entry.sequence - 1 for entry in starts]
+    return min([defect.first_sequence for defect in defects] + shown, default=None)
+
+
+def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[MissingSpan]:
+    chains = robot.record.chains
+    chain = chains[chain_index].id if chains else b""
+    sealed_branches = get_sealed_branches(robot, chain)
+    trunk = sealed_branches[0].entries if sealed_branches else []
+    start = chains[chain_index].registered_at if chain_index > 0 and not trunk else MIN
+    end = chains[chain_index + 1].registered_at if chain_index + 1 < len(chains) else MAX
+    if trunk and end < trunk[-1].time.earliest:
+        end = MAX
+    spans = []
+
+    def add_span(from_entry: Entry | None, latest: int, reason: str) -> None:
+        earliest = from_entry.time.earliest if from_entry else start
+        spans.extend(clip_spans([MissingSpan(Interval(earliest, latest), reason)], [window]))
+
+    previous: Entry | None = None
+    next_sequence = 0
+    for entry in trunk:
+        linked = entry.predecessor
+        if linked is None:
+            if entry.sequence != 0:
+                last_missing = entry.sequence - 1
+                cause = find_cause(robot, chain, next_sequence, last_missing, "backlog_pending")
+                add_span(previous, entry.time.latest, cause)
+        elif entry.boot != linked.boot and (
+            (linked.type != "cbb.shutdown" and linked.sequence != 0) or entry.boot > linked.boot + 1
+        ):
+            add_span(linked, entry.time.latest, "unclean_restart")
+        elif entry.type == "cbb.overflow":
+            add_span(linked, entry.time.latest, "overflow")
+        previous, next_sequence = entry, entry.sequence + 1
+    add_span(previous, end, find_cause(robot, chain, next_sequence, MAX_U64, "not_sealed"))
+
+    fork_sequence = find_fork_sequence(robot, chain)
+    if fork_sequence is not None:
+        common = [entry for entry in trunk if entry.sequence < fork_sequence]
+        add_span(common[-1] if common else None, end, "fork")
+    if spans and spans[-1].reason == "fork":
+        fork_time = spans[-1].interval.earliest
+        return [s for s in spans if s.reason != "not_sealed" or s.interval.earliest < fork_time]
+    return spans
+
+
+def get_presence_range(branch: Branch, window: Interval) -> list[Entry]:
+    before = [entry for entry in branch.entries if entry.time.is_before(window)]
+    return before[-1:] + [entry for entry in branch.entries if entry.time.overlaps(window)]
+
+
+def is_in_disc(robot: Robot, branch: Branch, disc: Disc, window: Interval) -> bool:
+    presence_range = get_presence_range(branch, window)
+    poses = [entry.pose for entry in presence_range if entry.pose]
+    if not presence_range:
+        return False
+    if any(map(disc.meets_pose, poses)):
+        return True
+    first = presence_range[0]
+    for entry in branch.entries[branch.entries.index(first) :: -1]:
+        if (entry.zone, entry.boot) != (first.zone, first.boot):
+            return False
+        if entry.pose:
+            return disc.meets_pose(entry.pose)
+        if entry.predecessor is None:
+            break
+    seals = [
+        seal
+        for segment in robot.segments
+        for seal in segment.seals
+        if seal.chain == first.chain and seal.zone_since_sequence <= first.sequence <= seal.sequence
+    ]
+    if poses or not seals:
+        return False
+    return disc.meets_box(max(seals, key=lambda seal: seal.sequence).bounds)
+
+
+def assess_entries(robot: Robot, selection: Selection) -> tuple[list[MissingSpan], bool]:
+    """Return the missing spans of a candidate without presence seals, and if it is selected."""
+    window, chains = selection.window, robot.record.chains
+    spans = []
+    for chain_index in range(max(len(chains), 1)):
+        spans += find_chain_spans(robot, chain_index, window)
+    replaced_chains = {
+        chain.id
+        for index, chain in enumerate(chains)
+        if any(later.registered_at < selection.start for later in chains[index + 1 :])
+    }
+    branches = [
+        branch
+        for branch in robot.branches
+        if not (branch.chain in replaced_chains and branch.entries[-1].time.is_before(window))
+    ]
+    zones = {entry.zone for branch in branches for entry in get_presence_range(branch, window)}
+    if selection.zones and zones.isdisjoint(selection.zones):
+        return spans, False
+    disc = selection.near
+    return spans, disc is None or any(is_in_disc(robot, b, disc, window) for b in branches)
+
+
+def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[MissingSpan], bool]:
+    """Return the missing spans of a candidate with presence seals, and if it is selected."""
+    seals, reference, window = robot.presence_seals, robot.reference_seal, selection.window
+    first, last, chain = seals[0], seals[-1], seals[0].chain
+    subject = f"the presence seals of robot {robot.record.name!r}"
+    require(len(robot.record.chains) == 1, f"{subject} cover only one of its chains")
+
+    def get_time(seal: Seal, monotonic_time: int) -> Interval:
+        if seal.time_estimate is None and reference and reference.boot == seal.boot:
+            seal = reference
+        anchor = Anchor(seal.monotonic_time, seal.time_estimate or Interval())
+        return anchor.carry_to(monotonic_time)
+
+    def is_in_area(seal: Seal) -> bool:
+        is_in_zones = not selection.zones or seal.zone in selection.zones
+        return is_in_zones and (selection.near is None or selection.near.meets_box(seal.bounds))
+
+    is_whole_site = not selection.zones and selection.near is None
+    if find_fork_sequence(robot, chain) is not None:
+        return [MissingSpan(window, "fork")], is_whole_site
+
+    if robot.state.is_continuous:
+        for a, b in pairwise(seals):
+            is_adjacent = a.boot == b.boot and b.zone_since_sequence == a.sequence + 1
+            require(is_adjacent, f"{subject} omit the stay after sequence {a.sequence}")
+        start = get_time(first, first.zone_since_monotonic_time)
+        require(first.zone_since_sequence == 0 or start.is_before(window), f"{subject} start late")
+        require(window.is_before(get_time(last, last.monotonic_time)), f"{subject} end early")
+        require(not any(map(is_in_area, seals)), f"{subject} are inside the selected area")
+        return [], False
+
+    before = first if get_time(first, first.monotonic_time).is_before(window) else None
+    after = last if window.is_before(get_time(last, last.monotonic_time)) else None
+    require(
+        [seal for seal in (before, after) if seal] == seals
+        and (len(seals) == 1 or first.sequence < last.sequence),
+        f"{subject} do not show a silence around the window",
+    )
+    cause = find_cause(
+        robot,
+        chain,
+        first=before.sequence + 1 if before else 0,
+        last=after.sequence - 1 if after else MAX_U64,
+        default="backlog_pending" if after else "not_sealed",
+    )
+    return [MissingSpan(window, cause)], is_in_area(before) if before else is_whole_site
+
+
+def assess_robot(robot: Robot, header: Header) -> None:
+    """Apply steps 2 to 4 to `robot`."""
+    link_entries(robot)
+    attach_anchors(robot, header.node_keys)
+    for branch in robot.branches:
+        assign_times(branch, robot.record, header.site)
+    robot.is_candidate = is_candidate(robot.record, header.selection)
+    if robot.is_candidate:
+        assess_candidate = assess_presence_seals if robot.presence_seals else assess_entries
+        spans, robot.is_selected = assess_candidate(robot, header.selection)
+        robot.missing_spans = clip_spans(spans, get_site_windows(robot.record, header.selection))
+
+
+# ---- Bundle format, 5: events --------------------------------------------------------------------
+
+
+def is_listable_type(entry: Entry, selection: Selection) -> bool:
+    return selection.include_system or not entry.type.startswith("cbb.")
+
+
+def find_matching_entries(robot: Robot, selection: Selection) -> list[Entry]:
+    windows = get_site_windows(robot.record, selection, has_open_ends=True)
+    types = selection.types
+    return [
+        entry
+        for entry in robot.entries.values()
+        if (entry.type in types if types else is_listable_type(entry, selection))
+        and any(map(entry.time.overlaps, windows))
+    ]
+
+
+def resolve_citations(citing: Iterable[Entry], entries: dict[Token, Entry]) -> set[Entry]:
+    return {entries[c.token] for entry in citing for c in entry.citations if c.token in entries}
+
+
+def verify_path(path: list[PathStep], entries: dict[Token, Entry]) -> list[Entry]:
+    entry_by_id = {entry.get_id(): entry for entry in entries.values()}
+    ids = [(step.chain, step.sequence, step.hash) for step in path]
+    require(entry_by_id.keys() >= set(ids), "a step of the path is not in the bundle")
+    steps = [entry_by_id[entry_id] for entry_id in ids]
+    for earlier, later in pairwise(steps):
+        ancestor = later.predecessor
+        while ancestor and ancestor is not earlier:
+            ancestor = ancestor.predecessor
+        require(
+            ancestor or earlier in resolve_citations([later], entries),
+            f"the path's step at sequence {later.sequence} does not follow the step before it",
+        )
+    return steps
+
+
+def find_retained_entries(branch: Branch, window: Interval) -> list[Entry]:
+    retained = [entry for entry in branch.entries if entry.flags & 2]
+    last_before = {(e.type, e.source): e for e in retained if e.time.is_before(window)}
+    return [*last_before.values(), *(entry for entry in retained if entry.time.overlaps(window))]
+
+
+def list_events(robots: list[Robot], header: Header) -> tuple[set[Entry], set[Entry]]:
+    """Return the result and the context, and mark the accountable robots."""
+    selection = header.selection
+    entries = {entry.get_token(): entry for robot in robots for entry in robot.entries.values()}
+    selected_names = {robot.record.name for robot in robots if robot.is_selected}
+    result = set(verify_path(header.path, entries))
+    retained: set[Entry] = set()
+    for robot in robots:
+        matching = find_matching_entries(robot, selection)
+        result.update(e for e in matching if robot.is_selected or selected_names & {*e.subjects})
+        for branch in robot.branches if robot.is_selected else []:
+            retained.update(find_retained_entries(branch, selection.window))
+        robot.is_accountable = bool(
+            (robot.is_candidate and not robot.presence_seals)
+            or any(entry.subjects for entry in matching)
+            or (robot.is_selected and robot.entries)
+            or header.path
+        )
+
+    context = {entry for entry in retained - result if is_listable_type(entry, selection)}
+    citing = result
+    for round_index in range(min(header.context_depth, len(entries))):
+        targets = resolve_citations(citing, entries) - result - context
+        targets = {entry for entry in targets if is_listable_type(entry, selection)}
+        context |= targets
+        citing = set(context) if round_index == 0 else targets
+    return result, context
+
+
+def check_listing(
+    robots: list[Robot], result: set[Entry], context: set[Entry], manifest: Manifest
+) -> None:
+    redaction = manifest.export.redaction
+    for robot in robots:
+        name = robot.record.name
+        if robot.excerpts:
+            require(not robot.is_accountable, f"robot {name!r} needs segments, not excerpts")
+            require(context.issuperset(robot.entries.values()), f"uncited excerpt of {name!r}")
+        for entry in robot.entries.values():
+            if entry.payload is None and (entry in result or entry in context):
+                is_declared = entry.type in redaction.types or name in redaction.robots
+                require(is_declared, f"undeclared redaction of entry {entry.sequence} of {name!r}")
+    shown = Claims(
+        covered=sorted(r.record.name for r in robots if r.is_candidate and not r.missing_spans),
+        incomplete=sorted({(r.record.name, s.reason) for r in robots for s in r.missing_spans}),
+        selected=sorted(robot.record.name for robot in robots if robot.is_selected),
+        event_count=len(result),
+    )
+    for (key, actual), (_, claimed) in zip(shown, manifest.claims, strict=True):
+        require(actual == claimed, f"the manifest claims {key}={claimed}; the data shows {actual}")
+
+
+# ---- Bundle format, 6: transparency log ----------------------------------------------------------
+
+LOG_KEY_TYPE, WITNESS_KEY_TYPE = b"\x01", b"\x04"
+
+
+class NoteKey(NamedTuple):
+    name: str
+    key_id: bytes
+    public_key: bytes
+
+
+def parse_note_key(text: str, key_type: bytes) -> NoteKey:
+    require(text.count("+") >= 2, f"key {text!r} is not NAME+ID+KEY")
+    name, hex_id, encoded = text.split("+", 2)
+    typed_key = decode_base64(encoded)
+    key_id = hash_bytes(name.encode(), b"\n", typed_key)[:4]
+    require(typed_key[:-32] == key_type, f"key {text!r} has the wrong type or length")
+    require(key_id.hex() == hex_id, f"key {text!r} has the wrong id")
+    return NoteKey(name, key_id, typed_key[1:])
+
+
+def parse_trust_root(encoded: bytes) -> TrustRoot:
+    trust_root = parse_json(TrustRoot, encoded.removeprefix(b"\xef\xbb\xbf"))
+    for text in trust_root.log.log_keys:
+        parse_note_key(text, LOG_KEY_TYPE)
+    witnesses = [parse_note_key(text, WITNESS_KEY_TYPE) for text in trust_root.log.witnesses]
+    names, public_keys = {key.name for key in witnesses}, {key.public_key for key in witnesses}
+    require(len(names) == len(public_keys) == len(witnesses), "a witness is listed twice")
+    require(trust_root.log.witness_threshold <= len(witnesses), "too few witnesses for threshold")
+    return trust_root
+
+
+class Checkpoint(NamedTuple):
+    size: int
+    root: bytes
+    witness_time: int | None  # None if it is not witnessed.
+
+
+def verify_checkpoint(note: str, policy: LogPolicy) -> Checkpoint:
+    match = re.fullmatch(r"((.+)\n(0|[1-9][0-9]{0,19})\n(.+)\n)\n((?:\u2014 \S+ \S+\n)+)", note)
+    if match is None:
+        raise VerificationError("a checkpoint is not a signed note")
+    text, origin, size, root, signature_lines = match.groups()
+    lines = [line.split(" ") for line in signature_lines.splitlines()]
+
+    def find_signatures(key: NoteKey) -> list[bytes]:
+        values = [decode_base64(value) for _, name, value in lines if name == key.name]
+        return [value[4:] for value in values if value[:4] == key.key_id]
+
+    signer_names = set()
+    for key in (parse_note_key(key_text, LOG_KEY_TYPE) for key_text in policy.log_keys):
+        for signature in find_signatures(key):
+            is_valid = is_valid_signature(key.public_key, signature, text.encode())
+            require(is_valid, f"the log's signature on checkpoint {size} is invalid")
+            signer_names.add(key.name)
+    require(origin in signer_names, f"no trusted key of log {origin!r} signed checkpoint {size}")
+
+    witness_times: dict[str, int] = {}
+    for key in (parse_note_key(key_text, WITNESS_KEY_TYPE) for key_text in policy.witnesses):
+        for value in find_signatures(key):
+            seconds = int.from_bytes(value[:8], "big")
+            message = f"cosignature/v1\ntime {seconds}\n{text}".encode()
+            is_valid = is_valid_signature(key.public_key, value[8:], message)
+            require(is_valid, f"the cosignature of {key.name!r} on checkpoint {size} is invalid")
+            witness_times[key.name] = min(witness_times.get(key.name, MAX), (seconds + 1) * 10**9)
+    times, count = sorted(witness_times.values()), max(policy.witness_threshold, 1)
+    witness_time = times[count - 1] if len(times) >= count else None
+    return Checkpoint(int(size), decode_base64(root), witness_time)
+
+
+def check_inclusion(reader: Reader, data: bytes, tree_size: int, root: bytes) -> None:
+    """Read an index and a path, and verify them for `data` by RFC 9162, section 2.1.3.2."""
+    index, last_index = reader.read_varint(tree_size - 1), tree_size - 1
+    node = hash_bytes(b"\x00", data)
+    for sibling in reader.read_list(reader.read_hash):
+        require(last_index > 0, "an inclusion proof is too long")
+        if index % 2 == 1 or index == last_index:
+            node = hash_bytes(b"\x01", sibling, node)
+            while index % 2 == 0 and index > 0:
+                index, last_index = index // 2, last_index // 2
+        else:
+            node = hash_bytes(b"\x01", node, sibling)
+        index, last_index = index // 2, last_index // 2
+    require(last_index == 0 and node == root, f"an inclusion proof misses root {root.hex()}")
+
+
+class Leaf(NamedTuple):
+    chain: bytes
+    first_sequence: int
+    last_sequence: int
+    last_hash: bytes
+    seal_digest: bytes
+    entry_class: int
+    first_received: int
+    last_received: int
+    witness_time: int | None  # That of the leaf's checkpoint.
+
+    def binds_seal(self, seal: Seal) -> bool:
+        expected = (seal.sequence, seal.hash, hash_bytes(seal.message))
+        return (self.last_sequence, self.last_hash, self.seal_digest) == expected
+
+
+class LoggedRoster(NamedTuple):
+    roster: Roster
+    time: int
+    witness_time: int | None
+
+
+def read_shard_leaves(reader: Reader, checkpoint: Checkpoint) -> Iterator[Leaf]:
+    shard, time = reader.read_varint(2**32 - 1), reader.read_zigzag()
+    leaf_count, root = reader.read_varint(), reader.read_hash()
+    data = struct.pack("<BIqQ32s", 2, shard, time, leaf_count, root)
+    check_inclusion(reader, data, checkpoint.size, checkpoint.root)
+    for _ in range(reader.read_varint()):
+        leaf = Leaf(
+            chain=reader.read_hash(),
+            first_sequence=reader.read_varint(),
+            last_sequence=reader.read_varint(),
+            last_hash=reader.read_hash(),
+            seal_digest=reader.read_hash(),
+            entry_class=reader.read_byte(UNSEALED),
+            first_received=reader.read_zigzag(),
+            last_received=reader.read_zigzag(),
+            witness_time=checkpoint.witness_time,
+        )
+        check_inclusion(reader, struct.pack("<B32sQQ32s32sBqq", 1, *leaf[:-1]), leaf_count, root)
+        yield leaf
+
+
+def read_roster(reader: Reader, checkpoint: Checkpoint) -> LoggedRoster:
+    site, registry_version = reader.read_varint(2**32 - 1), reader.read_varint()
+    time, content = reader.read_zigzag(), reader.read_blob()
+    data = struct.pack("<BIQq32s", 5, site, registry_version, time, hash_bytes(content))
+    check_inclusion(reader, data, checkpoint.size, checkpoint.root)
+    roster = parse_json(Roster, decompress_block(content))
+    return LoggedRoster(roster, time, checkpoint.witness_time)
+
+
+def verify_proofs(section: Section, policy: LogPolicy) -> tuple[list[Leaf], list[LoggedRoster]]:
+    """Return the leaves and rosters, each proven to be in a checkpoint that the log signed."""
+    reader = Reader(decompress_block(section.body))
+    leaves: list[Leaf] = []
+    rosters = []
+    for _ in range(reader.read_varint()):
+        checkpoint = verify_checkpoint(decode_text(reader.read_blob()), policy)
+        # RFC 3161 timestamps are never required, so they and the references to them are skipped.
+        reader.read_option(lambda: (reader.read_varint(), reader.read_list(reader.read_hash)))
+        for _ in range(reader.read_varint()):
+            leaves += read_shard_leaves(reader, checkpoint)
+        rosters += [read_roster(reader, checkpoint) for _ in range(reader.read_varint())]
+    reader.read_list(lambda: (decode_text(reader.read_blob()), reader.read_blob()))
+    reader.require_end("the log proofs section")
+    return leaves, rosters
+
+
+def check_leaves(robot: Robot, leaves: list[Leaf]) -> None:
+    """Apply rules 1 and 2 of "Leaves against entries" to the `leaves` of the robot's chains."""
+    hashes: dict[tuple[bytes, int], set[bytes]] = defaultdict(set)
+    seal_ids = [(seal.chain, seal.sequence, seal.hash) for seal in robot.get_standalone_seals()]
+    for chain, sequence, entry_hash in [*robot.entries, *seal_ids]:
+        hashes[chain, sequence].add(entry_hash)
+    forked_chains = {defect.chain for defect in robot.record.defects if defect.reason == "fork"}
+    for leaf in leaves:
+        subject = f"entry {leaf.last_sequence} of robot {robot.record.name!r}"
+        last_hashes = hashes.get((leaf.chain, leaf.last_sequence))
+        if last_hashes is None:
+            sequences = range(leaf.first_sequence, leaf.last_sequence)
+            is_loaded = any(chain == leaf.chain and s in sequences for chain, s in hashes)
+            require(is_loaded, f"the bundle has no entry of the leaf that ends at {subject}")
+        elif leaf.entry_class == SEALED and leaf.chain not in forked_chains:
+            require(leaf.last_hash in last_hashes, f"{subject} was logged with another hash")
+
+
+@dataclass
+class Range:
+    """A standalone seal or a run, with the leaves that meet each requirement, its end's first."""
+
+    robot_name: str
+    first_sequence: int
+    last_sequence: int
+    requirements: list[list[Leaf]] = field(default_factory=list)
+
+    def __str__(self) -> str:
+        return f"entries {self.first_sequence} to {self.last_sequence} of {self.robot_name!r}"
+
+    def add_requirement(self, subject: str, candidates: list[Leaf], meeting: list[Leaf]) -> None:
+        require(meeting or not candidates, f"{subject} of {self} contradicts the log")
+        self.requirements.append(meeting)
+
+    def get_receipt_time(self) -> int | None:
+        times = [leaf.first_received for leaf in self.requirements[0] if leaf.first_received != MAX]
+        return min(times, default=None)
+
+    def get_witness_time(self) -> int | None:
+        """Return when the range was first witnessed, or None if it is not witnessed."""
+        times = [
+            [leaf.witness_time for leaf in leaves if leaf.witness_time is not None]
+            for leaves in self.requirements
+        ]
+        return max(map(min, times)) if all(times) else None
+
+
+@dataclass
+class Run:
+    segments: list[Segment] = field(default_factory=list)  # In descending order of last sequence.
+    commitments: set[EntryId] = field(default_factory=set)
+
+
+def form_runs(segments: list[Segment]) -> list[Run]:
+    runs_by_class: dict[int, list[Run]] = defaultdict(list)
+    for segment in sorted(segments, key=lambda segment: -segment.entries[-1].sequence):
+        runs = runs_by_class[segment.stated_class]
+        first, last = segment.entries[0], segment.entries[-1]
+        run = next((run for run in runs if last.get_id() in run.commitments), None)
+        if run is None:
+            runs.append(run := Run())
+        run.segments.append(segment)
+        run.commitments.add((first.chain, first.sequence - 1, first.previous_hash))
+        run.commitments.update(entry.get_id() for entry in segment.entries)
+    return [run for runs in runs_by_class.values() for run in runs]
+
+
+def match_run(robot_name: str, run: Run, leaves: list[Leaf]) -> Range:
+    first_sequence = min(segment.entries[0].sequence for segment in run.segments)
+    last_sequence = run.segments[0].entries[-1].sequence
+    matching = [
+        leaf
+        for leaf in leaves
+        if leaf.entry_class == run.segments[0].stated_class
+        and leaf.last_sequence >= first_sequence
+        and (leaf.chain, leaf.last_sequence, leaf.last_hash) in run.commitments
+    ]
+    run_range = Range(robot_name, first_sequence, last_sequence)
+    seals = [s for segment in run.segments for s in segment.seals if s.sequence == last_sequence]
+    candidates = [leaf for leaf in matching if leaf.last_sequence == last_sequence]
+    meeting = [leaf for leaf in candidates if all(map(leaf.binds_seal, seals))]
+    run_range.add_requirement("the last seal", candidates, meeting)
+    for sequence, time in (receipt for segment in run.segments for receipt in segment.receipts):
+        candidates = [c for c in matching if c.first_sequence <= sequence <= c.last_sequence]
+        meeting = [leaf for leaf in candidates if leaf.first_received <= time]
+        run_range.add_requirement("a receipt", candidates, meeting)
+    return run_range
+
+
+def match_ranges(robot: Robot, leaves: list[Leaf]) -> Iterator[Range]:
+    for seal in robot.get_standalone_seals():
+        expected = (seal.chain, SEALED, seal.sequence)
+        candidates = [c for c in leaves if (c.chain, c.entry_class, c.last_sequence) == expected]
+        meeting = [leaf for leaf in candidates if leaf.binds_seal(seal)]
+        seal_range = Range(robot.record.name, seal.sequence, seal.sequence)
+        seal_range.add_requirement("the seal", candidates, meeting)
+        yield seal_range
+    for run in form_runs(robot.segments) if robot.is_accountable else []:
+        yield match_run(robot.record.name, run, leaves)
+
+
+def check_roster(roster: Roster, robots: list[Robot], header: Header) -> None:
+    selection = header.selection
+    require(roster.site.name == selection.site, f"a roster is of site {roster.site.name!r}")
+    require(
+        roster.site.clock_error_bound_ns <= header.site.clock_error_bound_ns,
+        "clock_error_bound_ns is below the logged value",
+    )
+    records = {robot.record.name: robot.record for robot in robots}
+    for logged in roster.robots:
+        subject = f"logged robot {logged.name!r}"
+        record = records.get(logged.name)
+        if record is None:
+            require(not is_candidate(logged, selection), f"the bundle omits {subject}")
+            continue
+        stated_windows = get_site_windows(record, selection)
+        for window in get_site_windows(logged, selection):
+            is_inside = any(window.intersect(stated) == window for stated in stated_windows)
+            require(is_inside, f"the bundle shortens a placement of {subject}")
+        require(record.chains[: len(logged.chains)] == logged.chains, f"{subject} has other chains")
+        has_defects = all(defect in record.defects for defect in logged.defects)
+        require(has_defects, f"the bundle omits a defect of {subject}")
+
+
+def check_log(
+    section: Section, robots: list[Robot], header: Header, export: Export, policy: LogPolicy
+) -> tuple[list[Range], bool]:
+    """Return the bundle's ranges, and whether a recent roster is witnessed."""
+    leaves, rosters = verify_proofs(section, policy)
+    leaves_by_chain = defaultdict(list)
+    for leaf in leaves:
+        leaves_by_chain[leaf.chain].append(leaf)
+    ranges: list[Range] = []
+    for robot in robots:
+        own = [leaf for chain in robot.record.chains for leaf in leaves_by_chain.pop(chain.id, [])]
+        check_leaves(robot, own)
+        ranges += match_ranges(robot, own)
+    require(not leaves_by_chain, "a leaf is of a chain that belongs to no robot of the bundle")
+    for logged in rosters:
+        check_roster(logged.roster, robots, header)
+
+    receipt_times = [time for r in ranges if (time := r.get_receipt_time()) is not None]
+    recent_time = min(header.selection.end, max(receipt_times, default=export.exported_at))
+    has_roster = any(r.time >= recent_time and r.witness_time is not None for r in rosters)
+    if policy.witness_threshold > 0:
+        message = f"fewer than {policy.witness_threshold} trusted witnesses cosigned"
+        for entry_range in ranges:
+            require(entry_range.get_witness_time() is not None, f"{message} {entry_range}")
+        require(has_roster or header.path, f"{message} a recent roster of the site")
+    return ranges, has_roster
+
+
+# ---- The whole procedure, and its report ---------------------------------------------------------
+
+
+@dataclass
+class Report:
+    manifest: Manifest
+    header: Header
+    robots: list[Robot]  # Sorted by name.
+    result: set[Entry]
+    context: set[Entry]
+    ranges: list[Range]
+    is_roster_witnessed: bool
+
+    def get_events(self) -> list[tuple[str, Entry]]:
+        """Return the result and the context by robot and sequence, which is not a causal order."""
+        return [
+            (robot.record.name, entry)
+            for robot in self.robots
+            for entry in sorted(robot.entries.values(), key=Entry.get_id)
+            if entry in self.result or entry in self.context
+        ]
+
+
+def verify_bundle(data: bytes, trust_root: TrustRoot) -> Report:
+    """Return what the bundle `data` shows, or raise VerificationError if it is not authentic."""
+    manifest, (*robot_sections, registry_section, log_section) = authenticate_file(data, trust_root)
+    registry = parse_json(Registry, decompress_block(registry_section.body))
+    header = registry.header
+    require(header.fleet == trust_root.fleet, "the bundle and the trust root name different fleets")
+    require(not header.selection.window.is_empty(), "the window ends before it starts")
+    robots = sorted(load_robots(registry, robot_sections), key=lambda robot: robot.record.name)
+    for robot in robots:
+        assess_robot(robot, header)
+    result, context = list_events(robots, header)
+    check_listing(robots, result, context, manifest)
+    ranges, has_roster = check_log(log_section, robots, header, manifest.export, trust_root.log)
+    return Report(manifest, header, robots, result, context, ranges, has_roster)
+
+
+def describe_event(robot_name: str, entry: Entry, is_context: bool) -> dict[str, object]:
+    payload = entry.payload
+    return {
+        "robot": robot_name,
+        "sequence": entry.sequence,
+        "hash": entry.hash.hex(),
+        "type": entry.type,
+        "zone": entry.zone,
+        "class": ("sealed", "after_revocation", "unsealed")[entry.entry_class],
+        "context": is_context,
+        "earliest": entry.time.earliest,
+        "latest": entry.time.latest,
+        "time_basis": entry.time_basis,
+        "cited_hashes": [citation.token.hash.hex() for citation in entry.citations],
+        "payload_base64": None if payload is None else base64.b64encode(payload).decode(),
+    }
+
+
+def build_json_report(report: Report) -> dict[str, Any]:
+    return {
+        "authentic": True,
+        "export": report.manifest.export.model_dump(),
+        "selection": report.header.selection.model_dump(by_alias=True),
+        "path": [step.hash.hex() for step in report.header.path],
+        "covered": report.manifest.claims.covered,
+        "selected": report.manifest.claims.selected,
+        "incomplete": [
+            {"robot": robot.record.name, "reason": reason, "from": span.earliest, "to": span.latest}
+            for robot in report.robots
+            for span, reason in sorted(robot.missing_spans)
+        ],
+        "is_roster_witnessed": report.is_roster_witnessed,
+        "ranges": [
+            {
+                "robot": entry_range.robot_name,
+                "first_sequence": entry_range.first_sequence,
+                "last_sequence": entry_range.last_sequence,
+                "received_at": entry_range.get_receipt_time(),
+                "witnessed_at": entry_range.get_witness_time(),
+            }
+            for entry_range in report.ranges
+        ],
+        "findings": [finding for robot in report.robots for finding in robot.state.findings],
+        "events": [describe_event(name, e, e in report.context) for name, e in report.get_events()],
+    }
+
+
+def format_time(time: int) -> str:
+    return (datetime(1970, 1, 1, tzinfo=UTC) + timedelta(microseconds=time // 1000)).isoformat()
+
+
+def build_text_report(report: Report) -> Iterator[str]:
+    """Yield the lines of the report. Text from the bundle is quoted, so it cannot forge a line."""
+    export, claims = report.manifest.export, report.manifest.claims
+    selection, events = report.header.selection, report.get_events()
+    witness_times = [time for r in report.ranges if (time := r.get_witness_time()) is not None]
+    yield f"AUTHENTIC. Exported by {export.exported_by!r} at {format_time(export.exported_at)}."
+    if report.header.path:
+        names = {entry.hash: f"{name}:{entry.sequence}" for name, entry in events}
+        yield "Proven:"
+        yield f"  These events happened in order: {[names[s.hash] for s in report.header.path]}"
+    else:
+        yield f"Window: {format_time(selection.start)} to {format_time(selection.end)}"
+        yield f"Selection: {selection.model_dump(exclude={'start', 'end'})}"
+        yield "Proven:"
+        yield f"  {len(report.result)} events, and {len(report.context)} more as context"
+        yield f"  Selected robots: {claims.selected}"
+        yield f"  Covered robots: {claims.covered}"
+    if witness_times:
+        yield f"  Witnesses saw {len(witness_times)} ranges by {format_time(max(witness_times))}."
+        yield "  Until then the operator could have rewritten them: compare it with the window."
+
+    yield "Only attested by the recorder:"
+    yield "  That it holds no other data, such as another branch of a fork"
+    counts = {
+        "have no seal": sum(e.entry_class == UNSEALED for _, e in events),
+        "are sealed with a revoked key": sum(e.entry_class == AFTER_REVOCATION for _, e in events),
+        "are dated by a robot's wall clock": sum(e.time_basis == "wall_clock" for _, e in events),
+        "are dated by the recorder alone": sum(e.time_basis == "attested" for _, e in events),
+    }
+    yield from (f"  {count} events {predicate}" for predicate, count in counts.items() if count)
+
+    unwitnessed = [str(r) for r in report.ranges if r.get_witness_time() is None]
+    if not report.is_roster_witnessed and not report.header.path:
+        unwitnessed.append("the list of the site's robots")
+    missing = [
+        f"{robot.record.name!r} from {format_time(start)} to {format_time(end)}: {reason}"
+        for robot in report.robots
+        for (start, end), reason in sorted(robot.missing_spans)
+    ]
+    if redacted_count := sum(entry.payload is None for _, entry in events):
+        missing.append(f"{redacted_count} payloads, redacted by {export.redaction}")
+    findings = [str(finding) for robot in report.robots for finding in robot.state.findings]
+    for title, lines in (
+        ("Unwitnessed", unwitnessed),
+        ("Missing", missing),
+        ("Findings", findings),
+    ):
+        yield f"{title}:"
+        yield from (f"  {line}" for line in lines or ["none"])
+
+
+def main(argument_list: list[str] | None = None) -> int:
+    parser = argparse.ArgumentParser(description="Verify a cbb evidence bundle offline.")
+    parser.add_argument("bundle", type=Path)
+    parser.add_argument("--trust-root", type=Path, required=True, help="obtained separately")
+    parser.add_argument("--format", choices=["text", "json"], default="text")
+    arguments = parser.parse_args(argument_list)
+    try:
+        trust_root = parse_trust_root(arguments.trust_root.read_bytes())
+        data = arguments.bundle.read_bytes()
+    except OSError as error:
+        parser.error(str(error))
+    except VerificationError as error:
+        parser.error(f"invalid trust root {arguments.trust_root}: {error}")
+    try:
+        report = verify_bundle(data, trust_root)
+    except VerificationError as error:
+        print(f"NOT AUTHENTIC: {error}", file=sys.stderr)
+        if arguments.format == "json":
+            print(json.dumps({"authentic": False, "error": str(error)}))
+        return 1
+    if arguments.format == "json":
+        print(json.dumps(build_json_report(report), indent=1))
+    else:
+        print(*build_text_report(report), sep="\n")
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
