@@ -208,7 +208,9 @@ impl Boot<'_> {
             return Err(AnomalyCause::MonotonicClock);
         }
         let has_lower_anchor = self.anchors.iter().any(|anchor| anchor.interval.earliest != i64::MIN);
-        if has_lower_anchor { Ok(()) } else { self.apply_wall_clock(times) }
+        // A node without confirmed time issues no receipt, so nothing would refute a wall clock that is ahead.
+        let has_upper_bound = times[0].interval.latest != i64::MAX;
+        if has_lower_anchor || !has_upper_bound { Ok(()) } else { self.apply_wall_clock(times) }
     }
 
     /// Carries the tightest lower and upper anchor seen so far in the direction of `indexes`.

@@ -167,3 +167,9 @@ fn discards_wall_clock_that_precedes_enrolment_follows_receipt_or_jumps() {
         assert_eq!(timeline.times[0].interval, Interval::new(i64::MIN, START + 100 * SECOND));
     }
 }
+
+#[test]
+fn ignores_wall_clock_that_no_receipt_bounds() {
+    let timeline = estimate_times(&create_entries(&[(0, START), (SECOND, START + SECOND)]), &[], &POLICY);
+    assert_eq!((timeline.times[1].interval, timeline.anomalies), (Interval::UNBOUNDED, vec![]));
+}
