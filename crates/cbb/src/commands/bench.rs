@@ -30,7 +30,9 @@ pub async fn run(arguments: Arguments, _: &Context) -> CommandResult {
     let plan = arguments.scenario.load_plan()?;
     let report_file = arguments.scenario.create_report_file()?;
     let parent = arguments.data_dir.unwrap_or_else(std::env::temp_dir);
-    let directory = tempfile::Builder::new().prefix("cbb-bench-").disable_cleanup(arguments.keep).tempdir_in(&parent);
+    let directory = std::fs::create_dir_all(&parent).and_then(|()| {
+        tempfile::Builder::new().prefix("cbb-bench-").disable_cleanup(arguments.keep).tempdir_in(&parent)
+    });
     let directory = directory.with_context(|| format!("cannot create a directory in {}", parent.display()))?;
     if arguments.keep {
         eprintln!("Cluster directory: {}", directory.path().display());
