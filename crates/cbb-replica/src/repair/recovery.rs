@@ -134,13 +134,12 @@ impl Context {
     }
 
     /// Whether `state` has every epoch of `shard` for which this node was ever fenced. An old disk has
-    /// an old control state, under which the node would confirm the writes of a superseded epoch. A
+    /// an old control state, under which the node would confirm the writes of a superseded epoch. The
+    /// other replicas may not know that epoch yet, so only a Raft majority can tell. A
     /// cluster of three nodes has no other epoch, and keeps recording while two of them restart.
     pub(crate) fn has_recovered_fences(&self, state: &ControlState, shard: &Shard) -> bool {
-        let recovery = self.repair.recovery.read();
         state.nodes.count_members() <= shard.replicas.len()
-            || recovery.confirmed_version.is_some_and(|version| version <= state.version)
-            || recovery.is_recovered(state, shard)
+            || self.repair.recovery.read().confirmed_version.is_some_and(|version| version <= state.version)
     }
 
     pub(super) fn needs_recovery(&self, state: &ControlState, shard: &Shard) -> bool {
@@ -182,6 +181,7 @@ impl Context {
         generation: u64,
     ) {
         let was_up_to_date = self.is_up_to_date(state, shard.id);
+        let has_recovered_fences = self.has_recovered_fences(state, shard);
         // After a restore from a backup, no peer knows what the archive holds.
         if let Err(error) = self.store.catch_up_with_archive(&[]).await {
             return tracing::warn!(%error, "cannot recover without the archive's catalogue");
@@ -202,6 +202,9 @@ impl Context {
                     tracing::info!(%error, %peer, shard = %shard.id, "cannot recover from a peer")
                 }
             }
+        }
+        if !has_recovered_fences {
+            return;
         }
         sources.insert(self.node_id, was_up_to_date);
 

@@ -69,7 +69,7 @@ fn finds_every_planted_defect() {
         (Defect::ReadCurrentSetOnly, create_model(ONE_MOVE)),
         (Defect::AcknowledgeWithoutFence, create_model(ONE_MOVE)),
         (Defect::AcceptWithOldRegistry, create_rollback_model(ONE_MOVE)),
-        (Defect::RecoverWithOldRegistry, create_rollback_model(ONE_MOVE)),
+        (Defect::RecoverWithPeersRegistry, create_rollback_model(ONE_MOVE)),
         (Defect::DropWithoutHandOff, create_rollback_model(ONE_MOVE)),
     ];
     for (defect, model) in cases {

@@ -16,7 +16,7 @@ pub enum Defect {
     TrustDiskAfterStart,
     RecoverFromOnePeer,
     CountOldIncarnation,
-    RecoverWithOldRegistry,
+    RecoverWithPeersRegistry,
     AcknowledgeWithoutFence,
     AcceptOldEpoch,
     AcceptWithOldRegistry,
@@ -103,7 +103,7 @@ impl Protocol {
         let targets =
             std::array::from_fn(|node| if shard.replicas.contains(node) { Target::Sent } else { Target::Absent });
         // Receivers compare only epochs, so the epoch stands for the version.
-        state.write = Write::Replicating { coordinator: coordinator, version: shard.epoch, targets };
+        state.write = Write::Replicating { coordinator, version: shard.epoch, targets };
         Some(())
     }
 
@@ -177,7 +177,8 @@ impl Protocol {
         let unlisted = match recovery {
             Recovery::Idle if is_up_to_date => peers,
             Recovery::Announcing { announced, latest_version } => {
-                require(version >= latest_version || self.has(Defect::RecoverWithOldRegistry))?;
+                let is_confirmed = state.nodes[node].is_version_recovered || self.replica_sets.len() == 1;
+                require(version >= latest_version && (is_confirmed || self.has(Defect::RecoverWithPeersRegistry)))?;
                 peers.iter().filter(|peer| announced.contains(*peer)).collect()
             }
             _ => return None,
@@ -234,7 +235,6 @@ impl Protocol {
             && !state.copied_by.contains(node);
 
         state.nodes[node].is_up_to_date |= is_recovered;
-        state.nodes[node].is_version_recovered |= is_recovered;
         if is_reported {
             state.copied_by = state.copied_by.with(node);
             if state.copied_by.has_quorum(|_| true) && latest.previous[0].is_some() {
@@ -393,7 +393,7 @@ impl Model for Protocol {
             versions: Default::default(),
             latest_version: 0,
             copied_by: replicas,
-            nodes: [node; NODE_COUNT],
+            nodes: [node; CLUSTER_SIZE],
             write: Write::NotStarted,
             move_count: 0,
             restart_count: 0,
@@ -450,7 +450,7 @@ impl Model for Protocol {
                 && state.write == Write::Acknowledged { epoch: state.get_latest_shard().epoch }
         }));
         properties.push(Property::<Self>::sometimes("the record ends on exactly the last replicas", |model, state| {
-            let holders = (0..NODE_COUNT).filter(|node| state.nodes[*node].copy == Storage::Durable).collect();
+            let holders = (0..CLUSTER_SIZE).filter(|node| state.nodes[*node].copy == Storage::Durable).collect();
             state.write == Write::Acknowledged { epoch: 0 }
                 && state.has_disk_fault == (model.max_restart_count > 0)
                 && model.replica_sets.last() == Some(&holders)

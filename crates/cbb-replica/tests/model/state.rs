@@ -1,6 +1,6 @@
 //! The state of the model: one shard, one record and four nodes.
 
-pub const NODE_COUNT: usize = 4;
+pub const CLUSTER_SIZE: usize = 4;
 /// Each of up to two moves makes one version that starts it and one that clears `previous`.
 const MAX_VERSION_COUNT: usize = 5;
 
@@ -26,7 +26,7 @@ impl NodeSet {
     }
 
     pub fn iter(self) -> impl Iterator<Item = usize> {
-        (0..NODE_COUNT).filter(move |node| self.contains(*node))
+        (0..CLUSTER_SIZE).filter(move |node| self.contains(*node))
     }
 
     /// Whether `predicate` holds for two members.
@@ -115,7 +115,7 @@ pub enum Target {
 pub enum Write {
     NotStarted,
     Fencing { coordinator: u8, version: u8, fenced: NodeSet },
-    Replicating { coordinator: u8, version: u8, targets: [Target; NODE_COUNT] },
+    Replicating { coordinator: u8, version: u8, targets: [Target; CLUSTER_SIZE] },
     Acknowledged { epoch: u8 },
 }
 
@@ -126,7 +126,7 @@ pub struct State {
     pub latest_version: u8,
     /// The replicas of the latest epoch that have reported their copy.
     pub copied_by: NodeSet,
-    pub nodes: [Node; NODE_COUNT],
+    pub nodes: [Node; CLUSTER_SIZE],
     pub write: Write,
 
     pub move_count: u8,
