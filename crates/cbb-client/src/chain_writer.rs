@@ -60,7 +60,6 @@ pub(crate) struct ChainWriter {
     time_bounds: TimeBounds,
     /// What a seal of the head would state.
     head: SealBody,
-    head_hlc: u64,
     head_wall_time: i64,
     boot: u32,
     boot_sequence: u64,
@@ -92,7 +91,6 @@ impl ChainWriter {
             time_bounds: TimeBounds::new(0, platform.clock.get_monotonic_time()),
             boot: head.boot,
             head,
-            head_hlc: 0,
             head_wall_time: 0,
             boot_sequence: 0,
             next_sequence: 0,
@@ -135,14 +133,14 @@ impl ChainWriter {
         let last_sealed_sequence = state.last_seal.sequence;
         let mut writer = Self::new(platform, key, state.last_seal.clone(), spool_limit_bytes);
         (writer.next_sequence, writer.durable_count) = (last_sealed_sequence + 1, last_sealed_sequence + 1);
-        (writer.head_hlc, writer.head_wall_time) = (state.last_header.hlc, state.last_header.wall_time);
+        writer.head_wall_time = state.last_header.wall_time;
         if let Some(tail) = &state.tail {
             for (entry, hash) in tail.iter_entries().zip(tail.get_hashes()) {
                 writer.push_entry(&entry, *hash);
             }
         }
         writer.close_segment();
-        writer.time_bounds = TimeBounds::new(writer.head_hlc, platform.clock.get_monotonic_time());
+        writer.time_bounds = TimeBounds::new(state.last_header.hlc, platform.clock.get_monotonic_time());
         writer.boot = writer.head.boot + 1;
         writer.boot_sequence = writer.next_sequence;
         writer.append_system_event(&SystemEvent::Boot { last_sealed_sequence });
@@ -270,7 +268,7 @@ impl ChainWriter {
             boot: self.boot,
             monotonic_time,
             wall_time: self.clock.get_wall_time(),
-            hlc: self.time_bounds.compute_hlc(self.head_hlc, monotonic_time, event.citations),
+            hlc: self.time_bounds.advance_hlc(monotonic_time, event.citations),
             durable_count: self.durable_count,
             ..Header::default()
         };
@@ -305,7 +303,7 @@ impl ChainWriter {
         self.builder.push_entry(entry);
         (self.head.sequence, self.head.hash, self.head.monotonic_time) = (header.sequence, hash, header.monotonic_time);
         self.head.bounds = BoundingBox::union(self.head.bounds, header.pose.map(BoundingBox::from));
-        (self.head_hlc, self.head_wall_time) = (header.hlc, header.wall_time);
+        self.head_wall_time = header.wall_time;
         self.next_sequence = header.sequence + 1;
         // Below the target size, the builder has capacity for every valid entry and two seals.
         if self.builder.get_uncompressed_length() >= SEGMENT_TARGET_BYTES

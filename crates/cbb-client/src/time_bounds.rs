@@ -1,20 +1,18 @@
 //! The robot's bounds on true time, and the hybrid logical clock that they drive.
 
+use cbb_format::limits::HLC_MERGE_LIMIT;
 use cbb_format::system::Anchor;
 use cbb_format::{Citation, TimeInterval};
 
 /// The monotonic clock's rate is within one part in this many (200 ppm) of true time.
 const DRIFT_DIVISOR: u64 = 5000;
 
-/// 2000-01-01, which is before any true time. The tokens of robots that have never connected are
-/// below it, so such robots merge each other's, and queries need not walk their citations.
-const CERTAIN_PAST_NS: u64 = 946_684_800_000_000_000;
-
 /// What one boot knows about true time. The wall clock has no part in it.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct TimeBounds {
-    /// A lower bound from an earlier boot, and the monotonic time from which it holds.
-    inherited: (u64, u64),
+    hlc: u64,
+    /// The monotonic time at which the clock read `hlc`.
+    hlc_monotonic_time: u64,
     anchor: Option<Anchor>,
 }
 
@@ -26,7 +24,7 @@ fn advance_lower_bound(bound: u64, since: u64, monotonic_time: u64) -> u64 {
 impl TimeBounds {
     /// Starts a boot at `monotonic_time`, after an entry with `previous_hlc`.
     pub fn new(previous_hlc: u64, monotonic_time: u64) -> Self {
-        Self { inherited: (previous_hlc, monotonic_time), anchor: None }
+        Self { hlc: previous_hlc, hlc_monotonic_time: monotonic_time, anchor: None }
     }
 
     pub fn set_anchor(&mut self, anchor: Anchor) {
@@ -45,24 +43,16 @@ impl TimeBounds {
         Some(TimeInterval { earliest: 0i64.saturating_add_unsigned(earliest), latest })
     }
 
-    /// Returns the `hlc` of an entry at `monotonic_time` that has `citations`.
+    /// Returns the `hlc` of the next entry, which is recorded at `monotonic_time` with `citations`.
     ///
-    /// A token above the upper bound is not merged, so no peer can move this clock past true time.
-    /// Without an anchor there is no upper bound, and only a token below [`CERTAIN_PAST_NS`] is
-    /// merged. Every input is at most `i64::MAX`, which leaves more increments than a chain has
-    /// sequence numbers.
-    pub fn compute_hlc(&self, previous_hlc: u64, monotonic_time: u64, citations: &[Citation]) -> u64 {
-        let (lower_bound, merge_limit) = match self.estimate_time(monotonic_time) {
-            Some(estimate) => (estimate.earliest as u64, estimate.latest.max(0) as u64),
-            None => {
-                let (bound, since) = self.inherited;
-                (advance_lower_bound(bound, since, monotonic_time).min(i64::MAX as u64), CERTAIN_PAST_NS)
-            }
-        };
-        (citations.iter().map(|citation| citation.token.hlc))
-            .filter(|&hlc| hlc < merge_limit)
-            .fold(previous_hlc, u64::max)
-            .saturating_add(1)
-            .max(lower_bound)
+    /// Queries order events through omitted entries by `hlc`, so it must exceed every cited token,
+    /// also one that seems to lie in the future. It then keeps the rate of the monotonic clock.
+    pub fn advance_hlc(&mut self, monotonic_time: u64, citations: &[Citation]) -> u64 {
+        let anchored = self.estimate_time(monotonic_time).map_or(0, |estimate| estimate.earliest as u64);
+        let carried = advance_lower_bound(self.hlc, self.hlc_monotonic_time, monotonic_time);
+        let cited = citations.iter().map(|citation| citation.token.hlc).filter(|&hlc| hlc < HLC_MERGE_LIMIT);
+        self.hlc = cited.fold(self.hlc, u64::max).saturating_add(1).max(anchored.max(carried).min(i64::MAX as u64));
+        self.hlc_monotonic_time = monotonic_time;
+        self.hlc
     }
 }

@@ -20,3 +20,6 @@ pub const MAX_PAYLOAD_SECTION_BYTES: usize = 12 << 20;
 pub const MAX_SEGMENT_BYTES: usize = 15 << 20;
 /// The highest sequence number, so that arithmetic on sequence numbers cannot overflow.
 pub const MAX_SEQUENCE: u64 = (1 << 62) - 1;
+/// A robot merges every cited `hlc` below this, the year 2200. The range above it exceeds
+/// [`MAX_SEQUENCE`], so no token can make an `hlc` overflow.
+pub const HLC_MERGE_LIMIT: u64 = 7_258_118_400_000_000_000;

@@ -23,8 +23,6 @@ const MAX_ROUND_ENTRIES: u64 = 1 << 16;
 /// The search gives up after this many entries.
 const MAX_SEARCHED_ENTRIES: u64 = 20_000_000;
 const MAX_ROUNDS: usize = 1000;
-/// An unmerged citation can lead to an entry whose `hlc` lags true time by its own clock error.
-const HLC_MARGIN_NS: u64 = 100_000_000;
 const METADATA_PAGE_BYTES: usize = 1 << 20;
 const MAX_CONCURRENT_CHAINS: usize = 8;
 
@@ -227,14 +225,11 @@ impl Frontier {
 
 impl PathSearch {
     pub(crate) fn new(earlier: Event<'_>, later: Event<'_>) -> Self {
-        let to_hlc = |time: i64| u64::try_from(time).unwrap_or(0);
-        // An `hlc` beyond the entry's own time is not merged by the robots that cite it.
-        let is_plausible = earlier.hlc() <= to_hlc(earlier.interval().latest);
-        let hlc = if is_plausible { earlier.hlc() } else { to_hlc(earlier.interval().earliest) };
+        let hlc = if earlier.hlc() < cbb_format::limits::HLC_MERGE_LIMIT { earlier.hlc() } else { 0 };
         Self {
             goal: (earlier.chain(), earlier.sequence()),
             start: (later.chain(), later.sequence()),
-            floor: Floor { hlc: hlc.saturating_sub(HLC_MARGIN_NS), received_at: earlier.proven_interval().earliest },
+            floor: Floor { hlc, received_at: earlier.proven_interval().earliest },
             excluded: BTreeSet::new(),
         }
     }

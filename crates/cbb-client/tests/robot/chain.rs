@@ -50,10 +50,12 @@ async fn merges_a_plausible_token_and_only_cites_an_absurd_one() {
     };
     let get_true_time = || cluster.clock.get_wall_time() as u64;
     assert!(cite_hlc(u64::MAX) < get_true_time(), "before the first anchor");
+    assert_eq!(cite_hlc(get_true_time() - 2), get_true_time() - 1, "before the first anchor");
     sleep(SECOND).await;
     assert!(cite_hlc(u64::MAX) < get_true_time());
-    assert!(cite_hlc(get_true_time() + 1_000_000_000) < get_true_time());
+    assert!(cite_hlc(cbb_format::limits::HLC_MERGE_LIMIT) < get_true_time());
     assert_eq!(cite_hlc(get_true_time()), get_true_time() + 1);
+    assert_eq!(cite_hlc(2 * get_true_time()), 2 * get_true_time() + 1);
 }
 
 #[tokio::test(start_paused = true)]
