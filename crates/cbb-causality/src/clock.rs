@@ -159,6 +159,10 @@ pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &Clock
     timeline.widen_conflicting_boots(&boots, TimeBasis::WallClock, AnomalyCause::WallClock);
     timeline.widen_conflicting_boots(&boots, TimeBasis::Estimated, AnomalyCause::MonotonicClock);
     timeline.tighten_along_chain();
+    // Boot 0 only creates the chain, which may be long before its enrolment.
+    timeline
+        .anomalies
+        .retain(|anomaly| anomaly.cause != AnomalyCause::WallClock || entries[anomaly.indexes.start].boot > 0);
     timeline.anomalies.sort_by_key(|anomaly| anomaly.indexes.start);
     timeline
 }

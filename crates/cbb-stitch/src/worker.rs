@@ -376,7 +376,11 @@ impl Shared {
                 records.retain(|record| !crate::target::is_tombstone(record));
                 let sequences = SequenceRange::new(first, next_sequence.map_or(range.last, |next| next - 1));
                 entry_count += sequences.get_count();
-                for finding in self.examine_records(status.key, sequences, &records, &policy, rows) {
+                let anomalies = self.examine_records(status.key, sequences, &records, &policy, rows);
+                // The branches of a fork have different clocks.
+                let is_forked =
+                    || self.store.list_streams(status.key.robot).iter().any(|it| it.key == status.key && it.is_forked);
+                for finding in anomalies.into_iter().filter(|_| !is_forked()) {
                     self.report_new_finding(state, finding).await?;
                 }
                 tokio::task::consume_budget().await;

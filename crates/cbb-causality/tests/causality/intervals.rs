@@ -128,8 +128,13 @@ fn extreme_values_give_ordered_intervals() {
 }
 
 fn create_entries(readings: &[(i64, i64)]) -> Vec<ChainEntry> {
-    let create =
-        |&(monotonic_time, wall_time)| ChainEntry { sequence: 1, monotonic_time, wall_time, ..ChainEntry::default() };
+    let create = |&(monotonic_time, wall_time)| ChainEntry {
+        sequence: 1,
+        boot: 1,
+        monotonic_time,
+        wall_time,
+        ..ChainEntry::default()
+    };
     readings.iter().map(create).collect()
 }
 
