@@ -94,6 +94,7 @@ async fn recover_shards(context: Arc<Context>) {
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
         let state = context.control.get_state();
+        context.mark_joined_shards(&state);
         let peers: BTreeSet<_> =
             context.list_unrecovered_shards(&state).iter().flat_map(|shard| shard.list_nodes()).collect();
         if peers.is_empty() {
@@ -116,6 +117,18 @@ impl Context {
     pub fn is_up_to_date(&self, state: &ControlState, shard: ShardId) -> bool {
         let is_recovered = |shard: &Arc<Shard>| self.repair.recovery.read().is_recovered(state, shard);
         self.store.get_health() != DiskHealth::Failed && state.shards.get(shard).is_some_and(is_recovered)
+    }
+
+    /// Marks the shards that this node has joined since its start as up to date: it has forgotten no
+    /// write of their epoch, and every read quorum includes a node that holds the earlier epochs.
+    fn mark_joined_shards(&self, state: &ControlState) {
+        let mut recovery = self.repair.recovery.write();
+        for shard in state.shards.iter_node(self.node_id) {
+            let is_new = !shard.previous.iter().flatten().chain(&shard.copied_by).any(|node| *node == self.node_id);
+            if is_new && recovery.confirmed_version.is_some_and(|version| version < shard.epoch) {
+                recovery.shards.entry(shard.id).or_default().get_or_insert(state.version);
+            }
+        }
     }
 
     /// Makes `shard` unknown here before its data is removed. Shards that were split from it keep

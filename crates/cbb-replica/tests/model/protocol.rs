@@ -275,8 +275,12 @@ impl Protocol {
             Action::ApplyVersion { node } => {
                 require(state.nodes[node].version < state.latest_version)?;
                 state.nodes[node].version += 1;
+                // `mark_joined_shards`.
+                let (shard, Node { version, is_version_recovered, .. }) =
+                    (state.get_known_shard(node), state.nodes[node]);
+                let is_new = shard.replicas.contains(node) && !shard.iter_previous().any(|set| set.contains(node));
+                state.nodes[node].is_up_to_date |= is_new && is_version_recovered && shard.epoch == version;
             }
-
             Action::StartWrite { node } => {
                 require(state.write == Write::NotStarted && state.get_known_shard(node).replicas.contains(node))?;
                 let (coordinator, fenced) = (node as u8, NodeSet::default().with(node));
