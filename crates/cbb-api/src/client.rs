@@ -223,6 +223,7 @@ impl Client {
         let mut attempts = FuturesUnordered::new();
         let mut failures = Vec::new();
         let mut unavailable_error = None;
+        let mut first_result = None;
         loop {
             let started_index = indexes.next();
             if let Some(index) = started_index {
@@ -242,7 +243,12 @@ impl Client {
                 () = hedge_trigger => continue,
             };
             match finished {
-                None => return Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })),
+                None => {
+                    return first_result
+                        .unwrap_or(Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })));
+                }
+                // The node itself may be the faulty one, so one other node gets the request.
+                Some((_, result)) if first_result.is_none() && may_be_outdated(&result) => first_result = Some(result),
                 Some((_, Err(ApiError::Unreachable { failures: causes }))) => {
                     failures.extend(causes);
                 }
@@ -289,6 +295,14 @@ impl Client {
 
 fn is_unavailable(error: &ApiError) -> bool {
     error.get_code() == Some(ErrorCode::Unavailable)
+}
+
+/// Whether a node that is cut off from its peers can be the cause of `result`.
+fn may_be_outdated(result: &Result<Response, ApiError>) -> bool {
+    match result {
+        Ok(response) => response.headers().contains_key(crate::query::DEGRADED_HEADER),
+        Err(error) => error.get_code() == Some(ErrorCode::NotFound),
+    }
 }
 
 fn parse_endpoint(text: &str) -> Result<Url, ConfigError> {

@@ -214,6 +214,7 @@ impl QueryEngine {
         loop {
             remaining_attempts -= 1;
             let (result, session) = attempt(self.start_session(remaining_attempts == 0).await).await;
+            let result = result.map_err(|error| error.account_for_registry(session.is_state_confirmed));
             if let Err(QueryError::Interrupted(cause)) = &result
                 && remaining_attempts > 0
             {

@@ -32,3 +32,19 @@ pub enum QueryError {
     #[error("stored data failed verification: {0}")]
     Evidence(#[from] cbb_evidence::EvidenceError),
 }
+
+impl QueryError {
+    /// Makes an error retryable if an outdated registry can have caused it.
+    pub(crate) fn account_for_registry(self, is_registry_confirmed: bool) -> Self {
+        use cbb_evidence::EvidenceError::{UnregisteredChain, UnregisteredKey};
+        match self {
+            Self::Evidence(error @ (UnregisteredChain { .. } | UnregisteredKey { .. })) => {
+                Self::Interrupted(format!("this node's registry is behind: {error}"))
+            }
+            Self::NotFound(message) if !is_registry_confirmed => {
+                Self::Unavailable(format!("no leader confirms this node's registry, which gives: {message}"))
+            }
+            error => error,
+        }
+    }
+}

@@ -70,9 +70,7 @@ async fn explain_events(
         authorize_robot(result.get_answer().get_event_by_id(*id).robot())?;
     }
     if !request.proof {
-        return Ok(
-            ([(CONTENT_TYPE, "application/json")], Body::from_stream(result.into_event_list(list))).into_response()
-        );
+        return Ok(respond_with_events(result, list));
     }
     let (&[first, .., last], true) = (list.get_ids(), request.other_event.is_some()) else {
         return Err(HttpError::invalid_input(
@@ -99,5 +97,10 @@ async fn search_events(
     let search = convert_search(&request, selection)?;
     state.record_audit(&principal, "search", Some(&request.selection.site), &request).await?;
     let (result, list) = state.node.queries.search(search).await?;
-    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(result.into_event_list(list))).into_response())
+    Ok(respond_with_events(result, list))
+}
+
+fn respond_with_events(result: cbb_query::QueryResult, list: cbb_query::EventList) -> Response {
+    let headers = super::query::describe_answer(result.get_answer());
+    ([(CONTENT_TYPE, "application/json")], headers, Body::from_stream(result.into_event_list(list))).into_response()
 }

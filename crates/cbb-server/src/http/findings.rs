@@ -51,6 +51,8 @@ async fn list_findings(
     let robot_id = filter.robot.as_ref().map(|name| find_robot(&registry, name).map(|robot| robot.id)).transpose()?;
     let site_id = filter.site.as_ref().map(|name| find_site(&registry, name).map(|site| site.id)).transpose()?;
     let list = state.node.control.list_findings(robot_id).await;
+    // The findings can be newer than the first snapshot, and name robots that it lacks.
+    let registry = state.node.control.get_state();
     let pending = list
         .pending
         .into_iter()

@@ -5,10 +5,12 @@ use std::collections::BTreeSet;
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
-use axum::response::{IntoResponse, Response};
+use axum::response::{IntoResponse, IntoResponseParts, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
-use cbb_api::query::{ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest};
+use cbb_api::query::{
+    DEGRADED_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest,
+};
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, Circle, ExportInfo, Redaction, Selection};
 use cbb_query::{LogEvidence, QueryError, QueryResult};
@@ -62,6 +64,13 @@ pub fn count_result(answer: &Answer) -> ResultCounts {
     }
 }
 
+/// Returns the response headers that describe `answer`.
+pub(super) fn describe_answer(answer: &Answer) -> impl IntoResponseParts + use<> {
+    let header = answer.get_header();
+    let is_degraded = !header.is_registry_confirmed || !header.is_fork_absence_confirmed;
+    (count_result(answer).to_headers(), is_degraded.then_some([(DEGRADED_HEADER, "true")]))
+}
+
 /// Requires `permission` at the site of `request`, and reads its times in that site's time zone.
 pub(super) async fn resolve_selection(
     state: &AppState,
@@ -91,7 +100,7 @@ async fn run_query(
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let ((), result) = tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?;
     let QueryRequest { format, summary_line, .. } = request;
-    let counts = count_result(result.get_answer()).to_headers();
+    let counts = describe_answer(result.get_answer());
     let encoding = describe_encoding(result.get_answer(), format, summary_line);
     let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
     Ok((encoding, counts, Body::from_stream(body)).into_response())
@@ -124,7 +133,7 @@ async fn export_bundle(
 
 /// Streams the bundle of `result`, with its counts and any warning in the headers.
 pub(super) fn respond_with_bundle(result: QueryResult, log: LogEvidence, export: ExportInfo) -> Response {
-    let counts = count_result(result.get_answer()).to_headers();
+    let counts = describe_answer(result.get_answer());
     let warning =
         log.warning.map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
     let body = Body::from_stream(result.into_bundle(export, log.proofs));
