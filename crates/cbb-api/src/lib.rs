@@ -21,6 +21,7 @@ pub mod salvage;
 pub mod sites;
 pub mod status;
 pub mod window;
+pub mod workbench;
 
 pub use client::{Client, Request};
 pub use config::{ClientConfig, ConfigError, find_line_number};

@@ -21,6 +21,7 @@ mod placement;
 mod principal;
 pub mod query;
 pub mod query_encoding;
+pub mod report;
 mod request_metrics;
 mod robots;
 mod salvage;
@@ -29,6 +30,7 @@ mod sites;
 mod state;
 mod status;
 mod tokens;
+pub mod workbench;
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -80,11 +82,13 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         log::build_routes(),
         openapi::build_routes(),
         query::build_routes(),
+        report::build_routes(),
         robots::build_routes(),
         salvage::build_routes(),
         sites::build_routes(),
         status::build_routes(),
         tokens::build_routes(),
+        workbench::build_routes(),
     ];
     groups.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
 }
@@ -100,6 +104,7 @@ fn build_router(node: Arc<Node>) -> Router {
         .layer(middleware::from_fn_with_state(state.clone(), authentication::authenticate_request))
         .merge(build_one_use_token_routes())
         .merge(build_public_routes())
+        .merge(cbb_workbench::build_page_routes())
         .layer(DefaultBodyLimit::max(request_bytes))
         .layer(RequestBodyTimeoutLayer::new(BODY_TIMEOUT))
         .layer(CatchPanicLayer::custom(|_| {

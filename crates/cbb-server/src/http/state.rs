@@ -6,6 +6,7 @@ use std::time::Duration;
 use cbb_registry::{Command, ControlState, Outcome};
 use governor::{DefaultKeyedRateLimiter, Quota};
 use serde::Serialize;
+use tokio::sync::Semaphore;
 
 use super::oidc::OidcVerifier;
 use super::request_metrics::RequestMetrics;
@@ -25,6 +26,8 @@ pub struct AppState {
     pub(super) rate_limiter: Arc<DefaultKeyedRateLimiter<String>>,
     pub(super) request_metrics: Arc<RequestMetrics>,
     pub(super) oidc: Option<Arc<OidcVerifier>>,
+    /// A verification holds a bundle and its answer outside the memory budget of queries, so one runs at a time.
+    pub(super) verification_slots: Arc<Semaphore>,
 }
 
 impl AppState {
@@ -35,6 +38,7 @@ impl AppState {
             rate_limiter: Arc::new(DefaultKeyedRateLimiter::keyed(quota)),
             oidc: node.config.oidc.clone().map(|config| Arc::new(OidcVerifier::new(config))),
             request_metrics: Arc::default(),
+            verification_slots: Arc::new(Semaphore::new(1)),
             node,
         }
     }

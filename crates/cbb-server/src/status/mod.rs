@@ -2,12 +2,14 @@
 
 mod cluster;
 mod node;
+mod robots;
 mod samples;
 
 use std::sync::Arc;
 
 pub(crate) use cluster::collect_cluster_status;
 pub(crate) use node::{collect_node_status, count_missing_copies};
+pub(crate) use robots::collect_robot_statuses;
 pub(crate) use samples::Samples;
 
 use crate::Node;
@@ -16,4 +18,5 @@ use crate::Node;
 pub(crate) fn start_reporting(node: &Arc<Node>) {
     node.tasks.spawn(samples::record_samples(Arc::downgrade(node)));
     cluster::register_handler(node);
+    robots::register_handler(node);
 }

@@ -4,6 +4,7 @@ use std::net::Ipv4Addr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context as _, ensure};
+use cbb_api::access::{CreateApiToken, CreatedTokens, Role, TOKENS_PATH};
 use cbb_api::log::{LOG_PATH, LogChange, LogStatus, WitnessInfo};
 use cbb_api::query::{
     EXPORT_PATH, EventRow, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, QueryResponse, ResultSummary,
@@ -20,6 +21,7 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::output::print_table;
 
 const WITNESS_NAME: &str = "insurer.example/witness";
+const TOKEN_LIFETIME_SECONDS: u64 = 24 * 3600;
 
 /// Stage a collision in a simulated warehouse on three local nodes, and investigate it
 #[derive(clap::Args)]
@@ -85,6 +87,8 @@ async fn run_demo(cluster: &LocalCluster, should_exit: bool) -> anyhow::Result<(
 
     let bundle_path = export_and_verify(cluster, &warehouse.incident).await?;
     if !should_exit {
+        let link = create_page_link(cluster, &selection.site).await?;
+        println!("\n7. Investigate it yourself. This link signs you in:\n\n  {link}");
         print_next_steps(cluster, &warehouse.incident, &bundle_path);
         warehouse.keep_driving().await?;
     }
@@ -177,11 +181,21 @@ async fn export_and_verify(cluster: &LocalCluster, incident: &Incident) -> anyho
     Ok(bundle_path)
 }
 
+/// Returns the address of the web page, with a new investigator's token in its fragment.
+async fn create_page_link(cluster: &LocalCluster, site: &str) -> anyhow::Result<String> {
+    let request = CreateApiToken {
+        name: "demo".to_owned(),
+        role: Role::Investigator,
+        sites: Default::default(),
+        lifetime_seconds: TOKEN_LIFETIME_SECONDS,
+    };
+    let CreatedTokens { tokens, .. } = cluster.client().post_json(TOKENS_PATH, &request).await?;
+    let address = cluster.get_node_config(0).http.loopback_address.context("node 0 has no http.loopback_address")?;
+    Ok(format!("http://{address}/#/?site={site}&token={}", tokens[0].token.expose_text()))
+}
+
 fn print_next_steps(cluster: &LocalCluster, incident: &Incident, bundle_path: &Path) {
     let selection = &incident.selection;
-    if let Some(address) = cluster.get_node_config(0).http.loopback_address {
-        println!("\nThe web page is at http://{address}/");
-    }
     println!("\nIn another terminal:\n  export CBB_CONFIG={}", cluster.get_client_config_path().display());
     println!(
         "  cbb query --site {} --zone {} --from {} --to {}",

@@ -21,6 +21,7 @@ mod node;
 mod node_operations;
 mod placement;
 mod query;
+mod report;
 mod retention;
 mod robot;
 mod scrub;
@@ -31,6 +32,7 @@ mod status;
 mod token;
 mod trust_root;
 mod verify;
+mod view;
 mod witness;
 
 use crate::context::Context;
@@ -52,6 +54,8 @@ pub enum Command {
     Search(search::Arguments),
     Explain(explain::Arguments),
     Export(export::Arguments),
+    View(view::Arguments),
+    Report(report::Arguments),
     Findings(findings::Arguments),
     TrustRoot(trust_root::Arguments),
     Log(log::Arguments),
@@ -117,6 +121,8 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Search(arguments) => search::run(arguments, context).await,
         Command::Explain(arguments) => explain::run(arguments, context).await,
         Command::Export(arguments) => export::run(arguments, context).await,
+        Command::View(arguments) => view::run(arguments, context).await,
+        Command::Report(arguments) => report::run(arguments).await,
         Command::Findings(arguments) => findings::run(arguments, context).await,
         Command::Log(arguments) => log::run(arguments, context).await,
         Command::Witness(arguments) => witness::run(arguments).await,

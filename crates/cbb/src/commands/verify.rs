@@ -4,6 +4,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context as _;
+use bytes::Bytes;
 use cbb_evidence::{
     AnswerSummary, DecodeOptions, RangeStatus, Redaction, Report, RosterStatus, Selection, Threads, TrustRoot,
     VerifiedBundle, format_time, verify_bundle,
@@ -80,13 +81,23 @@ pub async fn run(arguments: Arguments, _context: &Context) -> CommandResult {
 /// Reads and verifies the bundle at `path`. An unusable trust root is bad input; any defect of the
 /// bundle is a failure.
 pub fn open_bundle(path: &Path, trust_root_path: &Path, options: DecodeOptions) -> anyhow::Result<VerifiedBundle> {
+    Ok(read_and_verify_bundle(path, trust_root_path, options)?.0)
+}
+
+/// Like [`open_bundle`], and also returns the bytes that were verified.
+pub fn read_and_verify_bundle(
+    path: &Path,
+    trust_root_path: &Path,
+    options: DecodeOptions,
+) -> anyhow::Result<(VerifiedBundle, Bytes)> {
     let read_trust_root = || anyhow::Ok(TrustRoot::from_json(&std::fs::read(trust_root_path)?)?);
     let trust_root = read_trust_root()
         .with_context(|| format!("cannot use trust root {}", trust_root_path.display()))
         .map_err(BadInput::new)?;
     let file = std::fs::read(path).with_context(|| format!("cannot read bundle {}", path.display()))?;
-    verify_bundle(file.into(), &trust_root, options, &Threads)
-        .with_context(|| format!("{} is NOT authentic", path.display()))
+    let file = Bytes::from(file);
+    let bundle = verify_bundle(file.clone(), &trust_root, options, &Threads);
+    Ok((bundle.with_context(|| format!("{} is NOT authentic", path.display()))?, file))
 }
 
 fn create_document(bundle: &VerifiedBundle) -> Document<'_> {

@@ -38,18 +38,23 @@ impl BundleArguments {
     }
 }
 
+/// Returns the request that means `selection`.
+pub fn describe_selection(selection: &Selection) -> SelectionRequest {
+    SelectionRequest {
+        zones: selection.zones.clone(),
+        near: selection.near.map(|circle| cbb_api::query::Circle { x: circle.x, y: circle.y, radius: circle.radius }),
+        robots: selection.robots.clone(),
+        types: selection.types.clone(),
+        include_system: selection.include_system,
+        ..SelectionRequest::new(&selection.site, selection.from, selection.to)
+    }
+}
+
 /// Returns the selection that `arguments` give, with the bundle's own in place of those omitted.
 pub fn resolve_selection(answer: &Answer, arguments: &SelectionArguments) -> Result<Selection, BadInput> {
     let header = answer.get_header();
     let own = &header.selection;
-    let defaults = SelectionRequest {
-        zones: own.zones.clone(),
-        near: own.near.map(|circle| cbb_api::query::Circle { x: circle.x, y: circle.y, radius: circle.radius }),
-        robots: own.robots.clone(),
-        types: own.types.clone(),
-        include_system: own.include_system,
-        ..SelectionRequest::new(&own.site, own.from, own.to)
-    };
+    let defaults = describe_selection(own);
     let request = arguments.to_request_with_defaults(Some(&defaults))?;
     let is_known = |name: &&String| {
         own.robots.contains(name) || answer.get_robots().iter().any(|robot| robot.get_record().name == **name)

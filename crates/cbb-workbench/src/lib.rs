@@ -1,0 +1,14 @@
+//! What an investigator looks at: the web page of `web/src`, the columnar timeline that it draws,
+//! and the printable report. Everything here is a function of an answer, so a node and
+//! `cbb view` serve the same bytes.
+
+mod assets;
+mod display_time;
+mod key_events;
+mod lanes;
+mod report;
+mod timeline;
+
+pub use assets::build_page_routes;
+pub use report::{IncidentReport, MAX_REPORT_EVENTS};
+pub use timeline::encode_timeline;

@@ -1,0 +1,109 @@
+//! The printable report of a verified bundle: one HTML file without scripts or outside resources.
+
+mod map_figure;
+mod order_figure;
+mod sections;
+mod text;
+
+use std::collections::BTreeSet;
+use std::io::{Cursor, Write};
+
+use cbb_evidence::{Event, EventId, EvidenceError, VerifiedBundle};
+use maud::{DOCTYPE, PreEscaped, html};
+use zip::ZipWriter;
+use zip::write::SimpleFileOptions;
+
+use self::text::{SiteClock, Untrusted};
+use crate::display_time::compute_display_times;
+use crate::key_events::suggest_key_events;
+
+/// The most key events that a report lists.
+pub const MAX_REPORT_EVENTS: usize = 100;
+
+/// The contents of a report.
+pub struct IncidentReport<'a> {
+    /// The evidence.
+    pub bundle: &'a VerifiedBundle,
+    /// The file that `bundle` was read from.
+    pub bundle_bytes: &'a [u8],
+    /// That file's name.
+    pub bundle_name: &'a str,
+    /// The heading; empty for the default.
+    pub title: &'a str,
+    /// The author's own account, which the report marks as not being evidence.
+    pub note: &'a str,
+    /// The events to show; empty for the suggested ones.
+    pub key_events: BTreeSet<EventId>,
+    /// The site's map as GeoJSON.
+    pub map: Option<&'a serde_json::Value>,
+}
+
+impl IncidentReport<'_> {
+    /// Returns the HTML document.
+    pub fn render_html(&self) -> Result<String, EvidenceError> {
+        let answer = &self.bundle.answer;
+        let summary = answer.get_summary();
+        let (clock, times) = (SiteClock::new(&summary.time_zone), compute_display_times(answer));
+        let events: Vec<Event<'_>> = match self.key_events.is_empty() {
+            true => suggest_key_events(answer),
+            false => answer.loaded_events().filter(|event| self.key_events.contains(&event.id())).collect(),
+        };
+        let default_title = format!("Incident at {}", summary.site);
+        let title = Untrusted(if self.title.is_empty() { &default_title } else { self.title });
+        let document = html! {
+            (DOCTYPE)
+            html lang="en" {
+                head {
+                    meta charset="utf-8";
+                    meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
+                    meta name="viewport" content="width=device-width, initial-scale=1";
+                    title { (title) }
+                    style { (PreEscaped(include_str!("report.css"))) }
+                }
+                body {
+                    p.kicker { "Incident report from the fleet's recorder" }
+                    h1 { (title) }
+                    @if answer.get_header().path.is_empty() {
+                        (sections::render_question(answer, &clock))
+                        (sections::render_coverage(summary, &clock))
+                    } @else {
+                        p.verdict { "This bundle proves one hash path. It says nothing about coverage." }
+                    }
+                    @if !self.note.is_empty() {
+                        h2 { "Note" }
+                        p.note { (Untrusted(self.note)) }
+                        p.muted { "The author of this report wrote this note. It is not part of the evidence." }
+                    }
+                    h2 { "Key events" }
+                    @if events.is_empty() {
+                        p { "No event is urgent or of a rare type, and the author chose none." }
+                    } @else {
+                        p {
+                            @if self.key_events.is_empty() { "Urgent events, their causes and rare events" }
+                            @else { "The events that the author chose" }
+                            ", in causal order. Only a chain or a citation proves that one came after another; "
+                            "position in this list does not."
+                        }
+                        (sections::render_events(answer, &events, &clock)?)
+                        (order_figure::render_figures(&events, &times, &clock))
+                    }
+                    (map_figure::render_figure(answer, &events, self.map))
+                    (sections::render_conclusions(self.bundle))
+                    (sections::render_instructions(self, &events, &clock))
+                }
+            }
+        };
+        Ok(document.into_string())
+    }
+
+    /// Returns a ZIP archive of `report.html` and the bundle whose hash it states.
+    pub fn build_archive(&self) -> std::io::Result<Vec<u8>> {
+        let html = self.render_html().map_err(std::io::Error::other)?;
+        let mut archive = ZipWriter::new(Cursor::new(Vec::new()));
+        for (name, bytes) in [("report.html", html.as_bytes()), (self.bundle_name, self.bundle_bytes)] {
+            archive.start_file(name, SimpleFileOptions::default().large_file(bytes.len() >= u32::MAX as usize))?;
+            archive.write_all(bytes)?;
+        }
+        Ok(archive.finish()?.into_inner())
+    }
+}

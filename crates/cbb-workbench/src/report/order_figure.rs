@@ -1,0 +1,117 @@
+//! The key events in lanes, with their citations: once in causal order and once by the signers' clocks.
+
+use cbb_evidence::Event;
+use indexmap::IndexMap;
+use maud::{Markup, html};
+
+use super::text::{SiteClock, Untrusted, name_actor};
+use crate::display_time::EntryTable;
+use crate::lanes::LaneKey;
+
+/// The width of every figure, in SVG units.
+pub const FIGURE_WIDTH: f64 = 720.0;
+pub const MARKER_RADIUS: f64 = 8.0;
+const LABEL_WIDTH: f64 = 150.0;
+const PLOT_MARGIN: f64 = 40.0;
+const LANE_HEIGHT: f64 = 36.0;
+const TICK_COUNT: i32 = 4;
+
+pub fn render_figures(events: &[Event<'_>], times: &EntryTable<i64>, clock: &SiteClock) -> Markup {
+    let edges = list_edges(events);
+    let reversed_count = edges.iter().filter(|&&(cause, effect)| is_reversed(&events[cause], &events[effect])).count();
+    html! {
+        figure {
+            (render_lanes(events, &edges, clock, |event| times[event.id()]))
+            figcaption {
+                strong { "In causal order. " }
+                "A solid arrow leads from an event to the one that cites its hash. "
+                @if events.iter().any(|event| event.header().flags.observed) {
+                    "A dotted arrow is a bridge's match, which no vehicle signed. "
+                }
+                "A square is an urgent event."
+            }
+        }
+        figure {
+            (render_lanes(events, &edges, clock, Event::wall_time))
+            figcaption {
+                strong { "By the robots' own clocks, " } "which prove nothing. "
+                "Reactions that they put before their cause, drawn dashed: " (reversed_count) "."
+            }
+        }
+    }
+}
+
+fn is_reversed(cause: &Event<'_>, effect: &Event<'_>) -> bool {
+    effect.wall_time() < cause.wall_time()
+}
+
+/// Returns the indexes of the cause and the effect of each citation within `events`.
+fn list_edges(events: &[Event<'_>]) -> Vec<(usize, usize)> {
+    let find_index = |target| events.iter().position(|event| Some(event.id()) == target);
+    let edges = events.iter().enumerate().flat_map(|(effect, event)| {
+        event.citations().filter_map(move |citation| Some((find_index(citation.target)?, effect)))
+    });
+    edges.collect()
+}
+
+/// Draws the event that has `index` among the key events.
+pub fn render_marker(index: usize, event: &Event<'_>, [x, y]: [f64; 2]) -> Markup {
+    let (size, corner_radius) = (2.0 * MARKER_RADIUS, if event.is_urgent() { 2.0 } else { MARKER_RADIUS });
+    html! {
+        g.marker.urgent[event.is_urgent()] transform=(format!("translate({x:.1} {y:.1})")) {
+            rect x=(-MARKER_RADIUS) y=(-MARKER_RADIUS) width=(size) height=(size) rx=(corner_radius) {}
+            text y="3.5" { (index + 1) }
+        }
+    }
+}
+
+fn render_lanes<'a>(
+    events: &[Event<'a>],
+    edges: &[(usize, usize)],
+    clock: &SiteClock,
+    get_time: impl Fn(&Event<'a>) -> i64,
+) -> Markup {
+    let lanes: IndexMap<_, _> = events.iter().map(|event| (LaneKey::new(event), name_actor(event))).collect();
+    let start = events.iter().map(&get_time).min().unwrap_or_default();
+    let get_offset = |event: &Event<'a>| get_time(event).abs_diff(start) as f64;
+    let duration = events.iter().map(get_offset).fold(1e6, f64::max);
+    let get_x = |offset: f64| {
+        (LABEL_WIDTH + PLOT_MARGIN + offset / duration * (FIGURE_WIDTH - LABEL_WIDTH - 2.0 * PLOT_MARGIN)).round()
+    };
+    let get_y = |lane_index: usize| (lane_index as f64 + 0.5) * LANE_HEIGHT;
+    let locate = |event: &Event<'a>| {
+        [get_x(get_offset(event)), get_y(lanes.get_index_of(&LaneKey::new(event)).expect("every event has a lane"))]
+    };
+    let height = lanes.len() as f64 * LANE_HEIGHT;
+    html! {
+        svg viewBox=(format!("0 0 {FIGURE_WIDTH} {}", height + 20.0)) role="img" aria-label="Key events by robot and time" {
+            @for offset in (0..=TICK_COUNT).map(|tick| duration * f64::from(tick) / f64::from(TICK_COUNT)) {
+                line.grid x1=(get_x(offset)) x2=(get_x(offset)) y2=(height) {}
+                text.tick x=(get_x(offset)) y=(height + 14.0) {
+                    (clock.format_time_of_day(start.saturating_add_unsigned(offset as u64)))
+                }
+            }
+            @for (lane_index, name) in lanes.values().enumerate() {
+                line.grid x1=(LABEL_WIDTH) x2=(FIGURE_WIDTH) y1=(get_y(lane_index)) y2=(get_y(lane_index)) {}
+                text x="8" y=(get_y(lane_index) + 4.0) { (Untrusted(name)) }
+            }
+            @for (cause, effect) in edges.iter().map(|&(cause, effect)| (&events[cause], &events[effect])) {
+                g.edge.reversed[get_time(effect) < get_time(cause)].matched[effect.header().flags.observed] {
+                    (render_arrow(locate(cause), locate(effect)))
+                }
+            }
+            @for (index, event) in events.iter().enumerate() { (render_marker(index, event, locate(event))) }
+        }
+    }
+}
+
+fn render_arrow([from_x, from_y]: [f64; 2], [to_x, to_y]: [f64; 2]) -> Markup {
+    let length = (to_x - from_x).hypot(to_y - from_y) - MARKER_RADIUS - 1.0;
+    let angle = (to_y - from_y).atan2(to_x - from_x).to_degrees();
+    html! {
+        g transform=(format!("translate({from_x} {from_y}) rotate({angle:.1})")) {
+            line x2=((length - 4.0).round()) {}
+            path d=(format!("M{length:.1} 0l-8 3.5v-7z")) {}
+        }
+    }
+}

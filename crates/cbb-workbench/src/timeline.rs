@@ -1,0 +1,213 @@
+//! An answer without payloads, as columns that a browser uses without parsing them.
+//! `docs/api.md` specifies the layout.
+
+use cbb_evidence::{Answer, AnswerSummary, CitationStatus, Event, EvidenceError, format_time};
+use cbb_format::{ChainId, ChannelSchema};
+use indexmap::IndexSet;
+use serde::Serialize;
+
+use crate::display_time::{EntryTable, compute_display_times};
+use crate::key_events::suggest_key_events;
+use crate::lanes::group_by_lane;
+
+/// The alignment of each column, which is that of the widest element.
+const ALIGNMENT: usize = 8;
+/// The `edge_cause` of a citation whose target the timeline does not have.
+const NO_EVENT: u32 = u32::MAX;
+
+#[derive(Clone, Copy)]
+enum EdgeKind {
+    Cited,
+    MatchedByBridge,
+    Branch,
+    Pending,
+    LostTail,
+    Mismatch,
+}
+
+#[derive(Serialize)]
+struct Header<'a> {
+    summary: &'a AnswerSummary,
+    /// The instant from which the `time` column counts.
+    origin: String,
+    types: IndexSet<&'a str>,
+    lanes: Vec<Lane<'a>>,
+    key_events: Vec<u32>,
+    #[serde(flatten)]
+    schemas: Schemas<'a>,
+    /// The name and byte length of each column, in their order.
+    columns: Vec<(&'static str, usize)>,
+}
+
+#[derive(Serialize)]
+struct Lane<'a> {
+    robot: &'a str,
+    chain: ChainId,
+    observed_subject: Option<&'a str>,
+    event_count: usize,
+}
+
+#[derive(Default, Serialize)]
+struct Schemas<'a> {
+    /// The distinct payloads of the schema entries.
+    schemas: IndexSet<String>,
+    schema_entries: Vec<SchemaEntry<'a>>,
+}
+
+#[derive(Serialize)]
+struct SchemaEntry<'a> {
+    chain: ChainId,
+    sequence: u64,
+    #[serde(rename = "type")]
+    event_type: &'a str,
+    /// An index into `schemas`.
+    schema: usize,
+}
+
+/// Little-endian values.
+#[derive(Default)]
+struct Columns {
+    time: Vec<u8>,
+    earliest_offset: Vec<u8>,
+    latest_offset: Vec<u8>,
+    wall_time: Vec<u8>,
+    sequence: Vec<u8>,
+    hash_prefix: Vec<u8>,
+    type_index: Vec<u8>,
+    flags: Vec<u8>,
+    pose_event: Vec<u8>,
+    pose: Vec<u8>,
+    edge_cause: Vec<u8>,
+    edge_effect: Vec<u8>,
+    edge_kind: Vec<u8>,
+}
+
+fn subtract_to_ms(time: i64, origin: i64) -> f64 {
+    time.saturating_sub(origin) as f64 / 1e6
+}
+
+impl Columns {
+    fn push_event(&mut self, event: &Event<'_>, type_index: usize, time: i64, origin: i64) {
+        let (header, interval) = (event.header(), event.interval());
+        if let Some(pose) = header.pose {
+            self.pose_event.extend((self.flags.len() as u32).to_le_bytes());
+            self.pose.extend([pose.x_mm, pose.y_mm, pose.heading].map(i32::to_le_bytes).as_flattened());
+        }
+        let encode_offset = |other: i64| (subtract_to_ms(other, time) as f32).to_le_bytes();
+        self.time.extend(subtract_to_ms(time, origin).to_le_bytes());
+        self.earliest_offset.extend(encode_offset(interval.earliest));
+        self.latest_offset.extend(encode_offset(interval.latest));
+        self.wall_time.extend(subtract_to_ms(header.wall_time, origin).to_le_bytes());
+        self.sequence.extend(header.sequence.to_le_bytes());
+        self.hash_prefix.extend(event.hash().0[..4].iter().rev());
+        self.type_index.extend((type_index as u32).to_le_bytes());
+        let flags = [
+            header.flags.urgent,
+            event.is_context(),
+            header.flags.observed,
+            event.is_unsealed(),
+            event.is_after_revocation(),
+            !event.is_saved(),
+        ];
+        self.flags.push(flags.iter().rev().fold(0, |bits, &is_set| bits << 1 | u8::from(is_set)));
+    }
+
+    fn push_edge(&mut self, cause: u32, effect: u32, kind: EdgeKind) {
+        self.edge_cause.extend(cause.to_le_bytes());
+        self.edge_effect.extend(effect.to_le_bytes());
+        self.edge_kind.push(kind as u8);
+    }
+
+    fn push_edges(&mut self, event: &Event<'_>, indexes: &EntryTable<u32>) {
+        let effect = indexes[event.id()];
+        if event.id().index == 0
+            && let Some(parent) = event.predecessor()
+        {
+            self.push_edge(indexes[parent.id()], effect, EdgeKind::Branch);
+        }
+        for citation in event.citations() {
+            let kind = match citation.status {
+                CitationStatus::Resolved if event.header().flags.observed => EdgeKind::MatchedByBridge,
+                CitationStatus::Resolved => EdgeKind::Cited,
+                CitationStatus::Pending => EdgeKind::Pending,
+                CitationStatus::LostTail => EdgeKind::LostTail,
+                CitationStatus::Mismatch => EdgeKind::Mismatch,
+                CitationStatus::Unchecked => continue,
+            };
+            self.push_edge(citation.target.map_or(NO_EVENT, |target| indexes[target]), effect, kind);
+        }
+    }
+
+    fn into_named(self) -> [(&'static str, Vec<u8>); 13] {
+        [
+            ("time", self.time),
+            ("earliest_offset", self.earliest_offset),
+            ("latest_offset", self.latest_offset),
+            ("wall_time", self.wall_time),
+            ("sequence", self.sequence),
+            ("hash_prefix", self.hash_prefix),
+            ("type_index", self.type_index),
+            ("flags", self.flags),
+            ("pose_event", self.pose_event),
+            ("pose", self.pose),
+            ("edge_cause", self.edge_cause),
+            ("edge_effect", self.edge_effect),
+            ("edge_kind", self.edge_kind),
+        ]
+    }
+}
+
+/// Encodes the listed events of `answer`, lane by lane.
+pub fn encode_timeline(answer: &Answer) -> Result<Vec<u8>, EvidenceError> {
+    let (times, lanes) = (compute_display_times(answer), group_by_lane(answer));
+    let mut indexes = EntryTable::new(answer, NO_EVENT);
+    (0..).zip(lanes.values().flatten()).for_each(|(index, &id)| indexes[id] = index);
+    // The proof of a path has no window.
+    let first_step = answer.events().next().filter(|_| !answer.get_header().path.is_empty());
+    let origin = first_step.map_or(answer.get_summary().from, |event| times[event.id()]);
+
+    let (mut columns, mut types) = (Columns::default(), IndexSet::new());
+    for &id in lanes.values().flatten() {
+        let event = answer.get_event_by_id(id);
+        columns.push_event(&event, types.insert_full(event.event_type()).0, times[id], origin);
+        columns.push_edges(&event, &indexes);
+    }
+    let columns = columns.into_named();
+    let lanes = lanes.iter().map(|(key, ids)| {
+        let event = answer.get_event_by_id(ids[0]);
+        let (robot, chain) = (event.robot(), event.chain());
+        Lane { robot, chain, observed_subject: key.observed_subject, event_count: ids.len() }
+    });
+    let header = Header {
+        summary: answer.get_summary(),
+        origin: format_time(origin),
+        types,
+        lanes: lanes.collect(),
+        key_events: suggest_key_events(answer).iter().map(|event| indexes[event.id()]).collect(),
+        schemas: collect_schemas(answer)?,
+        columns: columns.iter().map(|(name, bytes)| (*name, bytes.len())).collect(),
+    };
+
+    let header = serde_json::to_vec(&header).expect("all keys are strings");
+    let mut output = [&(header.len() as u32).to_le_bytes()[..], &header].concat();
+    output.reserve(columns.iter().map(|(_, bytes)| bytes.len() + ALIGNMENT).sum());
+    for (_, bytes) in columns {
+        output.resize(output.len().next_multiple_of(ALIGNMENT), 0);
+        output.extend(bytes);
+    }
+    Ok(output)
+}
+
+fn collect_schemas(answer: &Answer) -> Result<Schemas<'_>, EvidenceError> {
+    let (mut result, mut payloads) = (Schemas::default(), answer.payload_reader());
+    for event in answer.loaded_events().filter(Event::is_retained) {
+        if let Some(event_type) = event.event_type().strip_prefix(ChannelSchema::TYPE_PREFIX)
+            && let Some(payload) = payloads.read(&event)?
+        {
+            let (schema, _) = result.schemas.insert_full(String::from_utf8_lossy(payload).into_owned());
+            let (chain, sequence) = (event.chain(), event.sequence());
+            result.schema_entries.push(SchemaEntry { chain, sequence, event_type, schema });
+        }
+    }
+    Ok(result)
+}

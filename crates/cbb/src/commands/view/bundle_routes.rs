@@ -1,0 +1,106 @@
+//! Answers the page's requests from one bundle. The question is always the bundle's own.
+
+use std::sync::Arc;
+
+use axum::Router;
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use axum::routing::{get, post};
+use cbb_api::access::{CALLER_PATH, Role};
+use cbb_api::query::{EXPLAIN_PATH, EXPORT_PATH, ExplainRequest, QUERY_PATH, QueryRequest, SEARCH_PATH, SearchRequest};
+use cbb_api::workbench::{REPORT_PATH, ReportRequest, SITE_MAP_PATH, TIMELINE_PATH, VERIFY_PATH, Verification};
+use cbb_evidence::{Answer, Selection};
+use cbb_platform::Platform;
+use cbb_query::{EventList, encode_event_list};
+use cbb_server::http::explain::{convert_question, convert_search};
+use cbb_server::http::query::count_result;
+use cbb_server::http::query_encoding::{describe_encoding, encode_answer};
+use cbb_server::http::report::{describe_verification, respond_with_report};
+use cbb_server::http::workbench::EMPTY_MAP;
+use cbb_server::http::{HttpError, Json};
+use cbb_workbench::encode_timeline;
+use serde_json::{Value, json};
+use tokio::task::block_in_place;
+
+use crate::commands::query::offline::describe_selection;
+use crate::commands::report::BundleFile;
+
+type FileState = State<Arc<BundleFile>>;
+
+impl AsRef<Answer> for BundleFile {
+    fn as_ref(&self) -> &Answer {
+        &self.bundle.answer
+    }
+}
+
+/// Returns the routes of the cluster's API that a bundle can answer.
+pub fn build_routes(file: BundleFile) -> Router {
+    Router::new()
+        .route(CALLER_PATH, get(get_caller))
+        .route(SITE_MAP_PATH, get(get_map))
+        .route(TIMELINE_PATH, post(get_timeline))
+        .route(VERIFY_PATH, post(get_verification))
+        .route(EXPLAIN_PATH, post(explain_events))
+        .route(SEARCH_PATH, post(search_events))
+        .route(QUERY_PATH, post(export_events))
+        .route(EXPORT_PATH, post(get_bundle))
+        .route(REPORT_PATH, post(export_report))
+        .with_state(Arc::new(file))
+}
+
+/// The field `bundle` tells the page that it has no cluster.
+async fn get_caller(State(file): FileState) -> Json<Value> {
+    let header = file.bundle.answer.get_header();
+    let (selection, is_path) = (describe_selection(&header.selection), !header.path.is_empty());
+    Json(json!({"name": file.name, "role": Role::Investigator, "bundle": {"selection": selection, "is_path": is_path}}))
+}
+
+async fn get_map(State(file): FileState) -> String {
+    file.map.as_ref().map_or(EMPTY_MAP.to_owned(), Value::to_string)
+}
+
+async fn get_timeline(State(file): FileState) -> Result<Vec<u8>, HttpError> {
+    block_in_place(|| encode_timeline(&file.bundle.answer)).map_err(HttpError::internal)
+}
+
+async fn get_verification(State(file): FileState) -> Json<Verification> {
+    Json(block_in_place(|| describe_verification(&file.bundle)))
+}
+
+async fn explain_events(State(file): FileState, Json(request): Json<ExplainRequest>) -> Result<Response, HttpError> {
+    if request.proof {
+        return Err(HttpError::invalid_input("only the cluster can sign the proof of a path"));
+    }
+    let list = block_in_place(|| convert_question(&request)?.answer_from(&file.bundle.answer, false))?;
+    Ok(respond_with_events(file, list))
+}
+
+async fn search_events(State(file): FileState, Json(request): Json<SearchRequest>) -> Result<Response, HttpError> {
+    let (answer, asked) = (&file.bundle.answer, &request.selection);
+    let (robots, types) = (asked.robots.clone(), asked.types.clone());
+    let selection = Selection { zones: Vec::new(), near: None, robots, types, ..answer.get_header().selection.clone() };
+    let list = block_in_place(|| convert_search(&request, selection)?.answer_from(answer))?;
+    Ok(respond_with_events(file, list))
+}
+
+fn respond_with_events(file: Arc<BundleFile>, list: EventList) -> Response {
+    let body = Body::from_stream(encode_event_list(Platform::system(), file, list));
+    ([(CONTENT_TYPE, "application/json")], body).into_response()
+}
+
+async fn export_events(State(file): FileState, Json(request): Json<QueryRequest>) -> Response {
+    let QueryRequest { format, summary_line, .. } = request;
+    let counts = count_result(&file.bundle.answer).to_headers();
+    let encoding = describe_encoding(&file.bundle.answer, format, summary_line);
+    (encoding, counts, Body::from_stream(encode_answer(Platform::system(), file, format, summary_line))).into_response()
+}
+
+async fn get_bundle(State(file): FileState) -> Bytes {
+    file.bytes.clone()
+}
+
+async fn export_report(State(file): FileState, Json(request): Json<ReportRequest>) -> Result<Response, HttpError> {
+    block_in_place(|| respond_with_report(&file.create_report(&request.contents)?))
+}

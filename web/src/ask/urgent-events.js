@@ -1,0 +1,68 @@
+// The latest urgent events of a site, each as a link to its investigation.
+
+import { postJson } from "../core/api.js";
+import { Flag, formatEventLink, labelEvent } from "../core/events.js";
+import { DAY_MS, formatRfc3339, HOUR_MS, SiteClock } from "../core/time.js";
+import { AsyncRegion } from "../ui/async-region.js";
+import { tags } from "../ui/dom.js";
+import { renderEventLabel } from "../ui/event-label.js";
+import { createSwitch, renderState } from "../ui/widgets.js";
+
+/** @import { SearchResult, Site } from "../core/api-types.js" */
+
+const { a, div, h2, li, p, section, span, ul } = tags;
+const EVENT_LIMIT = 12;
+
+/**
+ * @param {Site} site
+ * @param {number} dayCount
+ * @param {AbortSignal} signal
+ */
+async function renderList(site, dayCount, signal) {
+  const [now, clock] = [Date.now(), new SiteClock(site.time_zone)];
+  // The margin covers a browser whose clock is behind.
+  const selection = { site: site.name, from: formatRfc3339(now - dayCount * DAY_MS), to: formatRfc3339(now + HOUR_MS) };
+  /** @type {SearchResult} */
+  const result = await postJson("search", { selection, urgent: true, newest_first: true, limit: EVENT_LIMIT }, signal);
+  const items = result.events.map((event) => {
+    const label = labelEvent(event);
+    const contents = renderEventLabel(
+      { ...label, flags: label.flags & ~Flag.URGENT },
+      clock.formatNear(label.time, now, 0),
+      event.zone,
+    );
+    return li(
+      a({ class: "event-row", href: formatEventLink(site.name, event) }, span({ class: "urgent-mark" }), contents),
+    );
+  });
+  if (items.length === 0 && !result.timed_out) {
+    return renderState("No urgent events", "None has reached the recorder in this period.");
+  }
+  return [ul(items), result.timed_out && p({ class: "callout warning" }, "The search timed out; there may be more.")];
+}
+
+/**
+ * @param {Site} site
+ * @param {AbortSignal} pageSignal
+ */
+export function renderUrgentEvents(site, pageSignal) {
+  const region = new AsyncRegion(div({ class: "panel-body" }), pageSignal);
+  const loadDays = (/** @type {string} */ dayCount) =>
+    region.load("Searching", (signal) => renderList(site, Number(dayCount), signal));
+  loadDays("1");
+  const period = createSwitch(
+    "Period",
+    [
+      ["1", "24 h"],
+      ["7", "7 d"],
+      ["30", "30 d"],
+    ],
+    "1",
+    loadDays,
+  );
+  return section(
+    { class: "card panel", "aria-label": "Recent urgent events" },
+    div({ class: "panel-heading" }, h2("Recent urgent events"), period.element),
+    region.element,
+  );
+}

@@ -1,0 +1,41 @@
+// Plain words for the API's enumerations.
+
+/** @type {Record<string, {title: string, explanation: string, canArrive?: boolean}>} */
+export const MISSING_REASONS = {
+  not_sealed: {
+    title: "Silent",
+    explanation: "The recorder has no signed entry from after this span.",
+    canArrive: true,
+  },
+  backlog_pending: {
+    title: "Backlog pending",
+    explanation: "The robot has not uploaded this span yet.",
+    canArrive: true,
+  },
+  gap: { title: "Gap", explanation: "The robot did not deliver these entries." },
+  fork: { title: "Fork", explanation: "The robot's key signed two conflicting histories." },
+  overflow: { title: "Spool overflow", explanation: "The robot's spool was full and refused events." },
+  unclean_restart: {
+    title: "Unclean restart",
+    explanation: "The robot restarted without a shutdown; events may be lost.",
+  },
+  replicas_unavailable: { title: "Replicas unavailable", explanation: "Too few replicas answered." },
+  recorder_loss: { title: "Recorder loss", explanation: "The recorder lost these entries." },
+  expired: { title: "Expired", explanation: "The retention policy deleted these entries." },
+};
+
+/** @type {Record<string, string>} */
+export const TIME_BASES = {
+  proven: "proven by the recorder's beacons and receipts",
+  estimated: "estimated from the recorder's time anchors",
+  wall_clock: "taken from the robot's own clock",
+  attested: "stated by the recorder",
+};
+
+/** @type {Record<string, string>} */
+export const CITATION_PROBLEMS = {
+  pending: "has not arrived",
+  lost_tail: "was lost in a power cut",
+  mismatch: "does not match that robot's chain",
+  unchecked: "was not looked up",
+};

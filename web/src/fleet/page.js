@@ -1,0 +1,90 @@
+// The robots of one site as the recorder sees them now.
+
+import { getJson } from "../core/api.js";
+import { formatBytes } from "../core/format.js";
+import { parseTime, SiteClock, sleep } from "../core/time.js";
+import { AsyncRegion } from "../ui/async-region.js";
+import { setChildren, tags } from "../ui/dom.js";
+import { renderFindings } from "../ui/findings.js";
+import { renderNoSites, renderSiteField } from "../ui/site-field.js";
+import { renderState } from "../ui/widgets.js";
+import { createRobotTable } from "./robot-table.js";
+
+/**
+ * @import { Finding, Site } from "../core/api-types.js"
+ * @import { RobotStatus, RobotStatusList } from "./robot-table.js"
+ */
+
+const { div, h1, h2, p, section, span, strong } = tags;
+const REFRESH_INTERVAL_MS = 5000;
+const FINDING_LIMIT = 100;
+
+/** @param {RobotStatus[]} robots */
+function renderTotals(robots) {
+  const sumValues = (/** @type {(robot: RobotStatus) => number | boolean | null} */ getValue) =>
+    robots.reduce((total, robot) => total + Number(getValue(robot)), 0);
+  const totals = {
+    Robots: robots.length,
+    "Not connected": sumValues((robot) => robot.connection !== "online"),
+    "Declared backlog": formatBytes(sumValues((robot) => robot.backlog_bytes)),
+    "Clocks off by over 1 s": sumValues((robot) => Math.abs(robot.clock_error_ms ?? 0) > 1000),
+    "Robots with findings": sumValues((robot) => robot.finding_count > 0),
+  };
+  return Object.entries(totals).map(([name, value]) => div({ class: "card total" }, span(name), strong(value)));
+}
+
+/**
+ * @param {Site} site
+ * @param {AbortSignal} signal
+ */
+async function renderLatestFindings(site, signal) {
+  /** @type {{findings: Finding[]}} */
+  const { findings } = await getJson("findings", { site: site.name }, signal);
+  if (findings.length === 0) return renderState("No findings", "The recorder has detected no defect at this site.");
+  return renderFindings(findings.slice(-FINDING_LIMIT).reverse());
+}
+
+/**
+ * @param {URLSearchParams} parameters
+ * @param {AbortSignal} signal
+ */
+export async function renderFleetPage(parameters, signal) {
+  document.title = "Fleet · cbb";
+  /** @type {{sites: Site[]}} */
+  const { sites } = await getJson("sites", {}, signal);
+  const site = sites.find(({ name }) => name === parameters.get("site")) ?? sites.at(0);
+  if (!site) return renderNoSites();
+
+  const clock = new SiteClock(site.time_zone);
+  const [totals, updateTime] = [div({ class: "totals" }), p({ class: "muted" })];
+  const table = createRobotTable(site.name, clock, parameters);
+  const findings = new AsyncRegion(div(), signal);
+  let shownFindingCount = -1;
+  const refreshStatus = async () => {
+    /** @type {RobotStatusList} */
+    const list = await getJson("robots/status", { site: site.name }, signal);
+    setChildren(totals, renderTotals(list.robots));
+    setChildren(updateTime, `As of ${clock.formatTime(parseTime(list.time), 0)}, ${site.time_zone}`);
+    table.showRobots(list);
+    const findingCount = list.robots.reduce((total, robot) => total + robot.finding_count, 0);
+    if (findingCount !== shownFindingCount) findings.load("Loading", (signal) => renderLatestFindings(site, signal));
+    shownFindingCount = findingCount;
+  };
+  const keepRefreshing = async () => {
+    while (await sleep(REFRESH_INTERVAL_MS, signal)) {
+      if (document.hidden) continue;
+      await refreshStatus().catch((error) =>
+        setChildren(updateTime, span({ class: "badge warning" }, `▲ Not up to date: ${error.message}`)),
+      );
+    }
+  };
+  await refreshStatus();
+  keepRefreshing();
+  return div(
+    { class: "page fleet" },
+    div({ class: "page-heading row" }, div(h1("Fleet"), updateTime), renderSiteField("/fleet", sites, site)),
+    totals,
+    table.element,
+    section({ class: "card panel" }, div({ class: "panel-heading" }, h2("Latest findings")), findings.element),
+  );
+}

@@ -1,0 +1,107 @@
+// Who is covered, and who is incomplete and why.
+
+import { postRequest } from "../core/api.js";
+import { formatCount, formatDuration } from "../core/format.js";
+import { MISSING_REASONS } from "../core/terms.js";
+import { tags } from "../ui/dom.js";
+import { showNotification } from "../ui/notification.js";
+import { renderActionButton } from "../ui/widgets.js";
+import { listRobots } from "./loading.js";
+
+/**
+ * @import { Summary } from "../core/api-types.js"
+ * @import { Verdict } from "./coverage.js"
+ * @import { Incident } from "./state.js"
+ */
+
+const { details, div, p, span, strong, table, tbody, td, th, thead, tr } = tags;
+
+/** @param {Summary} summary */
+function listCaveats(summary) {
+  return [
+    !summary.registry_confirmed && "The recorder could not confirm that its list of robots is current.",
+    !summary.fork_absence_confirmed && "Too few replicas answered to rule out an unknown fork.",
+    !summary.order_confirmed && "A logical clock is out of range, so order through omitted events is not guaranteed.",
+    summary.not_in_site.length > 0 && `Not at this site during the window: ${summary.not_in_site.join(", ")}.`,
+  ].filter((text) => text !== false);
+}
+
+/** @param {Incident} incident */
+function renderMissingSpans({ store, clock }) {
+  const { missingSpans, origin } = store.state.timeline;
+  const formatTime = (/** @type {number} */ time) => clock.formatNear(origin + time, origin);
+  const rows = missingSpans.map(({ robot, reason, start, end, last_zone: lastZone }) =>
+    tr(
+      td({ class: "name" }, robot),
+      td(strong(`${MISSING_REASONS[reason].title}. `), MISSING_REASONS[reason].explanation),
+      td(`${formatTime(start)} – ${formatTime(end)} (${formatDuration(end - start)})`),
+      td(lastZone ?? "unknown"),
+    ),
+  );
+  const headings = ["Incomplete robot", "Why", "Missing", "Last zone"].map((name) => th(name));
+  return rows.length > 0 && table(thead(tr(headings)), tbody(rows));
+}
+
+/** @param {Incident} incident */
+function renderPrioritizeButton({ store, selection, bundleName }) {
+  const robots = listRobots(store.state.timeline.missingSpans.filter((row) => MISSING_REASONS[row.reason].canArrive));
+  if (bundleName || robots.length === 0) return null;
+  const prioritizeBacklog = async () => {
+    await postRequest("backlog/prioritize", { selection: { ...selection, robots } });
+    showNotification(
+      `Asked ${formatCount(robots.length, "robot")} to upload this window first. One that is offline is asked when it connects.`,
+    );
+  };
+  return span(
+    { class: "row push-right" },
+    span({ class: "muted" }, "This page updates when they arrive."),
+    renderActionButton("Pull backlog ahead", prioritizeBacklog),
+  );
+}
+
+/**
+ * @param {string} title
+ * @param {string[]} robots
+ */
+function renderRobotList(title, robots) {
+  return robots.length > 0 && details(tags.summary(`${title} (${robots.length})`), p(robots.join(", ")));
+}
+
+/**
+ * @param {Incident} incident
+ * @returns {Verdict}
+ */
+export function describeCoverage(incident) {
+  const { summary } = incident.store.state.timeline;
+  const [incomplete, caveats, elsewhere] = [
+    listRobots(summary.incomplete),
+    listCaveats(summary),
+    new Set(summary.elsewhere),
+  ];
+  const present = summary.covered.filter((robot) => !elsewhere.has(robot));
+  const covered = `${formatCount(summary.covered.length, "robot")} covered`;
+  const isComplete = incomplete.length === 0 && caveats.length === 0;
+  const problem =
+    incomplete.length > 0 ? `${formatCount(incomplete.length, "robot")} incomplete` : "Coverage has caveats";
+  const counts = [
+    !isComplete && covered,
+    `${summary.selected.length} here`,
+    elsewhere.size > 0 && `${elsewhere.size} elsewhere`,
+    formatCount(summary.event_count, "event"),
+  ];
+  return {
+    tone: isComplete ? "success" : "warning",
+    title: isComplete ? `Complete: ${covered}` : problem,
+    subtitle: counts.filter(Boolean).join(" · "),
+    details: [
+      div(
+        { class: "row robot-lists" },
+        renderRobotList("Covered and here", present),
+        renderRobotList("Covered and elsewhere", summary.elsewhere),
+        renderPrioritizeButton(incident),
+      ),
+      caveats.map((text) => p({ class: "callout warning" }, text)),
+      renderMissingSpans(incident),
+    ],
+  };
+}

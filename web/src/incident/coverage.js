@@ -1,0 +1,86 @@
+// How far the answer can be relied on: coverage, findings and the proof, each with its details.
+
+import { formatCount } from "../core/format.js";
+import { Store } from "../core/store.js";
+import { setChildren, tags } from "../ui/dom.js";
+import { renderFindings } from "../ui/findings.js";
+import { describeCoverage } from "./coverage-verdict.js";
+import { watchProof } from "./proof-verdict.js";
+
+/**
+ * @import { Finding } from "../core/api-types.js"
+ * @import { Child } from "../ui/dom.js"
+ * @import { Incident } from "./state.js"
+ */
+
+/**
+ * @typedef {object} Verdict
+ * @property {"success" | "warning" | "danger" | "pending"} tone
+ * @property {string} title
+ * @property {string} subtitle
+ * @property {Child} details
+ */
+
+const { button, div, p, section, span, strong } = tags;
+const TONE_SYMBOLS = { success: "✓", warning: "!", danger: "×", pending: "" };
+
+/**
+ * @param {Finding[]} findings
+ * @returns {Verdict}
+ */
+function describeFindings(findings) {
+  if (findings.length === 0) {
+    const details = p(
+      "The recorder has reported no fork, gap, invalid segment, citation mismatch or clock anomaly for these robots.",
+    );
+    return { tone: "success", title: "No findings", subtitle: "No fork, gap or edit detected", details };
+  }
+  const kinds = [...new Set(findings.map((finding) => finding.kind.replaceAll("_", " ")))];
+  return {
+    tone: "warning",
+    title: formatCount(findings.length, "finding"),
+    subtitle: kinds.join(", "),
+    details: renderFindings(findings),
+  };
+}
+
+/** @param {Incident} incident */
+export function renderCoverage(incident) {
+  const isIncomplete = incident.store.state.timeline.missingSpans.length > 0;
+  const disclosure = new Store({ openName: isIncomplete ? "Coverage" : "" });
+  const [coverage, findings, proof] = ["Coverage", "Findings", "Proof"].map((name) => {
+    const toggle = button({
+      onclick: () => disclosure.update({ openName: disclosure.state.openName === name ? "" : name }),
+    });
+    const panel = div({ class: "verdict-details", role: "group", "aria-label": `${name} details`, tabindex: 0 });
+    disclosure.subscribe(["openName"], ({ openName }) => {
+      toggle.ariaExpanded = String(openName === name);
+      panel.hidden = openName !== name;
+    });
+    /** @param {Verdict} verdict */
+    const showVerdict = ({ tone, title, subtitle, details }) => {
+      toggle.className = `verdict ${tone}`;
+      const symbol = span(
+        { class: tone === "pending" ? "spinner" : "symbol", "aria-hidden": "true" },
+        TONE_SYMBOLS[tone],
+      );
+      setChildren(toggle, symbol, span({ class: "verdict-text" }, strong(title), " ", span(subtitle)));
+      setChildren(panel, details);
+    };
+    return { toggle, panel, showVerdict };
+  });
+  incident.store.subscribe(["timeline"], ({ timeline }) => {
+    coverage.showVerdict(describeCoverage(incident));
+    findings.showVerdict(describeFindings(timeline.summary.findings));
+  });
+  watchProof(incident, proof.showVerdict);
+  const shown = incident.isPath ? [proof] : [coverage, findings, proof];
+  return section(
+    { class: "card coverage", "aria-label": "Coverage" },
+    div(
+      { class: "verdicts" },
+      shown.map(({ toggle }) => toggle),
+    ),
+    shown.map(({ panel }) => panel),
+  );
+}

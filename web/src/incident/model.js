@@ -1,0 +1,223 @@
+// The response of `POST /v1/timeline`. An event is an index into its columns, which are grouped by
+// lane and in chain order within a lane. Times are milliseconds from `origin`.
+
+import { Flag, formatReference, HASH_PREFIX_LENGTH } from "../core/events.js";
+import { findLowerBound, findPartitionPoint } from "../core/math.js";
+import { parseTime } from "../core/time.js";
+
+/**
+ * @import { EventRow, Summary } from "../core/api-types.js"
+ * @import { EventLabel } from "../core/events.js"
+ */
+
+/**
+ * @typedef {{robot: string, chain: string, observed_subject: string | null, event_count: number}} LaneHeader
+ * @typedef {LaneHeader & {index: number, start: number, end: number, actor: string}} Lane
+ * @typedef {[start: number, end: number]} TimeRange
+ */
+
+/**
+ * @typedef {object} Header
+ * @property {Summary} summary
+ * @property {string} origin
+ * @property {string[]} types
+ * @property {LaneHeader[]} lanes
+ * @property {number[]} key_events
+ * @property {string[]} schemas
+ * @property {{chain: string, sequence: number, type: string, schema: number}[]} schema_entries
+ * @property {[name: string, byteLength: number][]} columns
+ */
+
+export const EdgeKind = { CITED: 0, MATCHED_BY_BRIDGE: 1, BRANCH: 2, PENDING: 3, LOST_TAIL: 4, MISMATCH: 5 };
+/** The cause of an edge whose target the timeline does not have. */
+export const NO_EVENT = 0xffff_ffff;
+const COLUMN_ALIGNMENT = 8;
+
+/** @param {ArrayBuffer} buffer */
+function openColumns(buffer) {
+  const headerLength = new DataView(buffer).getUint32(0, true);
+  /** @type {Header} */
+  const header = JSON.parse(new TextDecoder().decode(new Uint8Array(buffer, 4, headerLength)));
+  let end = 4 + headerLength;
+  const spans = header.columns.map(([name, byteLength]) => {
+    const offset = Math.ceil(end / COLUMN_ALIGNMENT) * COLUMN_ALIGNMENT;
+    end = offset + byteLength;
+    return [name, [offset, byteLength]];
+  });
+  /**
+   * @template Column
+   * @param {string} name
+   * @param {{new (buffer: ArrayBuffer, offset: number, length: number): Column, BYTES_PER_ELEMENT: number}} ArrayType
+   */
+  const readColumn = (name, ArrayType) => {
+    const [offset, byteLength] = Object.fromEntries(spans)[name];
+    return new ArrayType(buffer, offset, byteLength / ArrayType.BYTES_PER_ELEMENT);
+  };
+  return { header, readColumn };
+}
+
+export class Timeline {
+  /** @param {ArrayBuffer} buffer */
+  constructor(buffer) {
+    const { header, readColumn } = openColumns(buffer);
+    this.header = header;
+    this.summary = header.summary;
+    this.origin = parseTime(header.origin);
+    this.times = { causal: readColumn("time", Float64Array), robot: readColumn("wall_time", Float64Array) };
+    this.earliestOffsets = readColumn("earliest_offset", Float32Array);
+    this.latestOffsets = readColumn("latest_offset", Float32Array);
+    this.sequences = readColumn("sequence", BigUint64Array);
+    this.hashPrefixes = readColumn("hash_prefix", Uint32Array);
+    this.typeIndexes = readColumn("type_index", Uint32Array);
+    this.flags = readColumn("flags", Uint8Array);
+    this.poseEvents = readColumn("pose_event", Uint32Array);
+    this.poses = readColumn("pose", Int32Array);
+    this.edgeCauses = readColumn("edge_cause", Uint32Array);
+    this.edgeEffects = readColumn("edge_effect", Uint32Array);
+    this.edgeKinds = readColumn("edge_kind", Uint8Array);
+
+    this.laneIndexes = new Uint32Array(this.flags.length);
+    let end = 0;
+    /** @type {Lane[]} */
+    this.lanes = header.lanes.map((lane, index) => {
+      const start = end;
+      end += lane.event_count;
+      this.laneIndexes.fill(index, start, end);
+      return { ...lane, index, start, end, actor: lane.observed_subject ?? lane.robot };
+    });
+    /** @type {TimeRange} */
+    this.window = [this.convertTime(this.summary.from), this.convertTime(this.summary.to)];
+    this.missingSpans = this.summary.incomplete.map((span) => ({
+      ...span,
+      start: this.convertTime(span.from),
+      end: this.convertTime(span.to),
+    }));
+    this.extent = this.#computeExtent();
+  }
+
+  /** @param {string} text RFC 3339. */
+  convertTime(text) {
+    return parseTime(text) - this.origin;
+  }
+
+  /**
+   * Returns the window, or the range of the events if they fill only a small part of it.
+   * @returns {TimeRange}
+   */
+  #computeExtent() {
+    let [first, last] = [Infinity, -Infinity];
+    for (let index = 0; index < this.flags.length; index++) {
+      if (this.flags[index] & Flag.CONTEXT) continue;
+      first = Math.min(first, this.times.causal[index]);
+      last = Math.max(last, this.times.causal[index]);
+    }
+    const [from, to] = this.window;
+    const margin = Math.max((last - first) / 10, 500);
+    if (first > last || (to > from && to - from <= Math.max(10 * (last - first), 120_000)))
+      return [from, Math.max(to, from + 1)];
+    return [first - margin, last + margin];
+  }
+
+  /** @param {number} index */
+  getLane(index) {
+    return this.lanes[this.laneIndexes[index]];
+  }
+
+  /** @param {number} index */
+  getType(index) {
+    return this.header.types[this.typeIndexes[index]];
+  }
+
+  /** @param {number} index */
+  getReference(index) {
+    const hash = this.hashPrefixes[index].toString(16).padStart(HASH_PREFIX_LENGTH, "0");
+    return formatReference({ robot: this.getLane(index).robot, sequence: this.sequences[index], hash });
+  }
+
+  /**
+   * @param {number} index
+   * @returns {EventLabel}
+   */
+  getLabel(index) {
+    const { robot, actor } = this.getLane(index);
+    const time = this.origin + this.times.causal[index];
+    return {
+      reference: this.getReference(index),
+      robot,
+      actor,
+      type: this.getType(index),
+      time,
+      flags: this.flags[index],
+    };
+  }
+
+  /**
+   * Returns the one event that `reference` names, or `null` if there is none or there are several.
+   * @param {string | null} reference `ROBOT:SEQUENCE[@HASH]`.
+   */
+  findEvent(reference) {
+    const match = /^(.+):(\d+)(?:@([0-9a-f]+))?$/.exec(reference ?? "");
+    if (!match) return null;
+    const [robot, sequence, hash] = [match[1], BigInt(match[2]), match.at(3) ?? ""];
+    const prefix = formatReference({ robot, sequence, hash });
+    const indexes = this.lanes
+      .filter((lane) => lane.robot === robot)
+      .map((lane) => findPartitionPoint(lane.start, lane.end - 1, (index) => this.sequences[index] < sequence))
+      .filter((index) => this.getReference(index).startsWith(prefix));
+    return indexes.length === 1 ? indexes[0] : null;
+  }
+
+  /**
+   * Whether both ends of `edge` are events of the timeline.
+   * @param {number} edge
+   */
+  hasCause(edge) {
+    return this.edgeCauses[edge] !== NO_EVENT;
+  }
+
+  /**
+   * Returns the events that have an edge of `kind` from `index`, the earliest first.
+   * @param {number} index
+   * @param {number} kind
+   */
+  listEffects(index, kind) {
+    const effects = this.edgeEffects.filter(
+      (_, edge) => this.edgeCauses[edge] === index && this.edgeKinds[edge] === kind,
+    );
+    return this.sortCausally([...effects]);
+  }
+
+  /** @param {number[]} indexes */
+  sortCausally(indexes) {
+    return indexes.toSorted((left, right) => this.times.causal[left] - this.times.causal[right] || left - right);
+  }
+
+  /**
+   * Returns, for each lane, the index after its last event with a drawn path to `index`.
+   * @param {number} index
+   */
+  findAncestorEnds(index) {
+    const ends = this.lanes.map((lane) => lane.start);
+    const queue = [index];
+    for (const ancestor of queue) {
+      const laneIndex = this.laneIndexes[ancestor];
+      if (ancestor < ends[laneIndex]) continue;
+      for (let edge = findLowerBound(this.edgeEffects, ends[laneIndex]); this.edgeEffects[edge] <= ancestor; edge++) {
+        if (this.hasCause(edge)) queue.push(this.edgeCauses[edge]);
+      }
+      ends[laneIndex] = ancestor + 1;
+    }
+    return ends;
+  }
+
+  /**
+   * Returns the payload of the schema entry that is in force for `event`.
+   * @param {EventRow} event
+   */
+  findSchema({ chain, type, sequence }) {
+    const entry = this.header.schema_entries.findLast(
+      (candidate) => candidate.chain === chain && candidate.type === type && candidate.sequence < sequence,
+    );
+    return entry && this.header.schemas[entry.schema];
+  }
+}

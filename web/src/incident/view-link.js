@@ -1,0 +1,81 @@
+// Keeps the view state in the URL, so that the address bar always holds a link to what is shown.
+
+import { formatSelectionLink } from "../core/route.js";
+import { getFocusRange, listKeyEvents, revealTime } from "./state.js";
+
+/**
+ * @import { Timeline } from "./model.js"
+ * @import { Incident, IncidentState, SearchTerms } from "./state.js"
+ */
+
+/** Browsers limit the rate of `history.replaceState`. */
+const UPDATE_DELAY_MS = 150;
+const MAX_OFFSET_MS = 1e13;
+/** @type {(keyof SearchTerms)[]} */
+const SEARCH_KEYS = ["text", "field", "type", "robot", "period"];
+
+/** @param {string | null} text */
+function parseTimes(text) {
+  return (text?.split(",") ?? []).map(Number).filter((time) => Math.abs(time) < MAX_OFFSET_MS);
+}
+
+/** @param {number[]} times */
+function formatTimes(times) {
+  return times.map((time) => Number(time.toFixed(3))).join(",");
+}
+
+/**
+ * @param {Timeline} timeline
+ * @param {URLSearchParams} parameters
+ * @returns {IncidentState}
+ */
+export function parseViewState(timeline, parameters) {
+  const axis = parameters.get("clock") === "robot" ? "robot" : "causal";
+  const pins = parameters.has("pin") ? parameters.getAll("pin") : null;
+  const event = parameters.get("event");
+  const focusedIndex = timeline.findEvent(event) ?? listKeyEvents({ timeline, pins }).at(0);
+  const focusedTime = focusedIndex === undefined ? timeline.extent[1] : timeline.times.causal[focusedIndex];
+  const [start, end] = parseTimes(parameters.get("view"));
+  const terms = Object.fromEntries(SEARCH_KEYS.map((key) => [key, parameters.get(`search_${key}`) ?? ""]));
+  return {
+    timeline,
+    event,
+    other: event && parameters.get("other"),
+    isComparing: false,
+    path: [],
+    pins,
+    hiddenTypes: parameters.getAll("hide"),
+    axis,
+    range: start < end ? [start, end] : revealTime(getFocusRange({ timeline, pins, axis }), focusedTime),
+    cursor: parseTimes(parameters.get("at")).at(0) ?? focusedTime,
+    search: terms.period ? /** @type {SearchTerms} */ (terms) : null,
+  };
+}
+
+/** @param {Incident} incident */
+export function writeViewLink({ store, selection, bundleName }) {
+  const { event, other, axis, range, cursor, pins, hiddenTypes, search } = store.state;
+  const link = formatSelectionLink("/incident", bundleName ? {} : selection, {
+    event,
+    other,
+    clock: axis === "robot" && axis,
+    view: formatTimes(range),
+    at: formatTimes([cursor]),
+    // One empty value tells "no key events" from "the suggested ones".
+    pin: pins?.length === 0 ? [""] : pins,
+    hide: hiddenTypes,
+    ...Object.fromEntries(SEARCH_KEYS.map((key) => [`search_${key}`, search?.[key] ?? null])),
+  });
+  history.replaceState(null, "", link);
+}
+
+/** @param {Incident} incident */
+export function synchronizeViewLink(incident) {
+  let timer = 0;
+  incident.store.subscribe(["event", "other", "axis", "range", "cursor", "pins", "hiddenTypes", "search"], () => {
+    clearTimeout(timer);
+    const { hash } = location;
+    const isStillShown = () => !incident.signal.aborted && location.hash === hash;
+    timer = window.setTimeout(() => isStillShown() && writeViewLink(incident), UPDATE_DELAY_MS);
+  });
+}

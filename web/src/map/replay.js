@@ -1,0 +1,98 @@
+// The map panel of an investigation. It shows the instant of the timeline's cursor.
+
+import { listKeyEvents, selectEvent } from "../incident/state.js";
+import { tags } from "../ui/dom.js";
+import { renderState } from "../ui/widgets.js";
+import { MapView } from "./map-view.js";
+import { paintRobots } from "./paint-robots.js";
+import { listTracks } from "./tracks.js";
+import { computeBounds } from "./zones.js";
+
+/**
+ * @import { Lane } from "../incident/model.js"
+ * @import { Incident } from "../incident/state.js"
+ * @import { Point } from "../ui/canvas-surface.js"
+ * @import { Track } from "./tracks.js"
+ * @import { Zone } from "./zones.js"
+ */
+
+const FIT_MARGIN_M = 4;
+const FIT_SAMPLE_COUNT = 20;
+const HIT_DISTANCE_PX = 14;
+
+/**
+ * @param {Incident} incident
+ * @param {Zone[]} zones
+ */
+export function renderReplay({ store, selection, signal }, zones) {
+  /** @type {Track[]} */
+  let tracks = [];
+  /** @type {{keyLanes: Lane[], selectedLanes: Lane[]}} */
+  const emphasis = { keyLanes: [], selectedLanes: [] };
+  let bounds = computeBounds([]);
+
+  /** @param {MapView} map */
+  function paintOverlay(map) {
+    if (selection.near) {
+      map.surface.traceCircle(
+        map.project([selection.near.x, selection.near.y]),
+        selection.near.radius * map.pixelsPerMetre,
+      );
+      map.surface.strokePath("accent", 1.5);
+    }
+    paintRobots(map, store.state, tracks, emphasis);
+  }
+  /**
+   * @param {Point} position
+   * @param {PointerEvent} click
+   */
+  function selectRobotAt([x, y], click) {
+    const getDistance = (/** @type {{position: Point}} */ { position }) => Math.hypot(position[0] - x, position[1] - y);
+    const poses = tracks.flatMap((track) => track.findPose(store.state.cursor) ?? []);
+    const nearest = poses.sort((left, right) => getDistance(left) - getDistance(right)).at(0);
+    if (nearest && getDistance(nearest) * map.pixelsPerMetre <= HIT_DISTANCE_PX) {
+      selectEvent(store, store.state.timeline.getReference(nearest.event), click.shiftKey);
+    }
+  }
+  /** @type {MapView} */
+  const map = new MapView(
+    {
+      description: "Map of the robots at the replay time. The inspector states each event's position.",
+      zones,
+      getBounds: () => bounds,
+      isSelected: (name) => selection.zones.includes(name),
+      paintOverlay,
+      onClick: selectRobotAt,
+    },
+    signal,
+  );
+  const emptyState = renderState("No positions", "No event of this answer has a pose.");
+
+  store.subscribe(["timeline"], ({ timeline }) => {
+    tracks = listTracks(timeline);
+    map.element.hidden = tracks.length === 0;
+    emptyState.hidden = tracks.length > 0;
+  });
+  store.subscribe(["timeline", "pins", "event", "other"], (state) => {
+    const { timeline, event, other } = state;
+    const selectedEvents = [event, other].flatMap((reference) => timeline.findEvent(reference) ?? []);
+    emphasis.keyLanes = listKeyEvents(state).map((index) => timeline.getLane(index));
+    emphasis.selectedLanes = selectedEvents.map((index) => timeline.getLane(index));
+    const keyTracks = tracks.filter(({ lane }) => emphasis.keyLanes.includes(lane));
+    const fitted =
+      keyTracks.length > 0
+        ? [...keyTracks, ...tracks.filter(({ lane }) => emphasis.selectedLanes.includes(lane))]
+        : tracks;
+    const poses = fitted.flatMap((track) => [
+      track.getPose(track.end - 1),
+      ...track.samplePoses(...timeline.extent, FIT_SAMPLE_COUNT),
+    ]);
+    bounds = computeBounds(
+      poses.map(({ position }) => position),
+      FIT_MARGIN_M,
+    );
+    map.surface.requestPaint();
+  });
+  store.subscribe(["cursor"], () => map.surface.requestPaint());
+  return tags.section({ class: "card panel replay", "aria-label": "Map replay" }, map.element, emptyState);
+}

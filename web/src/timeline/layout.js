@@ -1,0 +1,165 @@
+// Converts between events and the pixels of the timeline's canvas.
+
+import { Flag } from "../core/events.js";
+import { findLowerBound, findPartitionPoint } from "../core/math.js";
+import { EdgeKind } from "../incident/model.js";
+import { listKeyEvents } from "../incident/state.js";
+import { arrangeRows, createSeriesCache } from "./rows.js";
+
+/**
+ * @import { Store } from "../core/store.js"
+ * @import { Lane } from "../incident/model.js"
+ * @import { IncidentState } from "../incident/state.js"
+ * @import { CanvasSurface, Point } from "../ui/canvas-surface.js"
+ * @import { Row } from "./rows.js"
+ */
+
+export const LABEL_WIDTH = 172;
+export const AXIS_HEIGHT = 24;
+export const KEY_MARKER_RADIUS = 9;
+const HIT_DISTANCE_PX = 10;
+
+export class TimelineLayout {
+  scrollTop = 0;
+  /** @type {Row[]} */
+  rows = [];
+  /** @type {Row[]} */
+  rowsByLane = [];
+  /** @type {number[]} */
+  keyEvents = [];
+  /** @type {number[]} */
+  urgentEvents = [];
+  /** @type {number[]} The events with a citation that is pending, lost or mismatched. */
+  unresolvedEvents = [];
+  /** @type {number[]} */
+  selectedEvents = [];
+  /** @type {number[] | null} For one selected event, the end of its ancestors in each lane. */
+  ancestorEnds = null;
+  #store;
+
+  /**
+   * @param {Store<IncidentState>} store
+   * @param {CanvasSurface} surface
+   */
+  constructor(store, surface) {
+    this.#store = store;
+    this.surface = surface;
+    this.series = createSeriesCache(store.state);
+    store.subscribe(["timeline", "axis", "hiddenTypes"], (state) => (this.series = createSeriesCache(state)));
+    store.subscribe(["timeline"], ({ timeline: { flags, edgeEffects, edgeKinds } }) => {
+      this.urgentEvents = [];
+      for (let index = 0; index < flags.length; index++) if (flags[index] & Flag.URGENT) this.urgentEvents.push(index);
+      this.unresolvedEvents = [...edgeEffects.filter((_, edge) => edgeKinds[edge] >= EdgeKind.PENDING)];
+    });
+    store.subscribe(["timeline", "pins"], (state) => {
+      this.keyEvents = listKeyEvents(state);
+      this.rows = arrangeRows(state);
+      this.rows.forEach((row) => row.lane && (this.rowsByLane[row.lane.index] = row));
+    });
+    store.subscribe(["timeline", "event", "other"], ({ timeline, event, other }) => {
+      this.selectedEvents = [event, other].flatMap((reference) => timeline.findEvent(reference) ?? []);
+      this.ancestorEnds =
+        !other && this.selectedEvents.length > 0 ? timeline.findAncestorEnds(this.selectedEvents[0]) : null;
+    });
+  }
+
+  get state() {
+    return this.#store.state;
+  }
+
+  get pixelsPerMs() {
+    return Math.max(1, this.surface.width - LABEL_WIDTH) / (this.state.range[1] - this.state.range[0]);
+  }
+
+  /** @param {number} time */
+  getX(time) {
+    return LABEL_WIDTH + (time - this.state.range[0]) * this.pixelsPerMs;
+  }
+
+  /**
+   * Like `getX`, but at most just outside the canvas, where the canvas's 32-bit coordinates are exact.
+   * @param {number} time
+   */
+  getClampedX(time) {
+    return Math.max(0, Math.min(this.surface.width + 10, this.getX(time)));
+  }
+
+  /** @param {number} x */
+  getTime(x) {
+    return this.state.range[0] + (x - LABEL_WIDTH) / this.pixelsPerMs;
+  }
+
+  /** @param {Row} row */
+  getTop(row) {
+    return AXIS_HEIGHT + row.top - this.scrollTop;
+  }
+
+  /**
+   * Returns the y of the row's events. A row with key events has their labels above.
+   * @param {Row} row
+   */
+  getBaseline(row) {
+    return this.getTop(row) + (row.hasKeyEvent ? row.height - 14 : row.height / 2);
+  }
+
+  /** @param {number} index */
+  getRow(index) {
+    return this.rowsByLane[this.state.timeline.laneIndexes[index]];
+  }
+
+  /** @param {number} index */
+  getEventTime(index) {
+    return this.state.timeline.times[this.state.axis][index];
+  }
+
+  /**
+   * @param {number} index
+   * @returns {Point}
+   */
+  locateEvent(index) {
+    return [this.getX(this.getEventTime(index)), this.getBaseline(this.getRow(index))];
+  }
+
+  /** @param {number} y */
+  #findRowIndex(y) {
+    return findPartitionPoint(
+      0,
+      this.rows.length,
+      (index) => this.getTop(this.rows[index]) + this.rows[index].height <= y,
+    );
+  }
+
+  listVisibleRows() {
+    return this.rows.slice(this.#findRowIndex(AXIS_HEIGHT), this.#findRowIndex(this.surface.height) + 1);
+  }
+
+  /**
+   * Returns the shown event of `lane` that is closest to `time`.
+   * @param {Lane} lane
+   * @param {number} time
+   */
+  findNearestEvent(lane, time) {
+    const { indexes, times } = this.series.getSeries(lane);
+    const next = findLowerBound(times, time);
+    return indexes.at(next === times.length || time - times[next - 1] < times[next] - time ? next - 1 : next) ?? null;
+  }
+
+  /**
+   * Returns the event under the pointer. One with a marker wins over the ticks around it.
+   * @param {Point} point
+   */
+  findEventAt([x, y]) {
+    const lane = this.rows.at(this.#findRowIndex(y))?.lane;
+    if (!lane || x < LABEL_WIDTH || y < AXIS_HEIGHT) return null;
+    const getDistance = (/** @type {number} */ index) => Math.abs(this.getX(this.getEventTime(index)) - x);
+    const isHit = (/** @type {number} */ index) =>
+      index >= lane.start && index < lane.end && getDistance(index) <= HIT_DISTANCE_PX;
+    const marked = [this.keyEvents, this.urgentEvents, this.unresolvedEvents].flatMap((indexes) =>
+      indexes.filter(isHit),
+    );
+    const index =
+      marked.sort((left, right) => getDistance(left) - getDistance(right)).at(0) ??
+      this.findNearestEvent(lane, this.getTime(x));
+    return index !== null && isHit(index) ? index : null;
+  }
+}

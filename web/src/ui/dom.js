@@ -1,0 +1,64 @@
+// Builds elements. A string child always becomes a text node, so recorded text is never markup.
+
+import { escapeControlCharacters } from "../core/format.js";
+
+/**
+ * @typedef {Node | string | number | false | null | undefined} Leaf
+ * @typedef {Leaf | (Leaf | (Leaf | Leaf[])[])[]} Child
+ * @typedef {Record<string, string | number | boolean | null | undefined | ((event: never) => unknown)>} Attributes
+ */
+
+/** @param {Child[]} children */
+function convertChildren(children) {
+  return children
+    .flat(3)
+    .filter((child) => child !== false && child !== null && child !== undefined)
+    .map((child) => (child instanceof Node ? child : escapeControlCharacters(String(child))));
+}
+
+/**
+ * A function is a listener, `true` is an empty attribute, and `false` and `null` are omitted.
+ * @param {HTMLElement} element
+ * @param {Attributes} attributes
+ */
+function applyAttributes(element, attributes) {
+  for (const [name, value] of Object.entries(attributes)) {
+    if (typeof value === "function") element.addEventListener(name.slice(2), /** @type {EventListener} */ (value));
+    else if (value === true) element.setAttribute(name, "");
+    else if (typeof value === "string" || typeof value === "number") element.setAttribute(name, String(value));
+  }
+}
+
+/**
+ * @param {string} tagName
+ * @param {(Attributes | Child)[]} contents Optional attributes, then the children.
+ */
+function createElement(tagName, ...contents) {
+  const element = document.createElement(tagName);
+  if (tagName === "button") element.setAttribute("type", "button");
+  if (tagName === "form") element.addEventListener("submit", (event) => event.preventDefault());
+  if (contents[0]?.constructor === Object) applyAttributes(element, /** @type {Attributes} */ (contents.shift()));
+  element.append(...convertChildren(/** @type {Child[]} */ (contents)));
+  return element;
+}
+
+/** One constructor per tag: `tags.p({ class: "muted" }, "text")`. */
+export const tags =
+  /** @type {{[Name in keyof HTMLElementTagNameMap]: (first?: Attributes | Child, ...children: Child[]) => HTMLElementTagNameMap[Name]}} */ (
+    new Proxy({}, { get: (_, tagName) => createElement.bind(null, String(tagName)) })
+  );
+
+/**
+ * Replaces the children of `element`. Keyboard focus inside it moves to the new element with the
+ * same `data-key`, or else to `element`.
+ * @param {HTMLElement} element
+ * @param {Child[]} children
+ */
+export function setChildren(element, ...children) {
+  const focused = element.contains(document.activeElement) ? document.activeElement : null;
+  element.replaceChildren(...convertChildren(children));
+  if (!(focused instanceof HTMLElement) || focused === document.activeElement) return;
+  const successor = element.querySelector(`[data-key="${CSS.escape(focused.dataset.key ?? "")}"]`);
+  if (!successor) element.tabIndex = -1;
+  (successor instanceof HTMLElement ? successor : element).focus({ preventScroll: true });
+}

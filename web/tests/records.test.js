@@ -1,0 +1,235 @@
+// How the page shows records that are late, forked, observed, binary or full of markup, and whom it refuses.
+
+import assert from "node:assert/strict";
+import { cpSync, readFileSync, writeFileSync } from "node:fs";
+import { join } from "node:path";
+import { after, before, describe, it } from "node:test";
+
+import { strFromU8, unzipSync } from "fflate";
+
+import {
+  assertAccessible,
+  assertCanvasDraws,
+  clickButton,
+  downloadFile,
+  getRegion,
+  launchBrowser,
+  listEventTypes,
+  openPage,
+  waitForText,
+} from "./support/browser.js";
+import { Workspace } from "./support/workspace.js";
+
+/**
+ * @import { TestContext } from "node:test"
+ * @import { Browser, Page } from "playwright-core"
+ */
+
+const TEST_DATA = process.env.CBB_TEST_DATA ?? "";
+
+describe("unusual records", () => {
+  const workspace = new Workspace();
+  const startTime = new Date(Date.now() - 5000).toISOString();
+  /** @type {Browser} */
+  let browser;
+  let [pageUrl, token] = ["", ""];
+  before(async () => {
+    browser = await launchBrowser();
+    pageUrl = workspace.startCluster();
+    token = workspace.createToken("investigator");
+  });
+  after(() => Promise.all([browser.close(), workspace.cleanUp()]));
+
+  /**
+   * @param {string} site
+   * @param {string[]} robots Each gets a directory of its name.
+   */
+  function createSite(site, robots) {
+    workspace.runCommand(["site", "create", site, "--time-zone", "Europe/Berlin"]);
+    for (const robot of robots) workspace.runCommand(["robot", "enroll", robot, "--site", site, "--robot-dir", robot]);
+  }
+
+  /**
+   * Opens everything that `site` has recorded until now.
+   * @param {TestContext} test
+   * @param {string} site
+   * @param {Record<string, string>} [view]
+   */
+  function openSite(test, site, view = {}) {
+    const parameters = new URLSearchParams({ site, from: startTime, to: new Date().toISOString(), token, ...view });
+    return openPage(test, browser, `${pageUrl}#/incident?${parameters}`);
+  }
+
+  /** @param {Page} page */
+  async function downloadReport(page) {
+    await clickButton(page, "Export…");
+    await downloadFile(page, "Download report", workspace.getPath("report.zip"));
+    return strFromU8(unzipSync(readFileSync(workspace.getPath("report.zip")))["report.html"]);
+  }
+
+  it("names a late robot in every view and export, and updates when it arrives", async (test) => {
+    createSite("late", ["door", "cart"]);
+    const [opening] = workspace.recordEvents("door", [{ type: "open" }], "--offline");
+    const [brake] = workspace.recordEvents("cart", [{ type: "brake", citations: [opening.token] }]);
+    const page = await openSite(test, "late", { event: `cart:${brake.sequence}` });
+    await page.getByRole("row", { name: /^door Silent/ }).waitFor();
+    await waitForText(page, `door:${opening.sequence}, which has not arrived`);
+    await assertCanvasDraws(getRegion(page, "Timeline"), ["door", "Incomplete: silent", "?"]);
+    await assertAccessible(page);
+    assert.match(await downloadReport(page), /The record is incomplete.*door.*not_sealed/);
+    const coverageFile = page.waitForEvent("download", (file) =>
+      file.suggestedFilename().endsWith(".csv.coverage.json"),
+    );
+    assert.match(await downloadFile(page, "CSV", workspace.getPath("events.csv")), /-incomplete\.csv/);
+    assert.match(readFileSync(await (await coverageFile).path(), "utf8"), /"robot": "door"/);
+    await page.keyboard.press("Escape");
+
+    await clickButton(page, "Pull backlog ahead");
+    await waitForText(page, "to upload this window first");
+    assert.match(workspace.runCommand(["audit", "--action", "backlog.prioritize", "--format", "json"]), /"door"/);
+    for (const robot of ["door", "cart"]) workspace.recordEvents(robot, []);
+    await waitForText(page, "Complete: 2 robots covered");
+    assert.deepEqual(await listEventTypes(page, "Reacted to"), ["open"]);
+  });
+
+  it("shows both branches of a fork", async (test) => {
+    createSite("forked", ["original"]);
+    cpSync(workspace.getPath("original"), workspace.getPath("clone"), { recursive: true });
+    for (const type of ["original", "clone"]) workspace.recordEvents(type, [{ type, payload: `from the ${type}` }]);
+    const page = await openSite(test, "forked");
+    await page
+      .getByRole("row", { name: /^original Fork/ })
+      .first()
+      .waitFor();
+    await assertCanvasDraws(getRegion(page, "Timeline"), ["branch 1 of 2", "branch 2 of 2", "Incomplete: fork"]);
+    for (const type of ["clone", "original"]) {
+      await clickButton(getRegion(page, "Events"), new RegExp(`^\\d ${type}`));
+      await waitForText(page, `from the ${type}`);
+    }
+    await page.goto(`${pageUrl}#/fleet?site=forked`);
+    await page.getByRole("row", { name: /^original fork .* Yes, by its own signature/ }).waitFor();
+    await page.getByRole("row", { name: /^original .*offline/ }).waitFor();
+  });
+
+  it("never presents what a bridge observed as a vehicle's own citation", async (test) => {
+    createSite("bridged", ["mqtt"]);
+    const observed = { observed: true, subjects: ["acme/7"] };
+    const [order] = workspace.recordEvents("mqtt", [{ ...observed, type: "order" }]);
+    workspace.recordEvents("mqtt", [
+      { ...observed, type: "state", subjects: ["acme/8"], pose: { x: 9, y: 9, heading: 0 } },
+      { ...observed, type: "fault", urgent: true, citations: [order.token], pose: { x: 1, y: 2, heading: 0 } },
+    ]);
+    const page = await openSite(test, "bridged");
+    await clickButton(page, /fault acme\/7 urgent observed by bridge mqtt/);
+    assert.deepEqual(await listEventTypes(page, "Matched by the bridge to"), ["order"]);
+    await assertCanvasDraws(getRegion(page, "Timeline"), ["acme/7", "acme/8", "observed by a bridge"]);
+    await assertCanvasDraws(getRegion(page, "Map replay"), ["acme/7 (observed)"]);
+    await waitForText(page, "matched by a bridge, not signed by the vehicle");
+    assert.doesNotMatch(await page.locator("main").innerText(), /Reacted to|signed citation/);
+    await getRegion(page, "Events")
+      .getByText("order")
+      .click({ modifiers: ["Shift"] });
+    await waitForText(page, "Recorded before, by a bridge");
+    assert.doesNotMatch(await page.locator("main").innerText(), /Proven by hashes|cited by/);
+    const report = await downloadReport(page);
+    assert.match(report, /observed by bridge mqtt, not signed by the vehicle.*Matched by the bridge to event 1/);
+    assert.doesNotMatch(report, /Cites event/);
+    await page.goto(`${pageUrl}#/?site=bridged`);
+    await waitForText(getRegion(page, "Recent urgent events"), "observed by bridge mqtt");
+  });
+
+  it("keeps markup in names and payloads as text", async (test) => {
+    const markup = `<img src=x>'"&#?\u202e`;
+    const expectedText = markup.replace("\u202e", "\\u{202e}");
+    const geometry = { type: "Polygon", coordinates: JSON.parse("[[[0, 0], [9, 0], [9, 4], [0, 4]]]") };
+    const features = [
+      { properties: { zone: markup }, geometry },
+      { properties: null, geometry: null },
+    ];
+    writeFileSync(workspace.getPath("map.geojson"), JSON.stringify({ features }));
+    workspace.runCommand(["site", "create", markup, "--map", "map.geojson"]);
+    workspace.runCommand(["robot", "enroll", markup, "--site", markup, "--robot-dir", "markup"]);
+    workspace.recordEvents("markup", [
+      { type: markup, zone: markup, payload: markup, urgent: true, pose: { x: 1, y: 1, heading: 0 } },
+    ]);
+    const page = await openPage(test, browser, `${pageUrl}#/?${new URLSearchParams({ site: markup, token })}`);
+    await getRegion(page, "Recent urgent events").getByRole("link").click();
+    assert.equal(await page.getByLabel("Payload contents").textContent(), expectedText);
+    assert.deepEqual(await listEventTypes(page, "Key events"), [expectedText]);
+    assert.equal(await page.locator("main img").count(), 0);
+    assert.doesNotMatch(await downloadReport(page), /<img|\u202e/);
+  });
+
+  const recordings = [
+    { file: "talker.mcap", type: "/topic", expected: /# std_msgs\/msg\/String\ndata: "Hello, world! 0"/ },
+    {
+      file: "husky_odom_imu_gps.mcap",
+      type: "/imu/data",
+      expected: /# sensor_msgs\/Imu\nheader:.*linear_acceleration:/s,
+    },
+  ];
+  for (const { file, type, expected } of recordings) {
+    it(`decodes the ROS messages of ${file}`, { skip: !TEST_DATA && "CBB_TEST_DATA is not set" }, async (test) => {
+      createSite(file, [file]);
+      workspace.runCommand(["robot", "replay", join(TEST_DATA, file), "--robot-dir", file, "--speed", "0"]);
+      const page = await openSite(test, file, { search_period: "window", search_type: type });
+      await page.getByRole("list", { name: "Matches" }).getByRole("button").first().click();
+      assert.match(await page.getByLabel("Payload contents").innerText(), expected);
+    });
+  }
+
+  it("explains an ambiguous local time, and keeps the question for editing", async (test) => {
+    createSite("berlin", []);
+    const page = await openSite(test, "berlin", { date: "2026-10-25", from: "02:30:00", to: "02:30:30" });
+    await waitForText(page.getByRole("alert"), "2026-10-25T02:30:00+02:00 or 2026-10-25T02:30:00+01:00");
+    await page.getByRole("link", { name: "Edit question" }).click();
+    await page.getByLabel("Date").fill("2026-10-26");
+    await clickButton(page, "Investigate");
+    await waitForText(page, "2026-10-26, 02:30:00 – 02:30:30 Europe/Berlin");
+    await page.waitForURL(/from=2026-10-26T01:30:00Z/);
+  });
+
+  it("applies the API's access control", async (test) => {
+    createSite("restricted", []);
+    const page = await openPage(
+      test,
+      browser,
+      `${pageUrl}#/incident?site=restricted&from=${startTime}&to=${startTime}`,
+    );
+    await page.getByLabel("API token").fill("mistyped");
+    await clickButton(page, "Sign in");
+    await waitForText(page, "The token was refused");
+    await assertAccessible(page);
+    await page.getByLabel("API token").fill(workspace.createToken("monitor"));
+    await clickButton(page, "Sign in");
+    await waitForText(page, "You do not have access to this");
+    await clickButton(page, "Sign out");
+    await waitForText(page, "API token");
+
+    createSite("permitted", []);
+    const headers = {
+      authorization: `Bearer ${workspace.createToken("administrator", "--site", "permitted")}`,
+      "content-type": "application/json",
+    };
+    const body = JSON.stringify({ selection: { site: "restricted", from: startTime, to: startTime } });
+    for (const route of ["timeline", "coverage", "verify", "report", "backlog/prioritize"]) {
+      assert.equal((await fetch(`${pageUrl}v1/${route}`, { method: "POST", headers, body })).status, 403, route);
+    }
+    for (const route of ["sites/map", "robots/status"]) {
+      assert.equal((await fetch(`${pageUrl}v1/${route}?site=restricted`, { headers })).status, 403, route);
+    }
+    assert.match(String((await fetch(pageUrl)).headers.get("content-security-policy")), /^default-src 'none'/);
+  });
+
+  it("reaches the cluster through `cbb view`, for the page's routes only", async (test) => {
+    createSite("proxied", ["lift"]);
+    workspace.recordEvents("lift", [{ type: "overload", urgent: true }]);
+    const link = await workspace.startServer(["view"]);
+    const page = await openPage(test, browser, `${link}&site=proxied`);
+    await page.getByRole("link", { name: /overload/ }).click();
+    assert.deepEqual(await listEventTypes(page, "Key events"), ["overload"]);
+    const headers = { authorization: `Bearer ${link.split("token=")[1]}` };
+    assert.equal((await fetch(new URL("/v1/tokens", link), { headers })).status, 404);
+    assert.equal((await fetch(new URL("/v1/sites", link))).status, 401);
+  });
+});
