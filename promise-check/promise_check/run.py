@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from promise_check.faults.schedule import inject_faults
+from promise_check.faults.total_loss import destroy_every_copy
 from promise_check.history.file import HistoryWriter
 from promise_check.history.records import Record, Selection
 from promise_check.system import network
@@ -19,6 +20,7 @@ from promise_check.workload.clients import Client, create_robot_clients, create_
 from promise_check.workload.exporter import Exporter
 from promise_check.workload.fleet import SITES, Fleet, format_site_map
 from promise_check.workload.investigator import read_findings, run_query
+from promise_check.workload.robot import Robot
 from promise_check.workload.user import User
 
 HISTORY_FILE_NAME = "history.jsonl"
@@ -106,3 +108,5 @@ def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> 
     for record in records:
         context.history.append(record)
     witness.stop_and_report()
+    robot = Robot(context, cluster, fleet, "lost", SITES[0])
+    context.history.append(destroy_every_copy(cluster, robot, final_user))

@@ -6,6 +6,7 @@ from promise_check.history.answers import AuditLog
 from promise_check.history.records import (
     AccessAttempt,
     Failure,
+    TotalLoss,
     Verification,
     WitnessReport,
 )
@@ -41,6 +42,11 @@ FAILURE = create_call(40, status=1)
         ),
         (AccessAttempt(FAILURE, "bob", "auditor", None, "audit", None), "check_access_rules"),
         (replace(QUERY, call=FAILURE, answer=None), "check_one_fault_is_masked"),
+        (
+            AccessAttempt(SUCCESS, "bob", "investigator", "north", "query", "north", ("relay",)),
+            "check_scope_hides_other_sites",
+        ),
+        (TotalLoss(SUCCESS, "tug", QUERY.answer, ()), "check_total_loss_is_reported"),
         (Failure(0, "node-1 exited"), "check_procedures_succeed"),
         (replace(EXITS["tug"], status=3), "check_agents_exit_cleanly"),
         (replace(AUDIT, log=AuditLog((), False)), "check_reads_are_audited"),

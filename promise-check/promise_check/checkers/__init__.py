@@ -27,6 +27,7 @@ CHECKERS: tuple[Checker, ...] = (
     durability.check_spooled_events_arrive,
     durability.check_acknowledged_events_are_read,
     durability.check_observed_events_remain,
+    durability.check_total_loss_is_reported,
     findings.check_no_false_findings,
     findings.check_defects_are_reported,
     findings.check_findings_remain,
@@ -45,6 +46,7 @@ CHECKERS: tuple[Checker, ...] = (
     evidence.check_tampering_is_rejected,
     evidence.check_log_is_append_only,
     access.check_access_rules,
+    access.check_scope_hides_other_sites,
     access.check_reads_are_audited,
 )
 FINAL_STATE_CHECKERS: tuple[Checker, ...] = (

@@ -39,6 +39,18 @@ def check_access_rules(history: History) -> Iterator[Violation]:
             yield Violation.from_call(call, message)
 
 
+def check_scope_hides_other_sites(history: History) -> Iterator[Violation]:
+    for attempt in history.get_records(AccessAttempt):
+        robots = [
+            robot
+            for robot in attempt.disclosed_robots
+            if attempt.scope not in (None, history.enrolments[robot].site)
+        ]
+        if robots:
+            message = f"a user with scope={attempt.scope} received payloads of {robots=}"
+            yield Violation.from_call(attempt.call, message)
+
+
 def check_reads_are_audited(history: History) -> Iterator[Violation]:
     performed = Counter((query.user, query.source) for query, _ in history.answers)
     for read in history.get_records(AuditRead):

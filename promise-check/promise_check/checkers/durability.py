@@ -3,6 +3,7 @@
 from collections.abc import Iterator, Mapping
 
 from promise_check.checkers.violation import Violation
+from promise_check.history.records import TotalLoss
 from promise_check.model.history import History
 from promise_check.model.selection import is_in_result, is_requested_robot, select_robots
 from promise_check.model.storage import (
@@ -35,6 +36,18 @@ def check_acknowledged_events_are_read(history: History) -> Iterator[Violation]:
 
 def check_observed_events_remain(history: History) -> Iterator[Violation]:
     return _find_stale_answers(history, find_observation_times(history))
+
+
+def check_total_loss_is_reported(history: History) -> Iterator[Violation]:
+    for loss in history.get_records(TotalLoss):
+        if loss.answer is None:
+            yield Violation.from_exit(loss.call)
+            continue
+        reasons = {span.reason for span in loss.answer.incomplete}
+        findings = {(finding.kind, finding.blames_robot) for finding in loss.findings}
+        if reasons != {"recorder_loss"} or findings != {("recorder_loss", False)}:
+            message = f"every copy is destroyed, and {loss.robot} has {reasons=}, {findings=}"
+            yield Violation.from_call(loss.call, message)
 
 
 def _find_stale_answers(history: History, saved_times: Mapping[str, int]) -> Iterator[Violation]:

@@ -10,31 +10,24 @@ from promise_check.faults.target import Target
 
 
 def erase_disk(target: Target) -> None:
-    node = target.node
-    node.stop()
-    node.shim.replace_directory(node.data_directory, None)
-    node.start()
+    restore_snapshot(target, None)
 
 
 def restore_old_disk(target: Target) -> None:
-    snapshot = _take_snapshot(target)
+    snapshot = take_snapshot(target)
     target.require_progress()
-    target.node.stop()
-    target.node.shim.replace_directory(target.node.data_directory, snapshot)
-    target.node.start()
+    restore_snapshot(target, snapshot)
 
 
 def restore_old_disk_beside_stale_peer(target: Target) -> None:
     """Leave saved events on one node only, and stop it while the other two replicas run."""
     stale_peer, current_peer = target.random.sample(target.get_peers(), 2)
     target.details.append(f"stale_peer={stale_peer.name} current_peer={current_peer.name}")
-    snapshot = _take_snapshot(target)
+    snapshot = take_snapshot(target)
     stale_peer.stop()
     target.require_progress()
     current_peer.stop()
-    target.node.stop()
-    target.node.shim.replace_directory(target.node.data_directory, snapshot)
-    target.node.start()
+    restore_snapshot(target, snapshot)
     stale_peer.start()
     target.sleep_randomly()
     current_peer.start()
@@ -79,13 +72,19 @@ def _restart_after_disk_errors(target: Target) -> None:
     node.start()
 
 
-def _take_snapshot(target: Target) -> Path:
+def take_snapshot(target: Target) -> Path:
     snapshot = target.node.directory / "snapshot"
     target.node.stop()
     shutil.copytree(target.node.data_directory, snapshot)
     target.node.start()
     target.cluster.wait_until_recovered()
     return snapshot
+
+
+def restore_snapshot(target: Target, snapshot: Path | None) -> None:
+    target.node.stop()
+    target.node.shim.replace_directory(target.node.data_directory, snapshot)
+    target.node.start()
 
 
 def _damage_files(target: Target, damage_file: Callable[[Path], object]) -> None:

@@ -3,10 +3,14 @@
 from promise_check.faults.target import Target
 
 
+def rotate_node_key(target: Target) -> None:
+    target.cluster.run_as_administrator("node", "rotate-key", target.node.name)
+    target.require_progress()
+
+
 def join_and_drain(target: Target) -> None:
     target.cluster.add_node()
-    target.cluster.run_as_administrator("node", "drain", target.node.name)
-    target.cluster.remove_node(target.node)
+    target.cluster.drain_node(target.node)
 
 
 def kill_during_drain(target: Target) -> None:
@@ -18,8 +22,7 @@ def kill_during_drain(target: Target) -> None:
     killed_node.stop()
     target.require_progress()
     killed_node.start()
-    target.cluster.run_as_administrator("node", "drain", target.node.name)
-    target.cluster.remove_node(target.node)
+    target.cluster.drain_node(target.node)
 
 
 def lose_node(target: Target) -> None:

@@ -22,7 +22,7 @@ def terminate_node(target: Target) -> None:
 
 def kill_during_recovery(target: Target) -> None:
     for _ in range(5):
-        _cut_power(target, [target.node])
+        cut_power(target, [target.node])
         target.node.start()
         time.sleep(target.random.uniform(0, 0.5))
 
@@ -34,7 +34,7 @@ def pause_node(target: Target) -> None:
 
 
 def cut_node_power(target: Target) -> None:
-    _cut_power(target, [target.node])
+    cut_power(target, [target.node])
     target.require_progress()
     target.node.start()
 
@@ -63,7 +63,7 @@ def kill_cluster(target: Target) -> None:
 
 
 def cut_cluster_power(target: Target) -> None:
-    _cut_power(target, target.cluster.nodes)
+    cut_power(target, target.cluster.nodes)
     _restart_nodes(target, target.cluster.nodes)
 
 
@@ -81,7 +81,7 @@ def _restart_nodes(target: Target, nodes: list[Node]) -> None:
         time.sleep(target.random.uniform(0, 1))
 
 
-def _cut_power(target: Target, nodes: list[Node]) -> None:
+def cut_power(target: Target, nodes: list[Node]) -> None:
     """Delay syncs first, so that an acknowledgement before its sync would lose data."""
     for node in nodes:
         node.shim.set_faults(sync_delay_us=300_000)

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from random import Random
 from typing import TypeVar
 
-from promise_check.faults import disks, membership, partitions, processes
+from promise_check.faults import combinations, disks, membership, partitions, processes
 from promise_check.faults.target import Target
 from promise_check.history.records import NodeFault
 from promise_check.system.cluster import Cluster
@@ -39,6 +39,8 @@ TOLERATED_FAULTS: tuple[Fault, ...] = (
     membership.join_and_drain,
     membership.kill_during_drain,
     membership.lose_node,
+    membership.rotate_node_key,
+    combinations.restore_disk_of_old_epoch,
 )
 # The cluster may stall or answer "unknown", but one copy of all saved data survives.
 OUTAGES: tuple[Fault, ...] = (
@@ -49,6 +51,8 @@ OUTAGES: tuple[Fault, ...] = (
     partitions.partition_all_nodes,
     partitions.disconnect_clients,
     membership.restart_cluster_without_node,
+    combinations.disrupt_cluster,
+    combinations.disrupt_drain,
 )
 FAULTS = {fault.__name__: fault for fault in TOLERATED_FAULTS + OUTAGES}
 

@@ -64,6 +64,10 @@ class Answer(Struct, frozen=True):
     order_confirmed: bool
 
 
+class EventList(Struct, frozen=True):
+    events: tuple[ListedEvent, ...]
+
+
 class FindingList(Struct, frozen=True):
     findings: tuple[Finding, ...]
 

@@ -162,11 +162,22 @@ class AccessAttempt(_Record, frozen=True):
     scope: str | None
     action: str
     site: str | None
+    # The robots whose payloads the response contains.
+    disclosed_robots: tuple[str, ...] = ()
 
 
 class AuditRead(_Record, frozen=True):
     call: Call
     log: AuditLog | None
+
+
+class TotalLoss(_Record, frozen=True):
+    """A query of saved events of `robot`, and its findings, after every copy was destroyed."""
+
+    call: Call
+    robot: str
+    answer: Answer | None
+    findings: tuple[Finding, ...]
 
 
 class NodeFault(_Record, frozen=True):
@@ -206,6 +217,7 @@ Record = (
     | FindingsRead
     | AccessAttempt
     | AuditRead
+    | TotalLoss
     | NodeFault
     | RobotFault
     | Failure

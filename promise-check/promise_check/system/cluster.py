@@ -69,6 +69,10 @@ class Cluster:
         self._start_new_node(node)
         self.nodes.append(node)
 
+    def drain_node(self, node: Node) -> None:
+        self.run_as_administrator("node", "drain", node.name)
+        self.remove_node(node)
+
     def remove_node(self, node: Node) -> None:
         self.nodes = [other for other in self.nodes if other is not node]
         self.removed_nodes.append(node)

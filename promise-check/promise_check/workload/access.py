@@ -3,7 +3,7 @@
 import json
 import time
 
-from promise_check.history.answers import AuditLog
+from promise_check.history.answers import AuditLog, EventList, parse_document
 from promise_check.history.records import AccessAttempt, AuditRead, Selection
 from promise_check.system.cluster import Cluster
 from promise_check.system.context import Context
@@ -17,6 +17,8 @@ MAX_AUDIT_ENTRIES = 100_000
 
 class AccessClient:
     def __init__(self, context: Context, cluster: Cluster) -> None:
+        self._context = context
+        self._trust_root = cluster.trust_root
         self._random = context.create_random("access")
         self._bundle = context.directory / "access.cbb"
         self._users = [
@@ -38,9 +40,9 @@ class AccessClient:
         site = next(site for site in SITES if recorded.robot in fleet.robots[site])
         selection = format_selection(Selection(site, recorded.sent, recorded.answered))
         site_actions = {
-            "query": ["query", *selection],
-            "search": ["search", *selection],
-            "explain": ["explain", str(recorded)],
+            "query": ["query", *selection, "--format=json"],
+            "search": ["search", *selection, "--format=json"],
+            "explain": ["explain", str(recorded), "--format=json"],
             "export": ["export", *selection, f"--output={self._bundle}"],
             "hold": ["hold", "create", f"hold-{time.time_ns()}", *selection],
             "findings": ["findings", f"--site={site}"],
@@ -51,10 +53,21 @@ class AccessClient:
             "token": ["token", "create", "unused", "--role=monitor"],
         }
         action, arguments = self._random.choice(list((site_actions | cluster_actions).items()))
-        call, _ = user.run_command(*arguments)
+        call, stdout = user.run_command(*arguments)
+        robots = self._list_disclosed_robots(action, stdout) if call.status == 0 else ()
         self._bundle.unlink(missing_ok=True)
         target = site if action in site_actions else None
-        return [AccessAttempt(call, user.name, user.role, user.scope, action, target)]
+        return [AccessAttempt(call, user.name, user.role, user.scope, action, target, robots)]
+
+    def _list_disclosed_robots(self, action: str, stdout: str) -> tuple[str, ...]:
+        if action == "export":
+            _, stdout = self._context.run_command(
+                "query", "--bundle", self._bundle, "--trust-root", self._trust_root, "--format=json"
+            )
+        if action not in ("query", "search", "explain", "export") or not stdout:
+            return ()
+        events = parse_document(stdout, EventList).events
+        return tuple(sorted({event.robot for event in events if event.payload_digest}))
 
 
 def read_audit_log(user: User) -> AuditRead:

@@ -36,8 +36,9 @@ def create_robot_clients(
         robot.enroll()
         if is_steady:
             fleet.saved_until[name] = 0
-        run_robot = _run_steady_robot if is_steady else _run_honest_robot
-        clients.append(partial(run_robot, context, robot))
+            clients.append(partial(_run_steady_robot, context, fleet, robot))
+        else:
+            clients.append(partial(_run_honest_robot, context, robot))
     return clients
 
 
@@ -62,11 +63,12 @@ def _repeat_request(context: Context, fleet: Fleet, send_request: Request) -> No
                 context.history.append(record)
 
 
-def _run_steady_robot(context: Context, robot: Robot) -> None:
+def _run_steady_robot(context: Context, fleet: Fleet, robot: Robot) -> None:
     agent = robot.start_agent()
     while not context.stop_requested.is_set():
         robot.send_events(agent, 0.2)
     agent.stop()
+    del fleet.saved_until[robot.name]
 
 
 def _run_honest_robot(context: Context, robot: Robot) -> None:

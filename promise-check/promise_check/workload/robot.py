@@ -24,7 +24,7 @@ class Robot:
     ) -> None:
         self._context = context
         self._fleet = fleet
-        self._site = site
+        self.site = site
         self._instance = name + instance_suffix
         self._agent_count = 0
         self.cluster = cluster
@@ -40,14 +40,14 @@ class Robot:
     def enroll(self) -> None:
         started = time.time_ns()
         self.cluster.run_as_administrator(
-            "robot", "enroll", self.name, "--site", self._site, "--robot-dir", self.directory
+            "robot", "enroll", self.name, "--site", self.site, "--robot-dir", self.directory
         )
-        self._context.history.append(Enrolled(self.name, self._site, started, time.time_ns()))
-        self._fleet.robots[self._site].append(self.name)
+        self._context.history.append(Enrolled(self.name, self.site, started, time.time_ns()))
+        self._fleet.robots[self.site].append(self.name)
 
     def clone(self) -> "Robot":
         """Copy the directory, in which no agent may be running."""
-        copy = Robot(self._context, self.cluster, self._fleet, self.name, self._site, "-clone")
+        copy = Robot(self._context, self.cluster, self._fleet, self.name, self.site, "-clone")
         shutil.copytree(self.directory, copy.directory)
         copy.last_agent = self.last_agent
         return copy
