@@ -3,7 +3,8 @@
 import time
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
+from io import BytesIO
 from pathlib import Path
 
 from promise_check.faults.schedule import inject_faults
@@ -108,5 +109,7 @@ def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> 
     for record in records:
         context.history.append(record)
     witness.stop_and_report()
-    robot = Robot(context, cluster, fleet, "lost", SITES[0])
+    # The other checkers must not expect this robot's events, so they stay out of the history.
+    robot_context = replace(context, history=HistoryWriter(BytesIO()))
+    robot = Robot(robot_context, cluster, Fleet(settings.events_per_second), "lost", SITES[0])
     context.history.append(destroy_every_copy(cluster, robot, final_user))
