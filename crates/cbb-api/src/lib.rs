@@ -12,6 +12,7 @@ pub mod audit;
 pub mod external;
 pub mod findings;
 pub mod history;
+mod jobs;
 pub mod log;
 pub mod nodes;
 pub mod operations;

@@ -52,6 +52,10 @@ pub struct NodeStatus {
     pub peak_rss_bytes: u64,
     /// Bytes of recorded data on its disk.
     pub stored_bytes: u64,
+    /// Bytes of its shards in the archive. Each of a shard's three replicas counts them.
+    pub archived_bytes: u64,
+    /// Whether it recompresses old data on a schedule, into the archive or on its own disk.
+    pub is_compacting: bool,
     /// Free space on its disk.
     pub available_bytes: u64,
     /// When its disk will be full at the net growth of the last day, or since its start.

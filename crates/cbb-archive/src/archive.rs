@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::objects::Objects;
-use crate::writer::Pass;
+use crate::pass::Pass;
 use crate::{ArchiveError, Backend, BlockCodec, Cluster, ExpiryCounts, RetentionPlan, ShardView};
 
 /// One shard encodes while the other uploads.
@@ -34,9 +34,9 @@ pub struct ArchiveOptions {
     pub interval: Duration,
     /// The time between two applications of the retention rules.
     pub retention_interval: Duration,
-    /// The size at which an object is uploaded. Two are in memory at a time.
+    /// Objects have from one to two times this size, unless a pass finds less in a shard.
     pub object_bytes: usize,
-    /// The zstd level; `journal/archive-encoding.md` has what higher ones gain and cost.
+    /// The zstd level; `journal/codec-and-dictionary.md` has what higher ones gain and cost.
     pub compression_level: i32,
 }
 
@@ -46,7 +46,7 @@ impl Default for ArchiveOptions {
             hot_period: Some(Duration::from_secs(3600)),
             interval: Duration::from_secs(3600),
             retention_interval: Duration::from_secs(24 * 3600),
-            object_bytes: 96 << 20,
+            object_bytes: 64 << 20,
             compression_level: BlockCodec::new(0).level,
         }
     }
@@ -178,12 +178,7 @@ impl Context {
         is_dry_run: bool,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        let pass = Pass {
-            received_before: plan.get_latest_cutoff(),
-            retention: Some(Arc::new(plan)),
-            is_dry_run,
-            defers_remainder: false,
-        };
+        let pass = Pass { received_before: plan.get_latest_cutoff(), retention: Some(Arc::new(plan)), is_dry_run };
         self.run_pass(pass, report_progress).await
     }
 
@@ -196,7 +191,6 @@ impl Context {
                 received_before: self.platform.clock.get_wall_time().saturating_sub(hot_period),
                 retention: None,
                 is_dry_run: false,
-                defers_remainder: true,
             };
             self.run_pass(pass, |_| ()).await?;
             *archiving = now + self.options.interval;
@@ -287,13 +281,18 @@ impl Archive {
         self.context.is_shared
     }
 
+    /// Whether old records are moved on a schedule.
+    pub fn is_scheduled(&self) -> bool {
+        self.context.options.hot_period.is_some()
+    }
+
     /// Moves the records that were received before `received_before` to the cold tier now.
     pub async fn archive_records(
         &self,
         received_before: Timestamp,
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
-        let pass = Pass { received_before, retention: None, is_dry_run: false, defers_remainder: false };
+        let pass = Pass { received_before, retention: None, is_dry_run: false };
         self.context.run_pass(pass, report_progress).await
     }
 

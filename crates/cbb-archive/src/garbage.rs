@@ -10,6 +10,14 @@ use crate::archive::Context;
 use crate::catalog::get_extent_id;
 use crate::objects::{OBJECTS_PREFIX, get_shard_prefix, parse_object_id};
 
+/// What the catalogues say of objects, by id.
+pub(crate) struct ObjectUsage {
+    /// The objects with an extent that is declared as replaced.
+    pub replaced: BTreeSet<u64>,
+    /// The objects with an extent that is not.
+    needed: BTreeSet<u64>,
+}
+
 impl Context {
     /// Deletes the objects below `prefix` whose ids satisfy `is_garbage`, and returns their number.
     async fn delete_objects(&self, prefix: &str, is_garbage: impl Fn(u64) -> bool) -> Result<u64, ArchiveError> {
@@ -21,9 +29,8 @@ impl Context {
         Ok(paths.len() as u64)
     }
 
-    /// Deletes the objects of `relatives` of which their catalogues declare every extent replaced.
-    /// An object that no entry names is kept, because its entry may be the thing that is lost.
-    pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
+    /// Reads the whole catalogues of `relatives`.
+    pub async fn read_object_usage(&self, relatives: &[ShardId]) -> Result<ObjectUsage, ArchiveError> {
         let (mut extents, mut replaced) = (Vec::new(), BTreeSet::new());
         for &shard in relatives {
             let mut entries = self.read_entries(shard, self.list_entries(shard, 0).await?);
@@ -33,12 +40,19 @@ impl Context {
                 replaced.extend(entry.replaced);
             }
         }
-        let named: BTreeSet<u64> = extents.iter().map(|extent| extent.0).collect();
-        extents.retain(|extent| !replaced.contains(extent));
-        let needed: BTreeSet<u64> = extents.iter().map(|extent| extent.0).collect();
+        let select_objects = |is_replaced: bool| {
+            extents.iter().filter(|extent| replaced.contains(extent) == is_replaced).map(|extent| extent.0).collect()
+        };
+        Ok(ObjectUsage { replaced: select_objects(true), needed: select_objects(false) })
+    }
+
+    /// Deletes the objects of `relatives` of which their catalogues declare every extent replaced.
+    /// An object that no entry names is kept, because its entry may be the thing that is lost.
+    pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
+        let ObjectUsage { replaced, needed } = self.read_object_usage(relatives).await?;
         let mut deleted_count = 0;
         for &shard in relatives {
-            let is_garbage = |id| named.contains(&id) && !needed.contains(&id);
+            let is_garbage = |id| replaced.contains(&id) && !needed.contains(&id);
             deleted_count += self.delete_objects(&get_shard_prefix(shard), is_garbage).await?;
         }
         Ok(deleted_count)

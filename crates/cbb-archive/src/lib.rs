@@ -3,7 +3,7 @@
 //! A shard's steward encodes its old records, uploads them, reads them back, and then names them in
 //! a catalogue entry. Every replica imports the catalogue into its [`cbb_storage::Store`], which
 //! makes the local copies garbage. Retention rewrites extents in the same way. Without a shared
-//! archive, each node does all of this for itself on its own disk. `docs/archive.md` has the details.
+//! archive, each node does all of this for itself on its own disk. `docs/storage.md` has the details.
 
 mod archive;
 mod backend;
@@ -13,6 +13,7 @@ mod codec;
 mod error;
 mod garbage;
 mod objects;
+mod pass;
 mod retention;
 mod scrub;
 mod writer;

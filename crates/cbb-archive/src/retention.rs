@@ -63,6 +63,8 @@ impl std::ops::AddAssign for ExpiryCounts {
 pub(crate) struct StreamPlan {
     pub plan: std::sync::Arc<RetentionPlan>,
     pub held: SequenceSet,
+    /// The last sequence number and the receipt of each extent whose receipts are all confirmed.
+    pub confirmed_receipts: BTreeMap<u64, Timestamp>,
 }
 
 impl RetentionPlan {
@@ -105,13 +107,33 @@ impl StreamPlan {
         SequenceSet::from_iter([summary.range.sequences]).intersect(&self.held)
     }
 
-    /// Returns a digest of the rules and holds that apply to all of an extent, or 0 if no rule does.
-    /// An extent with that tag need not be read again.
-    pub fn compute_tag(&self, summary: &Summary) -> u64 {
-        if !self.plan.may_have_expired(summary, summary.received_at) {
+    /// Returns the receipt of `summary`, or a later extent's if no two clocks agreed at that time.
+    /// Without one it returns `Timestamp::MAX`, so nothing expires.
+    fn get_receipt(&self, summary: &Summary) -> Timestamp {
+        let later_receipt = self.confirmed_receipts.range(summary.range.sequences.last..).next();
+        later_receipt.filter(|_| summary.received_at == Timestamp::MAX).map_or(summary.received_at, |(_, time)| *time)
+    }
+
+    /// Returns the time from which each of `records` ages. A later receipt bounds an unconfirmed one.
+    pub fn list_receipts(&self, records: &[StoredRecord]) -> Vec<Timestamp> {
+        let mut later_receipt = records.last().map_or(Timestamp::MAX, |record| self.get_receipt(record.get_summary()));
+        let mut receipts: Vec<Timestamp> = records.iter().map(|record| record.get_summary().received_at).collect();
+        for receipt in receipts.iter_mut().rev() {
+            if *receipt == Timestamp::MAX {
+                *receipt = later_receipt;
+            }
+            later_receipt = *receipt;
+        }
+        receipts
+    }
+
+    /// Returns a digest of the rules and holds that apply to all of an extent that was received by
+    /// `received_at`, or 0 if no rule does. An extent with that tag need not be read again.
+    pub fn compute_tag(&self, summary: &Summary, received_at: Timestamp) -> u64 {
+        if !self.plan.may_have_expired(summary, received_at) {
             return 0;
         }
-        let is_due = |cutoff: &Timestamp| summary.received_at < *cutoff;
+        let is_due = |cutoff: &Timestamp| received_at < *cutoff;
         let types: Vec<_> = self.plan.type_cutoffs.iter().map(|(name, cutoff)| (name, is_due(cutoff))).collect();
         let policy = (types, self.plan.default_cutoff.as_ref().map(is_due), self.intersect_held(summary));
         let bytes = postcard::to_stdvec(&policy).expect("serialization to a Vec cannot fail");
@@ -121,12 +143,7 @@ impl StreamPlan {
     /// Whether an extent with `summary` and `policy_tag` must be rewritten.
     pub fn is_due(&self, summary: &Summary, policy_tag: u64) -> bool {
         let is_deleted = summary.flags.intersects(SummaryFlags::EXPIRED) && summary.payload_bytes == 0;
-        !is_deleted
-            && match summary.received_at {
-                // One unconfirmed receipt hides the others, so the records decide for themselves.
-                Timestamp::MAX => self.plan.may_have_expired(summary, summary.last.hlc as Timestamp),
-                _ => ![0, policy_tag].contains(&self.compute_tag(summary)),
-            }
+        !is_deleted && ![0, policy_tag].contains(&self.compute_tag(summary, self.get_receipt(summary)))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
@@ -139,13 +156,7 @@ impl StreamPlan {
 
     /// Applies the plan to `records`, which are of one branch and in ascending order. It blocks.
     pub fn expire_records(&self, records: Vec<StoredRecord>, digest_secret: u64) -> (Vec<StoredRecord>, ExpiryCounts) {
-        // A later receipt bounds a record whose own is unconfirmed.
-        let mut receipts: Vec<Timestamp> = records.iter().map(|record| record.get_summary().received_at).collect();
-        for index in (1..receipts.len()).rev() {
-            if receipts[index - 1] == Timestamp::MAX {
-                receipts[index - 1] = receipts[index];
-            }
-        }
+        let receipts = self.list_receipts(&records);
         let (mut output, mut counts) = (Vec::new(), ExpiryCounts::default());
         let mut deleted: Option<Summary> = None;
         for (record, received_at) in records.into_iter().zip(receipts) {

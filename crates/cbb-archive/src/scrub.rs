@@ -13,11 +13,8 @@ use crate::{ArchiveError, ShardView};
 impl Context {
     async fn list_shard_extents(&self, shard: &ShardView) -> Result<Vec<Extent>, ArchiveError> {
         let mut extents = Vec::new();
-        for robot in &shard.robots {
-            for status in self.store.list_streams(*robot) {
-                let listed = self.store.list_extents(&status.key).await?;
-                extents.extend(listed.into_iter().map(|(_, extent)| extent));
-            }
+        for stream in self.list_shard_streams(shard) {
+            extents.extend(self.store.list_extents(&stream).await?.into_iter().map(|(_, extent)| extent));
         }
         Ok(extents)
     }

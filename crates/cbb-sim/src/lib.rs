@@ -18,6 +18,7 @@ mod truth;
 mod workload;
 mod world;
 
+pub use bench::node_faults::NodeFaults;
 pub use bench::node_faults::create_faulty_platform;
 pub use bench::{BenchOptions, run_bench};
 pub use demo::{Incident, Warehouse};

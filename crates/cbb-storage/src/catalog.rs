@@ -22,6 +22,9 @@ const MANIFEST_NAME: &str = "MANIFEST";
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct FileRecord {
     pub level: u32,
+    /// Whether the index has extents instead of blocks. The two kinds are never merged, because an
+    /// extent would keep the merged index of blocks that are long gone.
+    pub has_extents: bool,
     /// The index that holds this one's roots.
     pub parent: Option<FileId>,
     pub index_bytes: u64,
@@ -30,6 +33,7 @@ pub(crate) struct FileRecord {
     /// The bytes of removed, damaged and obsolete blocks. It only schedules garbage collection,
     /// which checks each block again.
     pub garbage_bytes: u64,
+    /// The bytes of all blocks, or of all extents in their objects.
     pub block_bytes: u64,
 }
 
@@ -108,7 +112,7 @@ impl Manifest {
     /// Counts the block or extent of `entry` as garbage in its file.
     pub fn count_garbage(&mut self, entry: &Entry) {
         if let Some(file) = entry.get_owner().and_then(|id| self.files.get_mut(&id)) {
-            file.garbage_bytes += u64::from(entry.location.length);
+            file.garbage_bytes += entry.get_stored_bytes();
         }
     }
 }
@@ -130,7 +134,8 @@ impl Catalog {
         let record = FileRecord {
             index_bytes: index.length,
             data_bytes,
-            block_bytes: entries.iter().map(|entry| u64::from(entry.location.length)).sum(),
+            block_bytes: entries.iter().map(Entry::get_stored_bytes).sum(),
+            has_extents: entries.iter().any(|entry| entry.object.is_some()),
             ..FileRecord::default()
         };
         manifest.files.insert(index.id, record);
@@ -152,7 +157,8 @@ impl Catalog {
             self.roots.remove(child);
             (self.manifest.files.entry(*child)).and_modify(|file| file.parent = Some(index.id));
         }
-        let record = FileRecord { level: index.level, index_bytes: index.length, ..FileRecord::default() };
+        let has_extents = self.manifest.files[&children[0]].has_extents;
+        let record = FileRecord { level: index.level, has_extents, index_bytes: index.length, ..FileRecord::default() };
         self.manifest.files.insert(index.id, record);
         self.roots.insert(index.id, index.roots);
     }

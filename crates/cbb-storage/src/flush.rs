@@ -116,11 +116,12 @@ impl<'a> CatalogUpdate<'a> {
     /// Merges the oldest indexes of each level that has enough of them.
     pub async fn merge_indexes(&mut self) -> Result<(), StoreError> {
         loop {
-            let mut levels: BTreeMap<u32, Vec<FileId>> = BTreeMap::new();
+            let mut levels: BTreeMap<(u32, bool), Vec<FileId>> = BTreeMap::new();
             for id in self.catalog.roots.keys() {
-                (levels.entry(self.catalog.manifest.files[id].level).or_default()).push(*id);
+                let file = &self.catalog.manifest.files[id];
+                levels.entry((file.level, file.has_extents)).or_default().push(*id);
             }
-            let Some((level, mut children)) = levels.into_iter().find(|(_, ids)| ids.len() >= MERGE_FANOUT) else {
+            let Some(((level, _), mut children)) = levels.into_iter().find(|(_, ids)| ids.len() >= MERGE_FANOUT) else {
                 return Ok(());
             };
             children.truncate(MERGE_FANOUT);

@@ -1,9 +1,11 @@
 //! Removes robots, and frees the space of blocks that are no longer needed.
 
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::{RobotId, SequenceRange, StoredRecord, StreamKey};
+use tokio::time::Instant;
 
 use crate::StoreError;
 use crate::block::Block;
@@ -15,6 +17,10 @@ use crate::shared::Shared;
 const MAINTENANCE_INTERVAL: Duration = Duration::from_secs(1);
 /// A file is rewritten in the background once this share of its blocks is garbage.
 const BACKGROUND_GARBAGE_PERCENT: u64 = 60;
+/// The rewrite waits this long, because the next archiving passes usually release the rest of the file.
+const REWRITE_DELAY: Duration = Duration::from_secs(2 * 3600);
+/// It does not wait if less than this multiple of `reserved_disk_bytes` is free.
+const LOW_SPACE_FACTOR: u64 = 8;
 
 impl Shared {
     pub async fn remove_robot(self: Arc<Self>, robot: RobotId) -> Result<(), StoreError> {
@@ -33,9 +39,8 @@ impl Shared {
             }
             let mut update = CatalogUpdate::begin(&self).await;
             let manifest = &mut update.catalog.manifest;
-            let get_ranges = |streams: &std::collections::BTreeMap<_, _>| {
-                keys.iter().map(|key| streams.get(key).cloned()).collect::<Vec<_>>()
-            };
+            let get_ranges =
+                |streams: &BTreeMap<_, _>| keys.iter().map(|key| streams.get(key).cloned()).collect::<Vec<_>>();
             if get_ranges(&manifest.streams) != get_ranges(&searched_catalog.manifest.streams) {
                 continue;
             }
@@ -56,9 +61,10 @@ impl Shared {
         }
     }
 
-    /// Rewrites or removes each data file in which at least `min_percent` of the blocks' bytes, and
-    /// at least one byte, are garbage.
-    pub async fn collect_garbage(self: Arc<Self>, min_percent: u64) -> Result<(), StoreError> {
+    /// Returns each data file in which at least `min_percent` of the blocks' bytes, and at least one
+    /// byte, are garbage, with its needed bytes. The emptiest files come first, because a full disk
+    /// has no room to rewrite the others.
+    fn list_garbage_files(&self, min_percent: u64) -> Vec<(u64, FileId)> {
         let catalog = self.get_catalog();
         let mut files: Vec<_> = (catalog.manifest.files.iter())
             .filter(|(_, file)| {
@@ -68,9 +74,13 @@ impl Shared {
             })
             .map(|(id, file)| (file.block_bytes.saturating_sub(file.garbage_bytes), *id))
             .collect();
-        // The emptiest files come first, because a full disk has no room to rewrite the others.
         files.sort_unstable();
-        for (_, id) in files {
+        files
+    }
+
+    /// Rewrites or removes each data file that has any garbage.
+    pub async fn collect_garbage(self: Arc<Self>) -> Result<(), StoreError> {
+        for (_, id) in self.list_garbage_files(0) {
             self.rewrite_file(id).await?;
         }
         Ok(())
@@ -80,6 +90,9 @@ impl Shared {
     async fn rewrite_file(self: &Arc<Self>, id: FileId) -> Result<(), StoreError> {
         let _rewrite_lock = self.rewrite_lock.lock().await;
         let catalog = self.get_catalog();
+        if !catalog.manifest.files.contains_key(&id) {
+            return Ok(());
+        }
         let entries = match self.run_read(move |shared| read_all_entries(&shared.directory, id)).await {
             Ok(entries) => entries,
             Err(error) => {
@@ -163,10 +176,21 @@ pub(crate) async fn run_monitor(shared: Arc<Shared>) {
 
 /// Collects garbage until the store fails or closes.
 pub(crate) async fn run_garbage_collector(shared: Arc<Shared>) {
+    let mut deadlines = BTreeMap::<FileId, Instant>::new();
     while shared.state.lock().failure.is_none() {
         tokio::time::sleep(MAINTENANCE_INTERVAL * 5).await;
-        if let Err(error) = shared.clone().collect_garbage(BACKGROUND_GARBAGE_PERCENT).await {
-            tracing::warn!(%error, "cannot collect garbage");
+        let is_space_low =
+            shared.state.lock().stats.available_bytes / LOW_SPACE_FACTOR < shared.config.reserved_disk_bytes;
+        let previous_deadlines = std::mem::take(&mut deadlines);
+        for (needed_bytes, id) in shared.list_garbage_files(BACKGROUND_GARBAGE_PERCENT) {
+            let deadline = previous_deadlines.get(&id).copied().unwrap_or_else(|| Instant::now() + REWRITE_DELAY);
+            deadlines.insert(id, deadline);
+            if (needed_bytes == 0 || is_space_low || Instant::now() >= deadline)
+                && let Err(error) = shared.rewrite_file(id).await
+            {
+                tracing::warn!(%error, "cannot collect garbage");
+                break;
+            }
         }
     }
 }

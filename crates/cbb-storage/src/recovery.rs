@@ -88,12 +88,15 @@ impl Shared {
         };
         let (mut open_logs, mut complete_tables) = (BTreeMap::new(), Vec::new());
         let ids: BTreeSet<FileId> = files.iter().map(|(id, _)| *id).collect();
+        // It is repeated from the manifest's position, and its index may repeat a listed one.
+        let is_unfinished_import =
+            |id| manifest.import_position.is_some() && matches!(directory.get_length(id, FileKind::Data), Ok(0));
         for &id in &ids {
             let exists = |kind| files.contains(&(id, kind));
             let is_open = id > manifest.last_file_id || manifest.open_logs.contains_key(&id);
             let kept_kinds: &[FileKind] = if manifest.files.contains_key(&id) {
                 &[FileKind::Data, FileKind::Index]
-            } else if !is_open || !(exists(FileKind::Log) || exists(FileKind::Data)) {
+            } else if !is_open || !(exists(FileKind::Log) || exists(FileKind::Data) && !is_unfinished_import(id)) {
                 &[]
             } else if exists(FileKind::Data) && read_all_entries(directory, id).is_ok() {
                 directory.open_writable(id, FileKind::Index)?.sync()?;

@@ -20,8 +20,10 @@ pub enum DiskHealth {
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct StoreStats {
     pub health: DiskHealth,
-    /// Bytes in data files, indexes and unflushed logs.
+    /// Bytes in data files, indexes, unflushed logs and the extents on this node's own disk.
     pub stored_bytes: u64,
+    /// Bytes of this node's extents in a shared archive.
+    pub archived_bytes: u64,
     /// The part of `stored_bytes` in indexes.
     pub index_bytes: u64,
     /// Free space on the disk, at most a second old.

@@ -101,7 +101,7 @@ impl Store {
     /// Frees the space of all removed, replaced and damaged blocks now. The background collector
     /// waits until most of a file is garbage.
     pub async fn collect_garbage(&self) -> Result<(), StoreError> {
-        self.shared.run_detached(self.shared.clone().collect_garbage(0)).await
+        self.shared.run_detached(self.shared.clone().collect_garbage()).await
     }
 
     /// Rereads every file at full speed, recomputes every hash, and handles damage as a read would.
@@ -309,7 +309,12 @@ impl Store {
             ..state.stats.clone()
         };
         drop(state);
+        let is_shared = self.shared.get_shared_tier().is_some();
         for file in catalog.manifest.files.values() {
+            if file.has_extents {
+                let total = if is_shared { &mut stats.archived_bytes } else { &mut stats.stored_bytes };
+                *total += file.block_bytes.saturating_sub(file.garbage_bytes);
+            }
             stats.stored_bytes += file.data_bytes + file.index_bytes;
             stats.index_bytes += file.index_bytes;
         }

@@ -1,17 +1,11 @@
 //! Runs a job on the stored history of all nodes, with a progress bar.
 
-use std::time::{Duration, Instant};
-
-use cbb_api::history::{JOBS_PATH, JobKind, JobStatus, NodeJobStatus, StartJob};
-use cbb_api::{Client, Request};
+use cbb_api::Client;
+use cbb_api::history::{JobKind, JobStatus, NodeJobStatus};
 
 use crate::destination::{set_progress_template, start_spinner};
 use crate::exit::ExitStatus;
 use crate::output::escape_control_characters;
-
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
-/// A node that has not answered for this long is reported as failed.
-const SILENCE_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Returns the sum of one counter over all nodes.
 pub fn sum_counter(status: &JobStatus, get_counter: fn(&NodeJobStatus) -> u64) -> u64 {
@@ -24,24 +18,11 @@ pub async fn run_job(client: &Client, kind: JobKind, message: &'static str) -> a
     if kind == JobKind::Scrub {
         set_progress_template(&progress, "{msg} {wide_bar} {decimal_bytes}/{decimal_total_bytes}, {eta} left");
     }
-    // JSON numbers are exact up to 2^53 only.
-    let id = cbb_platform::Platform::system().generate_random::<u64>() >> 11;
-    let mut status: JobStatus = client.post_json(JOBS_PATH, &StartJob { id, kind }).await?;
-    let mut last_full_answer = Instant::now();
-    loop {
-        let unfinished = || status.nodes.iter().filter(|node| !node.finished);
-        if unfinished().all(|node| node.error.is_none()) {
-            last_full_answer = Instant::now();
-        }
-        let is_silent_too_long = last_full_answer.elapsed() > SILENCE_TIMEOUT;
-        if unfinished().all(|node| node.error.is_some() && is_silent_too_long) {
-            return Ok(status);
-        }
-        progress.set_length(sum_counter(&status, |node| node.total_bytes));
-        progress.set_position(sum_counter(&status, |node| node.checked_bytes));
-        tokio::time::sleep(POLL_INTERVAL).await;
-        status = client.fetch_json(&Request::get(JOBS_PATH).with_parameter("id", Some(id))).await?;
-    }
+    let report_progress = |status: &JobStatus| {
+        progress.set_length(sum_counter(status, |node| node.total_bytes));
+        progress.set_position(sum_counter(status, |node| node.checked_bytes));
+    };
+    Ok(client.run_job(cbb_platform::Platform::system().generate_random(), kind, report_progress).await?)
 }
 
 /// Runs `kind`, which rewrites records, and then has every node free its replaced copies.

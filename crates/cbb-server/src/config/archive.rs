@@ -21,7 +21,7 @@ pub struct ArchiveConfig {
     directory: Option<PathBuf>,
     s3: Option<S3Config>,
     /// Without an archive, recompresses old records on each replica. It saves disk, and is off
-    /// because every replica then spends the CPU (`journal/archive-encoding.md`).
+    /// because every replica then spends the CPU (`journal/storage-layout.md`).
     #[serde(default)]
     local_compaction: bool,
     hot_period_s: Option<u32>,

@@ -18,9 +18,11 @@ pub(crate) async fn count_missing_copies(node: &Node) -> MissingCopies {
 /// Returns the status without `missing_copies`. It asks no other node.
 pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
     let (control, replica, store) = (node.control.get_status(), node.replica.get_status(), node.store.get_stats());
+    let archive_error = node.history.archive.get_stats().last_error;
     let conditions = [
         (store.health == DiskHealth::Full, "its disk is full, so it refuses ingest"),
         (store.health == DiskHealth::Failed, "a write to its disk has failed; replace the disk"),
+        (archive_error.is_some(), "archiving or retention fails, so its disk is not freed; read its log"),
         (control.is_disk_failing, "it cannot write the control state"),
         (control.stop_reason.is_some(), "its control plane has stopped; read its log, and restart it"),
         (replica.is_clock_wrong, "its clock disagrees with the other nodes' clocks"),
@@ -38,6 +40,8 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
         cpu_seconds: process::read_cpu_seconds(),
         peak_rss_bytes: process::read_memory_bytes("VmHWM"),
         stored_bytes: store.stored_bytes,
+        archived_bytes: store.archived_bytes,
+        is_compacting: node.history.archive.is_scheduled(),
         available_bytes: store.available_bytes,
         days_until_full: (growth_bytes_per_day > 0.0).then(|| store.available_bytes as f64 / growth_bytes_per_day),
         is_time_confirmed: replica.is_time_confirmed,

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use cbb_evidence::Threads;
 use futures::{StreamExt, stream};
+use tokio::sync::RwLock;
 
 use super::investigations::create_export_request;
 use crate::SimError;
@@ -103,10 +104,24 @@ fn list_site_selections(world: &World, site_index: usize) -> Vec<Selection> {
     selections
 }
 
-async fn audit_selection(world: Arc<World>, selection: Selection, endpoint_index: usize) -> AuditResult {
+async fn audit_selection(
+    world: Arc<World>,
+    selection: Selection,
+    endpoint_index: usize,
+    exports: Arc<RwLock<()>>,
+) -> AuditResult {
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
     let client = world.client.with_preferred_endpoint(endpoint_index);
-    match client.fetch_bytes(&create_export_request(&world, &selection)).await {
+    let request = create_export_request(&world, &selection);
+    let concurrent_export = exports.read().await;
+    let mut result = client.fetch_bytes(&request).await;
+    drop(concurrent_export);
+    // The audit's own exports can exhaust a node's query memory, so a refused one must succeed alone.
+    if result.as_ref().is_err_and(|error| error.to_string().contains("of query memory")) {
+        let _sole_export = exports.write().await;
+        result = client.fetch_bytes(&request).await;
+    }
+    match result {
         Ok(bundle) => {
             let audit = move || {
                 let context =
@@ -148,9 +163,10 @@ pub async fn audit_all_events(world: &Arc<World>, group: Option<&mut PartitionGr
         }
     }
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    let exports = Arc::<RwLock<()>>::default();
     let audits = stream::iter(selections.into_iter().enumerate())
         .map(|(index, selection)| {
-            tokio::spawn(audit_selection(world.clone(), selection, world.partition.index + index))
+            tokio::spawn(audit_selection(world.clone(), selection, world.partition.index + index, exports.clone()))
         })
         .buffer_unordered((core_count / CORES_PER_WINDOW).max(2));
     let merge_result = async |mut total: AuditResult, result: Result<_, _>| {

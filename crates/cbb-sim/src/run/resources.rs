@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_api::history::JobKind;
 use cbb_api::status::{FLUSH_PATH, NODE_STATUS_PATH, NodeState, NodeStatus};
 use cbb_api::{Client, Request};
 use futures::future::join_all;
@@ -93,7 +94,7 @@ impl ResourceMeter {
         join_all((0..client.endpoint_count()).map(fetch_status)).await
     }
 
-    /// Has every node compact its data, and returns the bytes that they then store.
+    /// Has every node compact its data, and returns the bytes that they then store or have archived.
     pub async fn measure_compacted_bytes(&self) -> u64 {
         let client = self.client.lock().clone();
         let compact_node = async |index| {
@@ -103,7 +104,17 @@ impl ResourceMeter {
             }
         };
         join_all((0..client.endpoint_count()).map(compact_node)).await;
-        self.fetch_statuses(false).await.iter().flatten().map(|status| status.stored_bytes).sum()
+        // A cluster that the run does not own keeps its other data hot.
+        if self.is_local && self.fetch_statuses(false).await.iter().flatten().any(|status| status.is_compacting) {
+            for (job_id, kind) in (0..).zip([JobKind::Archive { min_age_seconds: 0 }, JobKind::ReleaseCopies]) {
+                let result = client.run_job(job_id, kind, |_| ()).await;
+                if !result.as_ref().is_ok_and(|status| status.nodes.iter().all(|node| node.error.is_none())) {
+                    tracing::warn!(?result, "stored_bytes_per_copy includes data that was not recompressed");
+                }
+            }
+        }
+        let statuses = self.fetch_statuses(false).await;
+        statuses.iter().flatten().map(|status| status.stored_bytes + status.archived_bytes).sum()
     }
 
     /// Returns what each node has used up to now.

@@ -1,5 +1,6 @@
 //! Adds extents to the indexes.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
@@ -12,10 +13,12 @@ use crate::StoreError;
 use crate::branching::Candidate;
 use crate::directory::{FileId, FileKind};
 use crate::flush::{CatalogUpdate, TableWriter};
-use crate::index::{Entry, Node, Search};
+use crate::index::{Entry, Node, Search, read_all_entries};
 use crate::shared::Shared;
 
 const MAX_CONCURRENT_STREAMS: usize = 16;
+/// An import absorbs a smaller index, so the number of files follows the bytes and not the imports.
+const MIN_EXTENT_INDEX_BYTES: u64 = 4 << 20;
 
 /// What importing the extents of one stream changes.
 #[derive(Default)]
@@ -64,7 +67,7 @@ impl Shared {
                 if let Some((owner, layer)) = entry.get_owner().zip(entry.get_layer())
                     && ranges.supersedes(layer, entry.get_sequences())
                 {
-                    *garbage_bytes.entry(owner).or_default() += u64::from(entry.location.length);
+                    *garbage_bytes.entry(owner).or_default() += entry.get_stored_bytes();
                 }
             }
             Ok(garbage_bytes)
@@ -73,24 +76,41 @@ impl Shared {
         Ok(())
     }
 
+    /// Returns a small, unmerged index of extents and its entries, if one is readable. It blocks.
+    fn read_small_extent_index(&self) -> Option<(FileId, Vec<Entry>)> {
+        let catalog = self.get_catalog();
+        let id = catalog.roots.keys().copied().find(|id| {
+            let file = &catalog.manifest.files[id];
+            file.has_extents && file.level == 0 && file.index_bytes < MIN_EXTENT_INDEX_BYTES
+        })?;
+        let mut entries = read_all_entries(&self.directory, id).ok()?;
+        entries.retain(|entry| catalog.manifest.is_present(entry));
+        Some((id, entries))
+    }
+
     async fn commit_import(
         self: &Arc<Self>,
         id: FileId,
         imports: &[StreamImport],
         position: Option<Bytes>,
     ) -> Result<(), StoreError> {
-        let entries: Vec<Entry> = imports.iter().flat_map(|import| import.entries.clone()).collect();
+        let mut entries: Vec<Entry> = imports.iter().flat_map(|import| import.entries.clone()).collect();
         let write_table = move |shared: &Self| {
             if entries.is_empty() {
                 return Ok(None);
             }
+            let (absorbed_id, absorbed_entries) = shared.read_small_extent_index().unzip();
+            entries.extend(absorbed_entries.into_iter().flatten());
+            // `add_table` counts an entry as garbage only if earlier ones replace it.
+            entries.sort_by_key(|entry| Reverse(entry.get_layer()));
             let mut writer = TableWriter::create(shared, id)?;
             entries.into_iter().for_each(|entry| writer.push_extent(entry));
-            writer.finish().map(Some)
+            Ok(Some((writer.finish()?, absorbed_id)))
         };
         let table = self.try_write(write_table).await?;
         let mut update = CatalogUpdate::begin(self).await;
-        if let Some(table) = table {
+        if let Some((table, absorbed_id)) = table {
+            absorbed_id.into_iter().for_each(|id| update.catalog.remove_table(id));
             update.catalog.add_table(table.index, table.data_bytes, &table.entries);
             update.changed_streams = table.entries.iter().map(|entry| entry.summary.stream).collect();
             update.merge_indexes().await?;

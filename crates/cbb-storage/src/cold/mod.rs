@@ -67,7 +67,7 @@ impl Shared {
             .ok_or_else(|| ColdError::Unavailable("this node has no archive".into()))
     }
 
-    fn get_shared_tier(&self) -> Option<Arc<dyn ColdTier>> {
+    pub fn get_shared_tier(&self) -> Option<Arc<dyn ColdTier>> {
         self.get_cold_tier().ok().filter(|tier| tier.is_shared())
     }
 }

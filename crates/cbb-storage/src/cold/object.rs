@@ -35,6 +35,11 @@ impl ColdBlock {
         Self { entry, bytes }
     }
 
+    /// Returns the encoded size.
+    pub fn get_length(&self) -> usize {
+        self.bytes.len()
+    }
+
     /// Returns the merged summary of the records.
     pub fn get_summary(&self) -> &Summary {
         &self.entry.summary

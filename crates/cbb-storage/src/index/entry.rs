@@ -96,6 +96,14 @@ impl Entry {
         self.summary.range.sequences
     }
 
+    /// Returns the size of the block, or of all blocks and pages of the extent.
+    pub fn get_stored_bytes(&self) -> u64 {
+        match self.target {
+            Target::Extent { byte_count, .. } => byte_count,
+            _ => self.location.length.into(),
+        }
+    }
+
     /// Returns the layer, unless the entry may span several.
     pub fn get_layer(&self) -> Option<Layer> {
         match self.target {

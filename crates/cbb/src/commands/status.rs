@@ -36,7 +36,10 @@ fn print_status(status: &ClusterStatus) -> std::io::Result<()> {
         problems.chain(summary),
     )?;
     crate::output::print_line("")?;
-    print_table(["NODE", "STATE", "DOMAIN", "STORED", "FREE", "VERSION"], status.nodes.iter().map(format_node))?;
+    print_table(
+        ["NODE", "STATE", "DOMAIN", "STORED", "FREE", "ARCHIVED", "VERSION"],
+        status.nodes.iter().map(format_node),
+    )?;
     let sites: Vec<_> =
         status.sites.iter().filter(|site| site.offline_robot_count > 0 || site.backlog_events > 0).collect();
     if !sites.is_empty() {
@@ -84,19 +87,20 @@ fn build_summary(status: &ClusterStatus) -> [(&'static str, String); 8] {
     ]
 }
 
-fn format_node(node: &MemberStatus) -> [String; 6] {
+fn format_node(node: &MemberStatus) -> [String; 7] {
     let details = node.details.as_ref();
     let membership = Some(node.membership.as_str()).filter(|membership| *membership != "active");
     let leadership = details.filter(|details| details.is_leader).map(|_| "leader");
     let states: Vec<_> = [Some(node.state.as_str()), membership, leadership].into_iter().flatten().collect();
-    let [stored, free, version] = details.map_or(["-"; 3].map(str::to_owned), |details| {
+    let [stored, free, archived, version] = details.map_or(["-"; 4].map(str::to_owned), |details| {
         [
             DecimalBytes(details.stored_bytes).to_string(),
             DecimalBytes(details.available_bytes).to_string(),
+            DecimalBytes(details.archived_bytes).to_string(),
             details.version.clone(),
         ]
     });
-    [node.name.clone(), states.join(", "), node.failure_domain.clone(), stored, free, version]
+    [node.name.clone(), states.join(", "), node.failure_domain.clone(), stored, free, archived, version]
 }
 
 fn format_site(site: &SiteStatus) -> [String; 4] {

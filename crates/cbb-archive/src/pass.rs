@@ -1,0 +1,208 @@
+//! Selects and reads what a pass writes: old hot records, and the extents that retention replaces.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, Timestamp};
+use cbb_storage::cold::Extent;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+
+use crate::archive::Context;
+use crate::catalog::{ExtentId, get_extent_id};
+use crate::retention::{StreamPlan, create_tombstone};
+use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
+
+/// The stored bytes that one job encodes.
+const PAGE_BYTES: usize = 4 << 20;
+
+/// What a pass does.
+#[derive(Debug, Clone)]
+pub(crate) struct Pass {
+    /// Hot records that were received before this time are moved.
+    pub received_before: Timestamp,
+    pub retention: Option<Arc<RetentionPlan>>,
+    /// Only counts what retention would delete.
+    pub is_dry_run: bool,
+}
+
+/// A range of one branch that is written with one generation.
+pub(crate) struct Unit {
+    stream: StreamKey,
+    branch: u32,
+    sequences: SequenceRange,
+    pub generation: u32,
+    pub replaced: Vec<ExtentId>,
+    pub plan: Option<Arc<StreamPlan>>,
+    /// The summary of the replaced extent, if all of it has expired, so that it need not be read.
+    pub deleted: Option<Summary>,
+}
+
+/// Records of one unit.
+pub(crate) struct Page {
+    pub unit: Arc<Unit>,
+    pub records: Vec<StoredRecord>,
+    pub counts: ExpiryCounts,
+    pub is_last: bool,
+}
+
+impl Context {
+    pub fn list_shard_streams(&self, shard: &ShardView) -> Vec<StreamKey> {
+        shard.robots.iter().flat_map(|robot| self.store.list_streams(*robot)).map(|status| status.key).collect()
+    }
+
+    /// Returns the retention of `pass` for `stream`, unless nothing of it can expire.
+    async fn create_stream_plan(
+        &self,
+        pass: &Pass,
+        stream: StreamKey,
+    ) -> Result<Option<Arc<StreamPlan>>, ArchiveError> {
+        let Some(plan) = pass.retention.as_ref().filter(|plan| !plan.exempt_robots.contains(&stream.robot)) else {
+            return Ok(None);
+        };
+        let mut held: SequenceSet = plan.held_sequences.get(&stream.chain).cloned().unwrap_or_default();
+        for window in plan.held_windows.get(&stream.robot).into_iter().flatten() {
+            let blocks = self.store.locate(vec![stream], window.earliest, window.latest).await?;
+            blocks.iter().flatten().for_each(|block| held.insert(block.range.sequences));
+        }
+        let confirmed_receipts = (self.store.list_extents(&stream).await?.iter())
+            .map(|(_, extent)| (extent.summary.range.sequences.last, extent.summary.received_at))
+            .filter(|(_, received_at)| *received_at != Timestamp::MAX)
+            .collect();
+        Ok(Some(Arc::new(StreamPlan { plan: plan.clone(), held, confirmed_receipts })))
+    }
+
+    /// Returns the objects in which an extent is due or has been replaced. Their other extents must
+    /// be copied, because only a whole object can be deleted.
+    pub async fn list_rewritten_objects(&self, shard: &ShardView, pass: &Pass) -> Result<BTreeSet<u64>, ArchiveError> {
+        if pass.retention.is_none() {
+            return Ok(BTreeSet::new());
+        }
+        let mut objects = self.read_object_usage(&shard.relatives).await?.replaced;
+        for stream in self.list_shard_streams(shard) {
+            let Some(plan) = self.create_stream_plan(pass, stream).await? else { continue };
+            let extents = self.store.list_extents(&stream).await?;
+            let due = extents.iter().filter(|(_, extent)| plan.is_due(&extent.summary, extent.policy_tag));
+            objects.extend(due.map(|(_, extent)| get_extent_id(extent).0));
+        }
+        Ok(objects)
+    }
+
+    /// Returns a unit for each group of overlapping extents of which one is in `objects`.
+    async fn list_cold_units(
+        &self,
+        stream: StreamKey,
+        plan: Option<&Arc<StreamPlan>>,
+        objects: &BTreeSet<u64>,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        let mut extents = self.store.list_extents(&stream).await?;
+        extents.sort_by_key(|(branch, extent)| (*branch, extent.summary.range.sequences));
+        let mut units: Vec<(Unit, bool)> = Vec::new();
+        for (branch, extent) in extents {
+            let (id, Extent { summary, generation, .. }) = (get_extent_id(&extent), extent);
+            let (sequences, is_due) = (summary.range.sequences, objects.contains(&id.0));
+            match units.last_mut() {
+                Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
+                    unit.sequences.last = unit.sequences.last.max(sequences.last);
+                    unit.generation = unit.generation.max(generation + 1);
+                    unit.replaced.push(id);
+                    unit.deleted = None;
+                    *is_any_due |= is_due;
+                }
+                _ => {
+                    let unit = Unit {
+                        stream,
+                        branch,
+                        sequences,
+                        generation: generation + 1,
+                        replaced: vec![id],
+                        plan: plan.cloned(),
+                        deleted: plan
+                            .is_some_and(|plan| plan.can_delete(&summary, summary.received_at))
+                            .then_some(summary),
+                    };
+                    units.push((unit, is_due));
+                }
+            }
+        }
+        Ok(units.into_iter().filter_map(|(unit, is_due)| is_due.then_some(unit)).collect())
+    }
+
+    async fn list_units(
+        &self,
+        stream: StreamKey,
+        pass: &Pass,
+        rewritten_objects: &BTreeSet<u64>,
+    ) -> Result<Vec<Unit>, ArchiveError> {
+        let (mut units, plan) = (Vec::new(), self.create_stream_plan(pass, stream).await?);
+        if !rewritten_objects.is_empty() {
+            units = self.list_cold_units(stream, plan.as_ref(), rewritten_objects).await?;
+        }
+        for (branch, sequences) in self.store.list_hot_ranges(&stream, pass.received_before).await? {
+            let (plan, replaced) = (plan.clone(), Vec::new());
+            units.push(Unit { stream, branch, sequences, generation: 1, replaced, plan, deleted: None });
+        }
+        Ok(units)
+    }
+
+    /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.
+    async fn delete_extent(&self, unit: Arc<Unit>, mut summary: Summary) -> Result<Page, ArchiveError> {
+        let first = self.store.find_first_anchor_block(&unit.stream, unit.sequences, Timestamp::MIN).await?;
+        let last = self.store.find_last_anchor_block(&unit.stream, unit.sequences).await?;
+        summary.anchors = first.into_iter().chain(last).flat_map(|block| block.anchors).collect();
+        summary.anchors.sort_by_key(|anchor| anchor.sequence);
+        summary.anchors.retain(|anchor| unit.sequences.contains(anchor.sequence));
+        summary.anchors.dedup();
+        let counts = ExpiryCounts {
+            deleted_entries: unit.sequences.get_count(),
+            payload_bytes: summary.payload_bytes,
+            ..ExpiryCounts::default()
+        };
+        Ok(Page { unit, records: vec![create_tombstone(summary)], counts, is_last: true })
+    }
+
+    /// Reads the page of `unit` from `first` on, and returns where the next one starts.
+    async fn read_page(&self, unit: Arc<Unit>, first: u64) -> Result<(Page, Option<u64>), ArchiveError> {
+        if let Some(summary) = unit.deleted.clone() {
+            return Ok((self.delete_extent(unit, summary).await?, None));
+        }
+        let sequences = SequenceRange { first, ..unit.sequences };
+        let mut records = (self.store.read_branch(&unit.stream, unit.branch, sequences, PAGE_BYTES).await?).records;
+        let mut next = first;
+        records.retain(|record| {
+            let range = record.get_summary().range.sequences;
+            let is_needed = range.contains(next);
+            next = if is_needed { range.last + 1 } else { next };
+            is_needed
+        });
+        if records.is_empty() {
+            let reason = format!("sequence={first} of {:?} was lost during the pass", unit.stream);
+            return Err(cbb_storage::StoreError::Corrupt { reason }.into());
+        }
+        let next = (next <= sequences.last).then_some(next);
+        Ok((Page { unit, records, counts: ExpiryCounts::default(), is_last: next.is_none() }, next))
+    }
+
+    pub fn read_pages<'a>(
+        &'a self,
+        shard: &'a ShardView,
+        pass: &'a Pass,
+        rewritten_objects: &'a BTreeSet<u64>,
+    ) -> impl Stream<Item = Result<Page, ArchiveError>> + Send + 'a {
+        let read_unit = move |unit: Unit| {
+            let unit = Arc::new(unit);
+            stream::try_unfold(Some(unit.sequences.first), move |first| {
+                let unit = unit.clone();
+                async move {
+                    match first {
+                        Some(first) => self.read_page(unit, first).await.map(Some),
+                        None => Ok(None),
+                    }
+                }
+            })
+        };
+        stream::iter(self.list_shard_streams(shard))
+            .then(move |stream| self.list_units(stream, pass, rewritten_objects))
+            .map_ok(move |units| stream::iter(units).flat_map(read_unit))
+            .try_flatten()
+    }
+}
