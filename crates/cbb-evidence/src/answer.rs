@@ -175,6 +175,16 @@ impl Answer {
         ancestors.into_iter().map(|id| self.get_event_by_id(id)).collect()
     }
 
+    /// Notes that the targets of the citations of `ids` were looked up, so that a missing one is
+    /// pending instead of unchecked.
+    pub fn mark_targets_as_looked_up(&mut self, ids: &[EventId]) {
+        for &id in ids {
+            if self.listings.get(id) != Listing::Result {
+                self.listings.set(id, Listing::Context);
+            }
+        }
+    }
+
     /// Returns a reader of payloads. Use one per thread.
     pub fn payload_reader(&self) -> PayloadReader<'_> {
         PayloadReader::new(self)

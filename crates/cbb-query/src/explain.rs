@@ -248,7 +248,7 @@ async fn load_ancestors(
             );
         }
         loader.load_entries(entries).await?;
-        let answer = loader.take_snapshot().await?;
+        let mut answer = loader.take_snapshot().await?;
         let (events, is_truncated) = list_ancestors(&answer, reference.resolve(&answer)?, limit);
         let cited = events.iter().flat_map(|event| event.citations()).map(|citation| *citation.token);
         new_tokens.extend(cited.filter(|token| reached.insert(*token)));
@@ -257,6 +257,10 @@ async fn load_ancestors(
         if new_tokens.is_empty() && !is_truncated && has_earlier_entries && lookback < MAX_LOOKBACK_ENTRIES {
             lookback *= 8;
             new_tokens.extend(&reached);
+        }
+        if new_tokens.is_empty() {
+            let ids: Vec<EventId> = events.iter().map(Event::id).collect();
+            answer.mark_targets_as_looked_up(&ids);
         }
         if new_tokens.is_empty() || round == MAX_ANCESTOR_ROUNDS {
             return Ok(answer);
