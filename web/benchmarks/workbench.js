@@ -11,7 +11,7 @@ const SCENARIO_PATH = fileURLToPath(new URL("../../scenarios/workbench.toml", im
 const RUN_COUNT = 5;
 const FRAME_COUNT = 240;
 /** The first window starts this long before the simulation does, inside its history. */
-const HISTORY_MS = 325_000;
+const HISTORY_MS = 275_000;
 
 /** @param {number[]} values */
 function summarizeValues(values) {
@@ -100,7 +100,7 @@ try {
   const pageUrl = workspace.startCluster();
   const [token, startTime] = [workspace.createToken("investigator"), Date.now() - HISTORY_MS];
   workspace.runCommand(["sim", SCENARIO_PATH, "--report", "report.json"]);
-  for (const durationMs of [30_000, 300_000]) {
+  for (const durationMs of [25_000, 250_000]) {
     /** @type {Record<string, number[]>[]} */
     const runs = [];
     for (let runIndex = 0; runIndex < RUN_COUNT; runIndex++) {

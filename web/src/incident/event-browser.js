@@ -8,7 +8,23 @@ import { listKeyEvents } from "./state.js";
 
 /** @import { Incident } from "./state.js" */
 
-const { button, div, ol, section, span } = tags;
+const { button, details, div, ol, section, span, summary, ul } = tags;
+const MAX_LISTED_URGENT_EVENTS = 500;
+
+/**
+ * Lists the urgent events that are not key events, so that none is overlooked.
+ * @param {Incident} incident
+ */
+function renderOtherUrgentEvents(incident) {
+  const [{ timeline }, keyEvents] = [incident.store.state, listKeyEvents(incident.store.state)];
+  const others = timeline.urgentEvents.filter((index) => !keyEvents.includes(index));
+  const labels = others.slice(0, MAX_LISTED_URGENT_EVENTS).map((index) => timeline.getLabel(index));
+  const title = [
+    labels.length < others.length && `The first ${labels.length} of `,
+    formatCount(others.length, "other urgent event"),
+  ];
+  return others.length > 0 && details({ class: "fold" }, summary(title), ul(labels.map(createRowRenderer(incident))));
+}
 
 /** @param {Incident} incident */
 export function renderEventBrowser(incident) {
@@ -41,7 +57,11 @@ export function renderEventBrowser(incident) {
       .map((index) => state.timeline.getLabel(index))
       .map(createRowRenderer(incident));
     const emptyState = renderState("No key events", "Select an event and pin it to list it here and in the report.");
-    setChildren(keyEvents, rows.length > 0 ? ol({ "aria-label": "Key events" }, rows) : emptyState);
+    setChildren(
+      keyEvents,
+      rows.length > 0 ? ol({ "aria-label": "Key events" }, rows) : emptyState,
+      renderOtherUrgentEvents(incident),
+    );
     const resetButton = button({ class: "link", onclick: () => store.update({ pins: null }) }, "Reset to suggested");
     setChildren(origin, state.pins ? resetButton : "Suggested: urgent and rare");
   });

@@ -60,7 +60,7 @@ async function downloadEvents(incident, format, extension) {
 /** @param {Incident} incident */
 export function renderExportButton(incident) {
   const { store, selection, bundleName } = incident;
-  const title = input({ placeholder: `Incident at ${selection.site}`, maxlength: 200, autofocus: true });
+  const title = input({ placeholder: `Incident at ${selection.site}`, maxlength: 200 });
   const note = textarea({ rows: 3, maxlength: 20_000, placeholder: "Optional. The report marks it as your account." });
   const [warning, reportDescription] = [div(), p({ class: "muted" })];
   store.subscribe(["timeline", "pins"], (state) => {

@@ -32,6 +32,7 @@ export const EdgeKind = { CITED: 0, MATCHED_BY_BRIDGE: 1, BRANCH: 2, PENDING: 3,
 /** The cause of an edge whose target the timeline does not have. */
 export const NO_EVENT = 0xffff_ffff;
 const COLUMN_ALIGNMENT = 8;
+const MAX_EMPTY_WINDOW_MS = 120_000;
 
 /** @param {ArrayBuffer} buffer */
 function openColumns(buffer) {
@@ -93,6 +94,9 @@ export class Timeline {
       end: this.convertTime(span.to),
     }));
     this.extent = this.#computeExtent();
+    const urgentEvents = [];
+    for (let index = 0; index < end; index++) if (this.flags[index] & Flag.URGENT) urgentEvents.push(index);
+    this.urgentEvents = this.sortCausally(urgentEvents);
   }
 
   /** @param {string} text RFC 3339. */
@@ -113,9 +117,8 @@ export class Timeline {
     }
     const [from, to] = this.window;
     const margin = Math.max((last - first) / 10, 500);
-    if (first > last || (to > from && to - from <= Math.max(10 * (last - first), 120_000)))
-      return [from, Math.max(to, from + 1)];
-    return [first - margin, last + margin];
+    const isMostlyEmpty = first <= last && to - from > Math.max(10 * (last - first), MAX_EMPTY_WINDOW_MS);
+    return isMostlyEmpty ? [first - margin, last + margin] : [Math.min(from, first), Math.max(to, last, from + 1)];
   }
 
   /** @param {number} index */

@@ -51,7 +51,7 @@ export function listKeyEvents({ timeline, pins }) {
 }
 
 /**
- * Returns the range around the key events, or the whole extent if that is not much larger.
+ * Returns the range around the key events, or the whole extent if there are none.
  * @param {Pick<IncidentState, "timeline" | "pins" | "axis">} state
  * @returns {TimeRange}
  */
@@ -63,7 +63,8 @@ export function getFocusRange(state) {
     .filter((time) => time >= extent[0] && time <= extent[1]);
   const [first, last] = [Math.min(...keyTimes), Math.max(...keyTimes)];
   const margin = Math.max(0.18 * (last - first), duration / 50);
-  return keyTimes.length === 0 || last - first > duration / 2 ? extent : [first - margin, last + margin];
+  if (keyTimes.length === 0) return extent;
+  return [Math.max(first - margin, extent[0] - duration / 20), Math.min(last + margin, extent[1] + duration / 20)];
 }
 
 /**

@@ -23,6 +23,7 @@ import { renderIconButton } from "../ui/widgets.js";
 const { button, canvas, div } = tags;
 const ZOOM_FACTOR = 1.5;
 const KEYBOARD_PAN_PX = 40;
+const MIN_GRID_STEP_PX = 40;
 const MIN_LABELLED_ZONE_PX = 44;
 
 export class MapView {
@@ -133,6 +134,7 @@ export class MapView {
       this.#traceZone(zone);
       surface.strokePath("accent", 2);
     }
+    this.#paintGrid();
     this.#options.paintOverlay(this);
     this.#paintScale();
   }
@@ -168,9 +170,23 @@ export class MapView {
     }
   }
 
+  get #gridStepM() {
+    return roundUpToStep(MIN_GRID_STEP_PX / this.pixelsPerMetre);
+  }
+
+  #paintGrid() {
+    const [{ surface }, step] = [this, this.#gridStepM * this.pixelsPerMetre];
+    const [startX, startY] = this.project([0, 0]).map((value) => value % step);
+    surface.context.globalAlpha = 0.18;
+    for (let x = startX; x < surface.width; x += step)
+      surface.fillRectangle("mark", Math.round(x), 0, 1, surface.height);
+    for (let y = startY; y < surface.height; y += step)
+      surface.fillRectangle("mark", 0, Math.round(y), surface.width, 1);
+    surface.context.globalAlpha = 1;
+  }
+
   #paintScale() {
-    const { surface } = this;
-    const lengthM = roundUpToStep(40 / this.pixelsPerMetre);
+    const [{ surface }, lengthM] = [this, this.#gridStepM];
     const [left, right, y] = [12, 12 + lengthM * this.pixelsPerMetre, surface.height - 12];
     surface.tracePoints([
       [left, y - 4],

@@ -60,6 +60,13 @@ export function paintRobots(map, { cursor }, tracks, { keyLanes, selectedLanes }
     surface.strokePath(isStale ? "warning" : "surface", isStale ? 1.5 : 1);
     if (rank > 0) labels.reservePoint([x, y]);
   }
+  if (robots.some(({ isStale }) => isStale)) {
+    surface.drawText("Hollow: last known position", [surface.width - 10, 13], {
+      color: "warning",
+      align: "right",
+      hasOutline: true,
+    });
+  }
   const isSparse = robots.length <= 8;
   for (const { track, pose, x, y, rank, isStale } of robots.reverse()) {
     const isObserved = track.lane.observed_subject !== null;

@@ -16,7 +16,7 @@ import { computeBounds } from "./zones.js";
  * @import { Zone } from "./zones.js"
  */
 
-const FIT_MARGIN_M = 4;
+const FIT_MARGIN_M = 8;
 const FIT_SAMPLE_COUNT = 20;
 const HIT_DISTANCE_PX = 14;
 

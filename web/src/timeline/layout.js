@@ -1,6 +1,5 @@
 // Converts between events and the pixels of the timeline's canvas.
 
-import { Flag } from "../core/events.js";
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
 import { EdgeKind } from "../incident/model.js";
 import { listKeyEvents } from "../incident/state.js";
@@ -27,8 +26,8 @@ export class TimelineLayout {
   rowsByLane = [];
   /** @type {number[]} */
   keyEvents = [];
-  /** @type {number[]} */
-  urgentEvents = [];
+  /** @type {Map<number, number>} */
+  keyEventLabelSides = new Map();
   /** @type {number[]} The events with a citation that is pending, lost or mismatched. */
   unresolvedEvents = [];
   /** @type {number[]} */
@@ -46,21 +45,35 @@ export class TimelineLayout {
     this.surface = surface;
     this.series = createSeriesCache(store.state);
     store.subscribe(["timeline", "axis", "hiddenTypes"], (state) => (this.series = createSeriesCache(state)));
-    store.subscribe(["timeline"], ({ timeline: { flags, edgeEffects, edgeKinds } }) => {
-      this.urgentEvents = [];
-      for (let index = 0; index < flags.length; index++) if (flags[index] & Flag.URGENT) this.urgentEvents.push(index);
+    store.subscribe(["timeline"], ({ timeline: { edgeEffects, edgeKinds } }) => {
       this.unresolvedEvents = [...edgeEffects.filter((_, edge) => edgeKinds[edge] >= EdgeKind.PENDING)];
     });
     store.subscribe(["timeline", "pins"], (state) => {
       this.keyEvents = listKeyEvents(state);
       this.rows = arrangeRows(state);
       this.rows.forEach((row) => row.lane && (this.rowsByLane[row.lane.index] = row));
+      this.keyEventLabelSides = this.#chooseLabelSides();
     });
     store.subscribe(["timeline", "event", "other"], ({ timeline, event, other }) => {
       this.selectedEvents = [event, other].flatMap((reference) => timeline.findEvent(reference) ?? []);
       this.ancestorEnds =
         !other && this.selectedEvents.length > 0 ? timeline.findAncestorEnds(this.selectedEvents[0]) : null;
     });
+  }
+
+  /** Returns 1 (below) for a key event whose arrows to other key events mostly lie above it, or else -1. */
+  #chooseLabelSides() {
+    const { edgeCauses, edgeEffects } = this.state.timeline;
+    const balances = new Map(this.keyEvents.map((index) => [index, 0]));
+    edgeEffects.forEach((effect, edge) => {
+      const cause = edgeCauses[edge];
+      if (!balances.has(effect) || !balances.has(cause)) return;
+      const direction = Math.sign(this.getRow(effect).top - this.getRow(cause).top);
+      balances
+        .set(effect, Number(balances.get(effect)) + direction)
+        .set(cause, Number(balances.get(cause)) - direction);
+    });
+    return new Map([...balances].map(([index, balance]) => [index, balance > 0 ? 1 : -1]));
   }
 
   get state() {
@@ -94,12 +107,9 @@ export class TimelineLayout {
     return AXIS_HEIGHT + row.top - this.scrollTop;
   }
 
-  /**
-   * Returns the y of the row's events. A row with key events has their labels above.
-   * @param {Row} row
-   */
+  /** @param {Row} row */
   getBaseline(row) {
-    return this.getTop(row) + (row.hasKeyEvent ? row.height - 14 : row.height / 2);
+    return this.getTop(row) + row.height / 2;
   }
 
   /** @param {number} index */
@@ -154,7 +164,7 @@ export class TimelineLayout {
     const getDistance = (/** @type {number} */ index) => Math.abs(this.getX(this.getEventTime(index)) - x);
     const isHit = (/** @type {number} */ index) =>
       index >= lane.start && index < lane.end && getDistance(index) <= HIT_DISTANCE_PX;
-    const marked = [this.keyEvents, this.urgentEvents, this.unresolvedEvents].flatMap((indexes) =>
+    const marked = [this.keyEvents, this.state.timeline.urgentEvents, this.unresolvedEvents].flatMap((indexes) =>
       indexes.filter(isHit),
     );
     const index =

@@ -91,7 +91,7 @@ export function paintEdges(layout) {
     );
   };
   const omittedCount = backgroundCount > MAX_BACKGROUND_EDGES ? backgroundCount : 0;
-  paintGroup(omittedCount ? [] : background, 0.8, 0.35);
+  paintGroup(omittedCount ? [] : background, 0.8, background.length > 20 ? 0.22 : 0.6);
   paintGroup(emphasized, 1.5, path.length > 0 ? 0.35 : 1);
   paintGroup(onPath, 2.5, 1);
   return omittedCount;

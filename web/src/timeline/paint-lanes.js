@@ -140,7 +140,7 @@ export function paintRowNames(layout, rows) {
     const isSelected = layout.selectedEvents.some((index) => layout.getRow(index) === row);
     const isIncomplete = row.missingSpans.length > 0;
     const clockError = state.axis === "robot" && row.lane ? formatOffset(getClockError(layout, row.lane)) : "";
-    const suffix = `${isIncomplete ? "▲ " : ""}${clockError}`.trim();
+    const suffix = `${isIncomplete ? "▲ " : ""}${clockError || (row.isPartial ? "partial" : "")}`.trim();
     const maxWidth = LABEL_WIDTH - 26 - surface.measureText(suffix, {}).width;
     const color = isSelected ? "accent" : row.hasKeyEvent ? "text" : "muted";
     surface.drawText(row.name, [12, y], {

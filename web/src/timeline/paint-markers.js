@@ -11,20 +11,22 @@ import { KEY_MARKER_RADIUS, LABEL_WIDTH } from "./layout.js";
  */
 
 const MAX_LABEL_WIDTH = 160;
+const LABEL_OFFSET = 19;
 
 /**
- * Calls `paint` for each of `indexes` that is in view, except for one that its predecessor covers.
+ * Calls `paint` for each of `indexes` that is in view, except for one that an earlier one covers.
  * @param {TimelineLayout} layout
  * @param {number[]} indexes
  * @param {(point: Point, index: number) => void} paint
  */
 function paintVisible(layout, indexes, paint) {
-  let previous = [0, 0];
+  const occupiedCells = new Set();
   for (const index of indexes) {
     const [x, y] = layout.locateEvent(index);
     const isInView = x > LABEL_WIDTH - 20 && x < layout.surface.width + 20 && y > 0 && y < layout.surface.height + 30;
-    if (!isInView || (y === previous[1] && Math.abs(x - previous[0]) < 2)) continue;
-    previous = [x, y];
+    const cell = (y << 16) + (x >> 1);
+    if (!isInView || occupiedCells.has(cell)) continue;
+    occupiedCells.add(cell);
     paint([x, y], index);
   }
 }
@@ -38,6 +40,8 @@ function paintTrueTime(layout, index) {
   const [{ surface }, { timeline, axis }] = [layout, layout.state];
   const [time, y] = [timeline.times.causal[index], layout.locateEvent(index)[1]];
   if (axis === "robot") {
+    surface.tracePoints([time, timeline.times.robot[index]].map((end) => [layout.getClampedX(end), y]));
+    surface.strokePath("muted", 1.25);
     surface.traceCircle([layout.getClampedX(time), y], 4);
     surface.fillPath("surface");
     surface.strokePath("muted", 1.25);
@@ -79,12 +83,12 @@ export function paintMarkers(layout) {
   const labelled = [...new Set([...highlighted, ...keyEvents])];
   const labels = new LabelLayer(surface);
   paintChainSteps(layout, path);
-  labelled.forEach((index) => paintTrueTime(layout, index));
+  (layout.state.axis === "robot" ? selectedEvents : labelled).forEach((index) => paintTrueTime(layout, index));
   paintVisible(layout, highlighted, (point) => {
     surface.traceCircle(point, 4);
     surface.fillPath("text");
   });
-  paintVisible(layout, layout.urgentEvents, ([x, y]) => surface.fillRectangle("danger", x - 4, y - 4, 8, 8));
+  paintVisible(layout, timeline.urgentEvents, ([x, y]) => surface.fillRectangle("danger", x - 4, y - 4, 8, 8));
   paintVisible(layout, keyEvents, ([x, y], index) => {
     const [isUrgent, radius] = [timeline.flags[index] & Flag.URGENT, KEY_MARKER_RADIUS];
     surface.context.beginPath();
@@ -113,16 +117,16 @@ export function paintMarkers(layout) {
     surface.strokePath("accent", 2);
   });
   paintVisible(layout, labelled, ([x, y], index) => {
+    const side = layout.keyEventLabelSides.get(index) ?? -1;
+    const offsets = layout.getRow(index).hasKeyEvent ? [side * LABEL_OFFSET, -side * LABEL_OFFSET] : [];
     /** @type {(width: number) => Point[]} */
-    const listCandidates = (width) => {
-      /** @type {Point[]} */
-      const above = [
-        [x, y - 20],
-        [x + width / 2 - 6, y - 20],
-        [x - width / 2 + 6, y - 20],
-      ];
-      return [...(layout.getRow(index).hasKeyEvent ? above : []), [x + width / 2 + 17, y], [x - width / 2 - 17, y]];
-    };
+    const listCandidates = (width) => [
+      ...offsets.flatMap((offset) =>
+        [0, 1, -1].map((shift) => /** @type {Point} */ ([x + shift * (width / 2 - 6), y + offset])),
+      ),
+      [x + width / 2 + 17, y],
+      [x - width / 2 - 17, y],
+    ];
     labels.drawLabel(timeline.getType(index), listCandidates, { weight: 600, maxWidth: MAX_LABEL_WIDTH });
   });
 }

@@ -14,6 +14,7 @@ import { listKeyEvents } from "../incident/state.js";
  * @property {string | null} note What kind of lane it is, unless it is a robot's only signed chain.
  * @property {Lane | null} lane
  * @property {Timeline["missingSpans"]} missingSpans
+ * @property {boolean} isPartial Whether the robot is not selected, so that only some of its events are listed.
  * @property {boolean} hasKeyEvent
  * @property {number} top
  * @property {number} height
@@ -21,7 +22,7 @@ import { listKeyEvents } from "../incident/state.js";
 
 /** @typedef {{indexes: Uint32Array, times: Float64Array}} Series The visible events of a lane, sorted by time. */
 
-const KEY_ROW_HEIGHT = 42;
+const KEY_ROW_HEIGHT = 52;
 const NOTED_ROW_HEIGHT = 32;
 const PLAIN_ROW_HEIGHT = 18;
 
@@ -45,7 +46,7 @@ function describeLane(timeline, lane, robotLanes) {
 }
 
 /**
- * Returns the rows with key events in the order of those, then incomplete robots, then the rest.
+ * Returns the rows with key events in the order of those, then incomplete, selected and other robots.
  * @param {IncidentState} state
  * @returns {Row[]}
  */
@@ -54,18 +55,22 @@ export function arrangeRows(state) {
   const keyLanes = listKeyEvents(state).map((index) => timeline.getLane(index));
   const lanesByRobot = Map.groupBy(timeline.lanes, (lane) => lane.robot);
   const spansByRobot = Map.groupBy(timeline.missingSpans, (span) => span.robot);
+  const selectedRobots = new Set(timeline.summary.selected);
   const laneRows = timeline.lanes.map((lane) => ({
     name: lane.actor,
     note: describeLane(timeline, lane, lanesByRobot.get(lane.robot) ?? []),
     lane,
+    isPartial: !selectedRobots.has(lane.robot),
     missingSpans: spansByRobot.get(lane.robot) ?? [],
   }));
   const silentRows = [...spansByRobot]
     .filter(([robot]) => !lanesByRobot.has(robot))
-    .map(([name, missingSpans]) => ({ name, note: null, lane: null, missingSpans }));
-  const getRank = (/** @type {Pick<Row, "name" | "missingSpans">} */ row) => {
+    .map(([name, missingSpans]) => ({ name, note: null, lane: null, isPartial: false, missingSpans }));
+  const getRank = (/** @type {Pick<Row, "name" | "missingSpans" | "isPartial">} */ row) => {
     const keyIndex = keyLanes.findIndex((lane) => lane.actor === row.name);
-    return keyIndex >= 0 ? keyIndex : keyLanes.length + Number(row.missingSpans.length === 0);
+    return keyIndex >= 0
+      ? keyIndex
+      : keyLanes.length + 2 * Number(row.missingSpans.length === 0) + Number(row.isPartial);
   };
   let bottom = 0;
   return [...laneRows, ...silentRows]

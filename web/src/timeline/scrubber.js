@@ -18,7 +18,7 @@ export function renderScrubber({ store, clock, signal }) {
     SPEEDS.map((value) => option({ value, selected: value === 1 }, `${value}×`)),
   );
   const playButton = button({ class: "play", "aria-label": "Play", onclick: togglePlayback });
-  const [visibleRange, keyMarks, timeText] = [div({ class: "visible-range" }), div(), span({ class: "cursor-time" })];
+  const [visibleRange, marks, timeText] = [div({ class: "visible-range" }), div(), span({ class: "cursor-time" })];
   /** @type {number | null} */
   let frameRequest = null;
 
@@ -59,22 +59,23 @@ export function renderScrubber({ store, clock, signal }) {
     slider.valueAsNumber = getFraction(cursor) * STEP_COUNT;
     slider.ariaValueText = timeText.textContent = clock.formatTime(timeline.origin + cursor);
   });
-  store.subscribe(["range", "timeline"], ({ range }) => {
-    visibleRange.style.insetInline = `${100 * getFraction(range[0])}% ${100 - 100 * getFraction(range[1])}%`;
-  });
+  /**
+   * @param {HTMLElement} element
+   * @param {number} start
+   * @param {number} end
+   */
+  function positionMark(element, start, end = start) {
+    element.style.insetInline = `${100 * getFraction(start)}% ${100 - 100 * getFraction(end)}%`;
+    return element;
+  }
+  store.subscribe(["range", "timeline"], ({ range }) => positionMark(visibleRange, ...range));
   store.subscribe(["pins", "timeline"], (state) => {
-    const marks = listKeyEvents(state).map((index) => {
-      const mark = div({ class: "key-mark" });
-      mark.style.left = `${100 * getFraction(state.timeline.times.causal[index])}%`;
-      return mark;
-    });
-    setChildren(keyMarks, marks);
+    const { missingSpans, times } = state.timeline;
+    setChildren(
+      marks,
+      missingSpans.map(({ start, end }) => positionMark(div({ class: "missing-mark" }), start, end)),
+      listKeyEvents(state).map((index) => positionMark(div({ class: "key-mark" }), times.causal[index])),
+    );
   });
-  return div(
-    { class: "scrubber" },
-    playButton,
-    timeText,
-    div({ class: "track" }, visibleRange, keyMarks, slider),
-    speed,
-  );
+  return div({ class: "scrubber" }, playButton, timeText, div({ class: "track" }, visibleRange, marks, slider), speed);
 }

@@ -50,15 +50,18 @@ export const tags =
 
 /**
  * Replaces the children of `element`. Keyboard focus inside it moves to the new element with the
- * same `data-key`, or else to `element`.
+ * same `data-key`, or waits on `element` until one appears.
  * @param {HTMLElement} element
  * @param {Child[]} children
  */
 export function setChildren(element, ...children) {
   const focused = element.contains(document.activeElement) ? document.activeElement : null;
   element.replaceChildren(...convertChildren(children));
-  if (!(focused instanceof HTMLElement) || focused === document.activeElement) return;
-  const successor = element.querySelector(`[data-key="${CSS.escape(focused.dataset.key ?? "")}"]`);
-  if (!successor) element.tabIndex = -1;
-  (successor instanceof HTMLElement ? successor : element).focus({ preventScroll: true });
+  if (!(focused instanceof HTMLElement)) return;
+  const key = focused.dataset.key ?? focused.dataset.awaitedKey ?? "";
+  const successor = element.querySelector(`[data-key="${CSS.escape(key)}"]`);
+  if (successor instanceof HTMLElement) return successor.focus({ preventScroll: true });
+  element.dataset.awaitedKey = key;
+  if (!element.hasAttribute("tabindex")) element.tabIndex = -1;
+  element.focus({ preventScroll: true });
 }

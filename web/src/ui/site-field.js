@@ -16,7 +16,7 @@ const { code, label, option, select } = tags;
  */
 export function renderSiteField(path, sites, currentSite) {
   const options = sites.map((site) => option({ value: site.name, selected: site === currentSite }, site.name));
-  const element = select(options);
+  const element = select({ "data-key": "site" }, options);
   element.addEventListener("change", () => (location.hash = formatSelectionLink(path, { site: element.value })));
   return label({ class: "field" }, "Site", element);
 }

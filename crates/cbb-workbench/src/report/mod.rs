@@ -48,6 +48,8 @@ impl IncidentReport<'_> {
             true => suggest_key_events(answer),
             false => answer.loaded_events().filter(|event| self.key_events.contains(&event.id())).collect(),
         };
+        let is_listed = |event: &Event<'_>| events.iter().any(|listed| listed.id() == event.id());
+        let other_urgent_count = answer.events().filter(|event| event.is_urgent() && !is_listed(event)).count();
         let default_title = format!("Incident at {}", summary.site);
         let title = Untrusted(if self.title.is_empty() { &default_title } else { self.title });
         let document = html! {
@@ -85,6 +87,9 @@ impl IncidentReport<'_> {
                             "position in this list does not."
                         }
                         (sections::render_events(answer, &events, &clock)?)
+                        @if other_urgent_count > 0 {
+                            p.verdict.warning { "▲ Further urgent events in the bundle, not listed here: " (other_urgent_count) "." }
+                        }
                         (order_figure::render_figures(&events, &times, &clock))
                     }
                     (map_figure::render_figure(answer, &events, self.map))
