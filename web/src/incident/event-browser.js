@@ -1,5 +1,6 @@
 // The panel with the key events and the search.
 
+import { formatCount } from "../core/format.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { createSwitch, renderState } from "../ui/widgets.js";
 import { createRowRenderer, markSelectedRows } from "./event-row.js";
