@@ -133,7 +133,7 @@ describe("unusual records", () => {
     assert.doesNotMatch(await page.locator("main").innerText(), /Proven by hashes|cited by/);
     const report = await downloadReport(page);
     assert.match(report, /observed by bridge mqtt, not signed by the vehicle.*Matched by the bridge to event 1/);
-    assert.doesNotMatch(report, /Cites event/);
+    assert.doesNotMatch(report, /Cites event|Citations that prove/);
     await page.goto(`${pageUrl}#/?site=bridged`);
     await waitForText(getRegion(page, "Recent urgent events"), "observed by bridge mqtt");
   });

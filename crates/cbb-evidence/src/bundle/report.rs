@@ -83,6 +83,7 @@ struct EventCounts {
     wall_clock: usize,
     excerpts: usize,
     resolved: usize,
+    matched_by_bridge: usize,
     pending: usize,
     lost: usize,
     mismatched: usize,
@@ -99,6 +100,7 @@ impl EventCounts {
         self.excerpts += usize::from(event.time_basis() == TimeBasis::Attested);
         for citation in event.citations() {
             match citation.status {
+                CitationStatus::Resolved if event.header().flags.observed => self.matched_by_bridge += 1,
                 CitationStatus::Resolved => self.resolved += 1,
                 CitationStatus::Pending => self.pending += 1,
                 CitationStatus::LostTail => self.lost += 1,
@@ -166,6 +168,12 @@ impl Report {
             "observed",
             "Events that a bridge observed and signed in place of their sender",
             counts.observed,
+        );
+        add_count(
+            attested,
+            "matched_citations",
+            "Citations that a bridge inferred, and that no sender signed",
+            counts.matched_by_bridge,
         );
 
         let missing = &mut self.missing;
