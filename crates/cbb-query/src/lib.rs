@@ -35,6 +35,7 @@ pub use event_list::EventList;
 pub use explain::{EventReference, Question};
 pub use export::LogEvidence;
 pub use file_export::encode_file;
+pub use filter::EventFilter;
 pub use render::{JsonLayout, QueryResult, encode_event_list, encode_json};
 pub use response::Body;
 pub use search::Search;

@@ -41,6 +41,33 @@ pub struct SiteMap {
     pub zones: BTreeSet<String>,
 }
 
+#[derive(Deserialize)]
+struct FeatureCollection {
+    features: Vec<Feature>,
+}
+
+#[derive(Deserialize)]
+struct Feature {
+    properties: Option<serde_json::Map<String, serde_json::Value>>,
+}
+
+impl SiteMap {
+    /// Parses a GeoJSON document. A feature's `zone` property, or else its `name`, names a zone.
+    pub fn parse(text: &str, since: i64) -> Result<Self, String> {
+        if text.len() > MAX_MAP_BYTES {
+            return Err(format!("the map has {} bytes; the limit is {MAX_MAP_BYTES}", text.len()));
+        }
+        let text = text.trim_start_matches('\u{feff}');
+        let collection: FeatureCollection = serde_json::from_str(text)
+            .map_err(|error| format!("the map is not a GeoJSON FeatureCollection: {error}"))?;
+        let zones = collection.features.iter().filter_map(|feature| {
+            let properties = feature.properties.as_ref()?;
+            Some(properties.get("zone").or(properties.get("name"))?.as_str()?.to_owned())
+        });
+        Ok(Self { since, zones: zones.collect(), geojson: text.into() })
+    }
+}
+
 /// A place where robots work.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Site {

@@ -1,12 +1,9 @@
 //! Sites and their maps.
 
-use std::collections::BTreeSet;
-
 use axum::extract::State;
 use cbb_api::access::Permission;
 use cbb_api::sites::{SiteInfo, SiteList, SiteSettings};
-use cbb_registry::{Command, ControlState, MAX_MAP_BYTES, NewSite, Site, SiteMap, SiteUpdate};
-use serde::Deserialize;
+use cbb_registry::{Command, ControlState, NewSite, Site, SiteMap, SiteUpdate};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -89,7 +86,7 @@ fn parse_settings(settings: &SiteSettings, time: i64) -> Result<SiteUpdate, Http
     Ok(SiteUpdate {
         site: Default::default(),
         time_zone: settings.time_zone.as_deref().map(parse_time_zone).transpose()?,
-        map: settings.map.as_deref().map(|text| parse_map(text, time)).transpose()?,
+        map: settings.map.as_deref().map(|text| SiteMap::parse(text, time).map_err(HttpError::invalid_input)).transpose()?,
         clock_error_bound_ns: settings.clock_error_bound_ms.map(|bound_ms| i64::from(bound_ms) * 1_000_000),
         backlog_bytes_per_second: settings.backlog_bytes_per_second.map(|limit| (limit > 0).then_some(limit)),
         placement_labels: settings.placement_labels.clone(),
@@ -102,31 +99,4 @@ fn parse_time_zone(name: &str) -> Result<String, HttpError> {
     canonical_name.map(str::to_owned).ok_or_else(|| {
         HttpError::invalid_input(format!("unknown time zone {name:?}; expected an IANA name such as \"Europe/Berlin\""))
     })
-}
-
-#[derive(Deserialize)]
-struct FeatureCollection {
-    features: Vec<Feature>,
-}
-
-#[derive(Deserialize)]
-struct Feature {
-    properties: Option<serde_json::Map<String, serde_json::Value>>,
-}
-
-fn parse_map(text: &str, since: i64) -> Result<SiteMap, HttpError> {
-    if text.len() > MAX_MAP_BYTES {
-        return Err(HttpError::invalid_input(format!(
-            "the map has {} bytes; the limit is {MAX_MAP_BYTES}",
-            text.len()
-        )));
-    }
-    let text = text.trim_start_matches('\u{feff}');
-    let collection: FeatureCollection = serde_json::from_str(text)
-        .map_err(|error| HttpError::invalid_input(format!("the map is not a GeoJSON FeatureCollection: {error}")))?;
-    let zones = collection.features.iter().filter_map(|feature| {
-        let properties = feature.properties.as_ref()?;
-        Some(properties.get("zone").or(properties.get("name"))?.as_str()?.to_owned())
-    });
-    Ok(SiteMap { since, zones: zones.collect::<BTreeSet<_>>(), geojson: text.into() })
 }

@@ -1,0 +1,39 @@
+//! Sequences of VDA 5050 messages. Every event that the bridge derives must be recordable.
+
+#![no_main]
+
+use cbb_agent::vda5050::MessageMapper;
+use cbb_format::Token;
+use cbb_fuzz::{join_parts, split_parts};
+use serde_json::json;
+
+fn list_seeds() -> Vec<Vec<u8>> {
+    let position = json!({"x": 1.5, "y": 2, "theta": 0.5, "mapId": "hall", "positionInitialized": true});
+    let state = json!({
+        "headerId": u64::MAX - 1, "orderId": "a", "orderUpdateId": 0, "agvPosition": position, "lastNodeId": "n",
+        "errors": [{"errorType": "a", "errorLevel": "FATAL"}], "actionStates": [{"actionId": "b"}],
+        "safetyState": {"eStop": "MANUAL", "fieldViolation": true},
+    });
+    let messages = [
+        ("order", json!({"headerId": 0, "orderId": "a", "orderUpdateId": 0})),
+        ("state", state.clone()),
+        ("state", state),
+        ("visualization", json!({"headerId": 1, "mobileRobotPosition": position})),
+        ("connection", json!({"headerId": 1, "connectionState": "CONNECTIONBROKEN"})),
+    ];
+    vec![join_parts(messages.iter().flat_map(|(name, body)| [format!("uagv/v2/acme/7/{name}"), body.to_string()]))]
+}
+
+fn check_input(input: &[u8]) -> Option<()> {
+    let (mut mapper, mut result) = (MessageMapper::default(), None);
+    for [topic, payload] in split_parts(input).as_chunks().0 {
+        let outcome = mapper.map_message(str::from_utf8(topic).ok()?, payload, &mut |event| {
+            event.validate().unwrap();
+            Some(Token::new(Default::default(), &Default::default(), Default::default()))
+        });
+        result = result.or(outcome.ok());
+    }
+    result
+}
+
+cbb_fuzz::define_target!(list_seeds, check_input);
