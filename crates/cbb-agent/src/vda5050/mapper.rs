@@ -3,12 +3,15 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use cbb_client::Event;
+use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::{Citation, Name, Pose, Token};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
 const MAX_VEHICLE_COUNT: usize = 16_384;
 const MAX_TOPICS_PER_VEHICLE: usize = 16;
+/// Keeps the source, the subject and the event type that a topic yields within the limit of a name.
+const MAX_TOPIC_BYTES: usize = MAX_NAME_BYTES - "vda5050.".len();
 /// How many of a vehicle's latest orders a state can be matched with.
 const MAX_ORDERS_PER_VEHICLE: usize = 64;
 
@@ -16,7 +19,9 @@ const MAX_ORDERS_PER_VEHICLE: usize = 64;
 #[derive(Debug, thiserror::Error)]
 pub enum MapError {
     /// The topic has the wrong number of levels.
-    #[error("expected a topic of the form interface/version/manufacturer/serialNumber/name")]
+    #[error(
+        "expected a topic of the form interface/version/manufacturer/serialNumber/name within {MAX_TOPIC_BYTES} bytes"
+    )]
     Topic,
     /// The payload is not JSON, or lacks a field that the bridge reads.
     #[error("invalid message: {0}")]
@@ -119,12 +124,13 @@ impl MessageMapper {
     ) -> Result<(), MapError> {
         let levels: Vec<&str> = topic.split('/').collect();
         let (subjects, name) = match levels[..] {
-            [_, _, manufacturer, serial_number, name] => {
+            [_, _, manufacturer, serial_number, name] if topic.len() <= MAX_TOPIC_BYTES => {
                 (vec![Name::from(format!("{manufacturer}/{serial_number}"))], name)
             }
             _ => (Vec::new(), ""),
         };
-        let message = Event { payload, subjects: &subjects, source: Some(topic), observed: true, ..Event::default() };
+        let source = Some(&topic[..topic.floor_char_boundary(MAX_NAME_BYTES)]);
+        let message = Event { payload, subjects: &subjects, source, observed: true, ..Event::default() };
         let result = self.map_valid_message(name, &message, record);
         if result.is_err() {
             record(&Event { event_type: "vda5050.invalid", ..message });
@@ -263,6 +269,18 @@ mod tests {
             "state",
             json!({"headerId": header_id, "orderId": "a", "orderUpdateId": 0, "errors": [], "safetyState": safety_state}),
         )
+    }
+
+    #[test]
+    fn records_a_message_with_an_overlong_topic_as_invalid() {
+        let (topic, mut event_types) = (format!("uagv/v2/{}/7/state", "é".repeat(200)), Vec::new());
+        let result = MessageMapper::default().map_message(&topic, b"{}", &mut |event| {
+            event.validate().unwrap();
+            event_types.push(event.event_type.to_owned());
+            None
+        });
+        assert!(matches!(result, Err(MapError::Topic)));
+        assert_eq!(event_types, ["vda5050.invalid"]);
     }
 
     #[test]
