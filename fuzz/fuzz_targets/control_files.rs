@@ -10,10 +10,10 @@ pub mod error;
 
 use std::path::Path;
 
-use error::ControlError;
 use cbb_fuzz::control::{create_empty_state, list_example_commands};
 use cbb_registry::ControlState;
 use cbb_server::operations::backup::Backup;
+use error::ControlError;
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let (mut state, mut frame) = (create_empty_state(), Vec::new());

@@ -10,7 +10,7 @@ use serde_json::json;
 fn list_seeds() -> Vec<Vec<u8>> {
     let position = json!({"x": 1.5, "y": 2, "theta": 0.5, "mapId": "hall", "positionInitialized": true});
     let state = json!({
-        "headerId": u64::MAX - 1, "orderId": "a", "orderUpdateId": 0, "agvPosition": position, "lastNodeId": "n",
+        "headerId": u32::MAX - 1, "orderId": "a", "orderUpdateId": 0, "agvPosition": position, "lastNodeId": "n",
         "errors": [{"errorType": "a", "errorLevel": "FATAL"}], "actionStates": [{"actionId": "b"}],
         "safetyState": {"eStop": "MANUAL", "fieldViolation": true},
     });

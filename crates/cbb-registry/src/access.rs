@@ -153,8 +153,10 @@ pub enum AccessCommand {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Access {
     /// The tokens by digest.
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     pub tokens: OrdMap<Hash, Arc<AccessToken>>,
     /// The audit heads by chain.
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     pub audit_heads: OrdMap<Hash, AuditHead>,
     /// The number of findings that the webhook has accepted.
     pub webhook_cursor: u64,

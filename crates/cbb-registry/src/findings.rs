@@ -42,8 +42,10 @@ pub struct FindingRecord {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     records: Vector<Arc<FindingRecord>>,
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_id: OrdMap<FindingId, usize>,
     by_robot: MultiIndex<RobotId, usize>,
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     counts: OrdMap<(Option<RobotId>, FindingKind), u64>,
 }
 

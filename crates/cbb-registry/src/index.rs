@@ -1,11 +1,26 @@
-//! A persistent one-to-many index.
+//! Persistent maps and indexes.
+
+use std::collections::BTreeMap;
 
 use imbl::{OrdMap, OrdSet};
 use serde::{Deserialize, Serialize};
 
+/// Replaces the deserializer of `OrdMap`, which allocates any declared length before it reads an entry.
+pub(crate) fn deserialize_map<'de, D, K, V>(deserializer: D) -> Result<OrdMap<K, V>, D::Error>
+where
+    D: serde::Deserializer<'de>,
+    K: Deserialize<'de> + Ord + Clone,
+    V: Deserialize<'de> + Clone,
+{
+    BTreeMap::<K, V>::deserialize(deserializer).map(OrdMap::from_iter)
+}
+
 /// Maps each key to an ordered set of values.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct MultiIndex<K: Ord + Clone, V: Ord + Clone>(OrdMap<K, OrdSet<V>>);
+#[serde(bound(deserialize = "K: Deserialize<'de>, V: Deserialize<'de>"))]
+pub(crate) struct MultiIndex<K: Ord + Clone, V: Ord + Clone>(
+    #[serde(deserialize_with = "deserialize_map")] OrdMap<K, OrdSet<V>>,
+);
 
 impl<K: Ord + Clone, V: Ord + Clone> Default for MultiIndex<K, V> {
     fn default() -> Self {

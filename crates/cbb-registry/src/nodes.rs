@@ -127,7 +127,9 @@ pub struct NodeUpdate {
 /// The table of nodes. Removed nodes stay in it, and ids are never reused.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Nodes {
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_id: OrdMap<NodeId, Arc<Node>>,
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_key: OrdMap<PublicKey, NodeId>,
     removed_count: usize,
 }

@@ -69,9 +69,11 @@ pub struct NodeLoad {
 /// The table of shards.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Shards {
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_id: OrdMap<ShardId, Arc<Shard>>,
     by_site: MultiIndex<SiteId, ShardId>,
     by_node: MultiIndex<NodeId, ShardId>,
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     node_loads: OrdMap<NodeId, NodeLoad>,
     total_load: u64,
 }

@@ -172,7 +172,9 @@ impl SiteUpdate {
 /// The table of sites.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Sites {
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_id: OrdMap<SiteId, Arc<Site>>,
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     by_name: OrdMap<String, SiteId>,
 }
 

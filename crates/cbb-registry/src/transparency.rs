@@ -284,6 +284,7 @@ pub struct Transparency {
     /// The latest round that has rosters.
     pub roster_round: Option<RecordLink>,
     /// Each shard's trees. A split shard starts with its parent's.
+    #[serde(deserialize_with = "crate::index::deserialize_map")]
     pub trees: OrdMap<ShardId, Arc<History>>,
     cosignatures: Arc<History>,
     timestamps: Arc<History>,

@@ -86,7 +86,11 @@ fn parse_settings(settings: &SiteSettings, time: i64) -> Result<SiteUpdate, Http
     Ok(SiteUpdate {
         site: Default::default(),
         time_zone: settings.time_zone.as_deref().map(parse_time_zone).transpose()?,
-        map: settings.map.as_deref().map(|text| SiteMap::parse(text, time).map_err(HttpError::invalid_input)).transpose()?,
+        map: settings
+            .map
+            .as_deref()
+            .map(|text| SiteMap::parse(text, time).map_err(HttpError::invalid_input))
+            .transpose()?,
         clock_error_bound_ns: settings.clock_error_bound_ms.map(|bound_ms| i64::from(bound_ms) * 1_000_000),
         backlog_bytes_per_second: settings.backlog_bytes_per_second.map(|limit| (limit > 0).then_some(limit)),
         placement_labels: settings.placement_labels.clone(),
