@@ -90,6 +90,16 @@ impl RecordMetadata {
         self.bytes[FIXED_LENGTH..][..self.digest_count as usize * DIGEST_LENGTH].as_chunks().0
     }
 
+    /// Returns [`Self::get_token_digests`] of each record in concatenated `metadata`, without
+    /// verifying a checksum or decoding a summary. It stops at the first malformed record.
+    pub fn iter_unchecked_token_digests(mut metadata: &[u8]) -> impl Iterator<Item = &[[u8; DIGEST_LENGTH]]> {
+        std::iter::from_fn(move || {
+            let fields = metadata.get(..FIXED_LENGTH)?.as_chunks::<4>().0;
+            let [length, digest_count] = [fields[1], fields[6]].map(|field| u32::from_le_bytes(field) as usize);
+            metadata.split_off(..length)?.get(FIXED_LENGTH..)?.as_chunks().0.get(..digest_count)
+        })
+    }
+
     /// Returns the segment's citations in order, or nothing if the record was written without digests.
     pub fn iter_citation_digests(&self) -> impl ExactSizeIterator<Item = CitationDigest> {
         let start = FIXED_LENGTH + self.digest_count as usize * DIGEST_LENGTH;

@@ -84,16 +84,26 @@ impl Block {
         (self.records.iter()).for_each(|record| output.extend_from_slice(&record.segment));
     }
 
-    /// Returns the encoded seal of the last entry, or nothing.
-    pub fn encode_final_seal(&self) -> Bytes {
-        let last_record = &self.records[self.records.len() - 1];
-        let segment = Segment::parse_prefix(last_record.segment.clone()).ok();
-        let mut output = Vec::new();
-        if let Some(seal) = segment.as_ref().and_then(Segment::get_final_seal) {
-            output.reserve(256);
-            seal.write(&mut output);
+    /// Returns the encoded seals of the last entry and of each entry that ends a stay, the latest first.
+    pub fn encode_indexed_seals(&self) -> Bytes {
+        let has_one_stay = self.summary.zones.len() == 1 && self.summary.first.boot == self.summary.last.boot;
+        let records = self.records.iter().rev().take(if has_one_stay { 1 } else { usize::MAX });
+        let segments = records.filter_map(|record| Segment::parse_prefix(record.segment.clone()).ok());
+        let (mut output, mut stay_start) = (Vec::with_capacity(256), u64::MAX);
+        for seal in segments.flat_map(|segment| segment.seals.into_iter().rev()) {
+            if seal.body.sequence < stay_start {
+                stay_start = seal.body.zone_since_sequence;
+                seal.write(&mut output);
+            }
         }
         output.into_boxed_slice().into()
+    }
+
+    /// Returns the envelope of the segment that holds `sequence`.
+    pub fn parse_segment_at(&self, sequence: u64) -> Option<Segment> {
+        let parse = |record: &RecordBytes| Segment::parse_prefix(record.segment.clone()).ok();
+        let is_earlier = |record: &RecordBytes| parse(record).is_some_and(|segment| segment.sequences.last < sequence);
+        parse(self.records.get(self.records.partition_point(is_earlier))?)
     }
 
     /// Returns a copy of the encoded metadata.

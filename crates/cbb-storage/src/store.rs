@@ -2,9 +2,7 @@
 
 use std::sync::Arc;
 
-use cbb_format::{
-    ChainRange, Hash, RecordMetadata, RobotId, Seal, SequenceRange, StoredRecord, StreamKey, Summary, Timestamp,
-};
+use cbb_format::{ChainRange, Hash, RecordMetadata, RobotId, SequenceRange, StoredRecord, StreamKey, Summary};
 use cbb_platform::Platform;
 use tokio::sync::mpsc;
 
@@ -249,24 +247,6 @@ impl Store {
             Ok(node.map(|node| node.get_summary().clone()))
         };
         self.shared.search(stream, find).await
-    }
-
-    /// Returns, for each of `streams`, the summaries of the blocks that may hold entries between
-    /// `from` and `to`, in ascending order. They run from the last block with an anchor that was
-    /// received before `from` to the first block with a beacon after `to`, or to the stream's ends.
-    pub async fn locate(
-        &self,
-        streams: Vec<StreamKey>,
-        from: Timestamp,
-        to: Timestamp,
-    ) -> Result<Vec<Vec<Summary>>, StoreError> {
-        self.shared.locate(streams, from, to).await
-    }
-
-    /// Returns the seal at each stream and sequence number of `requests`, if one is stored. The seal
-    /// that ends a block comes from the index; any other costs a read of its block.
-    pub async fn read_seals(&self, requests: Vec<(StreamKey, u64)>) -> Result<Vec<Option<Seal>>, StoreError> {
-        self.shared.read_seals(requests).await
     }
 
     /// Returns two records of `stream` that contradict each other, if there are any.

@@ -72,7 +72,7 @@ impl Extent {
         Entry {
             summary: self.summary.clone(),
             times: self.times,
-            final_seal: Bytes::new(),
+            seals: Bytes::new(),
             target: Target::Extent {
                 layer: Layer { branch, generation: self.generation },
                 owner,

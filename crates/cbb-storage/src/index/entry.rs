@@ -34,9 +34,9 @@ pub(crate) enum Target {
 pub(crate) struct Entry {
     pub summary: Summary,
     pub times: TimeBounds,
-    /// The encoded seal of a block's last entry, or nothing. It proves where a robot was, so a
+    /// The encoded seals that end a block or a stay in it. They prove where a robot was, so a
     /// query reads no block of the robots that were elsewhere.
-    pub final_seal: Bytes,
+    pub seals: Bytes,
     pub target: Target,
     pub location: Location,
     /// The object that `location` is in, if it is not in a file.
@@ -71,7 +71,7 @@ impl Entry {
         Self {
             summary: block.summary.clone(),
             times: TimeBounds::new(&block.summary),
-            final_seal: block.encode_final_seal(),
+            seals: block.encode_indexed_seals(),
             target: Target::Block { layer: block.layer, metadata_length: block.metadata_length as u32 },
             location,
             object: None,
@@ -89,7 +89,7 @@ impl Entry {
                 latest_beacon: times.latest_beacon.max(child.times.latest_beacon),
             };
         }
-        Self { summary, times, final_seal: Bytes::new(), target, location, object: None }
+        Self { summary, times, seals: Bytes::new(), target, location, object: None }
     }
 
     pub fn get_sequences(&self) -> SequenceRange {

@@ -1,5 +1,6 @@
 //! Ordered traversal of one stream's blocks, in memory and in all indexes.
 
+use std::cell::OnceCell;
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, HashMap};
 use std::ops::ControlFlow;
@@ -37,6 +38,7 @@ impl Node {
         }
     }
 
+    #[inline]
     pub fn get_summary(&self) -> &Summary {
         match self {
             Self::Stored(page, index) => &page[*index].summary,
@@ -108,11 +110,34 @@ pub(crate) struct Search<'a> {
     /// Whether to visit the blocks of an extent. If not, the extent itself is visited like a block.
     pub reads_extents: bool,
     pub pinned_pages: Option<&'a PinnedPages>,
+    /// The stream's entry in the root page of each index, which the first traversal finds.
+    roots: OnceCell<Vec<(Page, usize)>>,
 }
 
 impl<'a> Search<'a> {
     pub fn new(shared: &'a Shared, snapshot: &'a Snapshot, can_block: bool) -> Self {
-        Self { shared, snapshot, can_block, includes_obsolete: false, reads_extents: true, pinned_pages: None }
+        Self {
+            shared,
+            snapshot,
+            can_block,
+            includes_obsolete: false,
+            reads_extents: true,
+            pinned_pages: None,
+            roots: OnceCell::new(),
+        }
+    }
+
+    /// Returns the store, if this search may read its data files.
+    pub fn get_blocking_access(&self) -> Option<&'a Shared> {
+        self.can_block.then_some(self.shared)
+    }
+
+    fn get_roots(&self) -> &[(Page, usize)] {
+        let find_root = |roots: &Page| {
+            let index = roots.binary_search_by(|entry| entry.summary.stream.cmp(&self.snapshot.stream)).ok()?;
+            Some((roots.clone(), index))
+        };
+        self.roots.get_or_init(|| self.snapshot.catalog.roots.values().filter_map(find_root).collect())
     }
 
     fn load_page(&self, location: Location) -> Result<Page, Interrupt> {
@@ -179,12 +204,7 @@ impl<'a> Search<'a> {
                 }
             }
         };
-        let stream = &self.snapshot.stream;
-        for roots in self.snapshot.catalog.roots.values() {
-            if let Ok(index) = roots.binary_search_by(|entry| entry.summary.stream.cmp(stream)) {
-                offer_entry(&mut queue, roots, index);
-            }
-        }
+        self.get_roots().iter().for_each(|(roots, index)| offer_entry(&mut queue, roots, *index));
         for node in &self.snapshot.recent {
             if overlaps(node.get_summary()) && predicate(node) && self.is_visible(node) {
                 queue.push(node.clone());

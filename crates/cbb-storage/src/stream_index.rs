@@ -1,0 +1,108 @@
+//! Runs a caller's index searches over many streams, in a few blocking jobs.
+
+use std::ops::Deref;
+use std::sync::Arc;
+
+use cbb_format::{SequenceRange, StreamKey, Summary};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::index::{Interrupt, Node, Order, Search};
+use crate::{Store, StoreError};
+
+const MIN_STREAMS_PER_JOB: usize = 16;
+const MAX_STREAMS_PER_JOB: usize = 128;
+const MAX_CONCURRENT_JOBS: usize = 8;
+const MAX_CONCURRENT_RETRIES: usize = 64;
+
+/// The blocks of one stream at one moment.
+pub struct StreamIndex<'a>(pub(crate) &'a Search<'a>);
+
+/// The search needs a page that the store must fetch or repair first. Return it, and the store
+/// runs the search again.
+#[derive(Debug)]
+pub struct SearchInterrupt(Interrupt);
+
+impl From<Interrupt> for SearchInterrupt {
+    fn from(interrupt: Interrupt) -> Self {
+        Self(interrupt)
+    }
+}
+
+/// The summary of a block, shared with the index.
+#[derive(Debug, Clone)]
+pub struct BlockSummary(pub(crate) Node);
+
+impl Deref for BlockSummary {
+    type Target = Summary;
+
+    #[inline]
+    fn deref(&self) -> &Summary {
+        self.0.get_summary()
+    }
+}
+
+impl StreamIndex<'_> {
+    /// As [`Store::find_first_block`].
+    pub fn find_first_block(
+        &self,
+        sequences: SequenceRange,
+        predicate: impl Fn(&Summary) -> bool,
+    ) -> Result<Option<BlockSummary>, SearchInterrupt> {
+        Ok(self.0.find(sequences, Order::Ascending, |node| predicate(node.get_summary()))?.map(BlockSummary))
+    }
+
+    /// As [`Store::find_last_block`].
+    pub fn find_last_block(
+        &self,
+        sequences: SequenceRange,
+        predicate: impl Fn(&Summary) -> bool,
+    ) -> Result<Option<BlockSummary>, SearchInterrupt> {
+        Ok(self.0.find(sequences, Order::Descending, |node| predicate(node.get_summary()))?.map(BlockSummary))
+    }
+}
+
+impl Store {
+    /// Returns the result of `operation` on each stream and argument of `requests`, in order.
+    /// `operation` can run more than once for a request.
+    pub async fn search_streams<A, T>(
+        &self,
+        requests: Vec<(StreamKey, A)>,
+        operation: impl Fn(&StreamIndex<'_>, &A) -> Result<T, SearchInterrupt> + Send + Sync + 'static,
+    ) -> Result<Vec<T>, StoreError>
+    where
+        A: Send + Sync + 'static,
+        T: Send + 'static,
+    {
+        let streams: Arc<[StreamKey]> = requests.iter().map(|(stream, _)| *stream).collect();
+        let search_stream = Arc::new(move |search: &Search<'_>, index: usize| {
+            operation(&StreamIndex(search), &requests[index].1).map_err(|interrupt| interrupt.0)
+        });
+        let job_length = streams.len().div_ceil(MAX_CONCURRENT_JOBS).clamp(MIN_STREAMS_PER_JOB, MAX_STREAMS_PER_JOB);
+        let start_job = |start: usize| {
+            let (streams, search_stream) = (streams.clone(), search_stream.clone());
+            self.shared.run_read(move |shared| {
+                let search_once = |index: usize| {
+                    let snapshot = shared.state.lock().take_snapshot(&streams[index]);
+                    search_stream(&Search::new(shared, &snapshot, true), index).ok()
+                };
+                (start..streams.len().min(start + job_length)).map(search_once).collect::<Vec<_>>()
+            })
+        };
+        let jobs = stream::iter((0..streams.len()).step_by(job_length)).map(start_job);
+        let mut results: Vec<Option<T>> = jobs.buffered(MAX_CONCURRENT_JOBS).concat().await;
+
+        let interrupted: Vec<usize> = (0..results.len()).filter(|&index| results[index].is_none()).collect();
+        let retry = |index: usize| {
+            let (stream, search_stream) = (streams[index], search_stream.clone());
+            async move {
+                let result = self.shared.search(&stream, move |search| search_stream(search, index)).await;
+                result.map(|value| (index, value))
+            }
+        };
+        let mut retries = stream::iter(interrupted).map(retry).buffered(MAX_CONCURRENT_RETRIES);
+        while let Some((index, value)) = retries.try_next().await? {
+            results[index] = Some(value);
+        }
+        Ok(results.into_iter().flatten().collect())
+    }
+}
