@@ -106,6 +106,9 @@ pub struct SelectionRequest {
     /// Also lists the recorder's own `cbb.*` entries.
     #[serde(default)]
     pub include_system: bool,
+    /// Lists every cited event as context, also when reading them costs many times the result.
+    #[serde(default)]
+    pub include_all_context: bool,
 }
 
 impl SelectionRequest {
@@ -303,6 +306,8 @@ pub struct ResultSummary {
     pub registry_confirmed: bool,
     /// Whether enough replicas answered to rule out a saved fork.
     pub fork_absence_confirmed: bool,
+    /// The number of resolved citations whose target is not listed, because the context was too large.
+    pub omitted_context_count: u64,
     /// The robots whose record is unbroken across the window.
     pub covered: Vec<String>,
     /// The missing spans of all other robots.

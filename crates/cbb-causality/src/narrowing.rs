@@ -28,7 +28,7 @@ pub struct Narrowed {
 }
 
 /// Returns what to fetch for `window`, given the `summaries` of one stream by first sequence.
-pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy) -> Narrowed {
+pub fn narrow_window(summaries: &[&Summary], window: Window, policy: &ClockPolicy) -> Narrowed {
     let Some(last_summary) = summaries.last() else {
         return Narrowed::default();
     };
@@ -41,7 +41,7 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
         let sequences = vec![summaries[0].range.sequences.first..=last];
         return Narrowed { sequences, overlapping: all.clone(), bracketed: all, is_regular: false };
     }
-    let bounds = estimate_summary_times(summaries.iter(), policy);
+    let bounds = estimate_summary_times(summaries.iter().copied(), policy);
     let overlapping_start = bounds.partition_point(|[_, last]| last.is_before(window));
     let overlapping =
         overlapping_start..bounds.partition_point(|[first, _]| !first.is_after(window)).max(overlapping_start);
@@ -59,7 +59,7 @@ pub fn narrow_window(summaries: &[Summary], window: Window, policy: &ClockPolicy
             anchor_before.into_iter().chain(bracketed.clone()).chain(anchor_after).chain(receipt).collect();
         indexes.sort_unstable();
         indexes.dedup();
-        let bounds = estimate_summary_times(indexes.iter().map(|&index| &summaries[index]), policy);
+        let bounds = estimate_summary_times(indexes.iter().map(|&index| summaries[index]), policy);
         let bounds = &bounds[usize::from(anchor_before.is_some())..][..bracketed.len()];
         let is_start_weaker = first_bracket.is_some() && !bounds[0][0].is_before(window);
         if is_start_weaker && receipt.is_none() {
@@ -110,7 +110,7 @@ pub struct PresencePlan {
 /// Returns the seals that stand for the entries of `narrowed`, if the answer needs none of those.
 /// The seals themselves may fall short, so confirm the plan with a [`SealClock`](crate::SealClock).
 pub fn plan_presence(
-    summaries: &[Summary],
+    summaries: &[&Summary],
     narrowed: &Narrowed,
     window: Window,
     policy: &ClockPolicy,
@@ -157,7 +157,7 @@ pub fn plan_presence(
 }
 
 /// Returns whether the robot is covered and outside `area`, with no entry that a result can need.
-fn is_absent(summaries: &[Summary], narrowed: &Narrowed, area: &Area<'_>) -> bool {
+fn is_absent(summaries: &[&Summary], narrowed: &Narrowed, area: &Area<'_>) -> bool {
     let run = &summaries[narrowed.bracketed.clone()];
     let is_outside_zones = !area.zones.is_empty()
         && area
@@ -175,7 +175,7 @@ fn is_absent(summaries: &[Summary], narrowed: &Narrowed, area: &Area<'_>) -> boo
 
 /// Returns the summary whose receipt, carried back along the monotonic clock, best bounds the first
 /// entry of the summary at `start`. That decides the upper bounds of a boot without an anchor.
-fn find_tightest_receipt(summaries: &[Summary], start: usize) -> usize {
+fn find_tightest_receipt(summaries: &[&Summary], start: usize) -> usize {
     let same_boot =
         (start..summaries.len()).take_while(|&index| summaries[index].last.boot == summaries[start].first.boot);
     let get_boot_time_bound = |&index: &usize| {
@@ -185,7 +185,7 @@ fn find_tightest_receipt(summaries: &[Summary], start: usize) -> usize {
 }
 
 /// Returns whether summaries overlap or conflict, so that they are not one ascending list.
-fn has_branches(summaries: &[Summary]) -> bool {
+fn has_branches(summaries: &[&Summary]) -> bool {
     summaries.windows(2).any(|pair| {
         let (previous, next) = (&pair[0].range, &pair[1].range);
         !previous.is_continued_by(next) && next.sequences.first <= previous.sequences.last + 1

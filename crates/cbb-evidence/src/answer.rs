@@ -49,8 +49,11 @@ pub fn assemble(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result
     let dependencies: Vec<_> =
         (0..table.get_lane_count()).map(|lane| list_dependencies(&robots, &table, lane)).collect();
     let order = sort_causally(&list_lanes(&robots, &dependencies));
-    let summary =
-        AnswerSummary { is_order_confirmed: order.conflicts.is_empty(), ..AnswerSummary::new(&header, &robots) };
+    let summary = AnswerSummary {
+        is_order_confirmed: order.conflicts.is_empty(),
+        omitted_context_count: listings.count_omitted_targets(&header.omitted_targets),
+        ..AnswerSummary::new(&header, &robots)
+    };
     let (loaded, listed, excerpted_robots) = (order.nodes, Vec::new(), OnceLock::new());
     let mut answer =
         Answer { header, robots, table, listings, dependencies, loaded, listed, summary, excerpted_robots };

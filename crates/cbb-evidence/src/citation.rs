@@ -46,8 +46,33 @@ pub struct EventCitation<'a> {
     pub token: &'a Token,
     /// What is known of the target.
     pub status: CitationStatus,
-    /// The target, if the citation is resolved.
+    /// The target, if the citation is resolved and the target is not among the [`OmittedTargets`].
     pub target: Option<EventId>,
+}
+
+/// Cited entries that are not in the evidence: their sequences by chain, in ascending order. The
+/// recorder attests that each matches every token for it that was looked up.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct OmittedTargets(BTreeMap<ChainId, Vec<u64>>);
+
+impl OmittedTargets {
+    /// Adds the target of `token`.
+    pub fn insert(&mut self, token: &Token) {
+        let sequences = self.0.entry(token.chain).or_default();
+        if let Err(index) = sequences.binary_search(&token.sequence) {
+            sequences.insert(index, token.sequence);
+        }
+    }
+
+    /// Returns whether the target of `token` was added.
+    pub fn contains(&self, token: &Token) -> bool {
+        self.0.get(&token.chain).is_some_and(|sequences| sequences.binary_search(&token.sequence).is_ok())
+    }
+
+    /// Returns whether no target is omitted.
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 /// Numbers the branches of all robots as lanes, and finds the robot of a chain.
@@ -57,7 +82,16 @@ pub(crate) struct LaneTable {
     lanes: Vec<(u32, u32)>,
     /// For each robot: its first lane.
     first_lanes: Vec<u32>,
-    robots_by_chain: BTreeMap<ChainId, u32>,
+    robots_by_chain: BTreeMap<ChainKey, u32>,
+}
+
+/// A chain id in a form that has the same order and compares without a call to `memcmp`.
+type ChainKey = (u128, u128);
+
+#[inline]
+pub(crate) fn get_chain_key(chain: &ChainId) -> ChainKey {
+    let halves = chain.0.as_chunks().0;
+    (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }
 
 impl LaneTable {
@@ -67,7 +101,7 @@ impl LaneTable {
             table.first_lanes.push(table.lanes.len() as u32);
             table.lanes.extend((0..robot.branches.len() as u32).map(|branch_index| (robot_index, branch_index)));
             for chain in &robot.record.chains {
-                if table.robots_by_chain.insert(chain.id, robot_index).is_some() {
+                if table.robots_by_chain.insert(get_chain_key(&chain.id), robot_index).is_some() {
                     return Err(EvidenceError::Duplicate(format!("chain {}", chain.id)));
                 }
             }
@@ -98,12 +132,12 @@ impl LaneTable {
 
     /// Returns the index of the robot that has `chain`.
     pub fn find_robot(&self, chain: &ChainId) -> Option<usize> {
-        self.robots_by_chain.get(chain).map(|&index| index as usize)
+        self.robots_by_chain.get(&get_chain_key(chain)).map(|&index| index as usize)
     }
 
     /// Looks up the target of `token`. A target that is not loaded is `Pending`.
     pub fn resolve<'a>(&self, robots: &'a [DecodedRobot], token: &'a Token) -> EventCitation<'a> {
-        let Some(&robot_index) = self.robots_by_chain.get(&token.chain) else {
+        let Some(&robot_index) = self.robots_by_chain.get(&get_chain_key(&token.chain)) else {
             return EventCitation { robot: None, token, status: CitationStatus::Pending, target: None };
         };
         let robot = &robots[robot_index as usize];

@@ -213,6 +213,9 @@ impl<'a> Event<'a> {
             if resolved.status == CitationStatus::Pending && !were_targets_looked_up {
                 resolved.status = CitationStatus::Unchecked;
             }
+            if resolved.status == CitationStatus::Pending && answer.header.omitted_targets.contains(&citation.token) {
+                resolved.status = CitationStatus::Resolved;
+            }
             resolved
         })
     }

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryReference, FindingRecord, Interval, RobotRecord, Selection, SiteRecord};
+use crate::{EntryReference, FindingRecord, Interval, OmittedTargets, RobotRecord, Selection, SiteRecord};
 
 /// Everything that is needed to answer one selection.
 #[derive(Clone, Debug)]
@@ -35,6 +35,9 @@ pub struct EvidenceHeader {
     pub is_fork_absence_confirmed: bool,
     /// The number of citation steps from the result for which targets were looked up.
     pub context_depth: u8,
+    /// The targets that the recorder looked up and found to match, but left out.
+    #[serde(default, skip_serializing_if = "OmittedTargets::is_empty")]
+    pub omitted_targets: OmittedTargets,
     /// For a proof of order in place of a selection: the steps of the hash path, the earliest first.
     pub path: Vec<EntryReference>,
 }

@@ -36,13 +36,13 @@ pub use bundle::{
 pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind, TimeBasis, Window,
 };
-pub use citation::{CitationStatus, EventCitation};
+pub use citation::{CitationStatus, EventCitation, OmittedTargets};
 pub use error::{EvidenceError, VerifyError};
 pub use event::Event;
 pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence};
 pub use executor::{Executor, Serial, Threads};
 pub use json::{EventWriter, TimeWriter, format_time, write_citation_array};
-pub use listing::list_missing_targets;
+pub use listing::{MissingTargets, list_missing_targets};
 pub use path::EntryReference;
 pub use payload::PayloadReader;
 pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotRecord, SiteRecord};

@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use cbb_format::system::is_system_type;
 use cbb_format::{Entry, Token};
 
-use crate::citation::LaneTable;
-use crate::{CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceHeader};
+use crate::citation::{LaneTable, get_chain_key};
+use crate::{CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
 
 /// The role of a loaded entry in an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -25,17 +25,28 @@ pub(crate) enum Listing {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Listings {
     lanes: Vec<Vec<Listing>>,
-    /// The tokens within the context depth whose target is not loaded.
-    missing_targets: Vec<Token>,
+    /// The tokens within the context depth whose target is not loaded, and whether an urgent entry holds each.
+    missing_targets: Vec<(Token, bool)>,
 }
 
-/// Returns the tokens whose targets the evidence should also hold, sorted and without duplicates.
+/// Tokens whose targets are not loaded. Each list is sorted and has no duplicates.
+#[derive(Clone, Debug, Default)]
+pub struct MissingTargets {
+    /// Those cited within the context depth.
+    pub cited: Vec<Token>,
+    /// The part of `cited` that urgent entries hold.
+    pub cited_by_urgent: Vec<Token>,
+    /// Those of unmerged citations in the window, whose targets the order needs.
+    pub unmerged: Vec<Token>,
+}
+
+/// Returns the tokens whose targets the evidence should also hold.
 ///
-/// They are cited within the context depth, or by an unmerged citation in the window. Adding their
-/// segments can make more tokens needed, so repeat until no new token is returned.
-pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Result<Vec<Token>, EvidenceError> {
+/// Adding their segments can make more tokens needed, so repeat until no new token is returned.
+pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Result<MissingTargets, EvidenceError> {
     let table = LaneTable::new(robots)?;
-    let mut tokens = Listings::new(header, robots, &table).missing_targets;
+    let missing_targets = Listings::new(header, robots, &table).missing_targets;
+    let mut tokens = Vec::new();
     for robot in robots {
         for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
             for &entry_index in &index.citing {
@@ -49,9 +60,20 @@ pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) ->
             }
         }
     }
-    tokens.sort_unstable();
-    tokens.dedup();
-    Ok(tokens)
+    Ok(MissingTargets {
+        cited: sort_tokens(missing_targets.iter().map(|(token, _)| token)),
+        cited_by_urgent: sort_tokens(
+            missing_targets.iter().filter(|(_, is_urgent)| *is_urgent).map(|(token, _)| token),
+        ),
+        unmerged: sort_tokens(tokens.iter()),
+    })
+}
+
+fn sort_tokens<'a>(tokens: impl Iterator<Item = &'a Token>) -> Vec<Token> {
+    let mut keys: Vec<_> = tokens.map(|token| (get_chain_key(&token.chain), token.sequence, token)).collect();
+    keys.sort_unstable();
+    keys.dedup();
+    keys.into_iter().map(|(.., token)| *token).collect()
 }
 
 impl Listings {
@@ -68,6 +90,11 @@ impl Listings {
             }
         }
         builder.listings
+    }
+
+    /// Returns the number of citations within the context depth whose target is among `omitted`.
+    pub fn count_omitted_targets(&self, omitted: &OmittedTargets) -> usize {
+        self.missing_targets.iter().filter(|(token, _)| omitted.contains(token)).count()
     }
 
     #[inline]
@@ -147,12 +174,13 @@ impl<'a> Builder<'a> {
 
     fn list_targets(&mut self, citing: &[EventId]) {
         for &id in citing {
-            for citation in self.get_entry(id).citations {
+            let entry = self.get_entry(id);
+            for citation in entry.citations {
                 let resolved = self.table.resolve(self.robots, &citation.token);
                 match resolved.target {
                     Some(target) => self.add_context(target),
                     None if resolved.status == CitationStatus::Pending => {
-                        self.listings.missing_targets.push(citation.token)
+                        self.listings.missing_targets.push((citation.token, entry.header.flags.urgent))
                     }
                     None => {}
                 }

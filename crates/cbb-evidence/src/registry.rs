@@ -30,6 +30,7 @@ impl EvidenceHeader {
             is_registry_confirmed: false,
             is_fork_absence_confirmed: false,
             context_depth: 1,
+            omitted_targets: Default::default(),
             path: Vec::new(),
         }
     }

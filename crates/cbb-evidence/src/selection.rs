@@ -26,6 +26,9 @@ pub struct Selection {
     pub types: Vec<String>,
     /// Also lists the `cbb.*` entries.
     pub include_system: bool,
+    /// Has the recorder load every entry that the result cites, whatever that costs.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub include_all_context: bool,
 }
 
 /// Why a selection cannot be evaluated.

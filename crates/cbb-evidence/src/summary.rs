@@ -55,6 +55,8 @@ pub struct AnswerSummary {
     pub event_count: usize,
     /// The number of context events.
     pub context_count: usize,
+    /// The number of resolved citations whose target is not listed, because the context was too large.
+    pub omitted_context_count: usize,
     /// The version of the registry that lists the robots.
     pub registry_version: u64,
     /// Whether that version was confirmed as the latest.

@@ -20,6 +20,7 @@ use crate::plan::Session;
 use crate::render::estimate_encoding_bytes;
 use crate::response::Responder;
 use crate::service::Service;
+use crate::timing::PhaseTimer;
 use crate::{EventList, QueryError, QueryResult, Question, Search};
 
 /// A query starts again when a replica set changes or a replica fails under it.
@@ -224,14 +225,16 @@ impl QueryEngine {
             }
             let (answer, output) = result?;
             session.reservation.reserve(0, estimate_encoding_bytes(&answer)).await?;
-            return Ok((QueryResult::new(self.0.clone(), answer, session.reservation, slot), output));
+            return Ok((QueryResult::new(session, answer, slot), output));
         }
     }
 
     async fn start_session(&self, is_last_attempt: bool) -> Session {
-        let engine = self.0.clone();
+        let (engine, timer) = (self.0.clone(), PhaseTimer::new());
         let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, engine.control.confirm_version()).await;
+        timer.end_phase("registry");
         Session {
+            timer,
             is_state_confirmed: matches!(confirmation, Ok(Ok(_))),
             state: engine.control.get_state(),
             reservation: Reservation::new(engine.responder.budget.clone()),

@@ -6,9 +6,9 @@ use cbb_format::{
 };
 
 /// Reduces `needed` to one entry of each tombstone among `summaries`, which is enough to fetch it.
-pub(crate) fn shrink_tombstones(needed: &mut SequenceSet, summaries: &[Summary]) {
+pub(crate) fn shrink_tombstones(needed: &mut SequenceSet, summaries: &[&Summary]) {
     let is_tombstone = |summary: &&Summary| summary.flags.intersects(SummaryFlags::EXPIRED);
-    for tombstone in summaries.iter().filter(is_tombstone) {
+    for tombstone in summaries.iter().copied().filter(is_tombstone) {
         let overlap = SequenceSet::from_iter([tombstone.range.sequences]).intersect(needed);
         if let Some(&SequenceRange { first, .. }) = overlap.get_ranges().first() {
             needed.remove(tombstone.range.sequences);

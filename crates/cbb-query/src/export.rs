@@ -103,7 +103,9 @@ async fn finish_export(mut loader: Loader<'_>, log: &Transparency) -> Result<(An
     let policy = session.state.transparency.settings.build_policy();
     let timeout = if policy.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT };
     let mut proofs = request_proofs(&loader, log, timeout).await;
+    session.timer.end_phase("proofs");
     let unaligned = align_presence_seals(&mut loader, &proofs).await;
+    session.timer.end_phase("seals");
     if !unaligned.is_empty() && !policy.witnesses.is_empty() {
         // No logged seal proves what these robots' seals do, so their entries must.
         let mut needs = Vec::new();
@@ -118,6 +120,7 @@ async fn finish_export(mut loader: Loader<'_>, log: &Transparency) -> Result<(An
     }
     adopt_logged_clock_bound(&mut loader, &proofs);
     align_runs(&mut loader, &proofs).await?;
+    session.timer.end_phase("align");
 
     let answer = loader.finish().await?;
     session.prioritize_backlog(&answer);
@@ -126,7 +129,9 @@ async fn finish_export(mut loader: Loader<'_>, log: &Transparency) -> Result<(An
         let warning = answer.check_log(&proofs, &policy, now).err().map(|error| error.to_string());
         (answer, LogEvidence { proofs, warning })
     };
-    Ok(session.engine.platform.run_blocking(WorkClass::Query, check).await)
+    let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
+    session.timer.end_phase("check");
+    Ok(checked)
 }
 
 impl Session {

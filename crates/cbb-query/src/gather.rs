@@ -3,22 +3,16 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_evidence::{Answer, Selection, list_missing_targets};
-use cbb_format::{FindingKind, NameHash, SequenceRange, Token};
+use cbb_evidence::{Answer, Selection};
+use cbb_format::{FindingKind, NameHash};
 use cbb_registry::{Robot, Site};
 use futures::future::try_join_all;
 
 use crate::QueryError;
-use crate::loader::{EntrySet, Loader};
+use crate::context::load_context;
+use crate::loader::Loader;
 use crate::messages::{FindZone, Need};
 use crate::plan::Session;
-
-/// Cited ancestors are followed this many citations deep while the evidence is small.
-const MAX_CONTEXT_DEPTH: u8 = 16;
-/// With more loaded entries, context is not followed any deeper.
-const MAX_ENTRIES_FOR_DEEPER_CONTEXT: usize = 20_000;
-/// The most rounds of reading citation targets. Unmerged citations can need more than the depth.
-const MAX_CONTEXT_ROUNDS: usize = 64;
 
 impl Session {
     /// Checks that the cluster knows every name in `selection`, and returns its site.
@@ -71,6 +65,9 @@ impl Session {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
         let mut plans = self.plan_reads(&loader.scope, self.list_window_needs(site, selection)).await?;
+        self.timer.end_phase("survey");
+        // An unavailable shard can hide entries whose subjects name a selected robot.
+        Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
         plans.retain(|plan| {
             !plan.portions.is_empty() || named_robots.is_empty() || named_robots.contains(&plan.robot.name)
@@ -82,8 +79,10 @@ impl Session {
         let widened = widened.filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
         let plans = self.plan_reads(&loader.scope, widened.collect()).await?;
         loader.load_plans(plans).await?;
+        self.timer.end_phase("decode");
 
         load_context(&mut loader).await?;
+        self.timer.end_phase("context");
         Ok(loader)
     }
 
@@ -113,27 +112,4 @@ impl Session {
             self.engine.prioritize(robots.into_iter().collect(), answer.get_header().selection.window());
         }
     }
-}
-
-/// Reads the targets of the result's citations, and sets the depth to which they were followed.
-async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryError> {
-    let mut requested: BTreeSet<Token> = BTreeSet::new();
-    for _ in 0..MAX_CONTEXT_ROUNDS {
-        let mut entries = EntrySet::default();
-        for token in loader.inspect_robots(list_missing_targets).await? {
-            if requested.insert(token) {
-                entries.insert(token.chain, SequenceRange::new(token.sequence, token.sequence), token.boot);
-            }
-        }
-        if !entries.is_empty() {
-            loader.load_entries(entries).await?;
-            continue;
-        }
-        let entry_count: usize = loader.robots.values().map(|robot| robot.get_entry_count()).sum();
-        if loader.header.context_depth == MAX_CONTEXT_DEPTH || entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT {
-            break;
-        }
-        Arc::make_mut(&mut loader.header).context_depth += 1;
-    }
-    Ok(())
 }

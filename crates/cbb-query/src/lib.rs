@@ -4,6 +4,7 @@
 //! reads the data from one of them, saves what only one holds, and evaluates the result with
 //! `cbb-evidence`, as the offline verifier does.
 
+mod context;
 mod engine;
 mod error;
 mod event_list;
@@ -28,6 +29,9 @@ mod scan;
 mod search;
 mod service;
 mod survey;
+mod targets;
+mod timing;
+mod window_search;
 
 pub use engine::{QueryEngine, QueryOptions, QueryStats};
 pub use error::QueryError;

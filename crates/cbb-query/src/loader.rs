@@ -37,10 +37,6 @@ impl EntrySet {
         need.sequences.insert(sequences);
         need.min_boot = need.min_boot.min(boot);
     }
-
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
 }
 
 /// The evidence that a query has read so far.
@@ -77,8 +73,7 @@ impl<'a> Loader<'a> {
     pub(crate) async fn load_entries(&mut self, entries: EntrySet) -> Result<(), QueryError> {
         let mut needs: BTreeMap<RobotId, (Arc<Robot>, Vec<ChainNeed>)> = BTreeMap::new();
         for need in entries.0.into_values() {
-            if let Some(robot) = self.session.state.robots.get_by_chain(&need.chain).filter(|robot| !robot.is_recorder)
-            {
+            if let Some(robot) = self.session.find_cited_robot(&need.chain) {
                 needs.entry(robot.id).or_insert_with(|| (robot.clone(), Vec::new())).1.push(need);
             }
         }
@@ -108,7 +103,7 @@ impl<'a> Loader<'a> {
                 jobs.push(std::mem::take(&mut empty_job));
             }
         }
-        jobs.push(empty_job);
+        jobs.extend((!empty_job.is_empty()).then_some(empty_job));
         let results = futures::stream::iter(jobs).map(|job| self.run_job(job)).buffer_unordered(MAX_CONCURRENT_JOBS);
         for (id, robot, is_available) in results.try_concat().await? {
             self.robots.insert(id, robot);
@@ -163,6 +158,11 @@ impl<'a> Loader<'a> {
         evidence
     }
 
+    /// Returns the number of loaded entries.
+    pub(crate) fn count_entries(&self) -> u64 {
+        self.robots.values().map(|robot| robot.get_entry_count() as u64).sum()
+    }
+
     /// Runs `inspect` over all loaded robots on the query pool.
     pub(crate) async fn inspect_robots<T: Send + 'static>(
         &mut self,
@@ -180,6 +180,8 @@ impl<'a> Loader<'a> {
     pub(crate) async fn finish(self) -> Result<Answer, QueryError> {
         let (header, robots) = (Arc::unwrap_or_clone(self.header), self.robots);
         let job = move || assemble(header, robots.into_values().collect());
-        Ok(self.session.engine.platform.run_blocking(WorkClass::Query, job).await?)
+        let answer = self.session.engine.platform.run_blocking(WorkClass::Query, job).await?;
+        self.session.timer.end_phase("order");
+        Ok(answer)
     }
 }

@@ -165,7 +165,7 @@ impl Rpc for ReadPresence {
     const METHOD: &'static str = "query.read_presence";
     const LANE: MeshLane = MeshLane::Query;
     /// `None` where the seals turn out to prove nothing.
-    type Response = Result<Vec<Option<PresenceProof>>, String>;
+    type Response = Result<Vec<Option<Box<PresenceProof>>>, String>;
 }
 
 /// Asks for one page of the records that overlap `sequences`. They come as the attachment.

@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::PresencePlan;
-use cbb_format::{NodeId, SequenceSet, StreamKey};
+use cbb_format::{ChainId, NodeId, SequenceSet, StreamKey};
+use cbb_protocol::Rpc;
 use cbb_registry::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
 use futures::future::{join_all, try_join_all};
 
@@ -20,6 +21,7 @@ use crate::messages::{
 };
 use crate::presence::{PresenceProof, is_equivalent};
 use crate::reconcile::{Holding, Portion, has_quorum, list_branch_checks, split_by_holders};
+use crate::timing::PhaseTimer;
 
 /// How long metadata from two replicas is awaited before the third is asked too.
 const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(100);
@@ -40,6 +42,7 @@ pub(crate) struct Session {
     pub(crate) reservation: Reservation,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
+    pub(crate) timer: PhaseTimer,
 }
 
 /// The replies of a shard's replicas.
@@ -53,12 +56,17 @@ pub(crate) struct QuorumReplies<T> {
 pub(crate) struct RobotPlan {
     pub(crate) robot: Arc<Robot>,
     pub(crate) portions: Vec<(StreamKey, Portion)>,
-    pub(crate) presence: Option<PresenceProof>,
+    pub(crate) presence: Option<Box<PresenceProof>>,
     pub(crate) is_available: bool,
     pub(crate) payload_bytes: u64,
 }
 
 impl RobotPlan {
+    /// Creates a plan that reads nothing.
+    pub(crate) fn new(robot: Arc<Robot>, is_available: bool) -> Self {
+        Self { robot, portions: Vec::new(), presence: None, is_available, payload_bytes: 0 }
+    }
+
     pub(crate) fn count_entries(&self) -> u64 {
         self.portions.iter().map(|(_, portion)| portion.sequences.get_count()).sum()
     }
@@ -122,6 +130,23 @@ impl Session {
     pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {
         let is_live = node == self.engine.mesh.get_node_id() || self.engine.control.is_node_live(node);
         if is_live { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT }
+    }
+
+    /// Returns the first successful reply to `request` from a replica of `shard`.
+    pub(crate) async fn call_any_replica<R, T>(&self, shard: &Shard, request: &R) -> Option<T>
+    where
+        R: Rpc<Response = Result<T, String>> + Sync,
+    {
+        let mut nodes = Vec::from_iter(shard.list_nodes());
+        self.sort_by_preference(&mut nodes);
+        let call =
+            |node| async move { self.engine.mesh.call(node, request, self.get_call_timeout(node)).await.ok()?.ok() };
+        Some(collect_replies(&nodes, 1, METADATA_HEDGE_DELAY, call, |_| true).await.pop()?.1)
+    }
+
+    /// Returns the robot that a citation of `chain` refers to.
+    pub(crate) fn find_cited_robot(&self, chain: &ChainId) -> Option<&Arc<Robot>> {
+        self.state.robots.get_by_chain(chain).filter(|robot| !robot.is_recorder)
     }
 
     /// Sends `read` to a quorum of the current and of every previous replica set of `shard`.
@@ -208,14 +233,7 @@ impl Session {
         let mut streams = group_by_stream(&quorum.replies);
         self.compare_branches(&mut streams).await;
 
-        let create_plan = |robot| RobotPlan {
-            robot,
-            portions: Vec::new(),
-            presence: None,
-            is_available: quorum.is_quorum,
-            payload_bytes: 0,
-        };
-        let mut plans: Vec<RobotPlan> = robots.into_iter().map(create_plan).collect();
+        let mut plans: Vec<_> = robots.into_iter().map(|robot| RobotPlan::new(robot, quorum.is_quorum)).collect();
         let replica_sets = list_replica_sets(shard);
         self.read_presence(scope, &streams, &replica_sets, &mut plans).await;
         for (stream, views) in &streams {

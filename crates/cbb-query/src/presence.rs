@@ -1,17 +1,18 @@
 //! Seals that replace the entries of a robot which was elsewhere or silent during a window.
 
+use std::sync::Arc;
+
 use cbb_causality::{PresencePlan, SealClock};
 use cbb_evidence::RobotEvidence;
-use cbb_format::{Seal, StreamKey};
-use futures::{StreamExt, TryStreamExt};
+use cbb_format::Seal;
+use cbb_storage::{SearchInterrupt, StreamIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{ReadPresence, Scope};
 use crate::service::{Service, ServiceError};
 
 /// A robot with more stays in the window is read in full.
-const MAX_STAYS: usize = 64;
-const MAX_CONCURRENT_ROBOTS: usize = 16;
+const MAX_STAYS: usize = 1024;
 
 /// Whether two replicas' plans have the same meaning. Both say that no entry is needed, but a
 /// replica that lags can see a silence where the other sees an absence.
@@ -35,56 +36,89 @@ impl PresenceProof {
     }
 }
 
-impl Service {
-    pub(crate) async fn read_presence(
-        &self,
-        request: ReadPresence,
-    ) -> Result<Vec<Option<PresenceProof>>, ServiceError> {
-        let ReadPresence { scope, streams } = request;
-        let scope = &scope;
-        let proofs = futures::stream::iter(streams)
-            .map(|(stream, enrolled_at, presence)| self.prove_presence(scope, stream, enrolled_at, presence));
-        proofs.buffered(MAX_CONCURRENT_ROBOTS).try_collect().await
-    }
+/// The search for the seals of one robot.
+#[derive(Clone)]
+struct SealSearch {
+    request_index: usize,
+    enrolled_at: i64,
+    plan: PresencePlan,
+    /// The reference seal, the seals of `plan.sequences` and the ends of earlier stays, the latest first.
+    seals: Vec<Seal>,
+}
 
-    async fn prove_presence(
-        &self,
-        scope: &Scope,
-        stream: StreamKey,
-        enrolled_at: i64,
-        presence: PresencePlan,
-    ) -> Result<Option<PresenceProof>, ServiceError> {
-        let mut seals = Vec::new();
-        for sequence in presence.sequences.into_iter().chain(presence.reference) {
-            let Some(seal) = self.read_seal(&stream, sequence).await? else {
-                return Ok(None);
-            };
-            seals.push(seal);
-        }
-        let reference = presence.reference.and_then(|_| seals.pop());
-        let clock = SealClock {
-            policy: scope.get_clock_policy(enrolled_at),
-            reference: reference.as_ref().map(|seal| &seal.body),
-        };
-        let is_continuous = presence.is_continuous;
-        while is_continuous
-            && let Some(sequence) =
-                seals.first().and_then(|first| clock.get_previous_stay_end(&first.body, scope.window))
-        {
-            match self.read_seal(&stream, sequence).await? {
-                Some(seal) if seals.len() < MAX_STAYS => seals.insert(0, seal),
-                _ => return Ok(None),
+enum SearchStep {
+    Finished(Option<Box<PresenceProof>>),
+    /// The next seal is at this sequence, and only in an archived block.
+    Suspended(SealSearch, u64),
+}
+
+impl SealSearch {
+    fn advance(mut self, index: &StreamIndex<'_>, scope: &Scope) -> Result<SearchStep, SearchInterrupt> {
+        while let Some(sequence) = self.get_next_sequence(scope) {
+            if self.seals.len() > MAX_STAYS {
+                return Ok(SearchStep::Finished(None));
+            }
+            match index.find_seal(sequence)? {
+                Some(seal) => self.seals.push(seal),
+                None => return Ok(SearchStep::Suspended(self, sequence)),
             }
         }
+        let (mut seals, is_continuous) = (std::mem::take(&mut self.seals), self.plan.is_continuous);
+        seals.reverse();
+        let reference = self.plan.reference.and_then(|_| seals.pop());
+        let clock = self.create_clock(scope, reference.as_ref());
         let is_proven = if is_continuous {
             clock.proves_absence(&seals, scope.window, &scope.get_area())
         } else {
             clock.split_silence(&seals, scope.window).is_some()
         };
-        Ok(is_proven.then_some(PresenceProof { seals, reference, is_continuous }))
+        Ok(SearchStep::Finished(is_proven.then(|| Box::new(PresenceProof { seals, reference, is_continuous }))))
     }
 
-    async fn read_seal(&self, stream: &StreamKey, sequence: u64) -> Result<Option<Seal>, ServiceError> {
-        Ok(self.store.read_seals(vec![(*stream, sequence)]).await?.pop().flatten())
+    fn get_next_sequence(&self, scope: &Scope) -> Option<u64> {
+        let mut planned = self.plan.reference.iter().chain(self.plan.sequences.iter().rev());
+        planned.nth(self.seals.len()).copied().or_else(|| {
+            let earliest = self.seals.last().filter(|_| self.plan.is_continuous)?;
+            let clock = self.create_clock(scope, self.plan.reference.and(self.seals.first()));
+            clock.get_previous_stay_end(&earliest.body, scope.window)
+        })
+    }
+
+    fn create_clock<'a>(&self, scope: &Scope, reference: Option<&'a Seal>) -> SealClock<'a> {
+        SealClock { policy: scope.get_clock_policy(self.enrolled_at), reference: reference.map(|seal| &seal.body) }
+    }
+}
+
+impl Service {
+    pub(crate) async fn read_presence(
+        &self,
+        request: ReadPresence,
+    ) -> Result<Vec<Option<Box<PresenceProof>>>, ServiceError> {
+        let scope = Arc::new(request.scope);
+        let mut proofs: Vec<_> = request.streams.iter().map(|_| None).collect();
+        let mut searches: Vec<_> = (request.streams.into_iter().enumerate())
+            .map(|(request_index, (stream, enrolled_at, plan))| {
+                (stream, SealSearch { request_index, enrolled_at, plan, seals: Vec::new() })
+            })
+            .collect();
+        while !searches.is_empty() {
+            let keys: Vec<_> = searches.iter().map(|(stream, search)| (*stream, search.request_index)).collect();
+            let scope = scope.clone();
+            let advance = move |index: &StreamIndex<'_>, search: &SealSearch| search.clone().advance(index, &scope);
+            let steps = self.store.search_streams(std::mem::take(&mut searches), advance).await?;
+            let mut positions = Vec::new();
+            for ((stream, request_index), step) in keys.into_iter().zip(steps) {
+                match step {
+                    SearchStep::Finished(proof) => proofs[request_index] = proof,
+                    SearchStep::Suspended(search, sequence) => {
+                        positions.push((stream, sequence));
+                        searches.push((stream, search));
+                    }
+                }
+            }
+            let mut seals = self.store.read_seals(positions).await?.into_iter();
+            searches.retain_mut(|(_, search)| seals.next().flatten().map(|seal| search.seals.push(seal)).is_some());
+        }
+        Ok(proofs)
     }
 }

@@ -13,6 +13,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::EventList;
 use crate::engine::Engine;
 use crate::memory::Reservation;
+use crate::plan::Session;
 use crate::response::Body;
 
 /// The most encoding jobs of one response that run or wait to be sent.
@@ -53,16 +54,18 @@ pub struct QueryResult {
     engine: Arc<Engine>,
     charged: Arc<ChargedAnswer>,
     slot: OwnedSemaphorePermit,
+    server_timing: String,
 }
 
 impl QueryResult {
-    pub(crate) fn new(
-        engine: Arc<Engine>,
-        answer: Answer,
-        reservation: Reservation,
-        slot: OwnedSemaphorePermit,
-    ) -> Self {
-        Self { engine, charged: Arc::new(ChargedAnswer { answer, _reservation: reservation }), slot }
+    pub(crate) fn new(session: Session, answer: Answer, slot: OwnedSemaphorePermit) -> Self {
+        let charged = Arc::new(ChargedAnswer { answer, _reservation: session.reservation });
+        Self { engine: session.engine, charged, slot, server_timing: session.timer.format_server_timing() }
+    }
+
+    /// Returns how long each phase of the query took, as the value of a `Server-Timing` header.
+    pub fn get_server_timing(&self) -> &str {
+        &self.server_timing
     }
 
     /// Returns the answer.

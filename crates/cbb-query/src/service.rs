@@ -7,7 +7,7 @@ use bytes::Bytes;
 use cbb_control::Control;
 use cbb_format::{NodeId, RobotId, SequenceRange, ShardId, StoredRecord};
 use cbb_platform::{Platform, WorkClass};
-use cbb_protocol::Mesh;
+use cbb_protocol::{Mesh, Rpc};
 use cbb_replica::Replica;
 use cbb_storage::{Store, StoreError};
 use tokio::sync::Semaphore;
@@ -19,6 +19,7 @@ use crate::messages::{
 use crate::path_search::ReadEdges;
 use crate::reconcile::overlaps;
 use crate::scan::Scan;
+use crate::targets::CheckTargets;
 
 /// The size at which a page of records ends.
 const PAGE_BYTES: usize = 2 << 20;
@@ -47,7 +48,7 @@ pub(crate) struct Service {
     pub(crate) platform: Platform,
     pub(crate) store: Store,
     node: NodeId,
-    control: Control,
+    pub(crate) control: Control,
     replica: Replica,
     read_slots: Semaphore,
 }
@@ -67,25 +68,13 @@ impl Service {
         service.register_quorum_read(mesh, |service, read: FindZone| async move { service.find_zone(read).await });
         service.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
         service.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
-        let this = service.clone();
-        mesh.register(move |_, request: ContainsEntries| {
-            let this = this.clone();
-            async move { this.admit(this.check_entries(request)).await.map_err(|error| error.to_string()) }
-        });
-        let this = service.clone();
-        mesh.register(move |_, request: ReadPresence| {
-            let this = this.clone();
-            async move { this.admit(this.read_presence(request)).await.map_err(|error| error.to_string()) }
-        });
-        let this = service.clone();
-        mesh.register(move |_, ReadSeals(requests)| {
-            let this = this.clone();
-            async move {
-                this.admit(async { Ok(this.store.read_seals(requests).await?) })
-                    .await
-                    .map_err(|error| error.to_string())
-            }
-        });
+        service
+            .register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+        service.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+        service.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
+        service.register_read(mesh, |service, read: ReadPresence| async move { service.read_presence(read).await });
+        service
+            .register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
         mesh.register_with_attachment(move |_, request: ReadRecords, _| {
             let this = service.clone();
             async move {
@@ -94,6 +83,19 @@ impl Service {
                     Err(error) => (Err(error.to_string()), Vec::new()),
                 }
             }
+        });
+    }
+
+    /// Registers a read that any one replica can answer.
+    fn register_read<R, T: Send, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Self>, R) -> F)
+    where
+        R: Rpc<Response = Result<T, String>>,
+        F: Future<Output = Result<T, ServiceError>> + Send + 'static,
+    {
+        let service = self.clone();
+        mesh.register(move |_, read: R| {
+            let service = service.clone();
+            async move { service.admit(serve(service.clone(), read)).await.map_err(|error| error.to_string()) }
         });
     }
 

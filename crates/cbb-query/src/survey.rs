@@ -3,19 +3,17 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_causality::{Window, narrow_window, plan_presence};
+use cbb_causality::{Window, plan_presence};
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags};
-use cbb_platform::WorkClass;
-use cbb_storage::StreamStatus;
+use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
 use crate::reconcile::overlaps;
 use crate::service::{Service, ServiceError};
+use crate::window_search::{list_summaries, locate_window};
 
-/// The streams whose block summaries are in memory at once.
-const STREAMS_PER_BATCH: usize = 64;
-/// For a longer window, streams are located one by one, after a check of their size.
-const MAX_BATCHED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
+/// For a longer window, the size of each stream's part is checked before its blocks are listed.
+const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
 /// The most earlier blocks of one stream that are read for their retained entries.
 const MAX_RETAINED_BLOCKS: usize = 4096;
 
@@ -27,9 +25,19 @@ struct Subject {
     status: StreamStatus,
 }
 
+/// What the index alone tells of a [`Subject`].
+struct WindowSurvey {
+    robot_index: usize,
+    survey: StreamSurvey,
+    /// The first sequence of the window's run, if retained entries precede it and are needed.
+    retained_end: Option<u64>,
+    needs_fork: bool,
+}
+
 impl Service {
     pub(crate) async fn survey(&self, request: Survey) -> Result<Vec<Vec<StreamSurvey>>, ServiceError> {
         let scope = Arc::new(request.scope);
+        let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_UNCHECKED_WINDOW_NS;
         let mut reply: Vec<Vec<StreamSurvey>> = request.robots.iter().map(|_| Vec::new()).collect();
         // The ranges are read before the indexes, so every entry that they name is considered.
         let mut subjects = Vec::new();
@@ -39,31 +47,37 @@ impl Service {
                     if let Some(need) = chains.iter().find(|need| need.chain == status.key.chain) {
                         reply[robot_index].push(self.survey_entries(status, need).await?);
                     }
-                } else {
-                    subjects.push(Subject {
-                        robot_index,
-                        enrolled_at: robot.enrolled_at,
-                        need: robot.need.clone(),
-                        status,
-                    });
+                    continue;
                 }
+                if is_long && !matches!(robot.need, Need::Bystander) {
+                    check_entry_count(self.count_entries(&status, scope.window).await?, &scope)?;
+                }
+                let (enrolled_at, need) = (robot.enrolled_at, robot.need.clone());
+                subjects.push((status.key, Subject { robot_index, enrolled_at, need, status }));
             }
         }
 
-        let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_BATCHED_WINDOW_NS;
+        let shared_scope = scope.clone();
+        let search = move |index: &StreamIndex<'_>, subject: &Subject| survey_window(index, &shared_scope, subject);
         let mut entry_count = 0;
-        while !subjects.is_empty() {
-            let batch_length = if is_long { 1 } else { STREAMS_PER_BATCH };
-            let batch = subjects.split_off(subjects.len().saturating_sub(batch_length));
-            if is_long {
-                check_entry_count(self.count_entries(&batch[0].status, scope.window).await?, &scope)?;
+        for found in self.store.search_streams(subjects, search).await?.into_iter().flatten() {
+            let WindowSurvey { robot_index, mut survey, retained_end, needs_fork } = found;
+            if let Some(end) = retained_end {
+                self.find_retained(&survey.stream, end)
+                    .await?
+                    .into_iter()
+                    .for_each(|range| survey.needed.insert(range));
             }
-            for (robot_index, survey) in self.survey_windows(&scope, batch).await? {
-                entry_count += if survey.presence.is_none() { survey.needed.get_count() } else { 0 };
-                reply[robot_index].push(survey);
+            // Both branches show the fork before its finding has reached the registry.
+            if needs_fork && let Some(fork) = self.store.find_fork(&survey.stream).await? {
+                for record in [fork.held, fork.inserted] {
+                    survey.needed.insert(record.get_summary().range.sequences);
+                }
             }
-            check_entry_count(entry_count, &scope)?;
+            entry_count += if survey.presence.is_none() { survey.needed.get_count() } else { 0 };
+            reply[robot_index].push(survey);
         }
+        check_entry_count(entry_count, &scope)?;
         Ok(reply)
     }
 
@@ -87,40 +101,6 @@ impl Service {
         let last = self.store.find_first_anchor_block(stream, SequenceRange::ALL, window.to).await?;
         let last = last.map_or(SequenceRange::ALL.last, |block| block.range.sequences.last);
         Ok(SequenceRange::new(first.range.sequences.first, last).intersect(&SequenceRange::ALL))
-    }
-
-    async fn survey_windows(
-        &self,
-        scope: &Arc<Scope>,
-        batch: Vec<Subject>,
-    ) -> Result<Vec<(usize, StreamSurvey)>, ServiceError> {
-        let streams = batch.iter().map(|subject| subject.status.key).collect();
-        let located = self.store.locate(streams, scope.window.from, scope.window.to).await?;
-        let shared_scope = scope.clone();
-        let narrow = move || {
-            let narrow_subject = |(subject, summaries): (Subject, Vec<Summary>)| {
-                let (survey, window_start) = narrow_stream(&shared_scope, &subject, &summaries);
-                (subject, survey, window_start)
-            };
-            batch.into_iter().zip(located).map(narrow_subject).collect::<Vec<_>>()
-        };
-        let mut surveys = Vec::new();
-        for (subject, mut survey, window_start) in self.platform.run_blocking(WorkClass::Query, narrow).await {
-            if let Need::Window { .. } = subject.need {
-                let retained = self.find_retained(&survey.stream, window_start).await?;
-                retained.into_iter().for_each(|range| survey.needed.insert(range));
-                // Both branches show the fork before its finding has reached the registry.
-                if subject.status.is_forked
-                    && let Some(fork) = self.store.find_fork(&survey.stream).await?
-                {
-                    for record in [fork.held, fork.inserted] {
-                        survey.needed.insert(record.get_summary().range.sequences);
-                    }
-                }
-            }
-            surveys.push((subject.robot_index, survey));
-        }
-        Ok(surveys)
     }
 
     /// Returns the records before `end` that hold the latest retained entry of some type and source.
@@ -171,23 +151,38 @@ fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError
     if entry_count > scope.max_entry_count { Err(ServiceError::TooLarge { entry_count }) } else { Ok(()) }
 }
 
-/// Returns what `subject` needs of its located `summaries`, and the first sequence of the window's run.
-fn narrow_stream(scope: &Scope, subject: &Subject, summaries: &[Summary]) -> (StreamSurvey, u64) {
-    let policy = scope.get_clock_policy(subject.enrolled_at);
-    let narrowed = narrow_window(summaries, scope.window, &policy);
-    let run = &summaries[narrowed.bracketed.clone()];
+/// Returns what `subject` needs of the window, or nothing for a bystander that does not concern the result.
+fn survey_window(
+    index: &StreamIndex<'_>,
+    scope: &Scope,
+    subject: &Subject,
+) -> Result<Option<WindowSurvey>, SearchInterrupt> {
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
-            || summary.subjects.iter().any(|name| scope.subjects.contains(name))
+            || (!summary.subjects.is_empty()
+                && scope.subjects.iter().any(|name| summary.subjects.binary_search(name).is_ok()))
     };
+    let is_bystander = matches!(subject.need, Need::Bystander);
+    if is_bystander && index.find_last_block(SequenceRange::ALL, concerns_result)?.is_none() {
+        return Ok(None);
+    }
+    let policy = scope.get_clock_policy(subject.enrolled_at);
+    let (blocks, narrowed) = match subject.need {
+        Need::ProvenWindow => {
+            let ranges = index.find_proven_ranges(scope.window.from, scope.window.to)?;
+            (index.collect_blocks(&ranges, |_| true)?, Default::default())
+        }
+        _ => locate_window(index, scope.window, &policy)?,
+    };
+    let summaries = list_summaries(&blocks);
+    if is_bystander && !summaries[narrowed.overlapping.clone()].iter().copied().any(concerns_result) {
+        return Ok(None);
+    }
     let mut needed: SequenceSet = match subject.need {
         Need::ProvenWindow => summaries.iter().map(|summary| summary.range.sequences).collect(),
-        Need::Bystander if !summaries[narrowed.overlapping.clone()].iter().any(concerns_result) => {
-            SequenceSet::default()
-        }
         _ => narrowed.sequences.iter().map(|range| SequenceRange::new(*range.start(), *range.end())).collect(),
     };
-    crate::expiry::shrink_tombstones(&mut needed, summaries);
+    crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let status = &subject.status;
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
@@ -198,9 +193,23 @@ fn narrow_stream(scope: &Scope, subject: &Subject, summaries: &[Summary]) -> (St
         ranges: status.ranges.clone(),
         payload_bytes: needed_blocks.map(|summary| summary.payload_bytes).sum(),
         presence: accepts_seals
-            .then(|| plan_presence(summaries, &narrowed, scope.window, &policy, &scope.get_area()))
+            .then(|| plan_presence(&summaries, &narrowed, scope.window, &policy, &scope.get_area()))
             .flatten(),
         needed,
     };
-    (survey, run.first().map_or(0, |summary| summary.range.sequences.first))
+    let needs_window = matches!(subject.need, Need::Window { .. });
+    let start = summaries[narrowed.bracketed].first().map_or(0, |summary| summary.range.sequences.first);
+    let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
+    // A robot that was elsewhere is not selected, so its retained entries are not listed.
+    let is_elsewhere = survey.presence.as_ref().is_some_and(|plan| plan.is_continuous) && scope.circle.is_none();
+    let needs_retained = needs_window
+        && !is_elsewhere
+        && start > 0
+        && index.find_last_block(SequenceRange::new(0, start - 1), has_retained)?.is_some();
+    Ok(Some(WindowSurvey {
+        robot_index: subject.robot_index,
+        survey,
+        retained_end: needs_retained.then_some(start),
+        needs_fork: needs_window && status.is_forked,
+    }))
 }

@@ -35,6 +35,9 @@ pub struct SelectionArguments {
     /// Also list the recorder's own cbb.* entries
     #[arg(long)]
     pub include_system: bool,
+    /// List every cited event as context, also when reading them costs many times the result
+    #[arg(long = "all-context")]
+    pub include_all_context: bool,
 }
 
 impl SelectionArguments {
@@ -64,6 +67,7 @@ impl SelectionArguments {
             robots: choose_list(&self.robots, defaults.map(|it| &it.robots)),
             types: choose_list(&self.types, defaults.map(|it| &it.types)),
             include_system: self.include_system || defaults.is_some_and(|it| it.include_system),
+            include_all_context: self.include_all_context || defaults.is_some_and(|it| it.include_all_context),
         })
     }
 }

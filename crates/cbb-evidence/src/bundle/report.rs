@@ -84,6 +84,7 @@ struct EventCounts {
     excerpts: usize,
     resolved: usize,
     matched_by_bridge: usize,
+    omitted_targets: usize,
     pending: usize,
     lost: usize,
     mismatched: usize,
@@ -101,6 +102,7 @@ impl EventCounts {
         for citation in event.citations() {
             match citation.status {
                 CitationStatus::Resolved if event.header().flags.observed => self.matched_by_bridge += 1,
+                CitationStatus::Resolved if citation.target.is_none() => self.omitted_targets += 1,
                 CitationStatus::Resolved => self.resolved += 1,
                 CitationStatus::Pending => self.pending += 1,
                 CitationStatus::LostTail => self.lost += 1,
@@ -159,6 +161,12 @@ impl Report {
             "excerpts",
             "Context events that the citing event's hash authenticates, but whose time the recorder states",
             counts.excerpts,
+        );
+        add_count(
+            attested,
+            "omitted_targets",
+            "Citations that the recorder found to match events which the bundle leaves out",
+            counts.omitted_targets,
         );
         add_count(attested, "unsealed", "Events that were salvaged without the robot's signature", counts.unsealed);
         add_count(attested, "after_revocation", "Events that were signed with a revoked key", counts.after_revocation);

@@ -47,6 +47,7 @@ fn create_header(selection: Selection) -> EvidenceHeader {
         is_registry_confirmed: true,
         is_fork_absence_confirmed: true,
         context_depth: 1,
+        omitted_targets: Default::default(),
         path: Vec::new(),
     }
 }
@@ -86,6 +87,7 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     let (window, area, policy) =
         (header.selection.window(), header.selection.area(), robot.record.get_clock_policy(&header.site));
     let summaries: Vec<Summary> = robot.segments.iter().map(summarize).collect();
+    let summaries: Vec<&Summary> = summaries.iter().collect();
     let narrowed = narrow_window(&summaries, window, &policy);
     if !header.selection.accepts_robot(&robot.record.name)
         && summaries.iter().all(|summary| summary.subjects.is_empty())
@@ -127,7 +129,8 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
 fn gather_robots(header: &EvidenceHeader, robots: &[Robot]) -> Vec<DecodedRobot> {
     let decode = |robot| decode_robot(header, gather_robot(header, robot), DecodeOptions::default()).unwrap();
     let mut decoded: Vec<DecodedRobot> = robots.iter().map(decode).collect();
-    let tokens = list_missing_targets(header, &decoded).unwrap();
+    let missing = list_missing_targets(header, &decoded).unwrap();
+    let tokens = [missing.cited, missing.unmerged].concat();
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
         let sequences: BTreeSet<u64> =
             tokens.iter().filter(|token| token.chain == robot.get_chain()).map(|token| token.sequence).collect();

@@ -101,6 +101,6 @@ async fn search_events(
 }
 
 fn respond_with_events(result: cbb_query::QueryResult, list: cbb_query::EventList) -> Response {
-    let headers = super::query::describe_answer(result.get_answer());
+    let headers = super::query::describe_result(&result);
     ([(CONTENT_TYPE, "application/json")], headers, Body::from_stream(result.into_event_list(list))).into_response()
 }

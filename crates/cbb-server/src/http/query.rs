@@ -50,6 +50,7 @@ pub fn convert_selection(request: &SelectionRequest, time_zone: &str) -> Result<
         robots: request.robots.clone(),
         types: request.types.clone(),
         include_system: request.include_system,
+        include_all_context: request.include_all_context,
     })
 }
 
@@ -64,11 +65,15 @@ pub fn count_result(answer: &Answer) -> ResultCounts {
     }
 }
 
-/// Returns the response headers that describe `answer`.
-pub(super) fn describe_answer(answer: &Answer) -> impl IntoResponseParts + use<> {
-    let header = answer.get_header();
+/// Returns the response headers that describe `result`.
+pub(super) fn describe_result(result: &QueryResult) -> impl IntoResponseParts + use<> {
+    let header = result.get_answer().get_header();
     let is_degraded = !header.is_registry_confirmed || !header.is_fork_absence_confirmed;
-    (count_result(answer).to_headers(), is_degraded.then_some([(DEGRADED_HEADER, "true")]))
+    (
+        count_result(result.get_answer()).to_headers(),
+        is_degraded.then_some([(DEGRADED_HEADER, "true")]),
+        [("server-timing", result.get_server_timing().to_owned())],
+    )
 }
 
 /// Requires `permission` at the site of `request`, and reads its times in that site's time zone.
@@ -100,10 +105,10 @@ async fn run_query(
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let ((), result) = tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?;
     let QueryRequest { format, summary_line, .. } = request;
-    let counts = describe_answer(result.get_answer());
+    let headers = describe_result(&result);
     let encoding = describe_encoding(result.get_answer(), format, summary_line);
     let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
-    Ok((encoding, counts, Body::from_stream(body)).into_response())
+    Ok((encoding, headers, Body::from_stream(body)).into_response())
 }
 
 /// Streams the evidence bundle of a selection.
@@ -133,9 +138,9 @@ async fn export_bundle(
 
 /// Streams the bundle of `result`, with its counts and any warning in the headers.
 pub(super) fn respond_with_bundle(result: QueryResult, log: LogEvidence, export: ExportInfo) -> Response {
-    let counts = describe_answer(result.get_answer());
+    let headers = describe_result(&result);
     let warning =
         log.warning.map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
     let body = Body::from_stream(result.into_bundle(export, log.proofs));
-    ([(CONTENT_TYPE, "application/octet-stream")], counts, warning, body).into_response()
+    ([(CONTENT_TYPE, "application/octet-stream")], headers, warning, body).into_response()
 }

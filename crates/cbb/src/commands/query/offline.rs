@@ -46,6 +46,7 @@ pub fn describe_selection(selection: &Selection) -> SelectionRequest {
         robots: selection.robots.clone(),
         types: selection.types.clone(),
         include_system: selection.include_system,
+        include_all_context: selection.include_all_context,
         ..SelectionRequest::new(&selection.site, selection.from, selection.to)
     }
 }

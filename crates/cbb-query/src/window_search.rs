@@ -1,0 +1,73 @@
+//! Finds the blocks around a window in one stream's index.
+//!
+//! Proven bounds alone leave a whole outage to consider, which is hundreds of blocks per robot after
+//! a storm. Within the boot of an anchor, the monotonic clock leads straight to the window.
+
+use cbb_causality::{ClockPolicy, Narrowed, Window, narrow_window, to_signed_time};
+use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, Summary};
+use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, StreamIndex};
+
+/// Added on each side of a window for the round trips of other anchors.
+const MARGIN_NS: i64 = 2 * NANOSECONDS_PER_SECOND;
+/// The margin grows by one part in this many of the distance from the anchor, which exceeds the drift bound.
+const MARGIN_DIVISOR: i64 = 1000;
+/// A proven range with fewer entries has too few blocks to be worth two more searches.
+const MIN_SPARSE_ENTRIES: u64 = 16_384;
+
+/// Returns blocks that include every one that `window` needs, and which of them those are.
+pub(crate) fn locate_window(
+    index: &StreamIndex<'_>,
+    window: Window,
+    policy: &ClockPolicy,
+) -> Result<(Vec<BlockSummary>, Narrowed), SearchInterrupt> {
+    let narrow = |blocks: &[BlockSummary]| narrow_window(&list_summaries(blocks), window, policy);
+    let ranges = index.find_proven_ranges(window.from, window.to)?;
+    if let [range @ ProvenRange { sequences, anchor_block: Some(block), .. }] = &ranges[..]
+        && sequences.get_count() >= MIN_SPARSE_ENTRIES
+        && let Some(anchor) = block.anchors.last()
+    {
+        let near = find_near_range(index, range, anchor, window)?;
+        let is_near = |summary: &Summary| summary.range.sequences.intersect(&near).is_some();
+        let is_needed =
+            |summary: &Summary| is_near(summary) || [summary.first.boot, summary.last.boot] != [anchor.boot; 2];
+        let blocks = index.collect_blocks(&ranges, is_needed)?;
+        let narrowed = narrow(&blocks);
+        // Anchors that contradict each other move the brackets across the skipped blocks.
+        if blocks[narrowed.bracketed.clone()].iter().all(|block| is_near(block)) {
+            return Ok((blocks, narrowed));
+        }
+    }
+    let blocks = index.collect_blocks(&ranges, |_| true)?;
+    let narrowed = narrow(&blocks);
+    Ok((blocks, narrowed))
+}
+
+pub(crate) fn list_summaries(blocks: &[BlockSummary]) -> Vec<&Summary> {
+    blocks.iter().map(|block| &**block).collect()
+}
+
+/// Returns the part of `range` from a block that `anchor` dates before `window` to one that it dates after.
+fn find_near_range(
+    index: &StreamIndex<'_>,
+    range: &ProvenRange,
+    anchor: &AnchorSummary,
+    window: Window,
+) -> Result<SequenceRange, SearchInterrupt> {
+    let to_monotonic_time = |time: i64, anchor_time: i64, anchor_monotonic_time: u64, direction: i64| {
+        let elapsed = time.saturating_sub(anchor_time);
+        let margin = MARGIN_NS + elapsed.saturating_abs() / MARGIN_DIVISOR;
+        (anchor.boot, to_signed_time(anchor_monotonic_time).saturating_add(elapsed).saturating_add(direction * margin))
+    };
+    let start = to_monotonic_time(window.from, anchor.node_time.latest, anchor.request_monotonic_time, -1);
+    let end = to_monotonic_time(window.to, anchor.node_time.earliest, anchor.reply_monotonic_time, 1);
+    let get_position = |reading: &ClockReading| (reading.boot, to_signed_time(reading.monotonic_time));
+    let before = index.find_last_block(range.sequences, |summary| get_position(&summary.first) < start)?;
+    let after = index.find_first_block(range.sequences, |summary| get_position(&summary.last) > end)?;
+    // The anchor does not date another boot, so the window can extend anywhere into it.
+    let before = before.filter(|block| block.first.boot == anchor.boot);
+    let after = after.filter(|block| block.last.boot == anchor.boot);
+    Ok(SequenceRange::new(
+        before.map_or(range.sequences.first, |block| block.range.sequences.first),
+        after.map_or(range.sequences.last, |block| block.range.sequences.last),
+    ))
+}
