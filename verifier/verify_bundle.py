@@ -664,6 +664,7 @@ class Selection(JsonObject):
     robots: list[str]
     types: list[str]
     include_system: bool
+    include_all_context: bool = False
 
     @property
     def window(self) -> Interval:
@@ -691,6 +692,7 @@ class Header(JsonObject):
     is_registry_confirmed: bool
     is_fork_absence_confirmed: bool
     context_depth: U64
+    omitted_targets: dict[Bytes32, list[U64]] = Field(default_factory=dict)
     path: list[PathStep]
 
 
