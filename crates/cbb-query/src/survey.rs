@@ -40,13 +40,12 @@ impl Service {
         let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_UNCHECKED_WINDOW_NS;
         let mut reply: Vec<Vec<StreamSurvey>> = request.robots.iter().map(|_| Vec::new()).collect();
         // The ranges are read before the indexes, so every entry that they name is considered.
-        let mut subjects = Vec::new();
+        let (mut subjects, mut entry_needs) = (Vec::new(), Vec::new());
         for (robot_index, robot) in request.robots.into_iter().enumerate() {
             for status in self.store.list_streams(robot.robot) {
                 if let Need::Entries(chains) = &robot.need {
-                    if let Some(need) = chains.iter().find(|need| need.chain == status.key.chain) {
-                        reply[robot_index].push(self.survey_entries(status, need).await?);
-                    }
+                    let need = chains.iter().find(|need| need.chain == status.key.chain);
+                    entry_needs.extend(need.map(|need| (status.key, (robot_index, status, need.clone()))));
                     continue;
                 }
                 if is_long && !matches!(robot.need, Need::Bystander) {
@@ -55,6 +54,13 @@ impl Service {
                 let (enrolled_at, need) = (robot.enrolled_at, robot.need.clone());
                 subjects.push((status.key, Subject { robot_index, enrolled_at, need, status }));
             }
+        }
+
+        let search = |index: &StreamIndex<'_>, (robot_index, status, need): &(usize, StreamStatus, ChainNeed)| {
+            Ok((*robot_index, survey_entries(index, status, need)?))
+        };
+        for (robot_index, survey) in self.store.search_streams(entry_needs, search).await? {
+            reply[robot_index].push(survey);
         }
 
         let shared_scope = scope.clone();
@@ -121,30 +127,45 @@ impl Service {
                 ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
             }
         }
+        let anchors = self.store.search_streams(vec![(*stream, ranges.clone())], |index, ranges| {
+            find_anchors(index, SequenceSet::from(ranges.clone()).get_ranges())
+        });
+        ranges.extend(anchors.await?.into_iter().flatten());
         Ok(ranges)
     }
+}
 
-    async fn survey_entries(&self, status: StreamStatus, need: &ChainNeed) -> Result<StreamSurvey, ServiceError> {
-        let stream = status.key;
-        let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
-        let mut needed = need.sequences.intersect(&held);
-        let get_last = |set: &SequenceSet| set.get_ranges().last().map(|range| range.last);
-        let mut extra_sequences = Vec::new();
-        if let (Some(first), Some(last)) = (needed.get_ranges().first().map(|range| range.first), get_last(&needed)) {
-            let (earlier, later) = (SequenceRange::new(0, first), SequenceRange::new(last, SequenceRange::ALL.last));
-            let before = self.store.find_last_anchor_block(&stream, earlier).await?;
-            let after = self.store.find_first_anchor_block(&stream, later, i64::MIN).await?;
-            extra_sequences.extend(before.and_then(|block| Some(block.anchors.first()?.sequence)));
-            extra_sequences.extend(after.and_then(|block| Some(block.anchors.last()?.sequence)));
-        }
-        if get_last(&need.sequences) > get_last(&held) {
-            let head = self.store.find_last_block(&stream, SequenceRange::ALL, |_| true).await?;
-            extra_sequences
-                .extend(head.filter(|head| head.last.boot > need.min_boot).map(|head| head.range.sequences.last));
-        }
-        extra_sequences.into_iter().for_each(|sequence| needed.insert(SequenceRange::new(sequence, sequence)));
-        Ok(StreamSurvey { stream, ranges: status.ranges, needed, payload_bytes: 0, presence: None })
+fn survey_entries(
+    index: &StreamIndex<'_>,
+    status: &StreamStatus,
+    need: &ChainNeed,
+) -> Result<StreamSurvey, SearchInterrupt> {
+    let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
+    let mut needed = need.sequences.intersect(&held);
+    let mut extra_ranges = find_anchors(index, needed.get_ranges())?;
+    let get_last = |set: &SequenceSet| set.get_ranges().last().map(|range| range.last);
+    if get_last(&need.sequences) > get_last(&held) {
+        let head = index.find_last_block(SequenceRange::ALL, |summary| summary.last.boot > need.min_boot)?;
+        extra_ranges.extend(head.map(|head| SequenceRange::new(head.range.sequences.last, head.range.sequences.last)));
     }
+    extra_ranges.into_iter().for_each(|range| needed.insert(range));
+    Ok(StreamSurvey { stream: status.key, ranges: status.ranges.clone(), needed, payload_bytes: 0, presence: None })
+}
+
+/// Returns anchor entries that date the ascending `ranges`, with one of each of their boots that has
+/// any. Without it, the entries of that boot would be dated by a wall clock that may be wrong.
+fn find_anchors(index: &StreamIndex<'_>, mut ranges: &[SequenceRange]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
+    let mut anchors = Vec::new();
+    while let [first, rest @ ..] = ranges {
+        let later = SequenceRange::new(first.first, SequenceRange::ALL.last);
+        let restart = index.find_first_block(later, |summary| summary.flags.intersects(SummaryFlags::BOOT))?;
+        let boot_end = restart.map_or(u64::MAX, |block| block.range.sequences.first);
+        let same_boot_count = rest.partition_point(|range| range.last < boot_end);
+        let adjacent = index.find_adjacent_anchors(SequenceRange::new(first.first, ranges[same_boot_count].last))?;
+        anchors.extend(adjacent.into_iter().flatten().map(|sequence| SequenceRange::new(sequence, sequence)));
+        ranges = &rest[same_boot_count..];
+    }
+    Ok(anchors)
 }
 
 fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError> {

@@ -1,10 +1,33 @@
 //! Finds blocks by their time anchors. Enclosing summaries have no anchors, so a predicate on
 //! summaries cannot do this.
 
+use std::ops::ControlFlow;
+
 use cbb_format::{SequenceRange, StreamKey, Summary, Timestamp};
 
 use crate::index::{Node, Order, Search};
-use crate::{Store, StoreError};
+use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
+
+impl StreamIndex<'_> {
+    /// Returns the sequences of the last anchor entry before `sequences` and the first one after.
+    pub fn find_adjacent_anchors(&self, sequences: SequenceRange) -> Result<[Option<u64>; 2], SearchInterrupt> {
+        let earlier = SequenceRange::new(0, sequences.first);
+        let later = SequenceRange::new(sequences.last, SequenceRange::ALL.last);
+        Ok([self.find_anchor(earlier, Order::Descending)?, self.find_anchor(later, Order::Ascending)?])
+    }
+
+    fn find_anchor(&self, sequences: SequenceRange, order: Order) -> Result<Option<u64>, SearchInterrupt> {
+        let mut found = None;
+        let has_anchor = |node: &Node| node.get_times().latest_beacon > Timestamp::MIN;
+        self.0.visit(sequences, order, has_anchor, |node| {
+            let anchors = node.get_summary().anchors.iter().map(|anchor| anchor.sequence);
+            let mut anchors = anchors.filter(|&sequence| sequences.contains(sequence));
+            found = if order == Order::Ascending { anchors.next() } else { anchors.next_back() };
+            if found.is_some() { ControlFlow::Break(()) } else { ControlFlow::Continue(()) }
+        })?;
+        Ok(found)
+    }
+}
 
 impl Store {
     /// Returns the first block in `sequences` with an anchor whose beacon is later than `time`.
