@@ -53,8 +53,11 @@ pub fn narrow_window(summaries: &[&Summary], window: Window, policy: &ClockPolic
     let (mut step, mut receipt) = (1, None);
     let indexes = loop {
         let has_anchor = |index: &usize| !summaries[*index].anchors.is_empty();
-        let anchor_before = (0..bracketed.start).rfind(has_anchor);
-        let anchor_after = (bracketed.end..all.end).find(has_anchor);
+        // A bracket with an anchor of its outer boot needs none beyond it.
+        let is_anchored = |summary: &Summary, boot| summary.anchors.iter().any(|anchor| anchor.boot == boot);
+        let (first, last) = (summaries[bracketed.start], summaries[bracketed.end - 1]);
+        let anchor_before = (0..bracketed.start).rfind(has_anchor).filter(|_| !is_anchored(first, first.first.boot));
+        let anchor_after = (bracketed.end..all.end).find(has_anchor).filter(|_| !is_anchored(last, last.last.boot));
         let mut indexes: Vec<usize> =
             anchor_before.into_iter().chain(bracketed.clone()).chain(anchor_after).chain(receipt).collect();
         indexes.sort_unstable();
