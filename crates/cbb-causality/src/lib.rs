@@ -12,6 +12,7 @@ mod narrowing;
 mod order;
 mod presence;
 mod relation;
+mod tournament;
 
 pub use clock::{Anchor, AnomalyCause, ClockAnomaly, ClockPolicy, Timeline, estimate_times};
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};

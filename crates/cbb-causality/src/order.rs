@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
+use crate::tournament::Tournament;
 use crate::{DependencySource, EntryTime, Interval, Lane, NodeId};
 
 /// The result of [`sort_causally`].
@@ -24,7 +25,7 @@ pub fn sort_causally(lanes: &[Lane<'_>]) -> CausalOrder {
         lanes,
         cursors: lanes.iter().map(|_| Cursor::default()).collect(),
         head_hlcs: lanes.iter().map(|lane| lane.entries.first().map_or(u64::MAX, |entry| entry.hlc)).collect(),
-        ready: BinaryHeap::with_capacity(lanes.len()),
+        ready: Tournament::new(lanes.len()),
         unscheduled: (0..lanes.len()).rev().collect(),
         order: CausalOrder {
             nodes: Vec::with_capacity(lanes.iter().map(|lane| lane.entries.len()).sum()),
@@ -35,7 +36,8 @@ pub fn sort_causally(lanes: &[Lane<'_>]) -> CausalOrder {
         while let Some(lane) = sorter.unscheduled.pop() {
             sorter.schedule(lane);
         }
-        let Some(Reverse((_, lane))) = sorter.ready.pop() else {
+        // The winner stays in the tree until its lane is scheduled again.
+        let Some(lane) = sorter.ready.get_winner() else {
             break;
         };
         sorter.emit(lane);
@@ -65,7 +67,7 @@ struct Sorter<'a> {
     cursors: Vec<Cursor>,
     /// The `hlc` of each lane's head, contiguous so that scanning all lanes is cheap.
     head_hlcs: Vec<u64>,
-    ready: BinaryHeap<Reverse<(Interval, usize)>>,
+    ready: Tournament,
     /// Lanes that are neither ready nor blocked.
     unscheduled: Vec<usize>,
     order: CausalOrder,
@@ -99,11 +101,12 @@ impl Sorter<'_> {
     /// Marks the head of `lane` as ready, or as blocked on its first unsatisfied dependency.
     fn schedule(&mut self, lane: usize) {
         let Some(time) = self.lanes[lane].times.get(self.cursors[lane].head) else {
-            return;
+            return self.ready.set_lane(lane, None);
         };
         match self.find_blocker(lane, time) {
-            None => self.ready.push(Reverse((time.interval, lane))),
+            None => self.ready.set_lane(lane, Some(time.interval)),
             Some(blocker) => {
+                self.ready.set_lane(lane, None);
                 self.cursors[lane].blocker = Some(blocker);
                 self.cursors[blocker.lane as usize].waiters.push(Reverse((blocker.index, lane)));
                 self.break_cycle(lane);
