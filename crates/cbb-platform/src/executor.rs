@@ -37,6 +37,8 @@ pub trait Executor: Send + Sync {
 pub struct ThreadPoolExecutor;
 
 const DISK_THREAD_COUNT: usize = 64;
+/// Each query thread keeps about 15 MB of scratch buffers and allocator pages.
+const MAX_QUERY_THREAD_COUNT: usize = 16;
 
 impl ThreadPoolExecutor {
     fn create_pool(&self, class: WorkClass) -> Runtime {
@@ -48,7 +50,11 @@ impl ThreadPoolExecutor {
             WorkClass::Backlog => ("cbb-backlog", 10),
             WorkClass::Background => ("cbb-background", 10),
         };
-        let thread_count = if class == WorkClass::Disk { DISK_THREAD_COUNT } else { self.get_parallelism() };
+        let thread_count = match class {
+            WorkClass::Disk => DISK_THREAD_COUNT,
+            WorkClass::Query => self.get_parallelism().min(MAX_QUERY_THREAD_COUNT),
+            _ => self.get_parallelism(),
+        };
         // Linux applies the nice value to the calling thread alone.
         let process = Some(rustix::process::getpid());
         let nice_value = rustix::process::getpriority_process(process).unwrap_or(0) + nice_increment;

@@ -28,7 +28,7 @@ const MAX_ATTEMPTS: usize = 3;
 /// How long a query waits for the Raft leader before it uses the cached state and says so.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
 /// How long a query waits for its turn to gather evidence.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(10);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// The limits of a node's queries.
 #[derive(Clone, Debug)]
@@ -47,7 +47,7 @@ pub struct QueryOptions {
 
 impl QueryOptions {
     /// The default of `memory_bytes`.
-    pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
+    pub const DEFAULT_MEMORY_BYTES: u64 = 768 << 20;
 
     /// Returns the default limits.
     pub fn new(spill_directory: impl Into<PathBuf>) -> Self {
@@ -211,25 +211,29 @@ impl QueryEngine {
     where
         F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
     {
-        let mut remaining_attempts = MAX_ATTEMPTS;
+        let (mut remaining_attempts, mut reservation) =
+            (MAX_ATTEMPTS, Reservation::new(self.0.responder.budget.clone()));
         loop {
             remaining_attempts -= 1;
-            let (result, session) = attempt(self.start_session(remaining_attempts == 0).await).await;
-            let result = result.map_err(|error| error.account_for_registry(session.is_state_confirmed));
+            let (result, session) = attempt(self.start_session(reservation, remaining_attempts == 0).await).await;
+            let mut result = result.map_err(|error| error.account_for_registry(session.is_state_confirmed));
+            if let Ok(encoding_bytes) = result.as_ref().map(|(answer, _)| estimate_encoding_bytes(answer)) {
+                result = session.reservation.reserve(0, encoding_bytes).await.and(result);
+            }
             if let Err(QueryError::Interrupted(cause)) = &result
                 && remaining_attempts > 0
             {
                 tracing::debug!(cause, "starting a query again");
                 self.0.stats.retried_count.fetch_add(1, Ordering::Relaxed);
+                reservation = session.reservation.restart();
                 continue;
             }
             let (answer, output) = result?;
-            session.reservation.reserve(0, estimate_encoding_bytes(&answer)).await?;
             return Ok((QueryResult::new(session, answer, slot), output));
         }
     }
 
-    async fn start_session(&self, is_last_attempt: bool) -> Session {
+    async fn start_session(&self, reservation: Reservation, is_last_attempt: bool) -> Session {
         let (engine, timer) = (self.0.clone(), PhaseTimer::new());
         let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, engine.control.confirm_version()).await;
         timer.end_phase("registry");
@@ -237,7 +241,7 @@ impl QueryEngine {
             timer,
             is_state_confirmed: matches!(confirmation, Ok(Ok(_))),
             state: engine.control.get_state(),
-            reservation: Reservation::new(engine.responder.budget.clone()),
+            reservation,
             is_last_attempt,
             engine,
         }

@@ -25,8 +25,8 @@ pub enum QueryError {
     /// This node cannot answer now. Retry, also on another node.
     #[error("{0}")]
     Unavailable(String),
-    /// A replica set changed or a replica failed during the query. The engine retries it.
-    #[error("the replicas changed during the query: {0}")]
+    /// A replica set changed, a replica failed or memory ran short during the query. The engine retries it.
+    #[error("the query was interrupted: {0}")]
     Interrupted(String),
     /// Stored data failed verification.
     #[error("stored data failed verification: {0}")]

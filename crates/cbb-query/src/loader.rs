@@ -19,11 +19,9 @@ use crate::messages::{ChainNeed, Need, Scope};
 use crate::plan::{RobotPlan, Session};
 
 /// The most jobs of one query that read or decode at once.
-const MAX_CONCURRENT_JOBS: usize = 16;
+const MAX_CONCURRENT_JOBS: usize = 32;
 /// Robots that need no records are decoded in jobs of this many.
 const ROBOTS_PER_EMPTY_JOB: usize = 256;
-/// The compression ratio that the first reservation assumes. Reads correct it.
-const ASSUMED_COMPRESSION_RATIO: u64 = 2;
 
 /// Single entries of any robots.
 #[derive(Default)]
@@ -83,12 +81,13 @@ impl<'a> Loader<'a> {
     }
 
     /// Reads and decodes what `plans` name, adding to the robots that are already loaded.
-    pub(crate) async fn load_plans(&mut self, plans: Vec<RobotPlan>) -> Result<(), QueryError> {
+    pub(crate) async fn load_plans(&mut self, mut plans: Vec<RobotPlan>) -> Result<(), QueryError> {
         let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
         let payload_bytes: u64 = plans.iter().map(|plan| plan.payload_bytes).sum();
-        let (certain_bytes, likely_bytes) =
-            (entry_count * DECODED_ENTRY_BYTES, payload_bytes / ASSUMED_COMPRESSION_RATIO);
-        self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
+        // Compressed records and encoding buffers together rarely exceed three quarters of the payloads.
+        self.session.reservation.reserve(entry_count * DECODED_ENTRY_BYTES, payload_bytes / 4 * 3).await?;
+        // The longest job bounds the latency, so it starts first.
+        plans.sort_by_key(|plan| std::cmp::Reverse(plan.payload_bytes));
 
         let mut jobs: Vec<Vec<_>> = Vec::new();
         let mut empty_job = Vec::new();

@@ -4,67 +4,82 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, watch};
+use tokio::sync::watch;
 
 use crate::QueryError;
 
-/// Bytes per semaphore permit.
-const UNIT_BYTES: u64 = 1 << 10;
 /// How long a query waits for its first reservation.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(10);
-/// How long a running query waits for more memory. Two of them can wait for each other.
-const GROWTH_TIMEOUT: Duration = Duration::from_secs(2);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a running query waits for more memory. Two of them can wait for each other, so it then
+/// releases what it has, and starts again with one reservation of the larger size.
+const GROWTH_TIMEOUT: Duration = Duration::from_secs(1);
+/// Admission leaves one part in this many of the limit for the growth of running queries.
+const GROWTH_SHARE: u64 = 8;
 
-/// Hands out memory in arrival order, and tells holders when another query waits.
+/// Admits queries in arrival order, serves the growth of running ones first, and tells holders
+/// when another query waits.
 pub(crate) struct MemoryBudget {
     limit_bytes: u64,
-    permits: Arc<Semaphore>,
-    waiter_count: watch::Sender<usize>,
+    state: watch::Sender<BudgetState>,
+    /// Held by the query that is next to be admitted.
+    admission_lock: tokio::sync::Mutex<()>,
+}
+
+#[derive(Default)]
+struct BudgetState {
+    reserved_bytes: u64,
+    /// The number of queries that wait for admission, and for growth.
+    waiter_counts: [usize; 2],
 }
 
 /// Counts one waiter until it is dropped, also when its query is cancelled.
-struct Waiter<'a>(&'a watch::Sender<usize>);
+struct Waiter<'a> {
+    budget: &'a MemoryBudget,
+    is_growth: bool,
+}
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.0.send_modify(|count| *count -= 1);
+        self.budget.state.send_modify(|state| state.waiter_counts[usize::from(self.is_growth)] -= 1);
     }
 }
 
 impl MemoryBudget {
     pub(crate) fn new(limit_bytes: u64) -> Arc<Self> {
-        Arc::new(Self {
-            limit_bytes,
-            permits: Arc::new(Semaphore::new((limit_bytes / UNIT_BYTES) as usize)),
-            waiter_count: watch::Sender::new(0),
-        })
+        Arc::new(Self { limit_bytes, state: watch::Sender::default(), admission_lock: Default::default() })
     }
 
-    /// Returns the bytes that queries hold or wait for.
+    /// Returns the bytes that queries hold.
     pub(crate) fn get_reserved_bytes(&self) -> u64 {
-        (self.limit_bytes / UNIT_BYTES - self.permits.available_permits() as u64) * UNIT_BYTES
+        self.state.borrow().reserved_bytes
     }
 
     /// Returns once some query waits for memory.
     pub(crate) async fn wait_until_contended(&self) {
-        let mut receiver = self.waiter_count.subscribe();
         // The sender lives in `self`, so the channel cannot close.
-        let _ = receiver.wait_for(|count| *count > 0).await;
+        let _ = self.state.subscribe().wait_for(|state| state.waiter_counts != [0, 0]).await;
     }
 
-    async fn acquire(&self, bytes: u64, timeout: Duration) -> Result<OwnedSemaphorePermit, QueryError> {
-        let permit_count = u32::try_from(bytes.div_ceil(UNIT_BYTES)).unwrap_or(u32::MAX);
-        if let Ok(permit) = self.permits.clone().try_acquire_many_owned(permit_count) {
-            return Ok(permit);
-        }
-        self.waiter_count.send_modify(|count| *count += 1);
-        let _waiter = Waiter(&self.waiter_count);
-        match tokio::time::timeout(timeout, self.permits.clone().acquire_many_owned(permit_count)).await {
-            Ok(Ok(permit)) => Ok(permit),
-            _ => Err(QueryError::Unavailable(format!(
-                "other queries held this node's {} MiB of query memory for {timeout:?}; retry",
-                self.limit_bytes >> 20
-            ))),
+    async fn acquire(&self, bytes: u64, is_growth: bool) {
+        let _admission_guard = if is_growth { None } else { Some(self.admission_lock.lock().await) };
+        let try_acquire = |state: &mut BudgetState| {
+            let total_bytes = state.reserved_bytes + bytes;
+            let is_available = match is_growth || state.reserved_bytes == 0 {
+                true => total_bytes <= self.limit_bytes,
+                false => {
+                    state.waiter_counts[1] == 0 && total_bytes <= self.limit_bytes - self.limit_bytes / GROWTH_SHARE
+                }
+            };
+            state.reserved_bytes += if is_available { bytes } else { 0 };
+            is_available
+        };
+        let (mut changes, mut waiter) = (self.state.subscribe(), None);
+        while !self.state.send_if_modified(try_acquire) {
+            waiter.get_or_insert_with(|| {
+                self.state.send_modify(|state| state.waiter_counts[usize::from(is_growth)] += 1);
+                Waiter { budget: self, is_growth }
+            });
+            let _ = changes.changed().await;
         }
     }
 }
@@ -73,63 +88,76 @@ impl MemoryBudget {
 pub(crate) struct Reservation {
     budget: Arc<MemoryBudget>,
     usage: Mutex<Usage>,
+    /// Held by the one task of the query that waits for more memory.
+    growth_lock: tokio::sync::Mutex<()>,
 }
 
 #[derive(Default)]
 struct Usage {
     used_bytes: u64,
-    /// Includes bytes that a task is still waiting for.
     reserved_bytes: u64,
-    permits: Vec<OwnedSemaphorePermit>,
+    /// The largest total that this attempt or an earlier one has asked for.
+    requested_bytes: u64,
 }
 
 impl Reservation {
     pub(crate) fn new(budget: Arc<MemoryBudget>) -> Self {
-        Self { budget, usage: Mutex::default() }
+        Self { budget, usage: Mutex::default(), growth_lock: Default::default() }
+    }
+
+    /// Releases the memory, and returns the reservation of the query's next attempt.
+    pub(crate) fn restart(self) -> Self {
+        let next = Self::new(self.budget.clone());
+        let Usage { requested_bytes, reserved_bytes, .. } = *self.usage.lock();
+        if requested_bytes > reserved_bytes {
+            next.usage.lock().requested_bytes = (2 * requested_bytes).min(self.budget.limit_bytes);
+        }
+        next
     }
 
     /// Reserves ahead for `certain_bytes`, and for `likely_bytes` as far as the limit allows.
     /// One large reservation avoids that queries wait for each other while each holds a part.
     pub(crate) async fn reserve(&self, certain_bytes: u64, likely_bytes: u64) -> Result<(), QueryError> {
         let certain_total = self.usage.lock().used_bytes.saturating_add(certain_bytes);
-        self.check_limit(certain_total)?;
-        let total = certain_total.saturating_add(likely_bytes);
-        self.grow(total.min(self.budget.limit_bytes)).await
+        let limit_bytes = self.budget.limit_bytes;
+        if certain_total > limit_bytes {
+            return Err(QueryError::TooLarge { required_bytes: certain_total, limit_bytes });
+        }
+        self.grow(certain_total.saturating_add(likely_bytes).min(limit_bytes)).await
     }
 
     /// Accounts for `bytes` that the query now holds.
     pub(crate) async fn consume(&self, bytes: u64) -> Result<(), QueryError> {
-        let used_bytes = {
-            let mut usage = self.usage.lock();
-            usage.used_bytes += bytes;
-            usage.used_bytes
-        };
-        self.check_limit(used_bytes)?;
-        self.grow(used_bytes).await
-    }
-
-    fn check_limit(&self, required_bytes: u64) -> Result<(), QueryError> {
-        let limit_bytes = self.budget.limit_bytes;
-        if required_bytes > limit_bytes {
-            return Err(QueryError::TooLarge { required_bytes, limit_bytes });
-        }
-        Ok(())
+        self.usage.lock().used_bytes += bytes;
+        self.reserve(0, 0).await
     }
 
     async fn grow(&self, total_bytes: u64) -> Result<(), QueryError> {
-        let total_bytes = total_bytes / UNIT_BYTES * UNIT_BYTES;
-        let previous_bytes = {
+        let _growth_guard = self.growth_lock.lock().await;
+        let (missing_bytes, is_growth) = {
             let mut usage = self.usage.lock();
-            let previous_bytes = usage.reserved_bytes;
-            usage.reserved_bytes = previous_bytes.max(total_bytes);
-            previous_bytes
+            usage.requested_bytes = usage.requested_bytes.max(total_bytes);
+            (usage.requested_bytes - usage.reserved_bytes, usage.reserved_bytes > 0)
         };
-        if total_bytes > previous_bytes {
-            let timeout = if previous_bytes == 0 { ADMISSION_TIMEOUT } else { GROWTH_TIMEOUT };
-            let permit = self.budget.acquire(total_bytes - previous_bytes, timeout).await?;
-            self.usage.lock().permits.push(permit);
+        if missing_bytes == 0 {
+            return Ok(());
         }
+        let timeout = if is_growth { GROWTH_TIMEOUT } else { ADMISSION_TIMEOUT };
+        if tokio::time::timeout(timeout, self.budget.acquire(missing_bytes, is_growth)).await.is_err() {
+            let limit_mib = self.budget.limit_bytes >> 20;
+            let cause =
+                format!("other queries held this node's {limit_mib} MiB of query memory for {timeout:?}; retry");
+            return Err(if is_growth { QueryError::Interrupted(cause) } else { QueryError::Unavailable(cause) });
+        }
+        self.usage.lock().reserved_bytes += missing_bytes;
         Ok(())
+    }
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let reserved_bytes = self.usage.get_mut().reserved_bytes;
+        self.budget.state.send_modify(|state| state.reserved_bytes -= reserved_bytes);
     }
 }
 
@@ -164,5 +192,31 @@ mod tests {
         };
         tokio::join!(waiter.reserve(4 * MIB, 0), release).0.unwrap();
         assert_eq!(budget.get_reserved_bytes(), 4 * MIB);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn grows_running_query_ahead_of_waiting_one() {
+        let budget = MemoryBudget::new(10 * MIB);
+        let (running, waiting) = (Reservation::new(budget.clone()), Reservation::new(budget.clone()));
+        running.reserve(5 * MIB, 0).await.unwrap();
+        let finish = async {
+            budget.wait_until_contended().await;
+            running.consume(9 * MIB).await.unwrap();
+            drop(running);
+        };
+        tokio::join!(waiting.reserve(6 * MIB, 0), finish).0.unwrap();
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn restarts_query_that_cannot_grow_with_one_larger_reservation() {
+        let budget = MemoryBudget::new(16 * MIB);
+        let (first, second) = (Reservation::new(budget.clone()), Reservation::new(budget.clone()));
+        first.reserve(2 * MIB, 0).await.unwrap();
+        second.reserve(12 * MIB, 0).await.unwrap();
+        assert!(matches!(first.consume(6 * MIB).await, Err(QueryError::Interrupted(_))));
+        let first = first.restart();
+        drop(second);
+        first.reserve(2 * MIB, 0).await.unwrap();
+        assert_eq!(budget.get_reserved_bytes(), 12 * MIB);
     }
 }
