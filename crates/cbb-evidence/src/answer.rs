@@ -1,11 +1,12 @@
 //! The result of evaluating a selection: ordered events and coverage.
 
-use std::sync::OnceLock;
+use std::sync::{Arc, Mutex, OnceLock};
 
 use cbb_causality::{Dependency, DependencySource, Lane, sort_causally};
 
 use crate::citation::LaneTable;
 use crate::listing::{Listing, Listings};
+use crate::payload::LanePayloads;
 use crate::{
     AnswerSummary, CitationStatus, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError,
     EvidenceHeader, Executor, PayloadReader, Relation, Selection,
@@ -28,6 +29,8 @@ pub struct Answer {
     summary: AnswerSummary,
     /// For each robot: whether a bundle holds it as excerpts. Computed at the first export.
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
+    /// One element per lane.
+    pub(crate) payloads: Arc<[Mutex<LanePayloads>]>,
 }
 
 /// Authenticates `evidence` and answers its selection.
@@ -55,8 +58,9 @@ pub fn assemble(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result
         ..AnswerSummary::new(&header, &robots)
     };
     let (loaded, listed, excerpted_robots) = (order.nodes, Vec::new(), OnceLock::new());
+    let payloads = dependencies.iter().map(|_| Mutex::default()).collect();
     let mut answer =
-        Answer { header, robots, table, listings, dependencies, loaded, listed, summary, excerpted_robots };
+        Answer { header, robots, table, listings, dependencies, loaded, listed, summary, excerpted_robots, payloads };
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
     }
@@ -96,18 +100,16 @@ fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> V
             source: DependencySource::Omitted { hlc: entry.hlc.saturating_sub(1), trusts_wall_clock },
         });
     }
-    for &index in &robot.indexes[branch_index].citing {
-        for citation in robot.get_entry(branch.locations[index as usize]).citations {
-            let resolved = table.resolve(robots, &citation.token);
-            let source = match (resolved.target, resolved.status) {
-                (Some(target), _) => DependencySource::Citation(target),
-                (None, CitationStatus::Pending) => {
-                    DependencySource::Omitted { hlc: citation.token.hlc, trusts_wall_clock: false }
-                }
-                (None, _) => continue,
-            };
-            dependencies.push(Dependency { index, source });
-        }
+    for citation in &robot.indexes[branch_index].citations {
+        let resolved = table.resolve(robots, &citation.token);
+        let source = match (resolved.target, resolved.status) {
+            (Some(target), _) => DependencySource::Citation(target),
+            (None, CitationStatus::Pending) => {
+                DependencySource::Omitted { hlc: citation.token.hlc, trusts_wall_clock: false }
+            }
+            (None, _) => continue,
+        };
+        dependencies.push(Dependency { index: citation.index, source });
     }
     dependencies.sort_by_key(|dependency| dependency.index);
     dependencies

@@ -67,20 +67,17 @@ impl Answer {
                 && matches!(&robot.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
         };
         let mut is_excerpted: Vec<bool> = self.robots.iter().map(is_eligible).collect();
-        for lane in 0..self.table.get_lane_count() {
-            let (robot_index, branch_index) = self.table.get_indexes(lane);
-            for &index in &self.robots[robot_index].indexes[branch_index].citing {
-                let event = self.get_event_by_id(EventId { lane, index });
-                for citation in event.citations() {
-                    // The order along an unmerged citation needs the real edge, and an unresolved
-                    // citation's status needs the entry that contradicts it.
-                    let is_unmerged = citation.token.hlc >= event.hlc();
-                    is_excerpted[robot_index] &= !is_unmerged;
-                    if (is_unmerged || matches!(citation.status, CitationStatus::LostTail | CitationStatus::Mismatch))
-                        && let Some(cited_index) = self.table.find_robot(&citation.token.chain)
-                    {
-                        is_excerpted[cited_index] = false;
-                    }
+        let has_candidates = is_excerpted.contains(&true);
+        for (robot_index, robot) in self.robots.iter().enumerate().filter(|_| has_candidates) {
+            for citation in robot.indexes.iter().flat_map(|index| &index.citations) {
+                // The order along an unmerged citation needs the real edge, and an unresolved
+                // citation's status needs the entry that contradicts it.
+                is_excerpted[robot_index] &= !citation.is_unmerged;
+                let status = self.table.resolve(&self.robots, &citation.token).status;
+                if (citation.is_unmerged || matches!(status, CitationStatus::LostTail | CitationStatus::Mismatch))
+                    && let Some(cited_index) = self.table.find_robot(&citation.token.chain)
+                {
+                    is_excerpted[cited_index] = false;
                 }
             }
         }

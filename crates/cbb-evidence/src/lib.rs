@@ -30,8 +30,8 @@ mod trust_root;
 pub use answer::{Answer, assemble, evaluate};
 pub use bundle::{
     BundleContents, BundleWriter, Claims, ExportInfo, LogRange, Manifest, RangeStatus, Redaction, Report, Roster,
-    RosterStatus, Section, Statement, VerifiedBundle, encode_robot_section, read_bundle, verify_bundle, write_bundle,
-    write_unchecked_bundle,
+    RosterStatus, Section, Statement, VerifiedBundle, encode_proofs_section, encode_registry_section,
+    encode_robot_section, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
 pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind, TimeBasis, Window,

@@ -6,6 +6,7 @@ use cbb_format::system::is_system_type;
 use cbb_format::{Entry, Token};
 
 use crate::citation::{LaneTable, get_chain_key};
+use crate::robot::IndexedCitation;
 use crate::{CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
 
 /// The role of a loaded entry in an answer.
@@ -49,15 +50,12 @@ pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) ->
     let mut tokens = Vec::new();
     for robot in robots {
         for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
-            for &entry_index in &index.citing {
-                if !branch.timeline.times[entry_index as usize].interval.overlaps(header.selection.window()) {
-                    continue;
-                }
-                let entry = robot.get_entry(branch.locations[entry_index as usize]);
-                let unmerged =
-                    entry.citations.iter().map(|citation| citation.token).filter(|token| token.hlc >= entry.header.hlc);
-                tokens.extend(unmerged.filter(|token| table.resolve(robots, token).status == CitationStatus::Pending));
-            }
+            let is_needed = |citation: &&IndexedCitation| {
+                citation.is_unmerged
+                    && branch.timeline.times[citation.index as usize].interval.overlaps(header.selection.window())
+                    && table.resolve(robots, &citation.token).status == CitationStatus::Pending
+            };
+            tokens.extend(index.citations.iter().filter(is_needed).map(|citation| citation.token));
         }
     }
     Ok(MissingTargets {
@@ -80,13 +78,15 @@ impl Listings {
     pub fn new(header: &EvidenceHeader, robots: &[DecodedRobot], table: &LaneTable) -> Self {
         let mut builder = Builder { header, robots, table, listings: Self::default(), frontier: Vec::new() };
         builder.list_results();
-        let mut citing = builder.list_citing_results();
+        let mut citations = builder.list_result_citations();
         builder.list_retained();
         for depth in 1..=header.context_depth {
-            builder.list_targets(&citing);
-            citing = std::mem::take(&mut builder.frontier);
-            if depth < header.context_depth {
-                citing.iter().for_each(|&id| builder.listings.set(id, Listing::Context));
+            builder.list_targets(&citations);
+            citations.clear();
+            for id in std::mem::take(&mut builder.frontier).into_iter().filter(|_| depth < header.context_depth) {
+                builder.listings.set(id, Listing::Context);
+                let (robot_index, branch_index) = table.get_indexes(id.lane);
+                citations.extend(robots[robot_index].indexes[branch_index].get_citations(id.index));
             }
         }
         builder.listings
@@ -143,11 +143,12 @@ impl<'a> Builder<'a> {
         }
     }
 
-    fn list_citing_results(&self) -> Vec<EventId> {
-        let indexes = self.robots.iter().flat_map(|robot| &robot.indexes);
-        let citing =
-            (0..).zip(indexes).flat_map(|(lane, index)| index.citing.iter().map(move |&index| EventId { lane, index }));
-        citing.filter(|&id| self.listings.get(id) == Listing::Result).collect()
+    fn list_result_citations(&self) -> Vec<&'a IndexedCitation> {
+        let lanes = self.robots.iter().flat_map(|robot| &robot.indexes).zip(&self.listings.lanes);
+        let citations = lanes.flat_map(|(index, listings)| {
+            index.citations.iter().filter(|citation| listings[citation.index as usize] == Listing::Result)
+        });
+        citations.collect()
     }
 
     /// Lists the retained entries that are in force during the window. An entry replaces the
@@ -172,18 +173,15 @@ impl<'a> Builder<'a> {
         }
     }
 
-    fn list_targets(&mut self, citing: &[EventId]) {
-        for &id in citing {
-            let entry = self.get_entry(id);
-            for citation in entry.citations {
-                let resolved = self.table.resolve(self.robots, &citation.token);
-                match resolved.target {
-                    Some(target) => self.add_context(target),
-                    None if resolved.status == CitationStatus::Pending => {
-                        self.listings.missing_targets.push((citation.token, entry.header.flags.urgent))
-                    }
-                    None => {}
+    fn list_targets(&mut self, citations: &[&IndexedCitation]) {
+        for citation in citations {
+            let resolved = self.table.resolve(self.robots, &citation.token);
+            match resolved.target {
+                Some(target) => self.add_context(target),
+                None if resolved.status == CitationStatus::Pending => {
+                    self.listings.missing_targets.push((citation.token, citation.is_urgent))
                 }
+                None => {}
             }
         }
     }

@@ -1,21 +1,56 @@
 //! Access to payloads, which an answer need not keep in memory.
 
-use cbb_format::{DecodedSegment, Entry};
+use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use crate::segment::LoadedSegment;
+use cbb_format::{DecodedSegment, Entry, FormatError};
+
 use crate::{Answer, Event, EvidenceError};
 
-/// Reads payloads. It caches one segment per chain, so reading in causal order decompresses each
-/// segment once.
+/// A segment that the first reader to need it decompresses for all.
+#[derive(Debug)]
+struct SharedSegment {
+    segment_index: u32,
+    first_sequence: u64,
+    decoded: OnceLock<Result<DecodedSegment, FormatError>>,
+}
+
+/// The decompressed segments of one lane.
+#[derive(Debug, Default)]
+pub(crate) struct LanePayloads {
+    /// Those that a reader may still hold.
+    open: Vec<Weak<SharedSegment>>,
+    /// The latest one in the chain, at which the reader of the next part of the answer starts.
+    latest: Option<Arc<SharedSegment>>,
+}
+
+impl LanePayloads {
+    fn open_segment(&mut self, event: &Event<'_>) -> Arc<SharedSegment> {
+        let (segment_index, first_sequence) = (event.get_segment_index(), event.segment.segment.sequences.first);
+        self.open.retain(|segment| segment.strong_count() > 0);
+        if let Some(segment) = self.open.iter().filter_map(Weak::upgrade).find(|it| it.segment_index == segment_index) {
+            return segment;
+        }
+        let segment = Arc::new(SharedSegment { segment_index, first_sequence, decoded: OnceLock::new() });
+        self.open.push(Arc::downgrade(&segment));
+        if self.latest.as_ref().is_none_or(|latest| latest.first_sequence < first_sequence) {
+            self.latest = Some(segment.clone());
+        }
+        segment
+    }
+}
+
+/// Reads payloads. The readers of an answer share about one segment per chain, so reading its parts
+/// in causal order, on any number of threads, decompresses each segment about once.
 #[derive(Debug)]
 pub struct PayloadReader<'a> {
+    shared: &'a [Mutex<LanePayloads>],
     /// One element per lane.
-    caches: Vec<(Option<&'a LoadedSegment>, DecodedSegment)>,
+    current: Vec<Option<Arc<SharedSegment>>>,
 }
 
 impl<'a> PayloadReader<'a> {
     pub(crate) fn new(answer: &'a Answer) -> Self {
-        Self { caches: vec![Default::default(); answer.table.get_lane_count() as usize] }
+        Self { shared: &answer.payloads, current: vec![None; answer.payloads.len()] }
     }
 
     /// Returns the payload of `event`, or `None` if it is redacted. `event` must be of the same answer.
@@ -30,14 +65,29 @@ impl<'a> PayloadReader<'a> {
         if event.segment.has_payloads {
             return Ok(event.get_entry());
         }
-        let (cached, decoded) = &mut self.caches[event.id().lane as usize];
-        if !cached.is_some_and(|cached| std::ptr::eq(cached, event.segment)) {
-            *cached = None;
-            // These immutable bytes were hashed when the answer was evaluated.
-            let result = decoded.decode_unverified(&event.segment.segment);
-            result.map_err(|cause| EvidenceError::InvalidSegment { robot: event.robot().to_owned(), cause })?;
-            *cached = Some(event.segment);
+        let lane = event.id().lane as usize;
+        let current = &mut self.current[lane];
+        current.take_if(|segment| segment.segment_index != event.get_segment_index());
+        let segment =
+            current.get_or_insert_with(|| self.shared[lane].lock().expect("no holder panics").open_segment(event));
+        // These immutable bytes were hashed when the answer was evaluated.
+        let decode = || {
+            let mut decoded = DecodedSegment::default();
+            decoded.decode_unverified(&event.segment.segment).map(|()| decoded)
+        };
+        match segment.decoded.get_or_init(decode) {
+            Ok(decoded) => Ok(decoded.get_entry(event.row)),
+            Err(cause) => Err(EvidenceError::InvalidSegment { robot: event.robot().to_owned(), cause: cause.clone() }),
         }
-        Ok(decoded.get_entry(event.row))
+    }
+}
+
+impl Answer {
+    /// Returns about how much memory the payload readers of this answer share.
+    pub fn estimate_payload_cache_bytes(&self) -> usize {
+        let get_largest_length = |robot: &crate::DecodedRobot| {
+            robot.segments.iter().map(|loaded| loaded.segment.get_uncompressed_length()).max()
+        };
+        self.robots.iter().filter_map(get_largest_length).sum()
     }
 }

@@ -36,12 +36,32 @@ pub struct DecodedRobot {
 pub(crate) struct BranchIndex {
     /// For each entry: whether it is in the window and of a selected type.
     pub is_matching: Vec<bool>,
-    /// Entries that have citations.
-    pub citing: Vec<u32>,
+    /// All citations, in the order of their entries.
+    pub citations: Vec<IndexedCitation>,
     /// Matching entries that have subjects.
     pub with_subjects: Vec<u32>,
     /// Retained entries that are not certainly after the window.
     pub retained: Vec<u32>,
+}
+
+/// A copy of a citation. The steps across robots run on one thread, and reading the citations from
+/// their segments would cost it several cache misses each.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct IndexedCitation {
+    pub token: Token,
+    /// The citing entry's index in its branch.
+    pub index: u32,
+    pub is_urgent: bool,
+    /// Whether `hlc` does not increase along the citation.
+    pub is_unmerged: bool,
+}
+
+impl BranchIndex {
+    /// Returns the citations of the entry at `index`.
+    pub fn get_citations(&self, index: u32) -> &[IndexedCitation] {
+        let later = &self.citations[self.citations.partition_point(|citation| citation.index < index)..];
+        &later[..later.partition_point(|citation| citation.index == index)]
+    }
 }
 
 /// Decodes one robot's evidence on the calling thread.
@@ -188,9 +208,12 @@ impl DecodedRobot {
             let is_matching = windows.iter().any(|&window| time.interval.overlaps(window))
                 && header.selection.accepts_type(entry.event_type);
             index.is_matching.push(is_matching);
-            if !entry.citations.is_empty() {
-                index.citing.push(entry_index);
-            }
+            index.citations.extend(entry.citations.iter().map(|citation| IndexedCitation {
+                token: citation.token,
+                index: entry_index,
+                is_urgent: entry.header.flags.urgent,
+                is_unmerged: citation.token.hlc >= entry.header.hlc,
+            }));
             if is_matching && !entry.subjects.is_empty() {
                 index.with_subjects.push(entry_index);
             }

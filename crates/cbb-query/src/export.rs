@@ -28,7 +28,7 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(8);
 const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long seals are awaited from one replica before another is asked too.
 const SEAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
-const MAX_CONCURRENT_READS: usize = 16;
+const MAX_CONCURRENT_READS: usize = 32;
 
 /// Asks for the seals at the given sequences.
 #[derive(Serialize, Deserialize)]
@@ -118,12 +118,16 @@ async fn finish_export(mut loader: Loader<'_>, log: &Transparency) -> Result<(An
         loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await?;
         proofs = request_proofs(&loader, log, timeout).await;
     }
-    adopt_logged_clock_bound(&mut loader, &proofs);
+    adopt_logged_clock_bound(&mut loader, &proofs).await;
     align_runs(&mut loader, &proofs).await?;
     session.timer.end_phase("align");
 
     let answer = loader.finish().await?;
     session.prioritize_backlog(&answer);
+    if policy.witness_threshold == 0 {
+        // The trust root accepts unwitnessed ranges, so there is nothing to warn of.
+        return Ok((answer, LogEvidence { proofs, warning: None }));
+    }
     let now = session.get_time();
     let check = move || {
         let warning = answer.check_log(&proofs, &policy, now).err().map(|error| error.to_string());
@@ -174,11 +178,14 @@ fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<RobotId, Vec<
 }
 
 /// A bound that was lowered after the window must not narrow the window's intervals.
-fn adopt_logged_clock_bound(loader: &mut Loader<'_>, proofs: &LogProofs) {
+async fn adopt_logged_clock_bound(loader: &mut Loader<'_>, proofs: &LogProofs) {
     let rosters = proofs.checkpoints.iter().flat_map(|checkpoint| &checkpoint.rosters);
-    let site = &mut Arc::make_mut(&mut loader.header).site;
-    for roster in rosters.filter_map(|proof| Roster::decode(&proof.roster).ok()) {
-        site.clock_error_bound_ns = site.clock_error_bound_ns.max(roster.site.clock_error_bound_ns);
+    let rosters: Vec<_> = rosters.map(|proof| proof.roster.clone()).collect();
+    let find_bound =
+        move || rosters.iter().filter_map(|bytes| Some(Roster::decode(bytes).ok()?.site.clock_error_bound_ns)).max();
+    let logged_bound = loader.session.engine.platform.run_blocking(WorkClass::Query, find_bound).await;
+    if let Some(bound) = logged_bound.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
+        Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
     }
 }
 

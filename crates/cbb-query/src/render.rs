@@ -4,10 +4,13 @@ use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_evidence::{Answer, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_robot_section};
+use cbb_evidence::{
+    Answer, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_proofs_section, encode_registry_section,
+    encode_robot_section,
+};
 use cbb_platform::{Platform, WorkClass};
 use cbb_tlog::LogProofs;
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::EventList;
@@ -18,6 +21,8 @@ use crate::response::Body;
 
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 8;
+/// The same for the sections of a bundle, which cost more CPU per byte.
+const MAX_CONCURRENT_SECTIONS: usize = 16;
 /// About how much JSON one job produces.
 const JOB_BYTES: usize = 2 << 20;
 /// About how much JSON an event has beside its payload.
@@ -25,7 +30,8 @@ const EVENT_JSON_BYTES: usize = 512;
 
 /// Returns the memory that the encoding jobs of `answer` hold at once, with ordinary payloads.
 pub(crate) fn estimate_encoding_bytes(answer: &Answer) -> u64 {
-    (answer.len() * 2 * EVENT_JSON_BYTES).min(2 * MAX_CONCURRENT_JOBS * JOB_BYTES) as u64
+    let output_bytes = (answer.len() * 2 * EVENT_JSON_BYTES).min(2 * MAX_CONCURRENT_JOBS * JOB_BYTES);
+    (output_bytes + answer.estimate_payload_cache_bytes()) as u64
 }
 
 /// The layout of a JSON result. Both put each event on a line of its own.
@@ -39,13 +45,25 @@ pub enum JsonLayout {
 
 /// An answer, with the memory that it is charged for.
 pub struct ChargedAnswer {
-    answer: Answer,
-    _reservation: Reservation,
+    platform: Platform,
+    /// `None` only during the drop.
+    contents: Option<(Answer, Reservation)>,
 }
 
 impl AsRef<Answer> for ChargedAnswer {
+    #[inline]
     fn as_ref(&self) -> &Answer {
-        &self.answer
+        &self.contents.as_ref().expect("the answer has not been dropped").0
+    }
+}
+
+impl Drop for ChargedAnswer {
+    /// Freeing 100,000 buffers would stall a thread that also serves robots.
+    fn drop(&mut self) {
+        let contents = self.contents.take();
+        if tokio::runtime::Handle::try_current().is_ok() {
+            self.platform.executor.submit(WorkClass::Query, Box::new(|| drop(contents)));
+        }
     }
 }
 
@@ -59,7 +77,10 @@ pub struct QueryResult {
 
 impl QueryResult {
     pub(crate) fn new(session: Session, answer: Answer, slot: OwnedSemaphorePermit) -> Self {
-        let charged = Arc::new(ChargedAnswer { answer, _reservation: session.reservation });
+        let charged = Arc::new(ChargedAnswer {
+            platform: session.engine.platform.clone(),
+            contents: Some((answer, session.reservation)),
+        });
         Self { engine: session.engine, charged, slot, server_timing: session.timer.format_server_timing() }
     }
 
@@ -70,7 +91,7 @@ impl QueryResult {
 
     /// Returns the answer.
     pub fn get_answer(&self) -> &Answer {
-        &self.charged.answer
+        (*self.charged).as_ref()
     }
 
     /// Starts streaming what `encode` produces from the answer.
@@ -89,10 +110,20 @@ impl QueryResult {
     pub fn into_bundle(self, export: ExportInfo, log_proofs: LogProofs) -> Body {
         let key = self.engine.control.get_state().fleet.derive_recorder_key();
         let platform = self.engine.platform.clone();
-        let sections = encode_sections(platform.clone(), self.charged.clone(), Arc::new(export.clone()));
-        let charged = self.charged;
+        let (charged, export) = (self.charged, Arc::new(export));
+        let registry_source = charged.clone();
+        // These two come last in the file, but can take as long as any robot's section.
+        let last_sections = [
+            platform
+                .run_blocking(WorkClass::Query, move || encode_registry_section((*registry_source).as_ref()))
+                .boxed(),
+            platform.run_blocking(WorkClass::Query, move || encode_proofs_section(&log_proofs)).boxed(),
+        ];
+        let sections = encode_robot_sections(platform.clone(), charged.clone(), export.clone())
+            .chain(stream::iter(last_sections).then(|section| section.map(Ok)))
+            .boxed();
         let finish = move |writer: BundleWriter| {
-            let job = move || writer.finish(&charged.answer, export, &log_proofs, &key);
+            let job = move || writer.finish((*charged).as_ref(), Arc::unwrap_or_clone(export), &key);
             platform.run_blocking(WorkClass::Query, job)
         };
         let writer = BundleWriter::new();
@@ -110,18 +141,21 @@ impl QueryResult {
     }
 }
 
-fn encode_sections(
+/// Encodes the largest robots first, and yields each section as soon as it is ready.
+fn encode_robot_sections(
     platform: Platform,
     charged: Arc<ChargedAnswer>,
     export: Arc<ExportInfo>,
 ) -> stream::BoxStream<'static, io::Result<Section>> {
-    let robots = charged.answer.get_robots().iter().enumerate();
-    let indexes: Vec<usize> = robots.filter(|(_, robot)| robot.get_entry_count() > 0).map(|(index, _)| index).collect();
+    let robots = (*charged).as_ref().get_robots();
+    let mut indexes: Vec<usize> = (0..robots.len()).filter(|&index| robots[index].get_entry_count() > 0).collect();
+    indexes.sort_by_key(|&index| std::cmp::Reverse(robots[index].get_entry_count()));
     let encode = move |index| {
         let (charged, export) = (charged.clone(), export.clone());
-        platform.run_blocking(WorkClass::Query, move || encode_robot_section(&charged.answer, index, &export.redaction))
+        platform
+            .run_blocking(WorkClass::Query, move || encode_robot_section((*charged).as_ref(), index, &export.redaction))
     };
-    let sections = stream::iter(indexes).map(encode).buffered(MAX_CONCURRENT_JOBS);
+    let sections = stream::iter(indexes).map(encode).buffer_unordered(MAX_CONCURRENT_SECTIONS);
     sections.filter_map(async |section| section.map_err(io::Error::other).transpose()).boxed()
 }
 

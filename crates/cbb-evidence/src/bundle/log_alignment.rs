@@ -82,6 +82,7 @@ impl DecodedRobot {
         leaves: &[RangeLeaf],
         remainders: Vec<EvidenceSegment>,
     ) -> Result<(), EvidenceError> {
+        let mut is_changed = !remainders.is_empty() || self.get_clock_error_bound() != header.site.clock_error_bound_ns;
         let missing = self.list_leaf_remainders(header, leaves);
         let decoded = self.create_decoder(header).decode_all(remainders, &crate::Serial)?;
         let mut cut = Vec::new();
@@ -112,10 +113,11 @@ impl DecodedRobot {
                 let covering = leaves.iter().filter(|leaf| {
                     get_leaf_sequences(leaf).contains(receipt.sequence) && (leaf.chain, leaf.class) == stream
                 });
-                receipt.received_at = covering.map(|leaf| leaf.first_received_ns).fold(receipt.received_at, i64::max);
+                let received_at = covering.map(|leaf| leaf.first_received_ns).fold(receipt.received_at, i64::max);
+                is_changed |= std::mem::replace(&mut receipt.received_at, received_at) != received_at;
             }
         }
-        self.relink(header)
+        if is_changed { self.relink(header) } else { Ok(()) }
     }
 }
 

@@ -18,4 +18,7 @@ pub use manifest::{Claims, ExportInfo, Manifest, Redaction};
 pub use report::{Report, Statement};
 pub use roster::{Roster, RosterStatus};
 pub use verifier::{BundleContents, VerifiedBundle, read_bundle, verify_bundle};
-pub use writer::{BundleWriter, encode_robot_section, write_bundle, write_unchecked_bundle};
+pub use writer::{
+    BundleWriter, encode_proofs_section, encode_registry_section, encode_robot_section, write_bundle,
+    write_unchecked_bundle,
+};

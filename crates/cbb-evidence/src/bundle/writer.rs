@@ -36,8 +36,27 @@ fn encode_section(robot_index: usize, segments: &[EvidenceSegment]) -> Option<Se
     Some(encode(robot_index, segments))
 }
 
-/// Produces a bundle in pieces: [`start`](Self::start), [`add`](Self::add) for each robot's
-/// section in any order, and [`finish`](Self::finish). The bundle is their concatenation.
+/// Encodes everything of `answer` except its segments.
+pub fn encode_registry_section(answer: &Answer) -> Section {
+    let robots = answer.robots.iter().map(|robot| RobotEvidence {
+        presence_seals: robot.presence_seals.clone(),
+        reference_seal: robot.reference_seal.clone(),
+        is_continuous: robot.is_continuous,
+        is_available: robot.is_available,
+        findings: robot.findings.clone(),
+        ..RobotEvidence::new(robot.record.clone())
+    });
+    encode_registry(&answer.header, &robots.collect::<Vec<_>>())
+}
+
+/// Encodes the proofs from the transparency log.
+pub fn encode_proofs_section(log_proofs: &LogProofs) -> Section {
+    Section::new(SectionKind::LogProofs, 0, |output| write_compressed(&log_proofs.encode(), output))
+}
+
+/// Produces a bundle in pieces: [`start`](Self::start), [`add`](Self::add) for each robot's section
+/// in any order, then for the registry and then for the proofs, and [`finish`](Self::finish). The
+/// bundle is their concatenation.
 #[derive(Debug, Default)]
 pub struct BundleWriter {
     digests: Vec<Hash>,
@@ -62,31 +81,12 @@ impl BundleWriter {
 
     /// Returns the last bytes of the bundle. `export.redaction` must be the one that the sections
     /// were encoded with.
-    pub fn finish(self, answer: &Answer, export: ExportInfo, log_proofs: &LogProofs, key: &SigningKey) -> Bytes {
-        let robots = answer.robots.iter().map(|robot| RobotEvidence {
-            presence_seals: robot.presence_seals.clone(),
-            reference_seal: robot.reference_seal.clone(),
-            is_continuous: robot.is_continuous,
-            is_available: robot.is_available,
-            findings: robot.findings.clone(),
-            ..RobotEvidence::new(robot.record.clone())
-        });
-        let registry = encode_registry(&answer.header, &robots.collect::<Vec<_>>());
-        self.finish_with_claims(registry, Claims::new(answer.get_summary()), export, log_proofs, key)
+    pub fn finish(self, answer: &Answer, export: ExportInfo, key: &SigningKey) -> Bytes {
+        self.finish_with_claims(Claims::new(answer.get_summary()), export, key)
     }
 
-    fn finish_with_claims(
-        mut self,
-        registry: Section,
-        claims: Claims,
-        export: ExportInfo,
-        log_proofs: &LogProofs,
-        key: &SigningKey,
-    ) -> Bytes {
-        let proofs = Section::new(SectionKind::LogProofs, 0, |output| write_compressed(&log_proofs.encode(), output));
-        let (registry, proofs) = (self.add(registry), self.add(proofs));
-        let manifest = Manifest { export, claims, sections: self.digests }.sign(key);
-        [registry, proofs, manifest.bytes].concat().into()
+    fn finish_with_claims(self, claims: Claims, export: ExportInfo, key: &SigningKey) -> Bytes {
+        Manifest { export, claims, sections: self.digests }.sign(key).bytes
     }
 }
 
@@ -102,8 +102,9 @@ pub fn write_bundle(
     let sections = executor.try_map(robot_indexes, |index| encode_robot_section(answer, index, &export.redaction))?;
     let mut writer = BundleWriter::new();
     let mut pieces = vec![writer.start()];
-    pieces.extend(sections.into_iter().flatten().map(|section| writer.add(section)));
-    pieces.push(writer.finish(answer, export, log_proofs, key));
+    let last_sections = [encode_registry_section(answer), encode_proofs_section(log_proofs)];
+    pieces.extend(sections.into_iter().flatten().chain(last_sections).map(|section| writer.add(section)));
+    pieces.push(writer.finish(answer, export, key));
     Ok(pieces.concat())
 }
 
@@ -115,8 +116,8 @@ pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Ve
     let mut pieces = vec![writer.start()];
     let sections =
         evidence.robots.iter().enumerate().filter_map(|(index, robot)| encode_section(index, &robot.segments));
-    pieces.extend(sections.map(|section| writer.add(section)));
-    let registry = encode_registry(&evidence.header, &evidence.robots);
-    pieces.push(writer.finish_with_claims(registry, manifest.claims.clone(), manifest.export.clone(), log_proofs, key));
+    let last_sections = [encode_registry(&evidence.header, &evidence.robots), encode_proofs_section(log_proofs)];
+    pieces.extend(sections.chain(last_sections).map(|section| writer.add(section)));
+    pieces.push(writer.finish_with_claims(manifest.claims.clone(), manifest.export.clone(), key));
     pieces.concat()
 }
