@@ -1,8 +1,11 @@
 //! Thread pools for blocking and CPU-bound work.
 
 use std::sync::OnceLock;
+use std::sync::atomic::{AtomicUsize, Ordering};
 
-use tokio::runtime::{Builder, Runtime};
+use tokio::runtime::{Builder, Handle, Runtime};
+
+use crate::event_loop::start_event_loop;
 
 /// A unit of blocking work.
 pub type Job = Box<dyn FnOnce() + Send>;
@@ -30,6 +33,12 @@ pub trait Executor: Send + Sync {
 
     /// Returns the number of CPU-bound jobs of one class that can run at the same time.
     fn get_parallelism(&self) -> usize;
+
+    /// Returns a runtime for the task of one accepted connection of `class`. It may delay each
+    /// wake-up by a few milliseconds, in order to serve many connections at once.
+    fn select_event_loop(&self, _class: WorkClass) -> Handle {
+        Handle::current()
+    }
 }
 
 /// The process-wide pools. Threads start on demand and end when idle.
@@ -37,12 +46,13 @@ pub trait Executor: Send + Sync {
 pub struct ThreadPoolExecutor;
 
 const DISK_THREAD_COUNT: usize = 64;
-/// Each query thread keeps about 15 MB of scratch buffers and allocator pages.
-const MAX_QUERY_THREAD_COUNT: usize = 16;
+/// One event loop reads as much as this many cores verify, replicate and write.
+const CORES_PER_EVENT_LOOP: usize = 8;
 
-impl ThreadPoolExecutor {
-    fn create_pool(&self, class: WorkClass) -> Runtime {
-        let (name, nice_increment) = match class {
+impl WorkClass {
+    /// Returns the name of this class's threads, and the function that each must call first.
+    fn prepare_threads(self) -> (&'static str, impl Fn() + Copy + Send + Sync) {
+        let (name, nice_increment) = match self {
             WorkClass::Disk => ("cbb-disk", 0),
             WorkClass::Live => ("cbb-live", 0),
             WorkClass::Repair => ("cbb-repair", 3),
@@ -50,21 +60,25 @@ impl ThreadPoolExecutor {
             WorkClass::Backlog => ("cbb-backlog", 10),
             WorkClass::Background => ("cbb-background", 10),
         };
-        let thread_count = match class {
-            WorkClass::Disk => DISK_THREAD_COUNT,
-            WorkClass::Query => self.get_parallelism().min(MAX_QUERY_THREAD_COUNT),
-            _ => self.get_parallelism(),
-        };
         // Linux applies the nice value to the calling thread alone.
         let process = Some(rustix::process::getpid());
         let nice_value = rustix::process::getpriority_process(process).unwrap_or(0) + nice_increment;
+        let set_priority = move || {
+            // A refusal leaves the inherited priority, which only affects fairness.
+            let _ = rustix::process::setpriority_process(None, nice_value);
+        };
+        (name, set_priority)
+    }
+}
+
+impl ThreadPoolExecutor {
+    fn create_pool(&self, class: WorkClass) -> Runtime {
+        let (name, set_priority) = class.prepare_threads();
+        let thread_count = if class == WorkClass::Disk { DISK_THREAD_COUNT } else { self.get_parallelism() };
         Builder::new_current_thread()
             .thread_name(name)
             .max_blocking_threads(thread_count)
-            .on_thread_start(move || {
-                // A refusal leaves the inherited priority, which only affects fairness.
-                let _ = rustix::process::setpriority_process(None, nice_value);
-            })
+            .on_thread_start(set_priority)
             .build()
             .expect("a runtime without drivers needs no resources")
     }
@@ -79,6 +93,16 @@ impl Executor for ThreadPoolExecutor {
     fn get_parallelism(&self) -> usize {
         static PARALLELISM: OnceLock<usize> = OnceLock::new();
         *PARALLELISM.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+    }
+
+    fn select_event_loop(&self, class: WorkClass) -> Handle {
+        static EVENT_LOOPS: [OnceLock<(Vec<Handle>, AtomicUsize)>; 6] = [const { OnceLock::new() }; 6];
+        let (handles, selection_count) = EVENT_LOOPS[class as usize].get_or_init(|| {
+            let (name, set_priority) = class.prepare_threads();
+            let loop_count = self.get_parallelism().div_ceil(CORES_PER_EVENT_LOOP);
+            ((0..loop_count).map(|_| start_event_loop(format!("{name}-io"), set_priority)).collect(), 0.into())
+        });
+        handles[selection_count.fetch_add(1, Ordering::Relaxed) % handles.len()].clone()
     }
 }
 

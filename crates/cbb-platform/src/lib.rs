@@ -3,7 +3,9 @@
 //! Protocol code takes all of these from a [`Platform`], so that tests can run it unchanged on a
 //! simulated clock, disk and network.
 
+mod accepted_socket;
 mod clock;
+mod event_loop;
 mod executor;
 mod file_system;
 mod memory_file_system;

@@ -6,6 +6,8 @@ use async_trait::async_trait;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
+use crate::accepted_socket::AcceptedSocket;
+
 /// A connected socket.
 pub trait Stream: AsyncRead + AsyncWrite + Send + Unpin {}
 
@@ -64,7 +66,7 @@ impl Listener for TcpListener {
     async fn accept(&mut self) -> io::Result<(BoxedStream, String)> {
         let (stream, address) = TcpListener::accept(self).await?;
         stream.set_nodelay(true)?;
-        Ok((Box::new(stream), address.to_string()))
+        Ok((Box::new(AcceptedSocket::new(stream)), address.to_string()))
     }
 
     fn get_address(&self) -> io::Result<String> {

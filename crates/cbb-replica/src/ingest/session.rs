@@ -7,6 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cbb_format::{Finding, FindingKind, PublicKey};
+use cbb_platform::WorkClass;
 use cbb_protocol::RobotConnection;
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use cbb_registry::Robot;
@@ -29,23 +30,29 @@ const MAX_UNANSWERED_BYTES: usize = 8 << 20;
 pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
     let RobotConnection { stream, public_key, remote_address } = connection;
     let (mut reader, mut writer) = robot::split_connection(stream);
-    let error = match authenticate(&context, &mut reader, public_key, &remote_address).await {
-        Ok((robot, lane)) => {
-            let (session, outbound) = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
-            context.ingest.sessions.insert(session.clone());
-            session.update_placement(&context.control.get_state());
-            let connection = Connection::new(context.clone(), session.clone());
-            let Err(error) = tokio::select! {
-                biased;
-                result = connection.write_messages(&mut writer, outbound) => result,
-                result = connection.read_messages(&mut reader) => result,
-                result = connection.detect_silence() => result,
-            };
-            context.ingest.sessions.remove(&session);
-            error
-        }
-        Err(error) => error,
+    let (robot, lane) = match authenticate(&context, &mut reader, public_key, &remote_address).await {
+        Ok(identity) => identity,
+        Err(error) => return close_connection(writer, &error, &remote_address).await,
     };
+    let class = if lane == Lane::Live { WorkClass::Live } else { WorkClass::Backlog };
+    let (session, outbound) = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
+    let connection = Connection::new(context.clone(), session);
+    context.tasks.spawn_on(&context.platform.executor.select_event_loop(class), async move {
+        let Connection { context, session, .. } = &connection;
+        context.ingest.sessions.insert(session.clone());
+        session.update_placement(&context.control.get_state());
+        let Err(error) = tokio::select! {
+            biased;
+            result = connection.write_messages(&mut writer, outbound) => result,
+            result = connection.read_messages(&mut reader) => result,
+            result = connection.detect_silence() => result,
+        };
+        context.ingest.sessions.remove(session);
+        close_connection(writer, &error, &remote_address).await;
+    });
+}
+
+async fn close_connection(mut writer: Writer, error: &io::Error, remote_address: &str) {
     tracing::debug!(%error, remote_address, "robot connection ended");
     if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied) {
         writer.queue_frame(&NodeMessage::Rejected { cause: error.to_string() }, None);
