@@ -46,6 +46,8 @@ pub trait Executor: Send + Sync {
 pub struct ThreadPoolExecutor;
 
 const DISK_THREAD_COUNT: usize = 64;
+/// Each query thread keeps about 15 MB of scratch buffers and allocator pages.
+const MAX_QUERY_THREAD_COUNT: usize = 16;
 /// One event loop reads as much as this many cores verify, replicate and write.
 const CORES_PER_EVENT_LOOP: usize = 8;
 
@@ -74,7 +76,13 @@ impl WorkClass {
 impl ThreadPoolExecutor {
     fn create_pool(&self, class: WorkClass) -> Runtime {
         let (name, set_priority) = class.prepare_threads();
-        let thread_count = if class == WorkClass::Disk { DISK_THREAD_COUNT } else { self.get_parallelism() };
+        let core_count = self.get_parallelism();
+        let thread_count = match class {
+            WorkClass::Disk => DISK_THREAD_COUNT,
+            WorkClass::Query => core_count.min(MAX_QUERY_THREAD_COUNT),
+            // Jobs rotate through all threads of a pool, and each thread has its own buffers.
+            _ => core_count.min(4).max(core_count / 3),
+        };
         Builder::new_current_thread()
             .thread_name(name)
             .max_blocking_threads(thread_count)

@@ -1,5 +1,6 @@
 //! The `cbb` command: a replicated, verifying flight recorder for robot fleets.
 
+mod allocator;
 mod commands;
 mod context;
 mod destination;
@@ -18,9 +19,6 @@ use clap::Parser;
 
 use crate::commands::Command;
 use crate::context::Context;
-
-#[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const HELP_FOOTER: &str = "\
 Examples:
