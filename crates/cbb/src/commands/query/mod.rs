@@ -4,13 +4,14 @@ pub mod offline;
 pub mod table;
 
 use std::path::PathBuf;
+use std::pin::pin;
 
 use anyhow::Context as _;
 use bytes::Bytes;
 use cbb_api::Request;
-use cbb_api::query::{EventRow, QUERY_PATH, QueryFormat, QueryRequest, ResultCounts, ResultSummary};
+use cbb_api::query::{QUERY_PATH, QueryFormat, QueryRequest, ResultCounts, ResultSummary};
 use futures::stream::BoxStream;
-use futures::{StreamExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
 use self::offline::BundleArguments;
 use self::table::EventTable;
@@ -21,6 +22,7 @@ use crate::selection::SelectionArguments;
 
 /// The JSON that is turned into table rows at once, and so sets the first column widths.
 const TABLE_BATCH_BYTES: usize = 1 << 20;
+const MAX_CONCURRENT_TABLE_BATCHES: usize = 8;
 
 /// Print the events of a selection in causal order, and name the robots that are incomplete
 #[derive(clap::Args)]
@@ -137,7 +139,7 @@ type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;
 async fn fetch_result(context: &Context, request: QueryRequest) -> anyhow::Result<EncodedResult> {
     let response = context.create_client()?.send_request(&Request::post(QUERY_PATH, &request)).await?;
     let counts = ResultCounts::from_response(&response)?;
-    let chunks = futures::stream::try_unfold(response, |mut response| async move {
+    let chunks = stream::try_unfold(response, |mut response| async move {
         Ok(response.read_chunk().await?.map(|chunk| (chunk, response)))
     });
     Ok(EncodedResult { counts, chunks: chunks.boxed() })
@@ -179,24 +181,36 @@ async fn write_table(
     destination: &mut Destination,
     counts: ResultCounts,
 ) -> anyhow::Result<()> {
-    let (summary, mut buffer) = read_summary(&mut chunks).await?;
+    let (summary, rest) = read_summary(&mut chunks).await?;
     let summary: ResultSummary = serde_json::from_value(summary)?;
     let mut table = EventTable::new(&summary.time_zone)?;
-    let mut is_finished = false;
-    while !is_finished {
-        while !is_finished && (buffer.len() < TABLE_BATCH_BYTES || !buffer.contains(&b'\n')) {
-            match chunks.try_next().await? {
-                Some(chunk) => buffer.extend_from_slice(&chunk),
-                None => is_finished = true,
-            }
-        }
-        let complete_length = memchr::memrchr(b'\n', &buffer).map_or(0, |index| index + 1);
-        let events = serde_json::Deserializer::from_slice(&buffer[..complete_length]).into_iter();
-        let events: Vec<EventRow> = events.collect::<Result<_, _>>()?;
-        destination.write_bytes(table.format_events(&events).as_bytes())?;
-        buffer.drain(..complete_length);
+    let row_builder = table.clone();
+    let build_rows = |batch: Vec<u8>| {
+        let row_builder = row_builder.clone();
+        tokio::task::spawn_blocking(move || row_builder.build_rows(&batch)).map(|result| result?)
+    };
+    let batches = join_lines(stream::iter([Ok(rest.into())]).chain(chunks).fuse().boxed());
+    let mut batches = pin!(batches.map_ok(build_rows).try_buffered(MAX_CONCURRENT_TABLE_BATCHES));
+    while let Some(rows) = batches.try_next().await? {
+        destination.write_bytes(table.format_rows(rows).as_bytes())?;
     }
     let separator = if counts.event_count > 0 { "\n" } else { "" };
     let footer = format!("{separator}events: {}\n{}", counts.event_count, table.format_coverage(&summary));
     destination.write_bytes(footer.as_bytes())
+}
+
+/// Regroups the fused stream `chunks` into batches of whole lines.
+fn join_lines(chunks: Chunks<'_>) -> impl futures::Stream<Item = anyhow::Result<Vec<u8>>> {
+    stream::try_unfold((chunks, Bytes::new()), |(mut chunks, rest)| async move {
+        let mut batch = Vec::with_capacity(2 * TABLE_BATCH_BYTES);
+        batch.extend_from_slice(&rest);
+        while let Some(mut chunk) = chunks.try_next().await? {
+            let line_end = memchr::memchr(b'\n', &chunk).filter(|_| batch.len() >= TABLE_BATCH_BYTES);
+            batch.extend_from_slice(&chunk.split_to(line_end.map_or(chunk.len(), |index| index + 1)));
+            if line_end.is_some() {
+                return Ok(Some((batch, (chunks, chunk))));
+            }
+        }
+        Ok((!batch.is_empty()).then_some((batch, (chunks, Bytes::new()))))
+    })
 }

@@ -1,7 +1,5 @@
 //! Events and coverage as text for people.
 
-use std::fmt::Write;
-
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use cbb_api::query::{EventRow, ResultSummary};
@@ -16,7 +14,11 @@ const MAX_COLUMN_WIDTH: usize = 44;
 const PAYLOAD_PREVIEW_CHARACTERS: usize = 60;
 const MAX_LISTED_CITATIONS: usize = 3;
 
+/// The cells of one event.
+pub type Row = [String; HEADINGS.len()];
+
 /// Formats events in batches. Columns only ever grow, so later batches stay aligned.
+#[derive(Clone)]
 pub struct EventTable {
     time_zone: TimeZone,
     widths: [usize; HEADINGS.len()],
@@ -31,18 +33,31 @@ impl EventTable {
 
     /// Returns one line per event, after the headings if these are the first events.
     pub fn format_events<'a>(&mut self, events: impl IntoIterator<Item = &'a EventRow>) -> String {
-        let mut rows: Vec<_> = events.into_iter().map(|event| self.build_cells(event)).collect();
+        self.format_rows(events.into_iter().map(|event| self.build_cells(event)).collect())
+    }
+
+    /// Returns the rows of the events in `json_lines`. Batches can be built on several threads.
+    pub fn build_rows(&self, json_lines: &[u8]) -> anyhow::Result<Vec<Row>> {
+        let events = serde_json::Deserializer::from_str(str::from_utf8(json_lines)?).into_iter();
+        events.map(|event| Ok(self.build_cells(&event?))).collect()
+    }
+
+    /// As [`Self::format_events`], for the result of [`Self::build_rows`].
+    pub fn format_rows(&mut self, mut rows: Vec<Row>) -> String {
         if !rows.is_empty() && !std::mem::replace(&mut self.has_headings, true) {
             rows.insert(0, HEADINGS.map(str::to_owned));
         }
         for (column, cell) in rows.iter().flat_map(|row| row.iter().enumerate()) {
-            self.widths[column] = self.widths[column].max(cell.chars().count().min(MAX_COLUMN_WIDTH));
-        }
-        let mut text = String::new();
-        for row in rows {
-            for (cell, width) in row.iter().zip(self.widths) {
-                let _ = write!(text, "{cell:width$}  ");
+            if cell.len().min(MAX_COLUMN_WIDTH) > self.widths[column] {
+                self.widths[column] = self.widths[column].max(cell.chars().count().min(MAX_COLUMN_WIDTH));
             }
+        }
+        let (mut text, spaces) = (String::new(), " ".repeat(MAX_COLUMN_WIDTH + 2));
+        for [cells @ .., last_cell] in rows {
+            for (cell, width) in cells.iter().zip(self.widths) {
+                text.extend([cell, &spaces[..width.saturating_sub(cell.chars().count()) + 2]]);
+            }
+            text.push_str(&last_cell);
             text.truncate(text.trim_end_matches(' ').len());
             text.push('\n');
         }
@@ -90,7 +105,7 @@ impl EventTable {
         text.parse().map_or_else(|_| text.to_owned(), |time| self.format_time(time))
     }
 
-    fn build_cells(&self, event: &EventRow) -> [String; HEADINGS.len()] {
+    fn build_cells(&self, event: &EventRow) -> Row {
         let (time, error) = match (event.earliest.parse::<Timestamp>(), event.latest.parse()) {
             (Ok(earliest), Ok(latest)) => {
                 let radius = earliest.duration_until(latest) / 2;
