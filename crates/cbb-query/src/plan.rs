@@ -45,6 +45,9 @@ pub(crate) struct Session {
     pub(crate) timer: PhaseTimer,
 }
 
+/// A shard, and an item for each of some of its robots.
+type ShardGroup<'a, T> = (&'a Shard, Vec<(Arc<Robot>, T)>);
+
 /// The replies of a shard's replicas.
 pub(crate) struct QuorumReplies<T> {
     pub(crate) replies: Vec<(NodeId, T)>,
@@ -109,10 +112,7 @@ fn list_replica_sets(shard: &Shard) -> Vec<ReplicaSet> {
 
 impl Session {
     /// Groups `items` by the shard of their robot.
-    pub(crate) fn group_by_shard<T>(
-        &self,
-        items: impl IntoIterator<Item = (Arc<Robot>, T)>,
-    ) -> Vec<(&Shard, Vec<(Arc<Robot>, T)>)> {
+    pub(crate) fn group_by_shard<T>(&self, items: impl IntoIterator<Item = (Arc<Robot>, T)>) -> Vec<ShardGroup<'_, T>> {
         let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();
         for item in items {
             groups.entry(item.0.shard).or_default().push(item);

@@ -46,6 +46,8 @@ pub struct Measurements {
     pub query_event_count: u64,
     /// Bytes of those answers.
     pub query_bytes: u64,
+    /// Sums of the sizes and phase durations of those answers, by class index and name.
+    pub query_detail_sums: BTreeMap<(usize, String), f64>,
     /// Queries that their reader abandoned.
     pub cancelled_query_count: u64,
     /// Seconds until a complete answer, and its event count, by incident name.
@@ -71,6 +73,13 @@ pub struct Measurements {
 }
 
 impl Measurements {
+    /// Returns the mean size and phase durations of the answers to one class of queries.
+    pub fn compute_query_means(&self, class_index: usize) -> BTreeMap<String, f64> {
+        let query_count = self.query_by_class.summarize_one(class_index).count as f64;
+        let sums = self.query_detail_sums.iter().filter(|((index, _), _)| *index == class_index);
+        sums.map(|((_, name), sum)| (name.clone(), sum / query_count)).collect()
+    }
+
     /// Adds everything in `other`.
     pub fn merge(&mut self, other: Self) {
         self.live_ack_by_site.merge(&other.live_ack_by_site);
@@ -81,6 +90,9 @@ impl Measurements {
         self.query_by_class.merge(&other.query_by_class);
         self.query_event_count += other.query_event_count;
         self.query_bytes += other.query_bytes;
+        for (key, sum) in other.query_detail_sums {
+            *self.query_detail_sums.entry(key).or_default() += sum;
+        }
         self.cancelled_query_count += other.cancelled_query_count;
         self.incidents.extend(other.incidents);
         self.recorded_event_count += other.recorded_event_count;

@@ -109,6 +109,7 @@ pub struct Report {
     violations: Vec<Violation>,
     violation_counts: BTreeMap<Check, u64>,
     query_classes: BTreeMap<String, LatencySummary>,
+    query_class_means: BTreeMap<String, BTreeMap<String, f64>>,
     incidents: Vec<IncidentReport>,
     nodes: Vec<NodeReport>,
     sites: Vec<SiteReport>,
@@ -221,6 +222,9 @@ impl Report {
             node_peak_rss_bytes: cluster.final_usage.iter().map(|usage| usage.peak_rss_bytes).max().unwrap_or(0),
             simulator_lag_p99_ms: measured.simulator_lag.summarize().p99_ms,
             simulator_cores: divide(measured.simulator_cpu_seconds, to_seconds(load.load_end_ns)),
+            query_class_means: (classes.clone().enumerate())
+                .map(|(index, class)| (class.name.clone(), measured.compute_query_means(index)))
+                .collect(),
             query_classes: classes
                 .enumerate()
                 .map(|(index, class)| (class.name.clone(), measured.query_by_class.summarize_one(index)))

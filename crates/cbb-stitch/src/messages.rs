@@ -56,7 +56,7 @@ pub(crate) enum Inspection {
     /// The chain contradicts the token. `seal` covers the contradicting entry, unless that has
     /// the token's hash.
     Contradicted {
-        seal: Option<Seal>,
+        seal: Option<Box<Seal>>,
     },
 }
 

@@ -167,6 +167,6 @@ impl Shared {
         }
         let seal = contradiction
             .ok_or_else(|| StitchError::Unavailable(format!("sequence {} is not held here", token.sequence)))?;
-        Ok(Inspection::Contradicted { seal })
+        Ok(Inspection::Contradicted { seal: seal.map(Box::new) })
     }
 }

@@ -32,7 +32,9 @@ const INCIDENT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// An exported bundle and what its response headers say.
 struct Export {
-    bundle: Bytes,
+    chunks: Vec<Bytes>,
+    /// The size, and the milliseconds of each phase, by the names that the report gives them.
+    details: Vec<(String, f64)>,
     event_count: u64,
     incomplete_count: u64,
 }
@@ -53,18 +55,24 @@ async fn fetch_export(
     let fetch_once = async |attempt: usize| {
         let mut response =
             world.client.with_preferred_endpoint(endpoint_index + attempt).send_request(&request).await?;
-        let (start_ns, mut bundle) = (world.clock.get_time_ns(), Vec::new());
+        let (start_ns, mut chunks, mut byte_count) = (world.clock.get_time_ns(), Vec::new(), 0.0);
         while let Some(chunk) = response.read_chunk().await? {
-            bundle.extend_from_slice(&chunk);
+            byte_count += chunk.len() as f64;
+            chunks.push(chunk);
             if let Some(read_mbit_s) = read_mbit_s {
-                world
-                    .clock
-                    .sleep_until(start_ns + seconds_to_ns(bundle.len() as f64 * 8.0 / (read_mbit_s * 1e6)))
-                    .await;
+                world.clock.sleep_until(start_ns + seconds_to_ns(byte_count * 8.0 / (read_mbit_s * 1e6))).await;
             }
         }
         let ResultCounts { event_count, incomplete_count, .. } = ResultCounts::from_response(&response)?;
-        Ok(Export { bundle: bundle.into(), event_count, incomplete_count })
+        let body_ms = (world.clock.get_time_ns() - start_ns) as f64 / 1e6;
+        let totals = [("events", event_count as f64), ("bytes", byte_count), ("body_ms", body_ms)];
+        let timing = response.headers().get("server-timing").and_then(|value| value.to_str().ok());
+        let phases = timing.unwrap_or_default().split(", ").filter_map(|phase| {
+            let (name, duration) = phase.split_once(";dur=")?;
+            Some((format!("{name}_ms"), duration.parse().ok()?))
+        });
+        let details = phases.chain(totals.map(|(name, value)| (name.to_owned(), value))).collect();
+        Ok(Export { chunks, details, event_count, incomplete_count })
     };
     let mut attempt = 0;
     loop {
@@ -76,11 +84,19 @@ async fn fetch_export(
 }
 
 /// Audits a bundle on a low-priority thread, so that the robots keep their schedule.
-async fn audit_export(world: Arc<World>, selection: Selection, saved: SavedSnapshot, bundle: Bytes) -> AuditResult {
+async fn audit_export(
+    world: Arc<World>,
+    selection: Selection,
+    saved: SavedSnapshot,
+    chunks: Vec<Bytes>,
+) -> AuditResult {
     let audit = move || {
         let context = AuditContext { plan: &world.plan, truth: &world.truth, selection: &selection, saved: &saved };
         // `audited_event_count` counts each event once, in the final audit.
-        AuditResult { audited_event_count: 0, ..audit_bundle(context, bundle, &world.trust_root, &Serial) }
+        AuditResult {
+            audited_event_count: 0,
+            ..audit_bundle(context, chunks.concat().into(), &world.trust_root, &Serial)
+        }
     };
     Platform::system().run_blocking(WorkClass::Background, audit).await
 }
@@ -109,8 +125,10 @@ async fn run_query(world: Arc<World>, query_index: usize, run_time_ns: i64) -> M
                 .get_histogram(class_index)
                 .record_latency(world.get_run_time_ns() - run_time_ns);
             measurements.query_event_count += export.event_count;
-            measurements.query_bytes += export.bundle.len() as u64;
-            measurements.audit = audit_export(world.clone(), selection, saved, export.bundle).await;
+            measurements.query_bytes += export.chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+            measurements.query_detail_sums =
+                export.details.into_iter().map(|(name, value)| ((class_index, name), value)).collect();
+            measurements.audit = audit_export(world.clone(), selection, saved, export.chunks).await;
         }
     }
     measurements
@@ -140,7 +158,7 @@ async fn investigate_incident(world: Arc<World>, incident: IncidentSpec, load_en
             Ok(export) if export.incomplete_count == 0 => {
                 let seconds = (world.get_run_time_ns() - start_ns) as f64 / 1e9;
                 measurements.incidents.insert(incident.name, (seconds, export.event_count));
-                measurements.audit = audit_export(world.clone(), selection, saved, export.bundle).await;
+                measurements.audit = audit_export(world.clone(), selection, saved, export.chunks).await;
                 return measurements;
             }
             Ok(_) if is_last_attempt => return measurements,
