@@ -5,6 +5,7 @@ mod commands;
 mod context;
 mod destination;
 mod exit;
+mod help;
 mod input;
 mod logging;
 mod output;
@@ -15,7 +16,7 @@ mod storage_job;
 use std::path::PathBuf;
 use std::process::ExitCode;
 
-use clap::Parser;
+use clap::{CommandFactory, FromArgMatches, Parser};
 
 use crate::commands::Command;
 use crate::context::Context;
@@ -44,7 +45,8 @@ struct Arguments {
 }
 
 fn main() -> ExitCode {
-    let arguments = Arguments::parse();
+    let matches = help::add_inherited_examples(Arguments::command()).get_matches();
+    let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let context = Context::new(arguments.config);
     exit::report_result(commands::run_command(arguments.command, &context))
 }

@@ -11,6 +11,7 @@ use cbb_client::{ClientError, OfflineRobot, Robot};
 use cbb_platform::Platform;
 use tokio::signal::unix::{SignalKind, signal};
 
+use crate::destination::start_spinner;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::{escape_control_characters, print_json};
 
@@ -26,7 +27,12 @@ const COMMAND_TIMEOUT: Duration = Duration::from_secs(10);
 Examples:
   echo '{\"type\": \"brake\", \"zone\": \"dock-7\"}' | cbb agent --robot-dir /tmp/cart-1 --stdio
   cbb agent --robot-dir /var/lib/cbb-robot --socket /run/cbb/agent.sock
-  cbb agent status"
+  cbb agent status
+  cbb agent pause
+  cbb agent resume
+  cbb agent limit 1000000
+  cbb agent flush --socket /tmp/agent.sock
+  cbb agent rotate-key"
 )]
 pub struct Arguments {
     #[command(subcommand)]
@@ -124,7 +130,9 @@ impl UploadArguments {
 
     /// Shuts `robot` down, and returns the exit status.
     pub async fn shut_down(&self, robot: &Robot) -> CommandResult {
+        let progress = start_spinner("waiting until the cluster has saved everything");
         let is_saved = robot.shutdown(self.drain_timeout).await?;
+        progress.finish_and_clear();
         Ok(self.report_drain(robot, is_saved))
     }
 

@@ -15,7 +15,12 @@ use crate::output::{ListFormat, escape_control_characters, print_json, print_lin
 #[command(after_help = "Examples:
   cbb log status
   cbb log add-witness \"$(cat witness.key)\" --url https://witness.insurer.example
+  cbb log set-threshold 1
+  cbb log remove-witness insurer.example/witness
   cbb log enable-timestamps --url https://tsa.example --certificate tsa.pem
+  cbb log disable-timestamps
+  cbb log rotate-key
+  cbb log retire-keys
   cbb log entries --start 0 > log.jsonl")]
 pub struct Arguments {
     #[command(subcommand)]

@@ -26,7 +26,14 @@ const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(20);
 /// Run one node, whose node.toml --config names; or operate the nodes of a cluster
 #[derive(clap::Args)]
 #[command(
-    after_help = "Examples:\n  cbb node --config /etc/cbb/node.toml\n  cbb node safe-to-stop node-2 --wait 10m\n  cbb node drain node-4\n\nSIGTERM or SIGINT stops the node gracefully."
+    after_help = "Examples:\n  cbb node --config /etc/cbb/node.toml\n  cbb node safe-to-stop node-2 --wait 10m\n  cbb node drain node-4
+  cbb node activate node-4
+  cbb node list
+  cbb node update node-4 --failure-domain rack-2
+  cbb node replace-disk node-3
+  cbb node rotate-key node-3
+  cbb node declare-lost node-3
+  cbb node remove node-4\n\nSIGTERM or SIGINT stops the node gracefully."
 )]
 pub struct Arguments {
     #[command(subcommand)]

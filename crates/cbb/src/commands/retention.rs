@@ -17,6 +17,8 @@ use crate::storage_job::{report_errors, run_job, run_rewrite, sum_counter};
 Examples:
   cbb retention set --type lidar --type camera --max-age 30d --dry-run
   cbb retention set --other-types --max-age 396d
+  cbb retention list
+  cbb retention remove --type lidar
   cbb retention apply")]
 pub struct Arguments {
     #[command(subcommand)]

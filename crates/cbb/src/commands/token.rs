@@ -24,6 +24,7 @@ use crate::output::{ListFormat, print_json, print_table, shorten_time};
   cbb token create alice --role investigator --site plant --expires-in 30d --output alice.toml
   cbb token create prometheus --role monitor --expires-in 365d > token
   cbb token create-join > join.token
+  cbb token list
   cbb token revoke 3fa9c2d17b0e4a55")]
 pub struct Arguments {
     #[command(subcommand)]

@@ -8,6 +8,7 @@ use std::sync::Arc;
 use cbb_agent::replay::{MessageReader, ReplayError, ReplayTotals, replay_messages};
 
 use crate::commands::agent::{UploadArguments, listen_for_termination};
+use crate::destination::{set_progress_template, start_spinner};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 
 /// Record the messages of an MCAP file as live events, one type per topic, with their schemas
@@ -36,14 +37,18 @@ fn parse_speed(text: &str) -> anyhow::Result<f64> {
 pub async fn run(arguments: Arguments) -> CommandResult {
     let path = &arguments.file;
     let file = File::open(path).map_err(|error| BadInput::new(format!("cannot open {path:?}: {error}")))?;
-    let mut reader = MessageReader::new(BufReader::new(file));
+    let progress = start_spinner("opening the spool");
+    progress.set_length(file.metadata()?.len());
+    let mut reader = MessageReader::new(BufReader::new(progress.wrap_read(file)));
     let stop = listen_for_termination()?;
     let robot = arguments.upload.open_robot(&arguments.robot_directory)?.start(Arc::new(()));
+    set_progress_template(&progress, "{wide_bar} {bytes}/{total_bytes} replayed");
     let mut totals = ReplayTotals::default();
     let result = tokio::select! {
         result = replay_messages(&mut reader, &robot, arguments.speed, &mut totals) => result.map(|()| true),
         () = stop => Ok(false),
     };
+    progress.finish_and_clear();
     let status = arguments.upload.shut_down(&robot).await?;
     println!("recorded {} messages, refused {}", totals.recorded_count, totals.refused_count);
     match result {

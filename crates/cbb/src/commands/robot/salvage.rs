@@ -12,6 +12,7 @@ use cbb_platform::Platform;
 
 use crate::commands::agent::classify_client_error;
 use crate::context::Context;
+use crate::destination::{set_progress_template, start_spinner};
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::escape_control_characters;
 
@@ -96,9 +97,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         saved_count: 0,
         lost_count: 0,
     };
+    let progress = start_spinner("uploading");
+    set_progress_template(&progress, "{spinner} saved {human_pos} entries");
     for segment in spool.iter_sealed_segments() {
         uploader.add_segment(segment?).await?;
+        progress.set_position(uploader.saved_count);
     }
+    progress.finish_and_clear();
     uploader.send_batch().await?;
     let sealed_count = uploader.saved_count;
     if let Some(tail) = spool.get_unsealed_tail() {
