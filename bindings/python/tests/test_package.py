@@ -4,10 +4,11 @@ import json
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from datetime import UTC, datetime
 from typing import Any
 
 import pytest
-from conftest import REPOSITORY, Fleet, run_command, stop_process
+from conftest import REPOSITORY, Fleet, run_command, stop_process, wait_until
 
 import cbb
 
@@ -90,6 +91,24 @@ def test_invalid_event_names_its_cause(fleet: Fleet, arguments: Any, cause: str)
 def test_unknown_site_is_invalid_input(fleet: Fleet) -> None:
     with pytest.raises(cbb.InvalidInputError, match="mars"):
         cbb.Client().run_query(cbb.Selection("mars", "14:00:00", "14:00:01", date="2027-01-08"))
+
+
+def test_retained_event_replaces_that_of_an_earlier_process(fleet: Fleet) -> None:
+    agent, socket_path = fleet.start_agent("cart")
+    program = (
+        "import cbb, sys\n"
+        "with cbb.Recorder.connect(sys.argv[1], source='planner') as recorder:\n"
+        "    recorder.record('version', sys.argv[2], retained=True)"
+    )
+    for version in ["1.0", "2.0"]:
+        run_command(sys.executable, "-c", program, socket_path, version)
+
+    def has_only_the_latest_version() -> bool:
+        fleet.start = datetime.now(UTC)
+        return [row["payload"] for row in fleet.list_events()] == [b"2.0"]
+
+    wait_until("both events are certainly before the window", has_only_the_latest_version)
+    stop_process(agent)
 
 
 def test_stalled_agent_does_not_block_or_lose_events(fleet: Fleet) -> None:

@@ -6,7 +6,7 @@ use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_client::{Event, RobotStatus};
 use cbb_format::{Name, Pose};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
 /// A request to record one event.
 #[derive(Debug, Default, Deserialize, Serialize)]
@@ -20,22 +20,22 @@ pub(crate) struct EventRequest<'a> {
     pub payload_base64: Option<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub zone: Option<Cow<'a, str>>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Vec::is_empty")]
     pub citations: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub pose: Option<PoseRequest>,
-    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Vec::is_empty")]
     pub subjects: Vec<Name>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub source: Option<Cow<'a, str>>,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
     pub urgent: bool,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
     pub retained: bool,
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
     pub observed: bool,
     /// Answer with a signed token.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
     pub sign_token: bool,
 }
 
@@ -46,6 +46,11 @@ pub(crate) struct PoseRequest {
     pub y: f64,
     #[serde(default)]
     pub heading: f64,
+}
+
+/// Reads `null` like an absent field. Go, for one, writes an empty list that way.
+fn deserialize_or_default<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(input: D) -> Result<T, D::Error> {
+    Option::deserialize(input).map(Option::unwrap_or_default)
 }
 
 impl<'a> From<&Event<'a>> for EventRequest<'a> {

@@ -28,6 +28,8 @@ enum RequestError {
     NotObject,
     #[error("invalid request: {0}")]
     Json(#[from] serde_json::Error),
+    #[error("invalid request: {0}")]
+    Field(#[from] serde_path_to_error::Error<serde_json::Error>),
     #[error("payload and payload_base64 are mutually exclusive")]
     TwoPayloads,
     #[error("invalid payload_base64: {0}")]
@@ -96,11 +98,18 @@ impl RequestExecutor {
                 self.wait_for_spool().await;
                 self.record_event(request)
             }
-            Err(_) if serde_json::from_str::<CommandProbe>(text)?.command.is_some() => {
+            Err(_) if serde_json::from_str::<CommandProbe>(text).is_ok_and(|probe| probe.command.is_some()) => {
                 let status = execute_command(&self.robot, serde_json::from_str(text)?).await?;
                 Ok(Response::Status { status: status.into() })
             }
-            Err(error) => Err(error.into()),
+            // Only a rejected line is parsed again, with the slower parser that names the field.
+            Err(error) => {
+                match serde_path_to_error::deserialize::<_, EventRequest>(&mut serde_json::Deserializer::from_str(text))
+                {
+                    Err(error) => Err(error.into()),
+                    Ok(_) => Err(error.into()),
+                }
+            }
         }
     }
 
@@ -127,7 +136,11 @@ impl RequestExecutor {
             .collect::<Result<Vec<_>, _>>()?;
         let peer_source = self.peer.as_ref().map(|peer| {
             let name = request.source.as_deref().unwrap_or(&peer.process_name);
-            let credentials = format!(" pid={} uid={}", peer.process_id, peer.user_id);
+            // A retained event replaces the one with the same type and source, also after its process restarts.
+            let credentials = match request.retained {
+                true => format!(" uid={}", peer.user_id),
+                false => format!(" pid={} uid={}", peer.process_id, peer.user_id),
+            };
             format!("{}{credentials}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - credentials.len())])
         });
         let pose = request.pose.map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));

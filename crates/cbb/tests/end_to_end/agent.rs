@@ -26,14 +26,18 @@ async fn answers_each_line_in_order_and_records_the_valid_ones() {
         (r#"{"type": "a", "payload_base64": "!"}"#, "payload_base64"),
         (r#"{"type": "a", "citations": ["x"]}"#, "citations[0]"),
         (r#"{"type": "a", "pose": {"x": 1e99, "y": 0, "heading": 0}}"#, "pose"),
+        (r#"{"type": "a", "pose": {"x": NaN, "y": 0}}"#, "pose.x"),
+        (r#"{"type": "a", "payload": {"speed": 1}}"#, "payload: invalid type"),
         (r#"{"type": "cbb.shutdown"}"#, "reserved"),
         ("{\0\"\0t\0", "UTF-16"),
     ];
     let first_line =
         json!({"type": "тормоз", "zone": "码头-7", "payload": "é\n", "pose": {"x": 1.5, "y": -2, "heading": 0}});
     let invalid_text: String = invalid_lines.iter().map(|(line, _)| format!("{line}\r\n")).collect();
-    let input =
-        format!("\u{feff}{first_line}\r\n\r\n{invalid_text}{}", json!({"type": "stop", "payload_base64": "AP8="}));
+    let input = format!(
+        "\u{feff}{first_line}\r\n\r\n{invalid_text}{}",
+        json!({"type": "stop", "payload_base64": "AP8=", "citations": null})
+    );
     let lines = run_agent(&cluster, "cart", "", &input).await.parse_json_lines();
 
     let (saved_lines, responses): (Vec<_>, Vec<_>) = lines.iter().partition(|line| line["saved"].is_array());
