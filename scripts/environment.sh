@@ -8,7 +8,7 @@ export PATH="$CBB_TOOLS_DIRECTORY/bin:$PATH"
 SKIPPED_STATUS=77
 mkdir -p "$CBB_TOOLS_DIRECTORY/bin"
 
-# Usage: install_conda_program PROGRAM PACKAGE
+# Usage: install_conda_program PROGRAM PACKAGE [DIRECTORY_IN_PACKAGE]
 # Links PROGRAM of the conda-forge package PACKAGE into $CBB_TOOLS_DIRECTORY/bin,
 # unless PROGRAM is already on PATH. Without micromamba, it returns $SKIPPED_STATUS.
 install_conda_program() {
@@ -19,7 +19,7 @@ install_conda_program() {
     return "$SKIPPED_STATUS"
   fi
   micromamba create --quiet --yes --prefix "$prefix" --channel conda-forge "$package"
-  ln -sf "$prefix/bin/$program" "$CBB_TOOLS_DIRECTORY/bin/$program"
+  ln -sf "$prefix/${3:-bin}/$program" "$CBB_TOOLS_DIRECTORY/bin/$program"
 }
 
 # Usage: unpack_debian_program PROGRAM PACKAGE

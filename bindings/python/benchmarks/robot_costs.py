@@ -1,6 +1,6 @@
 """Measures what recording costs a robot, against a local cluster.
 
-Usage: robot_costs.py RECORD_LATENCY [latency|wear|memory|replay|query]...
+Usage: robot_costs.py RECORD_LATENCY [latency|wear|memory|replay]...
 
 RECORD_LATENCY is the program that bindings/c builds. `cbb` must be on PATH. `memory` writes 2 GB.
 """
@@ -12,14 +12,13 @@ import re
 import signal
 import subprocess
 import sys
-import tempfile
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
-from datetime import UTC, datetime, timedelta
 from pathlib import Path
 
 import mcap.writer
+from local_cluster import create_payload, read_process_field, run_cluster, run_command
 
 import cbb
 
@@ -29,16 +28,6 @@ BUSY_EVENTS_PER_SECOND = 5000
 MEASURED_SECONDS = 30
 LINK_BYTES_PER_SECOND = 1_000_000
 SECONDS_PER_DAY = 86_400
-
-
-def run_command(*arguments: object) -> str:
-    command = [str(argument) for argument in arguments]
-    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
-
-
-def create_payload() -> bytes:
-    """Return 400 bytes that compress about three times."""
-    return os.urandom(133).ljust(400, b"\0")
 
 
 def enroll_robot(name: str, backlog_event_count: int = 0, options: str = "") -> Path:
@@ -69,17 +58,9 @@ def run_agent(directory: Path, *options: str) -> Iterator[int]:
             agent.send_signal(signal.SIGTERM)
 
 
-def read_process_field(process_id: int, file_name: str, field: str) -> int:
-    match = re.search(
-        rf"^{field}:\s*(\d+)", Path(f"/proc/{process_id}", file_name).read_text(), re.M
-    )
-    assert match is not None
-    return int(match[1])
-
-
 def read_cpu_seconds(process_id: int) -> float:
-    user_ticks, kernel_ticks = Path(f"/proc/{process_id}/stat").read_text().split()[13:15]
-    return (int(user_ticks) + int(kernel_ticks)) / os.sysconf("SC_CLK_TCK")
+    paths = Path(f"/proc/{process_id}/task").glob("*/schedstat")
+    return sum(int(path.read_text().split()[0]) for path in paths) / 1e9
 
 
 def measure_from_c(
@@ -111,23 +92,28 @@ def measure_from_python(directory: Path, seconds: int, rate: int) -> dict[str, f
     return {f"p{rank}_us": latencies_ns[len(latencies_ns) * rank // 100] / 1e3 for rank in (50, 99)}
 
 
+def print_latency(case: str, result: dict[str, float]) -> None:
+    names = ["p50_us", "p99_us", "core_percent", "backlog_bytes"]
+    print(case, *(f"{name}={result[name]:.3g}" for name in names if result.get(name)))
+
+
 def measure_latency() -> None:
     limit = f"upload_limit_bytes_per_second = {LINK_BYTES_PER_SECOND}"
-    print("reference", measure_from_c("open", enroll_robot("reference"), 15, call="reference"))
-    for rate, seconds in [(EVENTS_PER_SECOND, 15), (BUSY_EVENTS_PER_SECOND, 5)]:
-        for backlog_event_count in [0, 150_000]:
-            case = f"{rate=} {backlog_event_count=}"
+    print_latency("reference", measure_from_c("open", enroll_robot("idle"), 10, call="reference"))
+    for rate, seconds in [(EVENTS_PER_SECOND, 10), (BUSY_EVENTS_PER_SECOND, 2)]:
+        for backlog_event_count in [0, 100_000]:
+            case = f"{rate}/s{' draining' if backlog_event_count else ''}"
             c_robot, python_robot, agent_robot = (
                 enroll_robot(f"{route}-{rate}-{backlog_event_count}", backlog_event_count, limit)
                 for route in ("c", "python", "agent")
             )
-            print(case, "C", measure_from_c("open", c_robot, seconds, rate))
-            print(case, "Python", measure_from_python(python_robot, seconds, rate))
+            print_latency(f"{case} C", measure_from_c("open", c_robot, seconds, rate))
+            print_latency(f"{case} Python", measure_from_python(python_robot, seconds, rate))
             with run_agent(agent_robot) as agent:
                 start_seconds = read_cpu_seconds(agent)
-                print(case, "socket", measure_from_c("connect", "agent.sock", seconds, rate))
-                core_share = (read_cpu_seconds(agent) - start_seconds) / seconds
-                print(case, f"agent_core_percent={100 * core_share:.2f}")
+                result = measure_from_c("connect", "agent.sock", seconds, rate)
+                result["core_percent"] = 100 * (read_cpu_seconds(agent) - start_seconds) / seconds
+                print_latency(f"{case} socket", result)
 
 
 def measure_wear() -> None:
@@ -171,26 +157,6 @@ def measure_replay() -> None:
     print(f"payload_gb=2.0 {peak_mb=:.0f} seconds={time.monotonic() - start:.1f}")
 
 
-def measure_query() -> None:
-    start, names = datetime.now(UTC) - timedelta(seconds=1), [f"query-{n}" for n in range(40)]
-    for name in names:
-        cbb.Recorder.open(enroll_robot(name, EVENTS_PER_SECOND * 30)).close()
-    end = datetime.now(UTC)
-    time.sleep(1)
-    for name in names:
-        cbb.Recorder.open(name).close()
-    options = ["--site=plant", f"--from={start.isoformat()}", f"--to={end.isoformat()}"]
-    options += [f"--robot={name}" for name in names]
-    for _ in range(7):
-        times = [time.monotonic()]
-        run_command("cbb", "query", *options, "--format=jsonl", "--output=/dev/null")
-        times.append(time.monotonic())
-        table = cbb.Client().run_query(cbb.Selection("plant", start, end, robots=names)).to_arrow()
-        times.append(time.monotonic())
-        command_ms, python_ms = 1e3 * (times[1] - times[0]), 1e3 * (times[2] - times[1])
-        print(f"row_count={table.num_rows} {command_ms=:.0f} {python_ms=:.0f}")
-
-
 def main() -> None:
     sys.argv[1] = os.path.abspath(sys.argv[1])
     measurements = {
@@ -198,18 +164,10 @@ def main() -> None:
         "wear": measure_wear,
         "memory": measure_memory,
         "replay": measure_replay,
-        "query": measure_query,
     }
-    with tempfile.TemporaryDirectory() as directory:
-        os.chdir(directory)
-        os.environ["CBB_CONFIG"] = "cluster/client.toml"
-        try:
-            run_command("cbb", "cluster", "start", "--data-dir", "cluster")
-            run_command("cbb", "site", "create", "plant")
-            for name in sys.argv[2:] or measurements:
-                measurements[name]()
-        finally:
-            run_command("cbb", "cluster", "stop", "--data-dir", "cluster")
+    with run_cluster():
+        for name in sys.argv[2:] or measurements:
+            measurements[name]()
 
 
 if __name__ == "__main__":

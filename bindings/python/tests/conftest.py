@@ -44,14 +44,15 @@ def stop_process(process: subprocess.Popen[bytes], stop_signal: int = signal.SIG
 class Fleet:
     """The robots and processes of one test, at the site `plant` of the shared cluster."""
 
-    _numbers = itertools.count()
+    _numbers = itertools.count(1000)  # The documentation's examples use small numbers.
 
     def __init__(self, directory: Path, trust_root: Path) -> None:
         self.directory = directory
         self.trust_root = trust_root
         self.robots: list[str] = []
         self.processes: list[subprocess.Popen[bytes]] = []
-        self._start = datetime.now(UTC) - timedelta(minutes=1)
+        self.start = datetime.now(UTC) - timedelta(minutes=1)
+        self.end: datetime | None = None
 
     def enroll_robot(self, role: str) -> Path:
         """Return the new robot's directory, which has the robot's name."""
@@ -79,8 +80,8 @@ class Fleet:
     def create_selection(self, include_system: bool = False) -> cbb.Selection:
         return cbb.Selection(
             "plant",
-            self._start,
-            datetime.now(UTC),
+            self.start,
+            self.end or datetime.now(UTC),
             robots=self.robots,
             include_system=include_system,
         )
@@ -89,11 +90,14 @@ class Fleet:
         result = cbb.Client().run_query(self.create_selection(include_system))
         return list(result.to_arrow().to_pylist())
 
-    def run_cli_query(self, *options: str) -> str:
+    def list_cli_options(self) -> list[str]:
         fields = json.loads(self.create_selection().to_json())
         robots = [f"--robot={name}" for name in self.robots]
         window = [f"--from={fields['from']}", f"--to={fields['to']}"]
-        return run_command("cbb", "query", "--site=plant", *window, *robots, *options)
+        return ["--site=plant", *window, *robots]
+
+    def run_cli_query(self, *options: str) -> str:
+        return run_command("cbb", "query", *self.list_cli_options(), *options)
 
 
 @pytest.fixture(scope="session")
