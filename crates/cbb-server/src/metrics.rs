@@ -122,6 +122,7 @@ fn add_node_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_gauge("cbb_unstitched_events", "Saved events with unchecked citations.", status.unstitched_events as f64);
     metrics.add_gauge("cbb_unlogged_events", "Saved events not in the transparency log.", status.unlogged_events as f64);
     let log = node.transparency.get_stats();
+    metrics.add_gauge("cbb_log_max_delay_seconds", "Longest time from a receipt to its checkpoint.", log.max_delay_ms.load(Relaxed) as f64 / 1e3);
     metrics.add_counter("cbb_log_leaves", "Ranges that the node has logged.", log.leaf_count.load(Relaxed));
     metrics.add_counter("cbb_log_record_bytes", "Bytes of its log records, before compression.", log.record_bytes.load(Relaxed));
     metrics.add_counter("cbb_log_attestation_failures", "Failed requests to witnesses and timestamp authorities.", log.attestation_failure_count.load(Relaxed));

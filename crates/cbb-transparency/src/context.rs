@@ -25,6 +25,8 @@ pub struct Stats {
     pub tree_count: AtomicU64,
     /// The leaves of those trees.
     pub leaf_count: AtomicU64,
+    /// The longest time from the receipt of a segment to the checkpoint of its tree, in milliseconds.
+    pub max_delay_ms: AtomicU64,
     /// Rounds that this node appended to the log.
     pub round_count: AtomicU64,
     /// Bytes of the records that this node saved, before compression.

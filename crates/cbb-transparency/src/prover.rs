@@ -45,7 +45,7 @@ pub struct RangeRequest {
 pub struct ProofRequest {
     /// The site whose roster is proven.
     pub site: SiteId,
-    /// The roster is the first one logged at or after this time, or else the latest.
+    /// The roster is the first one logged at or after this time, or else the latest. It is not in the future.
     pub window_end_ns: i64,
     /// The proofs have each leaf that overlaps one of these. A leaf may extend beyond them.
     pub ranges: Vec<RangeRequest>,
@@ -60,18 +60,19 @@ struct ShardRanges(BTreeMap<(RobotId, ChainId), SequenceSet>);
 
 impl ShardRanges {
     /// Returns how many of the entries `tree` and its predecessors hold. An entry that is saved in
-    /// several classes counts in each. The count never decreases along a shard's history.
+    /// several classes or branches counts in each. The count never decreases along a shard's history.
     fn count_logged(&self, tree: &ShardTree) -> u64 {
         let rows = self
             .0
             .iter()
             .flat_map(|(&(robot, chain), sequences)| tree.iter_chain(robot, chain).map(move |row| (sequences, row)));
-        rows.map(|(sequences, row)| sequences.intersect(&row.logged).get_count()).sum()
+        rows.flat_map(|(sequences, row)| row.logged.0.iter().map(|level| sequences.intersect(level).get_count())).sum()
     }
 
     fn is_fully_logged(&self, tree: &ShardTree) -> bool {
         self.0.iter().all(|(&(robot, chain), sequences)| {
-            tree.iter_chain(robot, chain).fold(sequences.clone(), |rest, row| rest.subtract(&row.logged)).is_empty()
+            let levels = tree.iter_chain(robot, chain).flat_map(|row| &row.logged.0);
+            levels.fold(sequences.clone(), |rest, level| rest.subtract(level)).is_empty()
         })
     }
 
@@ -143,17 +144,16 @@ impl Context {
     }
 
     /// Returns the first state whose log has the requested ranges and roster, or that at `deadline`.
-    async fn wait_until_logged(
+    pub async fn wait_until_logged(
         &self,
         request: &ProofRequest,
         deadline: Instant,
     ) -> Result<Arc<ControlState>, LogError> {
         let mut states = self.control.subscribe();
-        let has_window_ended = request.window_end_ns <= self.get_time();
         loop {
             let state = states.borrow_and_update().clone();
             let log = &state.transparency;
-            let lacks_roster = has_window_ended
+            let lacks_roster = !request.timeout.is_zero()
                 && state.shards.iter().len() > 0
                 && log.roster_round.is_none_or(|round| round.time_ns < request.window_end_ns);
             if lacks_roster && let Some(leader) = self.control.get_status().leader {

@@ -29,8 +29,50 @@ pub(crate) struct StreamLeaves {
     pub stream: StreamKey,
     /// Everything in this tree or an earlier one. It lets a successor continue from one record, and
     /// a reader find a range by binary search, without relying on any clock.
-    pub logged: SequenceSet,
+    pub logged: BranchLevels,
     pub leaves: Vec<StreamLeaf>,
+}
+
+/// The sequences of a stream. Level `n` has those that occur in more than `n` branches of a fork, so
+/// a stream without a fork has one level. A single set would hide every branch after the first.
+#[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct BranchLevels(pub Vec<SequenceSet>);
+
+impl BranchLevels {
+    /// `ranges` are in ascending order of their first sequence.
+    pub fn from_ranges(ranges: impl Iterator<Item = SequenceRange>) -> Self {
+        let mut levels: Vec<SequenceSet> = Vec::new();
+        for range in ranges {
+            let mut remaining = Some(range);
+            for level in &mut levels {
+                let Some(range) = remaining else { break };
+                remaining = level.get_ranges().last().and_then(|last| last.intersect(&range));
+                level.insert(range);
+            }
+            levels.extend(remaining.map(|range| SequenceSet::from_iter([range])));
+        }
+        Self(levels)
+    }
+
+    /// Returns the sequences that occur in more branches here than in `logged`.
+    pub fn subtract(&self, logged: &Self) -> SequenceSet {
+        let empty = SequenceSet::default();
+        let levels = self.0.iter().zip(logged.0.iter().chain(std::iter::repeat(&empty)));
+        levels.flat_map(|(level, logged)| level.subtract(logged).get_ranges().to_vec()).collect()
+    }
+
+    /// Adds the part of each level of `held` that is in `sequences`.
+    pub fn insert_part(&mut self, held: &Self, sequences: &SequenceSet) {
+        self.0.resize_with(self.0.len().max(held.0.len()), SequenceSet::default);
+        for (level, held) in self.0.iter_mut().zip(&held.0) {
+            sequences.intersect(held).get_ranges().iter().for_each(|&range| level.insert(range));
+        }
+    }
+
+    /// Whether one of `sequences` occurs in several branches.
+    pub fn has_fork_in(&self, sequences: SequenceRange) -> bool {
+        self.0.get(1).is_some_and(|level| level.get_ranges().iter().any(|range| range.intersect(&sequences).is_some()))
+    }
 }
 
 /// The ranges that a shard saved since its previous tree.
@@ -92,13 +134,15 @@ impl ShardTree {
 }
 
 /// Merges consecutive segments into leaves, whose `seal_digest` is still zero. A leaf ends wherever
-/// the zone or the boot changes, so that the log binds the seal that ends each stay.
-pub(crate) fn merge_segments(summaries: &[Summary]) -> Vec<StreamLeaf> {
+/// the zone or the boot changes, so that the log binds the seal that ends each stay. Where `held`
+/// has a fork, each segment is a leaf, because an exporter finds the end of a leaf by sequence alone.
+pub(crate) fn merge_segments(summaries: &[Summary], held: &BranchLevels) -> Vec<StreamLeaf> {
     let mut leaves: Vec<StreamLeaf> = Vec::new();
     let mut open_leaf: Option<(&Summary, &Summary)> = None;
     for summary in summaries {
         let continued_leaf = open_leaf.filter(|(first, last)| {
             last.range.is_continued_by(&summary.range)
+                && !held.has_fork_in(SequenceRange::new(last.range.sequences.first, summary.range.sequences.last))
                 && summary.zones[..] == [NameHash::new(&last.last_zone)]
                 && summary.last.boot == first.first.boot
                 && summary.last.monotonic_time.saturating_sub(first.first.monotonic_time) <= MAX_LEAF_SPAN_NS
@@ -119,4 +163,27 @@ pub(crate) fn merge_segments(summaries: &[Summary]) -> Vec<StreamLeaf> {
         open_leaf = Some((continued_leaf.map_or(summary, |(first, _)| first), summary));
     }
     leaves
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn build_levels(ranges: &[(u64, u64)]) -> BranchLevels {
+        BranchLevels::from_ranges(ranges.iter().map(|&(first, last)| SequenceRange::new(first, last)))
+    }
+
+    #[test]
+    fn each_further_branch_is_unlogged_until_it_is_inserted() {
+        let mut logged = build_levels(&[(0, 20)]);
+        for (ranges, expected) in
+            [(&[(0, 20), (5, 9)][..], (5, 9)), (&[(0, 22), (5, 30)], (10, 30)), (&[(0, 22), (5, 30), (7, 8)], (7, 8))]
+        {
+            let held = build_levels(ranges);
+            let unlogged = held.subtract(&logged);
+            assert_eq!(unlogged.get_ranges(), [SequenceRange::new(expected.0, expected.1)]);
+            logged.insert_part(&held, &unlogged);
+            assert_eq!(logged, held);
+        }
+    }
 }

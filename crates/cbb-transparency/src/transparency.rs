@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_control::Control;
 use cbb_platform::Platform;
@@ -59,6 +60,13 @@ impl Transparency {
     /// Returns the proofs for a bundle.
     pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
         self.0.prove(request).await
+    }
+
+    /// Has the rosters logged at or after `time_ns`. Returns false if that takes longer than `timeout`.
+    pub async fn wait_for_rosters(&self, time_ns: i64, timeout: Duration) -> bool {
+        let request = ProofRequest { site: Default::default(), window_end_ns: time_ns, ranges: Vec::new(), timeout };
+        let state = self.0.wait_until_logged(&request, tokio::time::Instant::now() + timeout).await;
+        state.is_ok_and(|state| state.transparency.roster_round.is_some_and(|round| round.time_ns >= time_ns))
     }
 
     /// Returns the latest checkpoint of `state` that enough witnesses have cosigned, as a signed note.

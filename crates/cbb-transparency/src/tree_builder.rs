@@ -3,13 +3,13 @@
 //! The work is the difference between what the store holds and what the shard's latest tree lists
 //! as logged, so a new steward continues exactly where the last committed tree ends.
 
+use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
-use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_format::{ChainRange, SequenceRange, SequenceSet, ShardId, StreamKey};
+use cbb_format::{Seal, Segment, SequenceRange, SequenceSet, ShardId, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_registry::{ControlState, History};
 use cbb_storage::{StoreError, StreamStatus};
@@ -18,7 +18,7 @@ use futures::{StreamExt, stream};
 use crate::LogError;
 use crate::context::{Context, create_timer};
 use crate::sequencer::Submission;
-use crate::shard_tree::{ShardTree, StreamLeaf, StreamLeaves, merge_segments};
+use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge_segments};
 
 /// With the sequencer's interval, this bounds the time from saving data to its checkpoint.
 const TREE_INTERVAL: Duration = Duration::from_secs(2);
@@ -40,7 +40,7 @@ pub(crate) async fn supervise_shards(context: Arc<Context>) {
                 && let Entry::Vacant(entry) = context.unlogged_counts.lock().entry(shard.id)
             {
                 entry.insert(0);
-                let builder = TreeBuilder { context: context.clone(), shard: shard.id, fork_heads: BTreeSet::new() };
+                let builder = TreeBuilder { context: context.clone(), shard: shard.id };
                 context.tasks.spawn(builder.run());
             }
         }
@@ -50,20 +50,20 @@ pub(crate) async fn supervise_shards(context: Arc<Context>) {
 struct TreeBuilder {
     context: Arc<Context>,
     shard: ShardId,
-    /// The ranges of forked streams whose last hash is logged. Sequence numbers alone would hide
-    /// a second branch. After a restart these are logged once more.
-    fork_heads: BTreeSet<ChainRange>,
 }
 
 /// One stream's new leaves.
 struct StreamProgress {
-    status: StreamStatus,
+    stream: StreamKey,
+    held: BranchLevels,
     leaves: Vec<StreamLeaf>,
+    /// The sequences for which `leaves` cover every branch.
+    sequences: SequenceSet,
     is_complete: bool,
 }
 
 impl TreeBuilder {
-    async fn run(mut self) {
+    async fn run(self) {
         let mut timer = create_timer(TREE_INTERVAL);
         while self.context.replica.is_steward(self.shard) {
             timer.tick().await;
@@ -79,21 +79,21 @@ impl TreeBuilder {
     }
 
     /// Builds and commits one tree, if there is anything to log. Returns whether work remains.
-    async fn log_saved_ranges(&mut self) -> Result<bool, LogError> {
+    async fn log_saved_ranges(&self) -> Result<bool, LogError> {
         let context = self.context.clone();
         let state = context.control.get_state();
         let history = state.transparency.get_trees(self.shard);
         let mut streams = self.load_logged_ranges(&state, &history).await?;
         let robots = state.robots.iter_shard(self.shard).filter(|robot| !robot.is_recorder);
         let statuses = robots.flat_map(|robot| context.store.list_streams(robot.id));
-        let work: Vec<_> = statuses.filter_map(|status| self.find_unlogged_ranges(status, &streams)).collect();
-        let unlogged_count = work.iter().map(|(_, ranges)| ranges.get_count()).sum();
+        let work: Vec<_> = statuses.filter_map(|status| find_unlogged_ranges(status, &streams)).collect();
+        let unlogged_count = work.iter().map(|(_, _, unlogged)| unlogged.get_count()).sum();
         context.unlogged_counts.lock().insert(self.shard, unlogged_count);
         let mut results = stream::iter(work)
-            .map(|(status, ranges)| read_leaves(&context, status, ranges))
+            .map(|(status, held, unlogged)| read_leaves(&context, status, held, unlogged))
             .buffered(MAX_CONCURRENT_READS);
 
-        let (mut leaf_count, mut has_more, mut fork_heads) = (0, false, Vec::new());
+        let (mut leaf_count, mut has_more) = (0, false);
         while let Some(result) = results.next().await {
             // A damaged stream waits for its repair without delaying the others.
             let Ok(progress) =
@@ -101,16 +101,10 @@ impl TreeBuilder {
             else {
                 continue;
             };
-            let StreamProgress { status, leaves, is_complete } = progress;
-            if status.is_forked && is_complete {
-                fork_heads.extend(status.ranges);
-            }
-            let row = streams.entry(status.key).or_insert_with(|| StreamLeaves {
-                stream: status.key,
-                logged: SequenceSet::default(),
-                leaves: Vec::new(),
-            });
-            leaves.iter().for_each(|leaf| row.logged.insert(leaf.sequences));
+            let StreamProgress { stream, held, leaves, sequences, is_complete } = progress;
+            let create_row = || StreamLeaves { stream, logged: BranchLevels::default(), leaves: Vec::new() };
+            let row = streams.entry(stream).or_insert_with(create_row);
+            row.logged.insert_part(&held, &sequences);
             leaf_count += leaves.len();
             row.leaves = leaves;
             has_more |= !is_complete || leaf_count >= MAX_TREE_LEAVES;
@@ -122,17 +116,20 @@ impl TreeBuilder {
             return Ok(false);
         }
         let tree = ShardTree::new(self.shard, context.get_time(), streams.into_values().collect());
+        // A fork makes the builder log old segments again, so their receipts show no delay.
+        let unforked = tree.streams.iter().filter(|row| row.logged.0.len() == 1).flat_map(|row| &row.leaves);
+        let first_receipt = unforked.map(|leaf| leaf.first_received_ns).min().unwrap_or(i64::MAX);
         // A storm starves the background class for longer than a checkpoint may take.
         let (root, tree) = context.platform.run_blocking(WorkClass::Repair, move || (tree.get_root(), tree)).await;
         let address = context.save_record(self.shard, &history, tree).await?;
         if self.commit_tree(Submission { previous: history.get_latest(), address, root }).await {
             context.stats.tree_count.fetch_add(1, Ordering::Relaxed);
             context.stats.leaf_count.fetch_add(leaf_count as u64, Ordering::Relaxed);
+            let delay_ns = context.platform.clock.get_wall_time().saturating_sub(first_receipt).max(0);
+            context.stats.max_delay_ms.fetch_max(delay_ns as u64 / 1_000_000, Ordering::Relaxed);
             if !has_more {
                 context.unlogged_counts.lock().insert(self.shard, 0);
             }
-            self.fork_heads.retain(|head| fork_heads.iter().all(|newer| newer.previous_hash != head.previous_hash));
-            self.fork_heads.extend(fork_heads);
         }
         Ok(has_more)
     }
@@ -161,19 +158,6 @@ impl TreeBuilder {
         Ok(tree.streams.iter().filter(is_in_shard).map(copy_row).collect())
     }
 
-    fn find_unlogged_ranges(
-        &self,
-        status: StreamStatus,
-        streams: &BTreeMap<StreamKey, StreamLeaves>,
-    ) -> Option<(StreamStatus, SequenceSet)> {
-        let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
-        let mut unlogged = streams.get(&status.key).map_or_else(|| held.clone(), |row| held.subtract(&row.logged));
-        for range in status.ranges.iter().filter(|range| status.is_forked && !self.fork_heads.contains(range)) {
-            unlogged.insert(SequenceRange::new(range.sequences.last, range.sequences.last));
-        }
-        (!unlogged.is_empty()).then_some((status, unlogged))
-    }
-
     /// Submits a tree until the shard's history changes, and returns whether that tree changed it.
     async fn commit_tree(&self, submission: Submission) -> bool {
         let Context { control, mesh, .. } = &*self.context;
@@ -192,26 +176,54 @@ impl TreeBuilder {
     }
 }
 
-/// Returns the leaves over the segments of `unlogged`, up to a limit.
+/// Returns what the stream holds and what of that is not logged, unless everything is.
+fn find_unlogged_ranges(
+    status: StreamStatus,
+    streams: &BTreeMap<StreamKey, StreamLeaves>,
+) -> Option<(StreamStatus, BranchLevels, SequenceSet)> {
+    let ranges = status.ranges.iter().map(|range| range.sequences);
+    // Without a fork, overlapping ranges hold the same entries.
+    let held = if status.is_forked { BranchLevels::from_ranges(ranges) } else { BranchLevels(vec![ranges.collect()]) };
+    let unlogged = held.subtract(streams.get(&status.key).map_or(&BranchLevels::default(), |row| &row.logged));
+    (!unlogged.is_empty()).then_some((status, held, unlogged))
+}
+
+/// Returns the leaves over the segments of `sequences`, up to a limit.
 async fn read_leaves(
     context: &Context,
     status: StreamStatus,
-    unlogged: SequenceSet,
+    held: BranchLevels,
+    mut sequences: SequenceSet,
 ) -> Result<StreamProgress, StoreError> {
-    let (mut summaries, mut remaining_bytes, mut is_complete) = (Vec::new(), MAX_METADATA_BYTES_PER_STREAM, true);
-    for &sequences in unlogged.get_ranges() {
-        if remaining_bytes == 0 {
-            is_complete = false;
+    let (mut summaries, mut remaining_bytes, mut next_sequence) = (Vec::new(), MAX_METADATA_BYTES_PER_STREAM, None);
+    for &range in sequences.get_ranges() {
+        if remaining_bytes == 0 || next_sequence.is_some() {
+            next_sequence.get_or_insert(range.first);
             break;
         }
-        let page = context.store.read_metadata(&status.key, sequences, remaining_bytes).await?;
+        let page = context.store.read_metadata(&status.key, range, remaining_bytes).await?;
         remaining_bytes =
             remaining_bytes.saturating_sub(page.records.iter().map(|record| record.get_bytes().len()).sum());
-        is_complete &= page.next_sequence.is_none();
+        next_sequence = page.next_sequence;
         summaries.extend(page.records.into_iter().map(|record| record.summary));
     }
-    let leaves = bind_seals(context, &status, merge_segments(&summaries)).await?;
-    Ok(StreamProgress { status, leaves, is_complete })
+    if let Some(next_sequence) = next_sequence {
+        sequences.remove(SequenceRange::new(next_sequence, u64::MAX));
+    }
+    let leaves = bind_seals(context, &status, merge_segments(&summaries, &held)).await?;
+    Ok(StreamProgress { stream: status.key, held, leaves, sequences, is_complete: next_sequence.is_none() })
+}
+
+/// Returns the seal at the end of `leaf`, from whichever branch of a forked `stream` has it.
+async fn read_branch_seal(
+    context: &Context,
+    stream: &StreamKey,
+    leaf: &StreamLeaf,
+) -> Result<Option<Seal>, StoreError> {
+    let end = SequenceRange::new(leaf.sequences.last, leaf.sequences.last);
+    let records = context.store.read_records(stream, end, usize::MAX).await?.records.into_iter();
+    let mut seals = records.filter_map(|record| Segment::parse(record.segment).ok()?.seals.pop());
+    Ok(seals.find(|seal| seal.body.hash.0 == leaf.last_hash))
 }
 
 /// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a stay ends inside one of
@@ -237,11 +249,11 @@ async fn bind_seals(
                 leaves.push(StreamLeaf { sequences, last_hash: seal.body.hash.0, ..leaves[index] });
                 index = leaves.len() - 1;
             }
-            // In a forked stream the seal may be the other branch's.
             let leaf = &mut leaves[index];
-            if seal.body.hash.0 == leaf.last_hash {
-                leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
-            }
+            let is_other_branch = seal.body.hash.0 != leaf.last_hash;
+            let seal = if is_other_branch { read_branch_seal(context, &status.key, leaf).await? } else { Some(seal) };
+            let Some(seal) = seal else { continue };
+            leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
             if !status.is_forked && seal.body.zone_since_sequence > leaf.sequences.first {
                 requests.push((index, seal.body.zone_since_sequence - 1));
             }
