@@ -23,7 +23,7 @@ from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
-from itertools import accumulate, groupby, pairwise
+from itertools import accumulate, combinations, groupby, pairwise
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
 
@@ -298,6 +298,7 @@ class Entry:
     anchors: list[Anchor] = field(default_factory=list)
     time: Interval = field(default_factory=Interval)
     time_basis: str = "attested"
+    is_widened: bool = False
 
     def get_id(self) -> EntryId:
         return self.chain, self.sequence, self.hash
@@ -413,6 +414,10 @@ class Segment:
     # The bundle states the remaining fields. A receipt is a sequence and a time.
     stated_class: int = SEALED
     receipts: list[tuple[int, int]] = field(default_factory=list)
+
+    def get_receipts(self) -> list[tuple[Entry, int]]:
+        first_sequence = self.entries[0].sequence
+        return [(self.entries[sequence - first_sequence], time) for sequence, time in self.receipts]
 
 
 def read_segment_section(reader: Reader, length_limit: int) -> Reader:
@@ -691,8 +696,8 @@ class Header(JsonObject):
     registry_version: U64
     is_registry_confirmed: bool
     is_fork_absence_confirmed: bool
-    context_depth: U64
-    omitted_targets: dict[Bytes32, list[U64]] = Field(default_factory=dict)
+    context_depth: int = Field(ge=0, le=255)
+    omitted_targets: dict[Bytes32, list[U64]] = {}
     path: list[PathStep]
 
 
@@ -896,9 +901,6 @@ def link_entries(robot: Robot) -> None:
         has_sealed_part = segment.seals and segment.stated_class != UNSEALED
         count = segment.seals[-1].sequence - entries[0].sequence + 1 if has_sealed_part else 0
         parts += [(segment.stated_class, entries[:count]), (UNSEALED, entries[count:])]
-    for entry in robot.entries.values():
-        predecessor_id = (entry.chain, entry.sequence - 1, entry.previous_hash)
-        entry.predecessor = robot.entries.get(predecessor_id)
     for entry in robot.excerpts:
         robot.entries.setdefault(entry.get_id(), entry)
 
@@ -908,6 +910,8 @@ def link_entries(robot: Robot) -> None:
     for entry_class, entries in parts:
         for entry in entries:
             if entry not in branch_by_entry:
+                previous = robot.entries.get((entry.chain, entry.sequence - 1, entry.previous_hash))
+                entry.predecessor = previous if previous in branch_by_entry else None
                 entry.entry_class = entry_class
                 branch = branch_by_entry[entry] = choose_branch(robot, entry, branch_by_entry)
                 if not branch.entries:
@@ -923,7 +927,7 @@ def get_sealed_branches(robot: Robot, chain: bytes) -> list[Branch]:
 def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branch]) -> Branch:
     """Return the branch that `entry` extends, which is new and empty if `entry` starts one."""
     ancestors = []
-    if entry.predecessor in branch_by_entry:
+    if entry.predecessor:
         branch = branch_by_entry[entry.predecessor]
         if branch.entry_class == entry.entry_class and branch.entries[-1] is entry.predecessor:
             return branch
@@ -937,7 +941,33 @@ def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branc
     return Branch(entry.chain, entry.entry_class, ancestors)
 
 
+@dataclass
+class Run:
+    segments: list[Segment] = field(default_factory=list)  # In descending order of last sequence.
+    commitments: set[EntryId] = field(default_factory=set)
+
+    def get_end_seals(self) -> list[Seal]:
+        end = self.segments[0].entries[-1].sequence
+        return [seal for segment in self.segments for seal in segment.seals if seal.sequence == end]
+
+
+def form_runs(segments: list[Segment]) -> list[Run]:
+    runs_by_class: dict[int, list[Run]] = defaultdict(list)
+    for segment in sorted(segments, key=lambda segment: -segment.entries[-1].sequence):
+        runs = runs_by_class[segment.stated_class]
+        first, last = segment.entries[0], segment.entries[-1]
+        run = next((run for run in runs if last.get_id() in run.commitments), None)
+        if run is None:
+            runs.append(run := Run())
+        run.segments.append(segment)
+        run.commitments.add((first.chain, first.sequence - 1, first.previous_hash))
+        run.commitments.update(entry.get_id() for entry in segment.entries)
+    return [run for runs in runs_by_class.values() for run in runs]
+
+
 # ---- Bundle format, 3: time ----------------------------------------------------------------------
+
+TIME_BASES = ("proven", "estimated", "wall_clock")  # From the strongest to the weakest.
 
 
 def compute_drift(elapsed: int) -> int:
@@ -976,16 +1006,16 @@ def attach_anchors(robot: Robot, node_keys: list[bytes]) -> None:
     for entry in robot.entries.values():
         if entry.type == "cbb.anchor":
             entry.anchors += decode_anchors(entry, node_keys)
-    continued = {entry.predecessor for branch in robot.branches for entry in branch.entries[1:]}
     for segment in robot.segments:
-        for sequence, time in segment.receipts:
-            entry = segment.entries[sequence - segment.entries[0].sequence]
+        for entry, time in segment.get_receipts():
             receipt = Anchor(entry.monotonic_time, Interval(latest=time), is_proven=True)
             entry.anchors.append(receipt)
-        last_entry = segment.entries[-1]
-        if segment.stated_class != UNSEALED and last_entry not in continued:
-            for seal in segment.seals:
-                if seal.sequence == last_entry.sequence and seal.time_estimate:
+    continued = {entry.predecessor for branch in robot.branches for entry in branch.entries[1:]}
+    for run in form_runs(robot.segments):
+        last_entry = run.segments[0].entries[-1]
+        if run.segments[0].stated_class != UNSEALED and last_entry not in continued:
+            for seal in run.get_end_seals():
+                if seal.time_estimate:
                     last_entry.anchors.append(Anchor(seal.monotonic_time, seal.time_estimate))
 
 
@@ -1022,7 +1052,8 @@ class Boot:
             return False
         self.carry_anchors(backwards=False)
         self.carry_anchors(backwards=True)
-        if all(a.interval.earliest == MIN for entry in self.entries for a in entry.anchors):
+        has_lower_anchor = any(a.interval.earliest != MIN for e in self.entries for a in e.anchors)
+        if not has_lower_anchor and self.intervals[0].latest != MAX:
             self.basis = "wall_clock"
             offsets = [
                 saturate_time(e.wall_time - min(e.monotonic_time, MAX)) for e in self.entries
@@ -1059,20 +1090,25 @@ def assign_times(branch: Branch, record: RobotRecord, site: Site) -> None:
         if not boots[-1].narrow_intervals(site.clock_error_bound_ns, enrolled_at):
             boots[-1].widen_intervals()
     for basis in ("wall_clock", "estimated"):
-        conflicts = [
-            (a, b) for a, b in pairwise(boots) if b.intervals[0].is_before(a.intervals[-1])
-        ]
+        pairs = combinations(boots, 2)
+        conflicts = [(a, b) for a, b in pairs if b.intervals[0].is_before(a.intervals[-1])]
         for boot in [boot for pair in conflicts for boot in pair if boot.basis == basis]:
             boot.widen_intervals()
 
     intervals = [interval for boot in boots for interval in boot.intervals]
-    bases = [boot.basis for boot in boots for _ in boot.entries]
-    earliest = list(accumulate((interval.earliest for interval in intervals), max))
-    latest = MAX
-    for index in reversed(range(len(branch.ancestors), len(entries))):
-        latest = min(latest, max(intervals[index].latest, earliest[index]))
-        entries[index].time = Interval(earliest[index], latest)
-        entries[index].time_basis = bases[index]
+    boot_bases = [boot.basis for boot in boots for _ in boot.entries]
+    bases = list(boot_bases)
+    for previous, index in pairwise(range(len(entries))):
+        if (earliest := intervals[previous].earliest) > intervals[index].earliest:
+            intervals[index] = Interval(earliest, max(earliest, intervals[index].latest))
+            bases[index] = max(bases[index], bases[previous], key=TIME_BASES.index)
+    for following, index in pairwise(reversed(range(len(entries)))):
+        if (latest := intervals[following].latest) < intervals[index].latest:
+            intervals[index] = Interval(intervals[index].earliest, latest)
+            bases[index] = max(bases[index], bases[following], key=TIME_BASES.index)
+    for index, entry in enumerate(branch.entries, start=len(branch.ancestors)):
+        entry.time, entry.time_basis = intervals[index], bases[index]
+        entry.is_widened = boot_bases[index] == "proven"
 
 
 # ---- Bundle format, 4: coverage and selection ----------------------------------------------------
@@ -1352,7 +1388,7 @@ def list_events(robots: list[Robot], header: Header) -> tuple[set[Entry], set[En
 
     context = {entry for entry in retained - result if is_listable_type(entry, selection)}
     citing = result
-    for round_index in range(min(header.context_depth, len(entries))):
+    for round_index in range(header.context_depth):
         targets = resolve_citations(citing, entries) - result - context
         targets = {entry for entry in targets if is_listable_type(entry, selection)}
         context |= targets
@@ -1422,7 +1458,9 @@ class Checkpoint(NamedTuple):
 
 
 def verify_checkpoint(note: str, policy: LogPolicy) -> Checkpoint:
-    match = re.fullmatch(r"((.+)\n(0|[1-9][0-9]{0,19})\n(.+)\n)\n((?:\u2014 \S+ \S+\n)+)", note)
+    match = re.fullmatch(
+        r"((.+)\n(0|[1-9][0-9]{0,19})\n(.+)\n(?:.+\n)*)\n((?:\u2014 \S+ \S+\n)+)", note
+    )
     if match is None:
         raise VerificationError("a checkpoint is not a signed note")
     text, origin, size, root, signature_lines = match.groups()
@@ -1480,9 +1518,12 @@ class Leaf(NamedTuple):
     last_received: int
     witness_time: int | None  # That of the leaf's checkpoint.
 
+    def get_last_id(self) -> EntryId:
+        return self.chain, self.last_sequence, self.last_hash
+
     def binds_seal(self, seal: Seal) -> bool:
-        expected = (seal.sequence, seal.hash, hash_bytes(seal.message))
-        return (self.last_sequence, self.last_hash, self.seal_digest) == expected
+        head = (seal.chain, seal.sequence, seal.hash)
+        return self.get_last_id() == head and self.seal_digest == hash_bytes(seal.message)
 
 
 class LoggedRoster(NamedTuple):
@@ -1585,26 +1626,6 @@ class Range:
         return max(map(min, times)) if all(times) else None
 
 
-@dataclass
-class Run:
-    segments: list[Segment] = field(default_factory=list)  # In descending order of last sequence.
-    commitments: set[EntryId] = field(default_factory=set)
-
-
-def form_runs(segments: list[Segment]) -> list[Run]:
-    runs_by_class: dict[int, list[Run]] = defaultdict(list)
-    for segment in sorted(segments, key=lambda segment: -segment.entries[-1].sequence):
-        runs = runs_by_class[segment.stated_class]
-        first, last = segment.entries[0], segment.entries[-1]
-        run = next((run for run in runs if last.get_id() in run.commitments), None)
-        if run is None:
-            runs.append(run := Run())
-        run.segments.append(segment)
-        run.commitments.add((first.chain, first.sequence - 1, first.previous_hash))
-        run.commitments.update(entry.get_id() for entry in segment.entries)
-    return [run for runs in runs_by_class.values() for run in runs]
-
-
 def match_run(robot_name: str, run: Run, leaves: list[Leaf]) -> Range:
     first_sequence = min(segment.entries[0].sequence for segment in run.segments)
     last_sequence = run.segments[0].entries[-1].sequence
@@ -1613,24 +1634,26 @@ def match_run(robot_name: str, run: Run, leaves: list[Leaf]) -> Range:
         for leaf in leaves
         if leaf.entry_class == run.segments[0].stated_class
         and leaf.last_sequence >= first_sequence
-        and (leaf.chain, leaf.last_sequence, leaf.last_hash) in run.commitments
+        and leaf.get_last_id() in run.commitments
     ]
     run_range = Range(robot_name, first_sequence, last_sequence)
-    seals = [s for segment in run.segments for s in segment.seals if s.sequence == last_sequence]
     candidates = [leaf for leaf in matching if leaf.last_sequence == last_sequence]
-    meeting = [leaf for leaf in candidates if all(map(leaf.binds_seal, seals))]
+    meeting = [leaf for leaf in candidates if all(map(leaf.binds_seal, run.get_end_seals()))]
     run_range.add_requirement("the last seal", candidates, meeting)
-    for sequence, time in (receipt for segment in run.segments for receipt in segment.receipts):
-        candidates = [c for c in matching if c.first_sequence <= sequence <= c.last_sequence]
-        meeting = [leaf for leaf in candidates if leaf.first_received <= time]
+    for entry, time in (receipt for segment in run.segments for receipt in segment.get_receipts()):
+        candidates = [c for c in matching if c.first_sequence <= entry.sequence <= c.last_sequence]
+        if entry.time_basis == "estimated" and not entry.is_widened:
+            meeting = [leaf for leaf in candidates if leaf.first_received <= time]
+        else:
+            meeting = [leaf for leaf in candidates if leaf.last_received <= time]
         run_range.add_requirement("a receipt", candidates, meeting)
     return run_range
 
 
 def match_ranges(robot: Robot, leaves: list[Leaf]) -> Iterator[Range]:
     for seal in robot.get_standalone_seals():
-        expected = (seal.chain, SEALED, seal.sequence)
-        candidates = [c for c in leaves if (c.chain, c.entry_class, c.last_sequence) == expected]
+        head = (seal.chain, seal.sequence, seal.hash)
+        candidates = [c for c in leaves if c.entry_class == SEALED and c.get_last_id() == head]
         meeting = [leaf for leaf in candidates if leaf.binds_seal(seal)]
         seal_range = Range(robot.record.name, seal.sequence, seal.sequence)
         seal_range.add_requirement("the seal", candidates, meeting)
@@ -1639,33 +1662,42 @@ def match_ranges(robot: Robot, leaves: list[Leaf]) -> Iterator[Range]:
         yield match_run(robot.record.name, run, leaves)
 
 
-def check_roster(roster: Roster, robots: list[Robot], header: Header) -> None:
+def are_inside(windows: list[Interval], outer_windows: list[Interval]) -> bool:
+    return all(w.is_empty() or w in map(w.intersect, outer_windows) for w in windows)
+
+
+def check_roster(roster: Roster, time: int, robots: list[Robot], header: Header) -> None:
     selection = header.selection
     require(roster.site.name == selection.site, f"a roster is of site {roster.site.name!r}")
     require(
         roster.site.clock_error_bound_ns <= header.site.clock_error_bound_ns,
         "clock_error_bound_ns is below the logged value",
     )
-    records = {robot.record.name: robot.record for robot in robots}
-    for logged in roster.robots:
-        subject = f"logged robot {logged.name!r}"
-        record = records.get(logged.name)
-        if record is None:
-            require(not is_candidate(logged, selection), f"the bundle omits {subject}")
-            continue
-        stated_windows = get_site_windows(record, selection)
-        for window in get_site_windows(logged, selection):
-            is_inside = any(window.intersect(stated) == window for stated in stated_windows)
-            require(is_inside, f"the bundle shortens a placement of {subject}")
-        require(record.chains[: len(logged.chains)] == logged.chains, f"{subject} has other chains")
-        has_defects = all(defect in record.defects for defect in logged.defects)
-        require(has_defects, f"the bundle omits a defect of {subject}")
+    logged_records = {logged.name: logged for logged in roster.robots}
+    chain_owners = {chain.id: logged.name for logged in roster.robots for chain in logged.chains}
+    for name in logged_records.keys() - {robot.record.name for robot in robots}:
+        require(not is_candidate(logged_records[name], selection), f"robot {name!r} is left out")
+    for record in (robot.record for robot in robots):
+        message = f"of robot {record.name!r} contradict the logged roster"
+        logged = logged_records.get(record.name)
+        windows = get_site_windows(record, selection)
+        logged_windows = get_site_windows(logged, selection) if logged else []
+        earlier_windows = [window.intersect(Interval(latest=time)) for window in windows]
+        require(are_inside(logged_windows, windows), f"the placements {message}")
+        require(are_inside(earlier_windows, logged_windows), f"the placements {message}")
+        for chain in record.chains:
+            require(chain_owners.get(chain.id, record.name) == record.name, f"the chains {message}")
+        if logged:
+            require(record.chains[: len(logged.chains)] == logged.chains, f"the chains {message}")
+            for chain in record.chains[len(logged.chains) :]:
+                require(chain.registered_at >= min(selection.end, time), f"the chains {message}")
+            require(all(d in record.defects for d in logged.defects), f"the defects {message}")
 
 
 def check_log(
     section: Section, robots: list[Robot], header: Header, export: Export, policy: LogPolicy
-) -> tuple[list[Range], bool]:
-    """Return the bundle's ranges, and whether a recent roster is witnessed."""
+) -> tuple[list[Range], int | None]:
+    """Return the bundle's ranges, and when a recent roster was first witnessed."""
     leaves, rosters = verify_proofs(section, policy)
     leaves_by_chain = defaultdict(list)
     for leaf in leaves:
@@ -1677,17 +1709,17 @@ def check_log(
         ranges += match_ranges(robot, own)
     require(not leaves_by_chain, "a leaf is of a chain that belongs to no robot of the bundle")
     for logged in rosters:
-        check_roster(logged.roster, robots, header)
+        check_roster(logged.roster, logged.time, robots, header)
 
     receipt_times = [time for r in ranges if (time := r.get_receipt_time()) is not None]
     recent_time = min(header.selection.end, max(receipt_times, default=export.exported_at))
-    has_roster = any(r.time >= recent_time and r.witness_time is not None for r in rosters)
+    roster_times = [r.witness_time for r in rosters if r.time >= recent_time and r.witness_time]
     if policy.witness_threshold > 0:
         message = f"fewer than {policy.witness_threshold} trusted witnesses cosigned"
         for entry_range in ranges:
             require(entry_range.get_witness_time() is not None, f"{message} {entry_range}")
-        require(has_roster or header.path, f"{message} a recent roster of the site")
-    return ranges, has_roster
+        require(roster_times or header.path, f"{message} a recent roster of the site")
+    return ranges, min(roster_times, default=None)
 
 
 # ---- The whole procedure, and its report ---------------------------------------------------------
@@ -1701,7 +1733,7 @@ class Report:
     result: set[Entry]
     context: set[Entry]
     ranges: list[Range]
-    is_roster_witnessed: bool
+    roster_witness_time: int | None
 
     def get_events(self) -> list[tuple[str, Entry]]:
         """Return the result and the context by robot and sequence, which is not a causal order."""
@@ -1723,10 +1755,12 @@ def verify_bundle(data: bytes, trust_root: TrustRoot) -> Report:
     robots = sorted(load_robots(registry, robot_sections), key=lambda robot: robot.record.name)
     for robot in robots:
         assess_robot(robot, header)
+    has_site = header.selection.site or any(robot.is_candidate for robot in robots)
+    require(not (header.path and has_site), "a path proof cannot also select a site")
     result, context = list_events(robots, header)
     check_listing(robots, result, context, manifest)
-    ranges, has_roster = check_log(log_section, robots, header, manifest.export, trust_root.log)
-    return Report(manifest, header, robots, result, context, ranges, has_roster)
+    ranges, roster_time = check_log(log_section, robots, header, manifest.export, trust_root.log)
+    return Report(manifest, header, robots, result, context, ranges, roster_time)
 
 
 def describe_event(robot_name: str, entry: Entry, is_context: bool) -> dict[str, object]:
@@ -1760,7 +1794,8 @@ def build_json_report(report: Report) -> dict[str, Any]:
             for robot in report.robots
             for span, reason in sorted(robot.missing_spans)
         ],
-        "is_roster_witnessed": report.is_roster_witnessed,
+        "roster_witnessed_at": report.roster_witness_time,
+        "unwitnessed": list(describe_unwitnessed(report)),
         "ranges": [
             {
                 "robot": entry_range.robot_name,
@@ -1778,6 +1813,22 @@ def build_json_report(report: Report) -> dict[str, Any]:
 
 def format_time(time: int) -> str:
     return (datetime(1970, 1, 1, tzinfo=UTC) + timedelta(microseconds=time // 1000)).isoformat()
+
+
+def describe_unwitnessed(report: Report) -> Iterator[str]:
+    """Yield what the operator could still rewrite a minute after the window, or after receipt."""
+    header = report.header
+    end = min(entry.time.latest for entry in report.result) if header.path else header.selection.end
+    items = [(str(r), r.get_witness_time(), r.get_receipt_time()) for r in report.ranges]
+    if not header.path:
+        items.append(("the list of the site's robots", report.roster_witness_time, None))
+    for subject, witness_time, receipt_time in items:
+        if witness_time is None:
+            yield subject
+        elif witness_time > min(end, receipt_time or MAX) + 60 * 10**9:
+            yield f"{subject}, until as late as {format_time(witness_time)}"
+    if report.roster_witness_time and report.roster_witness_time < end:
+        yield f"robots that came to the site after {format_time(report.roster_witness_time)}"
 
 
 def build_text_report(report: Report) -> Iterator[str]:
@@ -1799,10 +1850,10 @@ def build_text_report(report: Report) -> Iterator[str]:
         yield f"  Covered robots: {claims.covered}"
     if witness_times:
         yield f"  Witnesses saw {len(witness_times)} ranges by {format_time(max(witness_times))}."
-        yield "  Until then the operator could have rewritten them: compare it with the window."
 
     yield "Only attested by the recorder:"
     yield "  That it holds no other data, such as another branch of a fork"
+    yield "  The names of the robots" if report.header.path else "  The reasons for missing spans"
     counts = {
         "have no seal": sum(e.entry_class == UNSEALED for _, e in events),
         "are sealed with a revoked key": sum(e.entry_class == AFTER_REVOCATION for _, e in events),
@@ -1811,9 +1862,7 @@ def build_text_report(report: Report) -> Iterator[str]:
     }
     yield from (f"  {count} events {predicate}" for predicate, count in counts.items() if count)
 
-    unwitnessed = [str(r) for r in report.ranges if r.get_witness_time() is None]
-    if not report.is_roster_witnessed and not report.header.path:
-        unwitnessed.append("the list of the site's robots")
+    unwitnessed = list(describe_unwitnessed(report))
     missing = [
         f"{robot.record.name!r} from {format_time(start)} to {format_time(end)}: {reason}"
         for robot in report.robots

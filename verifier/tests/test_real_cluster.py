@@ -8,7 +8,7 @@ from pathlib import Path
 
 import pytest
 
-from verify_bundle import build_json_report, main, parse_trust_root, verify_bundle
+from verify_bundle import build_json_report, format_time, main, parse_trust_root, verify_bundle
 
 
 def run_cbb(*arguments: str | Path) -> str:
@@ -22,14 +22,24 @@ def parse_time(text: str) -> int:
 
 @pytest.fixture(scope="module")
 def demo_directory(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Path]:
-    """Run the demo, and start its cluster again for further exports."""
+    """Run the demo, and start its cluster and its witness again for further exports."""
     directory = tmp_path_factory.mktemp("demo") / "cluster"
     run_cbb("demo", "--exit", "--data-dir", directory)
-    try:
-        run_cbb("cluster", "start", "--data-dir", directory)
-        yield directory
-    finally:
-        run_cbb("cluster", "stop", "--data-dir", directory)
+    command = (
+        "cbb witness serve --data-dir witness --trust-root trust-root.json --listen 127.0.0.1:0"
+    )
+    with subprocess.Popen(
+        command.split(), cwd=directory, stdout=subprocess.PIPE, text=True
+    ) as witness:
+        try:
+            url = witness.stdout.readline().split()[-1]
+            [key] = parse_trust_root((directory / "trust-root.json").read_bytes()).log.witnesses
+            run_cbb("cluster", "start", "--data-dir", directory)
+            run_cbb("log", "add-witness", key, "--url", url, "--config", directory / "client.toml")
+            yield directory
+        finally:
+            witness.terminate()
+            run_cbb("cluster", "stop", "--data-dir", directory)
 
 
 def assert_verifiers_agree(bundle: Path, trust_root: Path) -> dict:
@@ -40,7 +50,8 @@ def assert_verifiers_agree(bundle: Path, trust_root: Path) -> dict:
     expected = json.loads(output)
     for event in expected["events"]:
         event.update(earliest=parse_time(event["earliest"]), latest=parse_time(event["latest"]))
-    columns = ("hash", "robot", "sequence", "context", "earliest", "latest", "payload_base64")
+    columns = ("hash", "robot", "sequence", "context", "earliest", "latest", "time_basis")
+    columns += ("type", "payload_base64")
     actual_rows, expected_rows = (
         sorted([event.get(column) for column in columns] for event in answer["events"])
         for answer in (report, expected)
@@ -61,3 +72,27 @@ def test_accepts_demo_bundle(demo_directory: Path) -> None:
 def test_rejects_tampered_demo_bundle(demo_directory: Path) -> None:
     trust_root = demo_directory / "trust-root.json"
     assert main([str(demo_directory / "tampered.cbb"), "--trust-root", str(trust_root)]) == 1
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        "--type brake --type collision --redact-type brake",
+        "--robot forklift-07 --include-system --redact-robot forklift-07",
+        "--near 228,17,5",
+    ],
+)
+def test_agrees_with_cbb_on_other_selections(
+    demo_directory: Path, tmp_path: Path, options: str
+) -> None:
+    trust_root, bundle = demo_directory / "trust-root.json", tmp_path / "export.cbb"
+    demo_bundle = (demo_directory / "collision.cbb").read_bytes()
+    selection = verify_bundle(
+        demo_bundle, parse_trust_root(trust_root.read_bytes())
+    ).header.selection
+    run_cbb(
+        *("export", "--config", demo_directory / "client.toml", "--output", bundle),
+        *("--from", format_time(selection.start), "--to", format_time(selection.end)),
+        *("--site", selection.site, *options.split()),
+    )
+    assert_verifiers_agree(bundle, trust_root)

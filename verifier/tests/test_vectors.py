@@ -64,6 +64,22 @@ def test_rejects_forgery(vector: Vector, capsys: Capture) -> None:
     assert capsys.readouterr().err.startswith("NOT AUTHENTIC")
 
 
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [
+        ("witnessed", "none"),
+        ("zone", "the list of the site's robots"),
+        ("resigned-and-logged-late", "'forklift', until as late as"),
+        ("resigned-as-late-upload", "'forklift', until as late as"),
+        ("omitted-robot-logged-late", "site's robots, until as late as"),
+        ("omitted-all-robots", "robots that came to the site after"),
+    ],
+)
+def test_labels_forgery_that_cannot_be_rejected(name: str, expected: str, capsys: Capture) -> None:
+    assert run_verifier(next(vector for vector in BUNDLES if vector["name"] == name)) == 0
+    assert expected in capsys.readouterr().out.split("Unwitnessed:")[1].split("Missing:")[0]
+
+
 @pytest.mark.parametrize("trust_root", ["absent.json", "index.json", "zone.cbb"])
 def test_unusable_trust_root_is_a_usage_error(trust_root: str, capsys: Capture) -> None:
     with pytest.raises(SystemExit, match="2"):

@@ -66,6 +66,11 @@ impl Answer {
 
     /// Returns the steps of the header's path, after checking that each follows from the one before.
     pub(crate) fn check_path(&self) -> Result<Vec<EventId>, EvidenceError> {
+        // A path proof needs no roster, so it must not also answer a selection.
+        let has_candidates = || self.robots.iter().any(|robot| robot.coverage.is_some());
+        if !self.header.path.is_empty() && (!self.header.selection.site.is_empty() || has_candidates()) {
+            return Err(EvidenceError::InvalidPath("a path proof cannot also select a site".to_owned()));
+        }
         let mut steps: Vec<Event<'_>> = Vec::new();
         for (index, reference) in self.header.path.iter().enumerate() {
             let fail = |reason| {

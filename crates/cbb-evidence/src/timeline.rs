@@ -21,6 +21,7 @@ pub(crate) fn estimate_branch_times(branches: &mut [Branch], segments: &[LoadedS
 /// Returns the anchors of each branch, sorted by index.
 fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<Anchor>> {
     let mut anchors = vec![Vec::new(); branches.len()];
+    let without_final_seal = Vec::from_iter(segments.iter().filter(|loaded| loaded.segment.get_final_seal().is_none()));
     for loaded in segments {
         let locate = |sequence: u64| {
             let hash = loaded.decoded.get_hashes()[(sequence - loaded.segment.sequences.first) as usize];
@@ -37,12 +38,19 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<A
             anchors[branch].push(Anchor::from_receipt(index, monotonic_time, receipt.received_at));
         }
         // The robot's own estimate at the end of each run keeps its time fixed even if the evidence
-        // leaves out every anchor entry.
+        // leaves out every anchor entry. The log binds no other seal of the run, so no other counts.
         if let Some(seal) = loaded.segment.get_final_seal().filter(|_| loaded.class != StreamClass::Unsealed)
             && let Some(estimate) = seal.body.time_estimate
         {
             let (branch, index, monotonic_time) = locate(seal.body.sequence);
-            if branches[branch].entries.get(index + 1).is_none_or(|next| !next.is_linked) {
+            let continues_run = |later: &&LoadedSegment| {
+                (later.segment.chain, later.class) == (loaded.segment.chain, loaded.class)
+                    && later.segment.sequences.last > seal.body.sequence
+                    && later.commits_to(seal.body.sequence, seal.body.hash)
+            };
+            if branches[branch].entries.get(index + 1).is_none_or(|next| !next.is_linked)
+                && !without_final_seal.iter().any(continues_run)
+            {
                 anchors[branch].push(Anchor::from_measurement(index, monotonic_time, estimate.into()));
             }
         }

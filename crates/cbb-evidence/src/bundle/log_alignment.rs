@@ -7,7 +7,7 @@
 use cbb_format::{ChainId, Compression, DecodedSegment, FormatError, Seal, SegmentBuilder, SequenceRange, StreamClass};
 use cbb_tlog::RangeLeaf;
 
-use super::log_junction::{Run, get_class_code, get_leaf_sequences};
+use super::log_junction::{Run, get_class_code, get_leaf_sequences, get_min_receipt};
 use crate::coverage::assess_coverage;
 use crate::segment::LoadedSegment;
 use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment};
@@ -75,7 +75,7 @@ impl DecodedRobot {
     }
 
     /// Adds the `remainders`, cut at the end of their leaves, and raises each receipt that is
-    /// earlier than the logged one. Replicas can hold different receipts of a resent segment.
+    /// earlier than the log allows. Replicas can hold different receipts of a resent segment.
     pub fn align_with_log(
         &mut self,
         header: &EvidenceHeader,
@@ -107,17 +107,35 @@ impl DecodedRobot {
         }
         let cut = self.create_decoder(header).decode_all(cut, &crate::Serial)?;
         self.segments.extend(cut);
-        for loaded in &mut self.segments {
-            let stream = (loaded.segment.chain.0, get_class_code(loaded.class));
-            for receipt in &mut loaded.receipts {
-                let covering = leaves.iter().filter(|leaf| {
-                    get_leaf_sequences(leaf).contains(receipt.sequence) && (leaf.chain, leaf.class) == stream
-                });
-                let received_at = covering.map(|leaf| leaf.first_received_ns).fold(receipt.received_at, i64::max);
-                is_changed |= std::mem::replace(&mut receipt.received_at, received_at) != received_at;
+        if is_changed {
+            self.relink(header)?;
+        }
+        // A raised receipt can change the time basis of an entry, and with it the earliest allowed receipt.
+        while self.raise_receipts(leaves) {
+            self.relink(header)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a receipt was earlier than `leaves` allow.
+    fn raise_receipts(&mut self, leaves: &[RangeLeaf]) -> bool {
+        let mut changes = Vec::new();
+        for run in Run::list(&self.segments) {
+            let matched = Vec::from_iter(leaves.iter().filter(|leaf| run.is_matched_by(leaf)));
+            for (&segment_index, loaded) in run.indexes.iter().zip(run.iter()) {
+                for (receipt_index, receipt) in loaded.receipts.iter().enumerate() {
+                    let covering = matched.iter().filter(|leaf| get_leaf_sequences(leaf).contains(receipt.sequence));
+                    let time = covering.map(|leaf| get_min_receipt(self, loaded, receipt.sequence, leaf)).max();
+                    if let Some(time) = time.filter(|&time| time > receipt.received_at) {
+                        changes.push((segment_index, receipt_index, time));
+                    }
+                }
             }
         }
-        if is_changed { self.relink(header) } else { Ok(()) }
+        for &(segment_index, receipt_index, time) in &changes {
+            self.segments[segment_index].receipts[receipt_index].received_at = time;
+        }
+        !changes.is_empty()
     }
 }
 

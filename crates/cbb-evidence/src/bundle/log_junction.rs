@@ -7,9 +7,10 @@ use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
 use cbb_tlog::{LoggedRange, RangeLeaf};
 use serde::Serialize;
 
+use crate::chain::{Position, find_entry};
 use crate::segment::LoadedSegment;
 use crate::summary::serialize_optional_time;
-use crate::{Answer, DecodedRobot, Reason, VerifyError};
+use crate::{Answer, DecodedRobot, Reason, TimeBasis, VerifyError};
 
 /// When a run of hash-linked entries, or one presence seal, entered the transparency log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -53,6 +54,20 @@ pub(super) fn is_seal_logged(leaf: &RangeLeaf, seal: &Seal) -> bool {
 
 pub(super) fn get_leaf_sequences(leaf: &RangeLeaf) -> SequenceRange {
     SequenceRange::new(leaf.first_sequence, leaf.last_sequence)
+}
+
+/// Returns the earliest receipt that `leaf` allows for the entry at `sequence` of `loaded`.
+///
+/// The true receipt lies between the leaf's first and last. An estimated entry has a lower bound
+/// that a receipt before its true time would contradict. Nothing refutes that for any other entry.
+pub(super) fn get_min_receipt(robot: &DecodedRobot, loaded: &LoadedSegment, sequence: u64, leaf: &RangeLeaf) -> i64 {
+    let hash = loaded.decoded.get_hashes()[(sequence - loaded.segment.sequences.first) as usize];
+    let position = find_entry(&robot.branches, &robot.segments, loaded.segment.chain, sequence, hash);
+    let Position { branch, index } = position.expect("every entry is in a branch");
+    let timeline = &robot.branches[branch].timeline;
+    let is_estimated = timeline.times[index].basis == TimeBasis::Estimated
+        && !timeline.anomalies.iter().any(|anomaly| anomaly.indexes.contains(&index));
+    if is_estimated { leaf.first_received_ns } else { leaf.last_received_ns }
 }
 
 /// Consecutive segments of one chain and class, each of which continues or overlaps an earlier one.
@@ -128,7 +143,9 @@ pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Ve
         for seal in robot.list_standalone_seals() {
             let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
             let at_seal = logged.iter().filter(|range| (range.leaf.chain, range.leaf.class) == (seal.body.chain.0, 0));
-            let at_seal: Vec<_> = at_seal.filter(|range| range.leaf.last_sequence == sequences.last).copied().collect();
+            let head = (seal.body.sequence, seal.body.hash.0);
+            let at_seal: Vec<_> =
+                at_seal.filter(|range| (range.leaf.last_sequence, range.leaf.last_hash) == head).copied().collect();
             statuses.push(create_status(robot, seal.body.chain, sequences, &select_by_seal(robot, at_seal, seal)?));
         }
         if robot.is_accountable(&answer.header) {
@@ -177,8 +194,8 @@ fn check_run(robot: &DecodedRobot, run: &Run<'_>, logged: &[&LoggedRange]) -> Re
         }
         for receipt in &loaded.receipts {
             let covering = || matched.iter().filter(|range| get_leaf_sequences(&range.leaf).contains(receipt.sequence));
-            let agreeing: Vec<_> =
-                covering().filter(|range| range.leaf.first_received_ns <= receipt.received_at).copied().collect();
+            let is_allowed = |leaf| get_min_receipt(robot, loaded, receipt.sequence, leaf) <= receipt.received_at;
+            let agreeing: Vec<_> = covering().filter(|range| is_allowed(&range.leaf)).copied().collect();
             if agreeing.is_empty() && covering().next().is_some() {
                 let (sequence, name) = (receipt.sequence, &robot.record.name);
                 return Err(VerifyError::LogMismatch(format!(

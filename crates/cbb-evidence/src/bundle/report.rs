@@ -5,7 +5,7 @@ use serde::Serialize;
 use super::{RangeStatus, RosterStatus, VerifiedBundle};
 use crate::{CitationStatus, Event, Reason, TimeBasis, format_time};
 
-/// A range that witnesses first saw this long after its receipt is reported as late.
+/// What witnesses first saw this long after the window, or after its receipt, is reported as late.
 const LATE_WITNESS_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
 /// The number of robots that one statement names.
 const MAX_NAMED_ROBOTS: usize = 5;
@@ -37,11 +37,15 @@ impl VerifiedBundle {
     pub fn create_report(&self) -> Report {
         let mut report = Report::default();
         report.describe_events(self);
+        let mut window_end = self.answer.get_header().selection.to;
         if self.answer.get_header().path.is_empty() {
             report.describe_coverage(self);
-            report.describe_roster(self.roster.as_ref());
+            report.describe_roster(self.roster.as_ref(), window_end);
+        } else {
+            window_end = self.answer.events().map(|event| event.interval().latest).min().unwrap_or(i64::MAX);
+            add(&mut report.attested, "names", "Each chain belongs to the robot that the bundle names.".to_owned());
         }
-        report.describe_ranges(&self.ranges);
+        report.describe_ranges(&self.ranges, window_end);
         report
     }
 }
@@ -255,6 +259,9 @@ impl Report {
                 add(&mut self.missing, code, text.to_owned());
             }
         }
+        if !summary.incomplete.is_empty() {
+            add(&mut self.attested, "reasons", "Each missing span is missing for the stated reason.".to_owned());
+        }
         for span in &summary.incomplete {
             let zone = span.last_zone.as_ref().map(|zone| format!(", last in zone {zone}")).unwrap_or_default();
             let (from, to, reason): (_, _, Reason) = (format_time(span.from), format_time(span.to), span.reason);
@@ -268,30 +275,28 @@ impl Report {
         }
     }
 
-    fn describe_roster(&mut self, roster: Option<&RosterStatus>) {
-        match roster.and_then(|roster| roster.witnessed_before) {
-            Some(time) => add(
-                &mut self.proven,
-                "roster",
-                format!(
-                    "No robot or finding is left out of the site's list that witnesses saw before {}.",
-                    format_time(time)
-                ),
-            ),
-            None => add(
-                &mut self.unwitnessed,
-                "roster",
-                "No witness vouches for the list of the site's robots, so the recorder could have left one out."
-                    .to_owned(),
-            ),
+    fn describe_roster(&mut self, roster: Option<&RosterStatus>, window_end: i64) {
+        let Some(witness_time) = roster.and_then(|roster| roster.witnessed_before) else {
+            let text = "No witness vouches for the list of the site's robots, so the recorder could have left one out.";
+            return add(&mut self.unwitnessed, "roster", text.to_owned());
+        };
+        let time = format_time(witness_time);
+        let text = format!("No robot, fork or gap is left out of the site's list that witnesses saw before {time}.");
+        add(&mut self.proven, "roster", text);
+        if witness_time < window_end {
+            let text = format!("The window ends after {time}, and a robot that came after that could be left out.");
+            add(&mut self.unwitnessed, "early_roster", text);
+        } else if witness_time.saturating_sub(window_end) > LATE_WITNESS_NS {
+            let text = "The list of the site's robots was witnessed more than a minute after the window.";
+            add(&mut self.unwitnessed, "late_roster", text.to_owned());
         }
     }
 
-    fn describe_ranges(&mut self, ranges: &[RangeStatus]) {
-        let select = |is_selected: fn(&RangeStatus) -> bool| {
+    fn describe_ranges(&mut self, ranges: &[RangeStatus], window_end: i64) {
+        let select = |is_selected: &dyn Fn(&RangeStatus) -> bool| {
             ranges.iter().filter(|range| is_selected(range)).collect::<Vec<_>>()
         };
-        let witnessed = select(|range| range.witnessed_before.is_some());
+        let witnessed = select(&|range| range.witnessed_before.is_some());
         if let Some(time) = witnessed.iter().filter_map(|range| range.witnessed_before).max() {
             let text = format!(
                 "Independent witnesses saw {} before {}. Nobody can have changed them since.",
@@ -300,7 +305,7 @@ impl Report {
             );
             add(&mut self.proven, "witnessed", text);
         }
-        let timestamped = select(|range| range.timestamped_before.is_some());
+        let timestamped = select(&|range| range.timestamped_before.is_some());
         if let Some(time) = timestamped.iter().filter_map(|range| range.timestamped_before).max() {
             let text = format!(
                 "A timestamp authority dated {} before {}.",
@@ -309,27 +314,26 @@ impl Report {
             );
             add(&mut self.proven, "timestamped", text);
         }
+        // The operator chooses the receipt of a leaf that it logs late, so the window counts too.
         let is_late = |range: &RangeStatus| {
-            range
-                .witnessed_before
-                .zip(range.received_at)
-                .is_some_and(|(witnessed, received)| witnessed.saturating_sub(received) > LATE_WITNESS_NS)
+            let expected_time = range.received_at.unwrap_or(i64::MAX).min(window_end);
+            range.witnessed_before.is_some_and(|time| time.saturating_sub(expected_time) > LATE_WITNESS_NS)
         };
         for (code, ranges, text) in [
             (
                 "unlogged",
-                select(|range| !range.is_logged),
+                select(&|range| !range.is_logged),
                 "Not in the transparency log, so the holder of a robot's key could have rewritten them",
             ),
             (
                 "no_witness",
-                select(|range| range.is_logged && range.witnessed_before.is_none()),
+                select(&|range| range.is_logged && range.witnessed_before.is_none()),
                 "In the operator's log, but cosigned by too few trusted witnesses",
             ),
             (
                 "late_witness",
-                select(is_late),
-                "First witnessed more than a minute after receipt, and open to rewriting until then",
+                select(&is_late),
+                "First witnessed more than a minute after the window or after receipt, and open to rewriting until then",
             ),
         ] {
             if !ranges.is_empty() {

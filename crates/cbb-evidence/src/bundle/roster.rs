@@ -1,5 +1,7 @@
 //! The list of a site's robots, as the transparency log commits to it.
 
+use std::collections::BTreeMap;
+
 use cbb_format::FormatError;
 use cbb_registry::{ControlState, Site};
 use cbb_tlog::LoggedRoster;
@@ -7,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use super::container::{read_compressed, write_compressed};
 use crate::summary::serialize_optional_time;
-use crate::{Answer, RobotRecord, SiteRecord, VerifyError};
+use crate::{Answer, RobotRecord, SiteRecord, VerifyError, Window};
 
 /// Every robot that has ever been in a site. The records have no keys: the log binds entry hashes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -62,7 +64,9 @@ pub(super) fn check_rosters(
 ) -> Result<Option<RosterStatus>, VerifyError> {
     let mut statuses = Vec::new();
     for LoggedRoster { proof, attestation } in rosters {
-        Roster::decode(&proof.roster)?.check_answer(answer).map_err(VerifyError::LogMismatch)?;
+        let roster = Roster::decode(&proof.roster)?;
+        roster.check_omissions(answer).map_err(VerifyError::LogMismatch)?;
+        roster.check_additions(answer, proof.time_ns).map_err(VerifyError::LogMismatch)?;
         if proof.time_ns >= earliest_time {
             statuses.push(RosterStatus {
                 registry_version: proof.registry_version,
@@ -75,7 +79,7 @@ pub(super) fn check_rosters(
 
 impl Roster {
     /// The registry only grows, so the bundle's later records must include the logged ones.
-    fn check_answer(&self, answer: &Answer) -> Result<(), String> {
+    fn check_omissions(&self, answer: &Answer) -> Result<(), String> {
         let (selection, robots) = (&answer.header.selection, &answer.robots);
         if self.site.name != selection.site {
             return Err(format!("the logged roster is of site {:?}, not {:?}", self.site.name, selection.site));
@@ -93,12 +97,7 @@ impl Roster {
                 }
                 continue;
             };
-            // A later move or retirement ends a placement after the roster was read.
-            let windows = record.list_site_windows(&selection.site, selection.window());
-            let is_placed = |logged: &crate::Window| {
-                windows.iter().any(|window| window.from <= logged.from && logged.to <= window.to)
-            };
-            if !logged_windows.iter().all(is_placed) {
+            if !are_inside(&logged_windows, &record.list_site_windows(&selection.site, selection.window())) {
                 return Err(format!("robot {name:?} was in the site for longer than the bundle states"));
             }
             if !record.chains.starts_with(&logged.chains) {
@@ -110,4 +109,36 @@ impl Roster {
         }
         Ok(())
     }
+
+    /// What the bundle adds to this roster, which was read at `roster_time`, has no effect before that
+    /// time. Otherwise any logged chain, such as one from another site, could replace a robot's own.
+    fn check_additions(&self, answer: &Answer, roster_time: i64) -> Result<(), String> {
+        let selection = &answer.header.selection;
+        let window = Window { from: selection.from, to: selection.to.min(roster_time) };
+        let logged_by_name = BTreeMap::from_iter(self.robots.iter().map(|logged| (&logged.name, logged)));
+        let chain_owners =
+            self.robots.iter().flat_map(|logged| logged.chains.iter().map(|chain| (chain.id, &logged.name)));
+        let (chain_owners, unlogged) = (BTreeMap::from_iter(chain_owners), RobotRecord::default());
+        for record in answer.robots.iter().map(|robot| &robot.record) {
+            let name = &record.name;
+            let logged = logged_by_name.get(name).copied();
+            let logged_windows = logged.unwrap_or(&unlogged).list_site_windows(&selection.site, window);
+            if !are_inside(&record.list_site_windows(&selection.site, window), &logged_windows) {
+                return Err(format!("robot {name:?} was not in the site for as long as the bundle states"));
+            }
+            if record.chains.iter().any(|chain| chain_owners.get(&chain.id).is_some_and(|&owner| owner != name)) {
+                return Err(format!("robot {name:?} has a chain that was logged for another robot"));
+            }
+            let mut added_chains = logged.into_iter().flat_map(|logged| record.chains.iter().skip(logged.chains.len()));
+            if added_chains.any(|chain| chain.registered_at < window.to) {
+                return Err(format!("robot {name:?} has a backdated chain that the logged roster lacks"));
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Returns whether each of `windows` lies inside one of `outer_windows`.
+fn are_inside(windows: &[Window], outer_windows: &[Window]) -> bool {
+    windows.iter().all(|window| outer_windows.iter().any(|outer| outer.from <= window.from && window.to <= outer.to))
 }

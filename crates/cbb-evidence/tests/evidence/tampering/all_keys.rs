@@ -15,7 +15,7 @@ use super::forgery::{
     rewrite_forklift,
 };
 
-const WITNESSES: [&str; 2] = ["insurer", "regulator"];
+pub const WITNESSES: [&str; 2] = ["insurer", "regulator"];
 
 impl Suite {
     /// The forger holds the keys of the recorder, the log and the robots, but not of the witnesses.

@@ -3,6 +3,7 @@
 mod all_keys;
 mod authentic;
 mod forgery;
+mod junction;
 mod recorder_key;
 
 use crate::at;
@@ -50,6 +51,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_outsider_forgeries(&plain);
     suite.add_recorder_forgeries(&robots, &plain);
     suite.add_operator_forgeries(&robots, &witnessed);
+    suite.add_junction_forgeries(&robots, &witnessed);
     suite.0
 }
 
@@ -75,8 +77,18 @@ fn labels_the_forgeries_that_cannot_be_rejected() {
         let report = verify(file, threshold).unwrap().create_report();
         report.unwitnessed.iter().chain(&report.missing).map(|statement| statement.code).collect::<Vec<_>>()
     };
-    let late = list_cases().into_iter().find(|case| case.name == "resigned-and-logged-late").unwrap();
-    assert!(list_codes(&late.file, 2).contains(&"late_witness"));
+    let cases = list_cases();
+    for (name, expected_codes) in [
+        ("witnessed", &[][..]),
+        ("resigned-and-logged-late", &["late_roster", "late_witness"]),
+        ("resigned-as-late-upload", &["late_witness"]),
+        ("omitted-robot-logged-late", &["late_roster", "pending_citations"]),
+        ("omitted-all-robots", &["early_roster"]),
+    ] {
+        let mut codes = list_codes(&cases.iter().find(|case| case.name == name).unwrap().file, 2);
+        codes.retain(|&code| code != "incomplete");
+        assert_eq!(codes, expected_codes, "{name}");
+    }
     assert!(list_codes(&export(&record_incident("accelerate"), select_dock()), 0).contains(&"unlogged"));
 
     let robots = record_incident("brake");
