@@ -5,7 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, EventId, Evidence, EvidenceSegment, Roster, Selection, decode_robot,
+    Answer, DecodeOptions, DecodedRobot, EventId, Evidence, EvidenceSegment, Roster, Selection, VerifyError,
+    decode_robot,
 };
 use cbb_format::{ChainId, RobotId, Seal, SequenceSet, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
@@ -15,6 +16,7 @@ use cbb_transparency::{ProofRequest, RangeRequest, Transparency};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
 use crate::hedge::collect_replies;
 use crate::loader::Loader;
@@ -29,6 +31,7 @@ const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long seals are awaited from one replica before another is asked too.
 const SEAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_READS: usize = 32;
+const MAX_EXPORT_RETRIES: usize = 5;
 
 /// Asks for the seals at the given sequences.
 #[derive(Serialize, Deserialize)]
@@ -46,6 +49,16 @@ pub struct LogEvidence {
     pub proofs: LogProofs,
     /// Why the bundle will not verify with the cluster's present trust root.
     pub warning: Option<String>,
+    /// Whether the cause of `warning` can be a change of the registry or the log during the export.
+    is_retryable: bool,
+}
+
+/// Where one attempt of an export gets its proofs.
+#[derive(Clone, Copy)]
+struct ProofSource<'a> {
+    transparency: &'a Transparency,
+    /// The roster is not from before this time, even if the window ended earlier.
+    min_roster_time: i64,
 }
 
 impl QueryEngine {
@@ -58,7 +71,7 @@ impl QueryEngine {
         log: &Transparency,
     ) -> Result<(QueryResult, LogEvidence), QueryError> {
         let selection = &selection;
-        self.run_attempts(|session: Session| async move {
+        self.retry_export(log, |session, log| async move {
             let result = async { finish_export(session.gather_evidence(selection).await?, log).await }.await;
             (result, session)
         })
@@ -75,11 +88,39 @@ impl QueryEngine {
         let extract = move || result.get_answer().extract_path(first, second);
         let evidence = self.0.platform.run_blocking(WorkClass::Query, extract).await;
         let evidence = &evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
-        self.run_attempts(|session: Session| async move {
+        self.retry_export(log, |session, log| async move {
             let result = async { finish_export(load_path(&session, evidence.clone()).await?, log).await }.await;
             (result, session)
         })
         .await
+    }
+
+    /// Repeats `attempt` while its bundle disagrees with the log. The first retry reads a registry
+    /// that is at least as new as the roster. Further retries also take a new roster, because a
+    /// change can be committed after a roster that is dated later.
+    async fn retry_export<'a, F>(
+        &self,
+        transparency: &'a Transparency,
+        attempt: impl Fn(Session, ProofSource<'a>) -> F,
+    ) -> Result<(QueryResult, LogEvidence), QueryError>
+    where
+        F: Future<Output = (Result<(Answer, LogEvidence), QueryError>, Session)>,
+    {
+        let (mut log, mut retry_count) = (ProofSource { transparency, min_roster_time: i64::MIN }, 0);
+        loop {
+            let attempt = &attempt;
+            let (result, evidence) = self.run_attempts(move |session| attempt(session, log)).await?;
+            if !evidence.is_retryable || retry_count == MAX_EXPORT_RETRIES {
+                return Ok((result, evidence));
+            }
+            if retry_count > 0 {
+                log.min_roster_time = self.0.platform.clock.get_wall_time();
+                if !transparency.wait_for_rosters(log.min_roster_time, WITNESS_TIMEOUT).await {
+                    return Ok((result, evidence));
+                }
+            }
+            retry_count += 1;
+        }
     }
 }
 
@@ -98,8 +139,8 @@ async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, 
     Ok(loader)
 }
 
-async fn finish_export(mut loader: Loader<'_>, log: &Transparency) -> Result<(Answer, LogEvidence), QueryError> {
-    let session = loader.session;
+async fn finish_export(mut loader: Loader<'_>, log: ProofSource<'_>) -> Result<(Answer, LogEvidence), QueryError> {
+    let (session, started_at) = (loader.session, Instant::now());
     let policy = session.state.transparency.settings.build_policy();
     let timeout = if policy.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT };
     let mut proofs = request_proofs(&loader, log, timeout).await;
@@ -124,14 +165,22 @@ async fn finish_export(mut loader: Loader<'_>, log: &Transparency) -> Result<(An
 
     let answer = loader.finish().await?;
     session.prioritize_backlog(&answer);
-    if policy.witness_threshold == 0 {
-        // The trust root accepts unwitnessed ranges, so there is nothing to warn of.
-        return Ok((answer, LogEvidence { proofs, warning: None }));
-    }
-    let now = session.get_time();
+    let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout);
     let check = move || {
-        let warning = answer.check_log(&proofs, &policy, now).err().map(|error| error.to_string());
-        (answer, LogEvidence { proofs, warning })
+        if policy.witnesses.is_empty() {
+            // The registry may have changed since the roster, which proves nothing without a witness.
+            for checkpoint in &mut proofs.checkpoints {
+                checkpoint.rosters.retain(|roster| answer.check_roster(roster).is_ok());
+            }
+            return (answer, LogEvidence { proofs, warning: None, is_retryable: false });
+        }
+        let error = answer.check_log(&proofs, &policy, now).err();
+        let is_retryable = match error {
+            Some(VerifyError::Unwitnessed { .. }) => !has_timed_out,
+            Some(VerifyError::LogMismatch(_)) => true,
+            _ => false,
+        };
+        (answer, LogEvidence { proofs, warning: error.map(|error| error.to_string()), is_retryable })
     };
     let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
     session.timer.end_phase("check");
@@ -145,7 +194,7 @@ impl Session {
 }
 
 /// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
-async fn request_proofs(loader: &Loader<'_>, log: &Transparency, timeout: Duration) -> LogProofs {
+async fn request_proofs(loader: &Loader<'_>, log: ProofSource<'_>, timeout: Duration) -> LogProofs {
     let (session, header) = (loader.session, &loader.header);
     let ranges = loader.robots.iter().flat_map(|(&robot, decoded)| {
         let ranges = decoded.list_log_ranges(header).into_iter();
@@ -153,11 +202,11 @@ async fn request_proofs(loader: &Loader<'_>, log: &Transparency, timeout: Durati
     });
     let request = ProofRequest {
         site: session.state.sites.get_by_name(&header.selection.site).map(|site| site.id).unwrap_or_default(),
-        window_end_ns: header.selection.to.min(session.get_time()),
+        window_end_ns: header.selection.to.min(session.get_time()).max(log.min_roster_time),
         ranges: ranges.collect(),
         timeout,
     };
-    let result = tokio::time::timeout(timeout + ASSEMBLY_TIMEOUT, log.prove(&request)).await;
+    let result = tokio::time::timeout(timeout + ASSEMBLY_TIMEOUT, log.transparency.prove(&request)).await;
     let result = result.map_err(|error| error.to_string()).and_then(|result| result.map_err(|error| error.to_string()));
     let mut proofs =
         result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default();

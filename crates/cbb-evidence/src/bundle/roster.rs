@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use cbb_format::FormatError;
 use cbb_registry::{ControlState, Site};
-use cbb_tlog::LoggedRoster;
+use cbb_tlog::{LoggedRoster, RosterProof};
 use serde::{Deserialize, Serialize};
 
 use super::container::{read_compressed, write_compressed};
@@ -64,9 +64,7 @@ pub(super) fn check_rosters(
 ) -> Result<Option<RosterStatus>, VerifyError> {
     let mut statuses = Vec::new();
     for LoggedRoster { proof, attestation } in rosters {
-        let roster = Roster::decode(&proof.roster)?;
-        roster.check_omissions(answer).map_err(VerifyError::LogMismatch)?;
-        roster.check_additions(answer, proof.time_ns).map_err(VerifyError::LogMismatch)?;
+        answer.check_roster(proof)?;
         if proof.time_ns >= earliest_time {
             statuses.push(RosterStatus {
                 registry_version: proof.registry_version,
@@ -75,6 +73,15 @@ pub(super) fn check_rosters(
         }
     }
     Ok(statuses.into_iter().min_by_key(|status| status.witnessed_before.unwrap_or(i64::MAX)))
+}
+
+impl Answer {
+    /// Checks the robots' records against the roster in `proof`, whose inclusion is not checked.
+    pub fn check_roster(&self, proof: &RosterProof) -> Result<(), VerifyError> {
+        let roster = Roster::decode(&proof.roster)?;
+        roster.check_omissions(self).map_err(VerifyError::LogMismatch)?;
+        roster.check_additions(self, proof.time_ns).map_err(VerifyError::LogMismatch)
+    }
 }
 
 impl Roster {

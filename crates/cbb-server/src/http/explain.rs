@@ -10,7 +10,7 @@ use cbb_api::query::{
     AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, DEFAULT_SEARCH_LIMIT, ExplainRequest, RelationResponse, SearchRequest,
     SearchResponse,
 };
-use cbb_evidence::{ExportInfo, Selection};
+use cbb_evidence::{ExportInfo, Interval, Selection};
 use cbb_query::{QueryError, Question, Search};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -55,19 +55,23 @@ async fn explain_events(
     principal.authorize_any_site(Permission::Investigate)?;
     let question = convert_question(&request)?;
     let control_state = state.get_recent_state().await;
-    let authorize_robot = |name: &str| {
+    let authorize_robot = |name: &str, interval| {
         let robot = find_robot(&control_state, name)?;
-        if principal.can_access_robot(&control_state, robot) {
+        if principal.can_access_events(&control_state, robot, interval) {
             return Ok(get_site_name(&control_state, robot.get_site()));
         }
         Err(HttpError::new(ErrorCode::Forbidden, "the answer involves a robot outside the caller's sites"))
     };
-    let sites: Vec<&str> =
-        question.list_references().iter().map(|it| authorize_robot(&it.robot)).collect::<Result<_, _>>()?;
+    let sites: Vec<&str> = question
+        .list_references()
+        .iter()
+        .map(|it| authorize_robot(&it.robot, Interval::UNBOUNDED))
+        .collect::<Result<_, _>>()?;
     state.record_audit(&principal, "explain", Some(sites[0]), &request).await?;
     let (result, list) = state.node.queries.explain(question).await?;
     for id in list.get_ids() {
-        authorize_robot(result.get_answer().get_event_by_id(*id).robot())?;
+        let event = result.get_answer().get_event_by_id(*id);
+        authorize_robot(event.robot(), event.interval())?;
     }
     if !request.proof {
         return Ok(respond_with_events(result, list));

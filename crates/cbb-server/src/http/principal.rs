@@ -6,7 +6,7 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use cbb_api::ErrorCode;
 use cbb_api::access::{Permission, Role};
-
+use cbb_evidence::Interval;
 use cbb_registry::{ControlState, Robot};
 
 use super::HttpError;
@@ -57,7 +57,17 @@ impl Principal {
 
     /// Returns whether `robot` is or was at a site in the caller's scope.
     pub fn can_access_robot(&self, state: &ControlState, robot: &Robot) -> bool {
-        let mut sites = robot.site_history.iter().filter_map(|stay| state.sites.get(stay.site));
+        self.can_access_events(state, robot, Interval::UNBOUNDED)
+    }
+
+    /// Returns whether what `robot` recorded at some time of `interval` belongs to a site in the
+    /// caller's scope. As in a query, only a move bounds the events of a site.
+    pub fn can_access_events(&self, state: &ControlState, robot: &Robot, interval: Interval) -> bool {
+        let moves = robot.site_history.get(1..).unwrap_or_default();
+        let first_index = moves.partition_point(|stay| stay.since < interval.earliest);
+        let last_index = moves.partition_point(|stay| stay.since <= interval.latest);
+        let stays = robot.site_history.iter().take(last_index + 1).skip(first_index);
+        let mut sites = stays.filter_map(|stay| state.sites.get(stay.site));
         self.sites.is_empty() || sites.any(|site| self.can_access_site(&site.name))
     }
 

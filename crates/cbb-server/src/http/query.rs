@@ -13,6 +13,7 @@ use cbb_api::query::{
 };
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, Circle, ExportInfo, Redaction, Selection};
+use cbb_format::system::is_system_type;
 use cbb_query::{LogEvidence, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -128,12 +129,27 @@ async fn export_bundle(
     for name in &request.redacted_robots {
         super::lookup::find_robot(&control_state, name)?;
     }
+    check_redacted_types(result.get_answer(), &request.redacted_types)?;
     let export = ExportInfo {
         exported_by: principal.name,
         exported_at: state.node.get_wall_time(),
         redaction: Redaction { types: request.redacted_types, robots: request.redacted_robots },
     };
     Ok(respond_with_bundle(result, log, export))
+}
+
+/// Refuses a name in `redacted_types` that would withhold no payload of `answer`.
+fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<(), HttpError> {
+    let mut unmatched: BTreeSet<&str> = redacted_types.iter().map(String::as_str).collect();
+    let mut types = answer.events().map(|event| event.event_type()).filter(|name| !is_system_type(name));
+    while let Some(&name) = unmatched.first() {
+        unmatched.remove(types.next().ok_or_else(|| {
+            HttpError::invalid_input(format!(
+                "cannot redact type {name:?}: the bundle has no such event, or it is a cbb. type; correct or omit the name"
+            ))
+        })?);
+    }
+    Ok(())
 }
 
 /// Streams the bundle of `result`, with its counts and any warning in the headers.

@@ -63,17 +63,20 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     stdout.write_bytes(&output)?;
     stdout.commit()?;
     if let Some(path) = &arguments.proof {
-        write_proof(context, ExplainRequest { proof: true, ..request }, path).await?;
+        return write_proof(context, ExplainRequest { proof: true, ..request }, path).await;
     }
     Ok(ExitStatus::Success)
 }
 
-async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) -> anyhow::Result<()> {
+async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) -> CommandResult {
     let mut destination = Destination::open(Some(path))?;
-    destination.write_bytes(&context.create_client()?.fetch_bytes(&Request::post(EXPLAIN_PATH, &request)).await?)?;
+    let mut response = context.create_client()?.send_request(&Request::post(EXPLAIN_PATH, &request)).await?;
+    while let Some(chunk) = response.read_chunk().await? {
+        destination.write_bytes(&chunk)?;
+    }
     destination.commit()?;
     eprintln!("wrote {}", path.display());
-    Ok(())
+    Ok(if super::export::print_log_warning(&response) { ExitStatus::Incomplete } else { ExitStatus::Success })
 }
 
 fn describe_ancestors(response: &AncestorsResponse) -> anyhow::Result<String> {

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use cbb_api::Request;
 use cbb_api::query::{EXPORT_PATH, ExportRequest, LOG_WARNING_HEADER, ResultCounts};
+use cbb_api::{Request, Response};
 use indicatif::HumanBytes;
 
 use crate::context::Context;
@@ -13,7 +13,9 @@ use crate::selection::SelectionArguments;
 
 /// Write the evidence bundle of a selection, which `cbb verify` checks offline
 #[derive(clap::Args)]
-#[command(after_help = "Examples:
+#[command(after_help = "Exits 3 if the written bundle does not verify, as when a required witness is unreachable.
+
+Examples:
   cbb export --site plant --zone dock-7 --date 2027-01-08 --from 14:02:10 --to 14:02:40 \\
       --output incident.cbb
   cbb verify incident.cbb --trust-root trust-root.json")]
@@ -55,11 +57,17 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     destination.commit()?;
     progress.finish_and_clear();
     eprintln!("wrote {} ({}): {counts}", arguments.output.display(), HumanBytes(progress.position()));
-    if let Some(warning) = response.headers().get(LOG_WARNING_HEADER).and_then(|value| value.to_str().ok()) {
-        eprintln!(
-            "warning: the bundle does not verify with the cluster's trust root: {warning}; check `cbb log status`, and export again"
-        );
-    }
-    let is_refused = arguments.require_complete && counts.incomplete_count > 0;
+    let is_refused = print_log_warning(&response) || (arguments.require_complete && counts.incomplete_count > 0);
     Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
+}
+
+/// Prints why the bundle in `response` does not verify. Returns false if it does.
+pub fn print_log_warning(response: &Response) -> bool {
+    let Some(warning) = response.headers().get(LOG_WARNING_HEADER).and_then(|value| value.to_str().ok()) else {
+        return false;
+    };
+    eprintln!(
+        "warning: the bundle does not verify with the cluster's trust root: {warning}; check `cbb log status`, and export again"
+    );
+    true
 }

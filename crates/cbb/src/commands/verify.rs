@@ -97,7 +97,8 @@ pub fn read_and_verify_bundle(
     let file = std::fs::read(path).with_context(|| format!("cannot read bundle {}", path.display()))?;
     let file = Bytes::from(file);
     let bundle = verify_bundle(file.clone(), &trust_root, options, &Threads);
-    Ok((bundle.with_context(|| format!("{} is NOT authentic", path.display()))?, file))
+    // The message of a `VerifyError` already includes its sources.
+    Ok((bundle.map_err(|error| anyhow::anyhow!("{} is NOT authentic: {error}", path.display()))?, file))
 }
 
 fn create_document(bundle: &VerifiedBundle) -> Document<'_> {

@@ -9,6 +9,7 @@ use tokio::net::TcpStream;
 
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::http::{get_loopback_address, read_administrator_token, send_request};
+use crate::robot_session::{run_agent, select_since};
 
 const WINDOW: &str = "--from 2027-01-01T00:00:00Z --to 2027-01-01T00:00:30Z";
 
@@ -123,6 +124,38 @@ async fn site_scope_hides_and_protects_other_sites() {
 }
 
 #[tokio::test]
+async fn site_scope_hides_what_a_robot_recorded_before_it_moved_there() {
+    let cluster = TestCluster::start().await;
+    cluster.run("site create depot").await.assert_success();
+    cluster.run("robot enroll cart --site depot --robot-dir cart").await.assert_success();
+    let receipts = run_agent(&cluster, "cart", "", r#"{"type": "scan"}"#).await.parse_json_lines();
+    let sequence = receipts.iter().find_map(|line| line["sequence"].as_u64()).unwrap();
+    for site in ["plant", "depot"] {
+        create_token(&cluster, &format!("{site} --role investigator --site {site} --output {site}.toml")).await;
+    }
+    let explain =
+        async |site: &str| cluster.run(&format!("explain cart:{sequence} --format json --config {site}.toml")).await;
+    let events = explain("depot").await.parse_json()["events"].take();
+    let latest: jiff::Timestamp = list_field(&events, "latest").pop().unwrap().parse().unwrap();
+    wait_until("the event's interval has ended", async || (jiff::Timestamp::now() > latest).then_some(())).await;
+    cluster.run("robot move cart --site plant").await.assert_success();
+    explain("depot").await.assert_success();
+    explain("plant").await.assert_error(1, "outside the caller's sites");
+}
+
+#[tokio::test]
+async fn misspelled_redaction_is_refused_instead_of_disclosing_payloads() {
+    let (cluster, start) = (TestCluster::start().await, jiff::Timestamp::now());
+    cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
+    run_agent(&cluster, "cart", "", r#"{"type": "camera", "payload": "a face"}"#).await.assert_success();
+    let export = async |option: &str| cluster.run(&format!("export {} -o a.cbb {option}", select_since(start))).await;
+    export("--redact-type Camera").await.assert_error(2, "cannot redact type \"Camera\"");
+    export("--redact-robot Cart").await.assert_error(2, "unknown robot");
+    assert!(!cluster.get_path("a.cbb").exists());
+    export("--redact-type camera").await.assert_success();
+}
+
+#[tokio::test]
 async fn token_works_on_every_node_until_it_expires_or_is_revoked() {
     let cluster = TestCluster::start().await;
     let token = create_token(&cluster, "alice --role investigator").await;
@@ -212,12 +245,15 @@ async fn refuses_requests_beyond_the_size_and_connection_limits() {
     assert_eq!(create_site("{\"name\": ").await.0, 400);
     assert!(create_site("{\"nmae\": \"x\"}").await.1.contains("unknown field `nmae`"));
 
+    // The node may count an earlier connection when it refuses one of these, and then free its slot.
     let mut connections = Vec::new();
-    for _ in 0..20 {
+    let body = wait_until("a connection is refused", async || {
         connections.push(TcpStream::connect(address).await.unwrap());
-    }
-    let (status, body) = send_request(address, Method::GET, "/health", "", "").await;
-    assert!(status == 429 && body.contains("connections_per_address=16"), "{status} {body}");
+        let (status, body) = send_request(address, Method::GET, "/health", "", "").await;
+        (status == 429).then_some(body)
+    })
+    .await;
+    assert!(body.contains("connections_per_address=16") && connections.len() <= 20, "{} {body}", connections.len());
     drop(connections);
     wait_until("connections are accepted again", async || {
         (create_site("{\"name\": \"depot\"}").await.0 == 200).then_some(())

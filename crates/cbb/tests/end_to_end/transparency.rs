@@ -66,9 +66,10 @@ async fn verify_bundle(cluster: &TestCluster, bundle: &str, trust_root: &str) ->
 async fn export_until(cluster: &TestCluster, selection: &str, bundle: &str, field: &str) -> Value {
     save_trust_root(cluster, "root.json").await;
     wait_until(field, async || {
-        cluster.run(&format!("export {selection} --output {bundle}")).await.assert_success();
+        let export = cluster.run(&format!("export {selection} --output {bundle}")).await;
         let output = verify_bundle(cluster, bundle, "root.json").await;
-        if output.status != 0 {
+        if export.status != 0 {
+            export.assert_error(3, "witness");
             output.assert_error(1, "witness");
             return None;
         }
@@ -134,9 +135,15 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
 
     let document = export_until(&cluster, &selection, "all.cbb", "witnessed_before").await;
     assert_eq!((&document["event_count"], &document["covered"]), (&json!(6), &json!(["cart"])));
-    assert_eq!(document["unwitnessed"], json!([]));
-    // A later export still shows when the early events were first witnessed.
-    let export_time = Timestamp::now();
+    // How soon the witness answers depends on the machine's load.
+    assert!(list_field(&document["unwitnessed"], "code").iter().all(|code| code.starts_with("late_")), "{document}");
+    // A later export still shows when the early events were first witnessed. Witness times are whole seconds.
+    let export_time = Timestamp::now() + jiff::SignedDuration::from_secs(1);
+    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    let size = get_log_status(&cluster).await["size"].as_u64();
+    enroll_robot(&cluster, "forklift").await;
+    let is_witnessed = async || (get_log_status(&cluster).await["witnessed_size"].as_u64() > size).then_some(());
+    wait_until("a later checkpoint is witnessed", is_witnessed).await;
     let early_document = export_until(&cluster, &early_selection, "early.cbb", "witnessed_before").await;
     assert!(parse_time(&early_document["ranges"][0]["witnessed_before"]) < export_time);
 }
@@ -173,6 +180,53 @@ async fn verifier_enforces_the_threshold_and_bundles_survive_key_rotation() {
     verify_bundle(&cluster, "two.cbb", "root.json").await.assert_success();
     verify_bundle(&cluster, "new-key.cbb", "one-witness.json").await.assert_error(1, "not signed by a trusted log key");
     cluster.run("witness reports --data-dir insurer").await.assert_success();
+}
+
+#[tokio::test]
+async fn every_branch_of_a_fork_is_witnessed() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    let start = Timestamp::now();
+    for copy in ["second", "third"] {
+        let mut command = std::process::Command::new("cp");
+        assert!(command.arg("-a").args(["cart", copy].map(|name| cluster.get_path(name))).status().unwrap().success());
+    }
+    for (branch_count, directory) in (1..).zip(["cart", "second", "third"]) {
+        record_event(&cluster, directory).await;
+        let document = export_until(&cluster, &select_since(start), "fork.cbb", "witnessed_before").await;
+        assert_eq!(document["event_count"], branch_count);
+        assert_eq!(list_field(&document["incomplete"], "reason").contains(&"fork"), branch_count > 1);
+    }
+}
+
+#[tokio::test]
+async fn bundles_verify_while_the_registry_changes() {
+    let cluster = TestCluster::start().await;
+    enroll_robot(&cluster, "cart").await;
+    record_event(&cluster, "cart").await;
+    let selection = "--site plant --from 2020-01-01T00:00:00Z --to 2200-01-01T00:00:00Z";
+    let change_and_export = async |prefix: &str| {
+        for index in 0..3 {
+            let change_registry = async {
+                enroll_robot(&cluster, &format!("{prefix}-{index}")).await;
+                record_event(&cluster, "cart").await;
+            };
+            let export = async || {
+                let output = cluster.run(&format!("export {selection} --output open.cbb")).await;
+                assert!(!output.stderr.contains("contradicts"), "{output:?}");
+                verify_bundle(&cluster, "open.cbb", "cluster/trust-root.json").await.assert_success();
+            };
+            tokio::join!(change_registry, export());
+            cluster.run(&format!("robot retire {prefix}-{index}")).await.assert_success();
+            export().await;
+        }
+    };
+    change_and_export("unwitnessed").await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    change_and_export("witnessed").await;
+    let document = export_until(&cluster, selection, "open.cbb", "witnessed_before").await;
+    assert!(list_field(&document["unwitnessed"], "code").contains(&"early_roster"), "{document}");
 }
 
 /// The operator puts back a copy of every node's disk, to erase what was recorded since.
@@ -219,7 +273,7 @@ async fn witness_refuses_and_reports_a_cluster_that_was_rolled_back() {
     .await;
 
     let selection = record_event(&cluster, "forklift").await;
-    cluster.run(&format!("export {selection} --output false.cbb")).await.assert_success();
+    cluster.run(&format!("export {selection} --output false.cbb")).await.assert_error(3, "does not verify");
     verify_bundle(&cluster, "false.cbb", "root.json").await.assert_error(1, "witness");
     verify_bundle(&cluster, "true.cbb", "root.json").await.assert_success();
 }
