@@ -31,6 +31,8 @@ pub struct Answer {
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
     /// One element per lane.
     pub(crate) payloads: Arc<[Mutex<LanePayloads>]>,
+    /// The events of [`Answer::withhold_context_payloads`], sorted.
+    pub(crate) withheld: Vec<EventId>,
 }
 
 /// Authenticates `evidence` and answers its selection.
@@ -59,8 +61,19 @@ pub fn assemble(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result
     };
     let (loaded, listed, excerpted_robots) = (order.nodes, Vec::new(), OnceLock::new());
     let payloads = dependencies.iter().map(|_| Mutex::default()).collect();
-    let mut answer =
-        Answer { header, robots, table, listings, dependencies, loaded, listed, summary, excerpted_robots, payloads };
+    let mut answer = Answer {
+        header,
+        robots,
+        table,
+        listings,
+        dependencies,
+        loaded,
+        listed,
+        summary,
+        excerpted_robots,
+        payloads,
+        withheld: Vec::new(),
+    };
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
     }

@@ -171,9 +171,15 @@ impl<'a> Event<'a> {
         self.branch.class == StreamClass::AfterRevocation
     }
 
-    /// Whether the evidence has only the payload's digest.
+    /// Whether the evidence has only the payload's digest, or the answer withholds the payload.
     pub fn is_redacted(&self) -> bool {
-        self.segment.decoded.has_redaction() && matches!(self.get_entry().payload, Payload::Redacted { .. })
+        self.is_withheld()
+            || (self.segment.decoded.has_redaction() && matches!(self.get_entry().payload, Payload::Redacted { .. }))
+    }
+
+    #[inline]
+    pub(crate) fn is_withheld(&self) -> bool {
+        self.answer.withheld.binary_search(&self.id).is_ok()
     }
 
     /// Whether the entry is flagged as urgent.

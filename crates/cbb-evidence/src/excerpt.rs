@@ -111,7 +111,7 @@ impl Answer {
                 scratch.decode_unverified(&loaded.segment)?;
             }
             let mut entry = if loaded.has_payloads { &loaded.decoded } else { &scratch }.get_entry(event.row);
-            entry.payload = if redaction.applies_to(event.robot(), entry.event_type) {
+            entry.payload = if event.is_withheld() || redaction.applies_to(event.robot(), entry.event_type) {
                 Payload::Redacted { digest: entry.payload.compute_digest(event.sequence()) }
             } else {
                 entry.payload.conceal_seed(event.sequence())

@@ -82,7 +82,7 @@ impl DecodedRobot {
         leaves: &[RangeLeaf],
         remainders: Vec<EvidenceSegment>,
     ) -> Result<(), EvidenceError> {
-        let mut is_changed = !remainders.is_empty() || self.get_clock_error_bound() != header.site.clock_error_bound_ns;
+        let is_changed = !remainders.is_empty() || self.get_clock_error_bound() != header.site.clock_error_bound_ns;
         let missing = self.list_leaf_remainders(header, leaves);
         let decoded = self.create_decoder(header).decode_all(remainders, &crate::Serial)?;
         let mut cut = Vec::new();

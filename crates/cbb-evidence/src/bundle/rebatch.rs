@@ -93,7 +93,9 @@ fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, re
         let position = previous.expect("every entry is in a branch");
         let id = EventId { lane: answer.table.get_lane(robot_index, position.branch), index: position.index as u32 };
         let is_unlisted = answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type);
-        is_unlisted || redaction.applies_to(&robot.record.name, entry.event_type)
+        is_unlisted
+            || answer.withheld.binary_search(&id).is_ok()
+            || redaction.applies_to(&robot.record.name, entry.event_type)
     });
     withheld.collect()
 }

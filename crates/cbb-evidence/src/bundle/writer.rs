@@ -81,7 +81,12 @@ impl BundleWriter {
 
     /// Returns the last bytes of the bundle. `export.redaction` must be the one that the sections
     /// were encoded with.
-    pub fn finish(self, answer: &Answer, export: ExportInfo, key: &SigningKey) -> Bytes {
+    pub fn finish(self, answer: &Answer, mut export: ExportInfo, key: &SigningKey) -> Bytes {
+        for name in answer.withheld.iter().map(|&id| answer.get_event_by_id(id).robot().to_owned()) {
+            if !export.redaction.robots.contains(&name) {
+                export.redaction.robots.push(name);
+            }
+        }
         self.finish_with_claims(Claims::new(answer.get_summary()), export, key)
     }
 

@@ -12,7 +12,7 @@ use cbb_api::query::{
     DEGRADED_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest,
 };
 use cbb_api::window::WindowError;
-use cbb_evidence::{Answer, Circle, ExportInfo, Redaction, Selection};
+use cbb_evidence::{Answer, Circle, ExportInfo, Interval, Redaction, Selection};
 use cbb_format::system::is_system_type;
 use cbb_query::{LogEvidence, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
@@ -93,6 +93,21 @@ pub(super) async fn resolve_selection(
     convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)
 }
 
+/// Redacts the context that was recorded outside the sites of `principal`. A retained entry stays
+/// in force after a move, so it is visible at its robot's later sites too.
+pub(super) fn withhold_other_sites(state: &AppState, principal: &Principal, result: &mut QueryResult) {
+    if principal.sites.is_empty() {
+        return;
+    }
+    let control_state = state.node.control.get_state();
+    result.withhold_context_payloads(|event| {
+        let interval = event.interval();
+        let interval = if event.header().flags.retained { Interval { latest: i64::MAX, ..interval } } else { interval };
+        let robot = control_state.robots.get_by_name(event.robot());
+        !robot.is_some_and(|robot| principal.can_access_events(&control_state, robot, interval))
+    });
+}
+
 /// Streams the events of a selection in causal order, after its coverage and findings.
 ///
 /// A body that fails midway is aborted, so a complete response is a complete result.
@@ -104,7 +119,8 @@ async fn run_query(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let ((), result) = tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?;
+    let ((), mut result) = tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?;
+    withhold_other_sites(&state, &principal, &mut result);
     let QueryRequest { format, summary_line, .. } = request;
     let headers = describe_result(&result);
     let encoding = describe_encoding(result.get_answer(), format, summary_line);
@@ -121,9 +137,10 @@ async fn export_bundle(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "export", Some(&request.selection.site), &request);
-    let ((), (result, log)) = tokio::try_join!(audit, async {
+    let ((), (mut result, log)) = tokio::try_join!(audit, async {
         Ok(state.node.queries.run_export(selection, &state.node.transparency).await?)
     })?;
+    withhold_other_sites(&state, &principal, &mut result);
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let control_state = state.node.control.get_state();
     for name in &request.redacted_robots {

@@ -84,7 +84,8 @@ async fn export_and_verify<T: Send + 'static>(
 ) -> Result<T, HttpError> {
     let node = &state.node;
     let slot = state.verification_slots.clone().acquire_owned().await.map_err(HttpError::internal)?;
-    let (result, log) = node.queries.run_export(selection, &node.transparency).await?;
+    let (mut result, log) = node.queries.run_export(selection, &node.transparency).await?;
+    super::query::withhold_other_sites(state, &principal, &mut result);
     let export = ExportInfo { exported_by: principal.name, exported_at: node.get_wall_time(), ..ExportInfo::default() };
     let chunks = result.into_bundle(export, log.proofs).try_collect::<Vec<_>>();
     let bytes = Bytes::from(chunks.await.map_err(HttpError::unavailable)?.concat());

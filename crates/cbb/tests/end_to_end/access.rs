@@ -9,7 +9,7 @@ use tokio::net::TcpStream;
 
 use crate::harness::{TestCluster, list_field, wait_until};
 use crate::http::{get_loopback_address, read_administrator_token, send_request};
-use crate::robot_session::{run_agent, select_since};
+use crate::robot_session::{run_agent, run_query, select_since};
 
 const WINDOW: &str = "--from 2027-01-01T00:00:00Z --to 2027-01-01T00:00:30Z";
 
@@ -141,6 +141,33 @@ async fn site_scope_hides_what_a_robot_recorded_before_it_moved_there() {
     cluster.run("robot move cart --site plant").await.assert_success();
     explain("depot").await.assert_success();
     explain("plant").await.assert_error(1, "outside the caller's sites");
+}
+
+#[tokio::test]
+async fn site_scope_redacts_cited_events_of_other_sites() {
+    let (cluster, start) = (TestCluster::start().await, jiff::Timestamp::now());
+    cluster.run("site create depot").await.assert_success();
+    cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
+    cluster.run("robot enroll lift --site depot --robot-dir lift").await.assert_success();
+    let receipts =
+        run_agent(&cluster, "lift", "", r#"{"type": "order", "payload": "secret"}"#).await.parse_json_lines();
+    let token = receipts.iter().find_map(|line| line["token"].as_str()).unwrap();
+    let reply = json!({"type": "reply", "payload": "public", "citations": [token]});
+    run_agent(&cluster, "cart", "", &reply.to_string()).await.assert_success();
+    create_token(&cluster, "local --role investigator --site plant --output local.toml").await;
+
+    for (config, expected_payload) in [("cluster/client.toml", json!("c2VjcmV0")), ("local.toml", Value::Null)] {
+        let selection = format!("{} --config {config}", select_since(start));
+        cluster.run(&format!("export {selection} --output a.cbb")).await.assert_success();
+        for options in [&selection, "--bundle a.cbb --trust-root cluster/trust-root.json"] {
+            let events = run_query(&cluster, options).await["events"].take();
+            assert_eq!(list_field(&events, "type"), ["order", "reply"]);
+            assert_eq!(
+                (&events[0]["payload_base64"], &events[1]["payload_base64"]),
+                (&expected_payload, &json!("cHVibGlj"))
+            );
+        }
+    }
 }
 
 #[tokio::test]

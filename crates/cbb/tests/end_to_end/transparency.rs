@@ -134,7 +134,7 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 
     let document = export_until(&cluster, &selection, "all.cbb", "witnessed_before").await;
-    assert_eq!((&document["event_count"], &document["covered"]), (&json!(6), &json!(["cart"])));
+    assert_eq!((&document["event_count"], &document["covered"]), (&json!(6), &json!(["cart"])), "{document}");
     // How soon the witness answers depends on the machine's load.
     assert!(list_field(&document["unwitnessed"], "code").iter().all(|code| code.starts_with("late_")), "{document}");
     // A later export still shows when the early events were first witnessed. Witness times are whole seconds.
