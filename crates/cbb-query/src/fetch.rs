@@ -48,6 +48,11 @@ impl Session {
         let mut segments = BTreeMap::new();
         let mut expired = Vec::new();
         for (stream, portion) in &plan.portions {
+            // A new chain cannot be registered without a Raft majority.
+            if self.is_last_attempt && !plan.robot.chains.iter().any(|chain| chain.id == stream.chain) {
+                is_available = false;
+                continue;
+            }
             let mut holders = portion.holders.clone();
             self.sort_by_preference(&mut holders);
             let mut sequences = portion.sequences.clone();

@@ -10,7 +10,8 @@ use cbb_format::{
     ChainId, Finding, FindingKind, KeyId, RobotId, Segment, SequenceRange, SiteId, StoredRecord, StreamClass, StreamKey,
 };
 use cbb_protocol::robot::Refusal;
-use cbb_registry::Command;
+use cbb_registry::{Command, ControlState, MAX_CHAINS_PER_ROBOT, Robot};
+use cbb_storage::StreamStatus;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
 
@@ -86,6 +87,19 @@ impl Context {
                 Ok(segment.record)
             }
             other => Err(Box::new(other)),
+        }
+    }
+
+    /// Registers the chain of `stream` if this node holds its genesis entry and the registry lacks it.
+    pub(crate) fn register_held_chain(&self, state: &ControlState, stream: &StreamStatus) {
+        let StreamKey { robot, chain, class } = stream.key;
+        let has_room = |robot: &Arc<Robot>| !robot.is_recorder && robot.chains.len() < MAX_CHAINS_PER_ROBOT;
+        if state.robots.get_by_chain(&chain).is_none()
+            && class != StreamClass::Unsealed
+            && stream.ranges.iter().any(|range| range.sequences.first == 0)
+            && state.robots.get(robot).is_some_and(has_room)
+        {
+            self.ingest.registrations.add(Registration::Chain(robot, chain));
         }
     }
 
@@ -170,7 +184,10 @@ impl Context {
         }
         // A chain id is the hash of a genesis entry that names its robot, so only that entry proves ownership.
         if !is_chain_registered && sequences.first == 0 {
-            self.ingest.registrations.add(Registration::Chain(stream.robot, stream.chain));
+            // Queries return only registered chains. Without a majority, `register_held_chain` catches up.
+            let command =
+                Command::RegisterChain { robot: stream.robot, chain: stream.chain, time: self.get_approximate_time() };
+            let _ = tokio::time::timeout(CONTROL_TIMEOUT, self.control.propose(command)).await;
         }
         // The robot discards the key entry once it is acknowledged, so the key must be registered first.
         for public_key in new_keys {

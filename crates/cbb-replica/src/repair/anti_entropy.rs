@@ -58,7 +58,7 @@ async fn run_rounds(context: Arc<Context>) {
         }
         history.swap(0, 1);
         history[0] = compared;
-        context.report_stored_forks(&state, &shards).await;
+        context.report_stored_streams(&state, &shards).await;
     }
 }
 
@@ -96,13 +96,14 @@ impl Context {
         inventories
     }
 
-    /// Reports the forks whose finding was lost to a crash between the write and the report.
-    async fn report_stored_forks(&self, state: &ControlState, shards: &[&Arc<Shard>]) {
+    /// Reports the forks and new chains whose report was lost to a crash after the write.
+    async fn report_stored_streams(&self, state: &ControlState, shards: &[&Arc<Shard>]) {
         let robots = shards.iter().flat_map(|shard| list_robots(state, shard));
-        let streams: Vec<_> =
-            robots.flat_map(|robot| self.store.list_streams(robot)).filter(|stream| stream.is_forked).collect();
+        let streams: Vec<_> = robots.flat_map(|robot| self.store.list_streams(robot)).collect();
         for stream in streams {
-            if !self.reporter.is_chain_forked(&stream.key.chain)
+            self.register_held_chain(state, &stream);
+            if stream.is_forked
+                && !self.reporter.is_chain_forked(&stream.key.chain)
                 && let Ok(Some(fork)) = self.store.find_fork(&stream.key).await
             {
                 self.report_fork(&fork).await;
