@@ -20,6 +20,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::degradation::Degradation;
 use crate::error::describe_root_cause;
 use crate::{ApiError, ClientConfig, ConfigError, ErrorBody, ErrorCode, Response};
 
@@ -247,16 +248,19 @@ impl Client {
                     return first_result
                         .unwrap_or(Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })));
                 }
-                // The node itself may be the faulty one, so one other node gets the request.
-                Some((_, result)) if first_result.is_none() && may_be_outdated(&result) => first_result = Some(result),
                 Some((_, Err(ApiError::Unreachable { failures: causes }))) => {
                     failures.extend(causes);
                 }
                 Some((_, Err(error))) if is_unavailable(&error) => unavailable_error = Some(error),
-                Some((index, result)) => {
-                    self.preferred_index.store(index, Ordering::Relaxed);
-                    return result;
-                }
+                Some((index, result)) => match (get_degradation(&result), first_result.take()) {
+                    (None, _) => {
+                        self.preferred_index.store(index, Ordering::Relaxed);
+                        return result;
+                    }
+                    // The node itself may be the faulty one, so one other node gets the request.
+                    (Some(_), None) => first_result = Some(result),
+                    (Some(_), Some(first)) => return std::cmp::max_by_key(first, result, get_degradation),
+                },
             }
         }
     }
@@ -297,11 +301,11 @@ fn is_unavailable(error: &ApiError) -> bool {
     error.get_code() == Some(ErrorCode::Unavailable)
 }
 
-/// Whether a node that is cut off from its peers can be the cause of `result`.
-fn may_be_outdated(result: &Result<Response, ApiError>) -> bool {
+/// Returns `None` unless a node that is cut off from its peers can be the cause of `result`.
+fn get_degradation(result: &Result<Response, ApiError>) -> Option<Degradation> {
     match result {
-        Ok(response) => response.headers().contains_key(crate::query::DEGRADED_HEADER),
-        Err(error) => error.get_code() == Some(ErrorCode::NotFound),
+        Ok(response) => Degradation::from_headers(response.headers()),
+        Err(error) => (error.get_code() == Some(ErrorCode::NotFound)).then(Degradation::default),
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod client;
 mod config;
+pub mod degradation;
 mod error;
 mod response;
 mod secret;

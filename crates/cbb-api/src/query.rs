@@ -22,9 +22,6 @@ pub const DEFAULT_SEARCH_LIMIT: usize = 100;
 
 const COUNT_HEADERS: [&str; 3] = ["cbb-event-count", "cbb-covered-count", "cbb-incomplete-count"];
 
-/// `true` if the node could not confirm its registry or reach a quorum, which another node may be able to.
-pub const DEGRADED_HEADER: &str = "cbb-degraded";
-
 /// The size of a result, which the response to a query or an export has in its headers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ResultCounts {

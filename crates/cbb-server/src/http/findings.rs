@@ -3,9 +3,11 @@
 use std::sync::Arc;
 
 use axum::extract::State;
+use axum::response::IntoResponse;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_api::access::Permission;
+use cbb_api::degradation::Degradation;
 use cbb_api::findings::{AnnotateFinding, FindingFilter, FindingInfo, FindingList};
 use cbb_format::Finding;
 use cbb_registry::{Annotation, Command, CommandError, ControlState, FindingRecord, Robot};
@@ -37,7 +39,7 @@ async fn list_findings(
     State(state): State<AppState>,
     principal: Principal,
     Query(filter): Query<FindingFilter>,
-) -> Result<Json<FindingList>, HttpError> {
+) -> Result<impl IntoResponse, HttpError> {
     principal.authorize_any_site(Permission::ReadFindings)?;
     if let Some(site) = &filter.site {
         principal.authorize_site(Permission::ReadFindings, site)?;
@@ -68,7 +70,10 @@ async fn list_findings(
         evidence_base64: filter.evidence.then(|| BASE64_STANDARD.encode(&record.finding.evidence)),
         ..describe_finding(&registry, record)
     });
-    Ok(Json(FindingList { findings: findings.collect() }))
+    let has_quorum = list.unreachable_nodes.len() * 2 < registry.nodes.count_members();
+    let degradation = Degradation { has_quorum, registry_version: registry.registry_version };
+    let headers = (!list.unreachable_nodes.is_empty()).then(|| degradation.to_headers());
+    Ok((headers, Json(FindingList { findings: findings.collect() })))
 }
 
 /// Attaches a note to a finding.

@@ -8,9 +8,8 @@ use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, IntoResponseParts, Response};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
-use cbb_api::query::{
-    DEGRADED_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest,
-};
+use cbb_api::degradation::Degradation;
+use cbb_api::query::{ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest};
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, Circle, ExportInfo, Interval, Redaction, Selection};
 use cbb_format::system::is_system_type;
@@ -69,10 +68,12 @@ pub fn count_result(answer: &Answer) -> ResultCounts {
 /// Returns the response headers that describe `result`.
 pub(super) fn describe_result(result: &QueryResult) -> impl IntoResponseParts + use<> {
     let header = result.get_answer().get_header();
+    let degradation =
+        Degradation { has_quorum: header.is_fork_absence_confirmed, registry_version: header.registry_version };
     let is_degraded = !header.is_registry_confirmed || !header.is_fork_absence_confirmed;
     (
         count_result(result.get_answer()).to_headers(),
-        is_degraded.then_some([(DEGRADED_HEADER, "true")]),
+        is_degraded.then(|| degradation.to_headers()),
         [("server-timing", result.get_server_timing().to_owned())],
     )
 }
