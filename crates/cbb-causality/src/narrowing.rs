@@ -27,20 +27,21 @@ pub struct Narrowed {
     pub is_regular: bool,
 }
 
+impl Narrowed {
+    /// Returns all of `summaries`, which need not be of one branch.
+    pub fn from_all(summaries: &[&Summary]) -> Self {
+        let held: cbb_format::SequenceSet = summaries.iter().map(|summary| summary.range.sequences).collect();
+        let sequences = held.get_ranges().iter().map(|range| range.first..=range.last).collect();
+        Self { sequences, overlapping: 0..summaries.len(), bracketed: 0..summaries.len(), is_regular: false }
+    }
+}
+
 /// Returns what to fetch for `window`, given the `summaries` of one stream by first sequence.
 pub fn narrow_window(summaries: &[&Summary], window: Window, policy: &ClockPolicy) -> Narrowed {
-    let Some(last_summary) = summaries.last() else {
-        return Narrowed::default();
-    };
-    let all = 0..summaries.len();
-    if has_branches(summaries) {
-        let last = summaries
-            .iter()
-            .map(|summary| summary.range.sequences.last)
-            .fold(last_summary.range.sequences.last, u64::max);
-        let sequences = vec![summaries[0].range.sequences.first..=last];
-        return Narrowed { sequences, overlapping: all.clone(), bracketed: all, is_regular: false };
+    if summaries.is_empty() || has_branches(summaries) {
+        return Narrowed::from_all(summaries);
     }
+    let all = 0..summaries.len();
     let bounds = estimate_summary_times(summaries.iter().copied(), policy);
     let overlapping_start = bounds.partition_point(|[_, last]| last.is_before(window));
     let overlapping =

@@ -118,7 +118,9 @@ fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> V
         let source = match (resolved.target, resolved.status) {
             (Some(target), _) => DependencySource::Citation(target),
             (None, CitationStatus::Pending) => {
-                DependencySource::Omitted { hlc: citation.token.hlc, trusts_wall_clock: false }
+                // A forged `hlc` must not make the entry wait for its own descendants.
+                let hlc = citation.token.hlc.min(branch.entries[citation.index as usize].hlc.saturating_sub(1));
+                DependencySource::Omitted { hlc, trusts_wall_clock: false }
             }
             (None, _) => continue,
         };

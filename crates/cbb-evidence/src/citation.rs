@@ -20,7 +20,7 @@ pub enum CitationStatus {
     LostTail,
     /// The cited robot has another entry at that position.
     Mismatch,
-    /// The citing entry is not in the result, and the target was not looked up.
+    /// The target was not looked up, because the citing entry is not in the result or no quorum answered.
     Unchecked,
 }
 

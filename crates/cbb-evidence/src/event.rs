@@ -222,6 +222,11 @@ impl<'a> Event<'a> {
             if resolved.status == CitationStatus::Pending && answer.header.omitted_targets.contains(&citation.token) {
                 resolved.status = CitationStatus::Resolved;
             }
+            let is_absence_known = answer.header.is_fork_absence_confirmed
+                && (resolved.robot.is_some() || answer.header.is_registry_confirmed);
+            if resolved.status == CitationStatus::Pending && !is_absence_known {
+                resolved.status = CitationStatus::Unchecked;
+            }
             resolved
         })
     }

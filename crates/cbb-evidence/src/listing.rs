@@ -28,6 +28,8 @@ pub(crate) struct Listings {
     lanes: Vec<Vec<Listing>>,
     /// The tokens within the context depth whose target is not loaded, and whether an urgent entry holds each.
     missing_targets: Vec<(Token, bool)>,
+    /// The tokens within the context depth that loaded entries contradict.
+    contradicted_tokens: Vec<Token>,
 }
 
 /// Tokens whose targets are not loaded. Each list is sorted and has no duplicates.
@@ -37,8 +39,9 @@ pub struct MissingTargets {
     pub cited: Vec<Token>,
     /// The part of `cited` that urgent entries hold.
     pub cited_by_urgent: Vec<Token>,
-    /// Those of unmerged citations in the window, whose targets the order needs.
-    pub unmerged: Vec<Token>,
+    /// Those of unmerged citations in the window, whose targets the order needs, and those that
+    /// loaded entries contradict, whose targets can be on another branch of a fork.
+    pub required: Vec<Token>,
 }
 
 /// Returns the tokens whose targets the evidence should also hold.
@@ -46,8 +49,7 @@ pub struct MissingTargets {
 /// Adding their segments can make more tokens needed, so repeat until no new token is returned.
 pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Result<MissingTargets, EvidenceError> {
     let table = LaneTable::new(robots)?;
-    let missing_targets = Listings::new(header, robots, &table).missing_targets;
-    let mut tokens = Vec::new();
+    let Listings { missing_targets, contradicted_tokens: mut tokens, .. } = Listings::new(header, robots, &table);
     for robot in robots {
         for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
             let is_needed = |citation: &&IndexedCitation| {
@@ -63,7 +65,7 @@ pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) ->
         cited_by_urgent: sort_tokens(
             missing_targets.iter().filter(|(_, is_urgent)| *is_urgent).map(|(token, _)| token),
         ),
-        unmerged: sort_tokens(tokens.iter()),
+        required: sort_tokens(tokens.iter()),
     })
 }
 
@@ -181,7 +183,7 @@ impl<'a> Builder<'a> {
                 None if resolved.status == CitationStatus::Pending => {
                     self.listings.missing_targets.push((citation.token, citation.is_urgent))
                 }
-                None => {}
+                None => self.listings.contradicted_tokens.push(citation.token),
             }
         }
     }

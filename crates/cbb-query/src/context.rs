@@ -31,16 +31,16 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
     // Both are sorted. A token that was only confirmed is still loaded if an unmerged citation has it.
     let (mut loaded, mut looked_up): (Vec<Token>, Vec<Token>) = Default::default();
     for _ in 0..MAX_CONTEXT_ROUNDS {
-        let MissingTargets { mut cited, mut cited_by_urgent, mut unmerged } =
+        let MissingTargets { mut cited, mut cited_by_urgent, mut required } =
             loader.inspect_robots(list_missing_targets).await?;
         cited.retain(|token| looked_up.binary_search(token).is_err());
         cited_by_urgent.retain(|token| looked_up.binary_search(token).is_err());
-        unmerged.retain(|token| loaded.binary_search(token).is_err());
+        required.retain(|token| loaded.binary_search(token).is_err());
         insert_sorted(&mut looked_up, &cited);
 
         let entry_count = loader.count_entries();
         let budget = AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8);
-        let mut tokens = unmerged;
+        let mut tokens = required;
         let includes_all = loader.header.selection.include_all_context && loader.header.context_depth == 1;
         if includes_all || estimate_read_entries(&cited) <= budget {
             tokens.append(&mut cited);

@@ -31,7 +31,7 @@ struct WindowSurvey {
     survey: StreamSurvey,
     /// The first sequence of the window's run, if retained entries precede it and are needed.
     retained_end: Option<u64>,
-    needs_fork: bool,
+    is_forked: bool,
 }
 
 impl Service {
@@ -57,9 +57,12 @@ impl Service {
         }
 
         let search = |index: &StreamIndex<'_>, (robot_index, status, need): &(usize, StreamStatus, ChainNeed)| {
-            Ok((*robot_index, survey_entries(index, status, need)?))
+            Ok((*robot_index, status.is_forked, survey_entries(index, status, need)?))
         };
-        for (robot_index, survey) in self.store.search_streams(entry_needs, search).await? {
+        for (robot_index, is_forked, mut survey) in self.store.search_streams(entry_needs, search).await? {
+            if is_forked {
+                self.add_fork(&mut survey).await?;
+            }
             reply[robot_index].push(survey);
         }
 
@@ -67,24 +70,32 @@ impl Service {
         let search = move |index: &StreamIndex<'_>, subject: &Subject| survey_window(index, &shared_scope, subject);
         let mut entry_count = 0;
         for found in self.store.search_streams(subjects, search).await?.into_iter().flatten() {
-            let WindowSurvey { robot_index, mut survey, retained_end, needs_fork } = found;
+            let WindowSurvey { robot_index, mut survey, retained_end, is_forked } = found;
             if let Some(end) = retained_end {
                 self.find_retained(&survey.stream, end)
                     .await?
                     .into_iter()
                     .for_each(|range| survey.needed.insert(range));
             }
-            // Both branches show the fork before its finding has reached the registry.
-            if needs_fork && let Some(fork) = self.store.find_fork(&survey.stream).await? {
-                for record in [fork.held, fork.inserted] {
-                    survey.needed.insert(record.get_summary().range.sequences);
-                }
+            if is_forked {
+                self.add_fork(&mut survey).await?;
             }
             entry_count += if survey.presence.is_none() { survey.needed.get_count() } else { 0 };
             reply[robot_index].push(survey);
         }
         check_entry_count(entry_count, &scope)?;
         Ok(reply)
+    }
+
+    /// Adds the records at which the stream forks. They show the fork before its finding has reached
+    /// the registry, and keep later entries of different branches from being taken for one chain.
+    async fn add_fork(&self, survey: &mut StreamSurvey) -> Result<(), ServiceError> {
+        if let Some(fork) = self.store.find_fork(&survey.stream).await? {
+            for record in [fork.held, fork.inserted] {
+                survey.needed.insert(record.get_summary().range.sequences);
+            }
+        }
+        Ok(())
     }
 
     /// Returns about how many entries lie between the proven bounds of `window`, in constant time.
@@ -231,6 +242,6 @@ fn survey_window(
         robot_index: subject.robot_index,
         survey,
         retained_end: needs_retained.then_some(start),
-        needs_fork: needs_window && status.is_forked,
+        is_forked: status.is_forked,
     }))
 }

@@ -38,7 +38,8 @@ pub(crate) fn locate_window(
         }
     }
     let blocks = index.collect_blocks(&ranges, |_| true)?;
-    let narrowed = narrow(&blocks);
+    // Blocks of different branches can look like one chain with holes, whose times would not ascend.
+    let narrowed = if ranges.len() > 1 { Narrowed::from_all(&list_summaries(&blocks)) } else { narrow(&blocks) };
     Ok((blocks, narrowed))
 }
 

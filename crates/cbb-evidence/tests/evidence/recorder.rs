@@ -130,7 +130,7 @@ fn gather_robots(header: &EvidenceHeader, robots: &[Robot]) -> Vec<DecodedRobot>
     let decode = |robot| decode_robot(header, gather_robot(header, robot), DecodeOptions::default()).unwrap();
     let mut decoded: Vec<DecodedRobot> = robots.iter().map(decode).collect();
     let missing = list_missing_targets(header, &decoded).unwrap();
-    let tokens = [missing.cited, missing.unmerged].concat();
+    let tokens = [missing.cited, missing.required].concat();
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
         let sequences: BTreeSet<u64> =
             tokens.iter().filter(|token| token.chain == robot.get_chain()).map(|token| token.sequence).collect();

@@ -229,6 +229,7 @@ impl<'a> AnswerAudit<'a> {
                     match (expected, self.context.saved.find_range(target)) {
                         // An answer does not follow the citations of its context.
                         _ if listed.is_context && citation.status == "unchecked" => true,
+                        _ if self.context.plan.scenario.run.allow_unavailable && citation.status == "unchecked" => true,
                         (CitationTruth::Forged(_), Some(_)) => citation.status == "mismatch",
                         (CitationTruth::Forged(_), None) => citation.status != "resolved",
                         (_, Some(_)) => citation.status == "resolved",

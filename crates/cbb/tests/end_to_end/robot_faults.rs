@@ -14,7 +14,7 @@ async fn start_with_robot() -> (TestCluster, Timestamp) {
     (cluster, start)
 }
 
-fn copy_directory(source: &Path, destination: &Path) {
+pub fn copy_directory(source: &Path, destination: &Path) {
     assert!(std::process::Command::new("cp").arg("-r").args([source, destination]).status().unwrap().success());
 }
 

@@ -129,3 +129,38 @@ async fn names_the_cause_of_a_bad_selection() {
     let answer = run_query(&cluster, "--site berlin --date 2027-07-08 --from 14:02:10 --to 14:02:40").await;
     assert_eq!(answer["from"], "2027-07-08T12:02:10.000000000Z");
 }
+
+#[tokio::test]
+async fn returns_a_later_branch_whose_sequences_are_lower_than_the_first_branchs() {
+    let cluster = start_with_robots("", &["cart", "forklift"]).await;
+    crate::robot_faults::copy_directory(&cluster.get_path("cart"), &cluster.get_path("restored"));
+    for _ in 0..3 {
+        record_with(&cluster, "cart", "", &vec![json!({"type": "old"}); 40]).await;
+    }
+    close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    let start = Timestamp::now();
+    let restored = record_event(&cluster, "restored", json!({"type": "restored"})).await;
+    record_event(&cluster, "forklift", json!({"type": "react", "citations": [restored["token"]]})).await;
+    let selection = close_window(&cluster, start, &["forklift"]).await;
+
+    assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["restored", "react"]);
+    let answer = run_query(&cluster, &format!("{selection} --robot forklift")).await;
+    assert_eq!(list_types(&answer["events"]), ["restored*", "react"]);
+}
+
+#[tokio::test]
+async fn orders_events_through_an_omitted_robot_that_was_offline() {
+    let robots = ["first", "relay", "last"];
+    let cluster = start_with_robots("", &robots).await;
+    let start = Timestamp::now();
+    let mut receipt = record_event(&cluster, "first", json!({"type": "cause"})).await;
+    for robot in ["relay", "last"] {
+        let events = [json!({"type": "receive", "citations": [receipt["token"]]}), json!({"type": robot})];
+        receipt = record_with(&cluster, robot, "--offline", &events).await.remove(1);
+    }
+    let selection = close_window(&cluster, start, &robots).await;
+
+    let answer = run_query(&cluster, &format!("{selection} --robot first --robot last --type cause --type last")).await;
+    assert_eq!(list_types(&answer["events"]), ["cause", "last"]);
+    assert_eq!(answer["order_confirmed"], true);
+}
