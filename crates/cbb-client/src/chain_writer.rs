@@ -134,13 +134,15 @@ impl ChainWriter {
         let mut writer = Self::new(platform, key, state.last_seal.clone(), spool_limit_bytes);
         (writer.next_sequence, writer.durable_count) = (last_sealed_sequence + 1, last_sealed_sequence + 1);
         writer.head_wall_time = state.last_header.wall_time;
+        let mut last_hlc = state.last_header.hlc;
         if let Some(tail) = &state.tail {
             for (entry, hash) in tail.iter_entries().zip(tail.get_hashes()) {
                 writer.push_entry(&entry, *hash);
+                last_hlc = entry.header.hlc;
             }
         }
         writer.close_segment();
-        writer.time_bounds = TimeBounds::new(state.last_header.hlc, platform.clock.get_monotonic_time());
+        writer.time_bounds = TimeBounds::new(last_hlc, platform.clock.get_monotonic_time());
         writer.boot = writer.head.boot + 1;
         writer.boot_sequence = writer.next_sequence;
         writer.append_system_event(&SystemEvent::Boot { last_sealed_sequence });
