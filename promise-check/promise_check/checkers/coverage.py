@@ -92,7 +92,7 @@ def check_sealed_robots_are_covered(history: History) -> Iterator[Violation]:
             ]
             if (
                 spans
-                and not history.has_fault(robot, "fork", "clock")
+                and not history.has_fault(robot, "fork", "clock", "revoke")
                 and all(
                     sequence_times[agent].get(sequence, NEVER) < query.call.started
                     for sequence in range(before[agent].sequence, after[agent].sequence + 1)

@@ -13,7 +13,14 @@ from promise_check.model.storage import find_acknowledgement_times, find_durable
 
 REPORT_TIME_LIMIT = 5 * SECOND
 DISK_FAULT_KINDS = frozenset(
-    {"flip_bits", "truncate_files", "delete_files", "fail_syncs", "fill_disk"}
+    {
+        "flip_bits",
+        "flip_bits_while_running",
+        "truncate_files",
+        "delete_files",
+        "fail_syncs",
+        "fill_disk",
+    }
 )
 
 
@@ -44,6 +51,7 @@ def check_no_false_findings(history: History) -> Iterator[Violation]:
                 for name in robots
             ),
             "clock_anomaly": history.has_fault(robot, "clock"),
+            "after_revocation": history.has_fault(robot, "revoke"),
             "storage_damage": has_disk_fault,
         }
         may_blame = finding.kind in ("fork", "gap", "chain_restart")

@@ -1,8 +1,10 @@
 """Faults of one node's disk."""
 
 import errno
+import os
 import shutil
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 from promise_check.faults.corruption import flip_bit, truncate_content
@@ -35,6 +37,19 @@ def restore_old_disk_beside_stale_peer(target: Target) -> None:
 
 def flip_bits(target: Target) -> None:
     _damage_files(target, lambda path: path.write_bytes(flip_bit(path.read_bytes(), target.random)))
+
+
+def flip_bits_while_running(target: Target) -> None:
+    """Flip three bits in each stored file, so that queries and peers read damaged data."""
+    node = target.node
+    for path in sorted((node.data_directory / "store").iterdir()):
+        # Compaction may delete `path` meanwhile.
+        with suppress(FileNotFoundError), path.open("r+b", buffering=0) as file:
+            content = file.read().rstrip(b"\0")
+            for index in target.random.sample(range(len(content)), min(3, len(content))):
+                os.pwrite(file.fileno(), bytes([content[index] ^ 1]), index)
+    target.require_progress()
+    _scrub_after_recovery(target)
 
 
 def truncate_files(target: Target) -> None:
@@ -88,7 +103,7 @@ def restore_snapshot(target: Target, snapshot: Path | None) -> None:
 
 
 def _damage_files(target: Target, damage_file: Callable[[Path], object]) -> None:
-    """Damage up to four files, and scrub, so that no damage is left when the next fault starts."""
+    """Damage up to four files while the node is stopped."""
     node = target.node
     node.stop()
     paths = sorted(node.data_directory.rglob("*"))
@@ -98,5 +113,10 @@ def _damage_files(target: Target, damage_file: Callable[[Path], object]) -> None
         damage_file(path)
     node.start()
     target.require_progress()
+    _scrub_after_recovery(target)
+
+
+def _scrub_after_recovery(target: Target) -> None:
+    """Leave no damage for the next fault, which could destroy another copy of the same data."""
     target.cluster.wait_until_recovered()
     target.cluster.run_as_administrator("scrub")

@@ -143,6 +143,15 @@ def salvage_wreck(robot: Robot) -> None:
         robot.cluster.run_as_administrator("robot", "salvage", robot.directory)
 
 
+def revoke_key(robot: Robot) -> None:
+    """Upload a backlog and new events after the revocation, which must not suppress them."""
+    robot.run_agent(1)
+    record_offline(robot)
+    robot.record_fault("revoke")
+    robot.cluster.run_as_administrator("robot", "revoke", robot.name, "--reason=test")
+    robot.run_agent(2)
+
+
 def forge_citations(robot: Robot) -> None:
     robot.record_fault("forge")
     robot.generator.forgery_probability = 0.2
@@ -169,4 +178,5 @@ DEFECT_SCENARIOS: tuple[Scenario, ...] = (
     damage_spool,
     salvage_wreck,
     forge_citations,
+    revoke_key,
 )

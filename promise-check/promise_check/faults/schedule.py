@@ -26,6 +26,7 @@ TOLERATED_FAULTS: tuple[Fault, ...] = (
     disks.erase_disk,
     disks.restore_old_disk,
     disks.flip_bits,
+    disks.flip_bits_while_running,
     disks.truncate_files,
     disks.delete_files,
     disks.delay_syncs,

@@ -6,7 +6,7 @@ from msgspec import Struct
 
 from promise_check.history.answers import Answer, AuditLog, Finding, Relation
 
-RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock"]
+RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock", "revoke"]
 
 
 class Call(Struct, frozen=True):
