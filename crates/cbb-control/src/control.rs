@@ -7,12 +7,14 @@ use std::time::Duration;
 
 use cbb_format::{Finding, FindingKind, NodeId, RobotId};
 use cbb_platform::{Platform, TaskGroup};
+use cbb_protocol::Peer;
 use cbb_registry::{Command, ControlState, FindingRecord, Outcome};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use crate::ControlError;
+use crate::contacts::ContactHints;
 use crate::journal::Journal;
 use crate::member::Member;
 use crate::outbox::OUTBOX_FILE_NAME;
@@ -32,14 +34,13 @@ pub struct ControlOptions {
     pub node_id: NodeId,
     /// The directory of the log, the snapshot and the outbox.
     pub directory: PathBuf,
-    /// The nodes to ask for the state when `directory` is empty or very old. The transport must
-    /// know their addresses and keys. The list may include this node.
-    pub seeds: Vec<NodeId>,
+    /// The nodes to ask for the state when `directory` is empty or very old. It may include this node.
+    pub seeds: Vec<Peer>,
 }
 
 impl ControlOptions {
     /// Collects the settings.
-    pub fn new(node_id: NodeId, directory: impl Into<PathBuf>, seeds: Vec<NodeId>) -> Self {
+    pub fn new(node_id: NodeId, directory: impl Into<PathBuf>, seeds: Vec<Peer>) -> Self {
         Self { node_id, directory: directory.into(), seeds }
     }
 }
@@ -127,7 +128,8 @@ impl Control {
         let raft = seed_random(&platform, Box::pin(raft)).await;
         let member = Arc::new(Member {
             id: options.node_id,
-            seeds: options.seeds,
+            seeds: options.seeds.iter().map(|seed| seed.id).collect(),
+            contact_hints: Some(ContactHints::new(options.seeds)).into(),
             raft: raft.map_err(|error| ControlError::storage(&options.directory, error))?,
             platform,
             transport,
@@ -140,10 +142,11 @@ impl Control {
             snapshot_download: Default::default(),
             stats: Default::default(),
         });
+        member.update_contacts();
         let control = Self { member, tasks };
         control.start_tasks();
         control.wait_for_version(1).await;
-        control.member.transport.set_nodes(&control.get_state().nodes);
+        control.member.update_contacts();
         control.report_damage();
         Ok(control)
     }
@@ -246,6 +249,11 @@ impl Control {
     /// concern `robot`.
     pub async fn list_findings(&self, robot: Option<RobotId>) -> FindingList {
         self.member.list_findings(robot).await
+    }
+
+    /// Whether this node has, since its start, reached the state that its peers had.
+    pub fn has_caught_up(&self) -> bool {
+        self.member.has_caught_up()
     }
 
     /// Whether this node is the leader. Two nodes may briefly both believe so.

@@ -163,7 +163,7 @@ impl Member {
             let state = receiver.borrow_and_update().clone();
             if state.version > 0 && !state.nodes.ptr_eq(&nodes) {
                 nodes = state.nodes.clone();
-                self.transport.set_nodes(&nodes);
+                self.update_contacts();
             }
             if self.store.is_snapshot_due() {
                 let _ = self.raft.trigger().snapshot().await;

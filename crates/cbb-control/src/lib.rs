@@ -6,6 +6,7 @@
 //! `docs/control-plane.md` describes the protocols.
 
 mod bootstrap;
+mod contacts;
 mod control;
 mod encoding;
 mod error;
@@ -22,7 +23,8 @@ mod recovery;
 mod transport;
 
 pub use bootstrap::{initialize_directory, restore_directory};
+pub use contacts::get_contact;
 pub use control::{Control, ControlOptions, ControlStatus, FindingList, Stats};
 pub use error::ControlError;
 pub use proposer::MAX_COMMAND_BYTES;
-pub use transport::{RequestHandler, Transport, get_contact};
+pub use transport::{RequestHandler, Transport};

@@ -106,15 +106,15 @@ impl Member {
         let (mut shards, mut shard_peers) = (Shards::default(), BTreeSet::new());
         loop {
             tokio::select! {
-                           biased;
-                           Some(node) = pings.next() => {
-                               awaited.remove(&node);
-                               continue;
-                           }
-                           _ = ticks.tick() => {}
-            // A new leader needs to know at once who is there.
-            Ok(()) = leader_changes.changed() => {}
-                       }
+                biased;
+                Some(node) = pings.next() => {
+                    awaited.remove(&node);
+                    continue;
+                }
+                _ = ticks.tick() => {}
+                // A new leader needs to know at once who is there.
+                Ok(()) = leader_changes.changed() => {}
+            }
             let state = self.get_state();
             if !state.shards.ptr_eq(&shards) {
                 shards = state.shards.clone();
@@ -129,7 +129,9 @@ impl Member {
             peers.remove(&self.id);
             self.liveness.watch_nodes(&peers);
             for node in peers.into_iter().filter(|node| awaited.insert(*node)) {
-                let ping = Ping { can_vote: self.gate.check_open().is_ok(), vote: self.log.lock().vote };
+                // The leader must not hand a vote to a node that has yet to fetch the log.
+                let can_vote = self.gate.check_open().is_ok() && self.has_caught_up();
+                let ping = Ping { can_vote, vote: self.log.lock().vote };
                 let ping = self.call(node, ping, LIVENESS_TIMEOUT);
                 pings.push(async move {
                     // `call` records the contact if the ping succeeds.

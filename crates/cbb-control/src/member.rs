@@ -10,6 +10,7 @@ use cbb_registry::ControlState;
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant, ReadPolicy, ServerState};
 
+use crate::contacts::ContactHints;
 use crate::encoding::{decode, encode};
 use crate::journal::Journal;
 use crate::liveness::{LIVENESS_TIMEOUT, Liveness};
@@ -28,6 +29,8 @@ pub(crate) struct Member {
     pub id: NodeId,
     /// The nodes to ask while the disk is empty.
     pub seeds: Vec<NodeId>,
+    /// `None` once the node has caught up.
+    pub contact_hints: parking_lot::Mutex<Option<ContactHints>>,
     pub platform: Platform,
     pub transport: Arc<dyn Transport>,
     pub raft: Raft,
@@ -158,7 +161,7 @@ impl Member {
                 }
                 Request::ReadSnapshot(message) => respond::<ReadSnapshot>(self.read_snapshot_chunk(message)),
                 Request::FetchDelta(message) => respond::<FetchDelta>(Ok(self.wait_for_delta(message.applied).await)),
-                Request::Probe(Probe) => respond::<Probe>(Ok(self.get_position())),
+                Request::Probe(Probe { version }) => respond::<Probe>(Ok(self.get_position(version))),
                 Request::Propose(Propose(proposal)) => {
                     let response = self.raft.client_write(proposal).await.map_err(RpcError::new);
                     respond::<Propose>(response.map(|response| (response.log_id.index, response.data)))

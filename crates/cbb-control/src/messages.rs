@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{Finding, NodeId, RobotId};
+use cbb_protocol::Peer;
 use openraft::alias::SnapshotMetaOf;
 use openraft::raft::{
     AppendEntriesRequest, StreamAppendError, TransferLeaderRequest, TransferLeaderResponse, VoteRequest, VoteResponse,
@@ -135,7 +136,10 @@ pub(crate) enum Delta {
 
 /// Asks for the receiver's [`RaftPosition`].
 #[derive(Serialize, Deserialize)]
-pub(crate) struct Probe;
+pub(crate) struct Probe {
+    /// The version of the sender's state.
+    pub version: u64,
+}
 
 /// What a node has promised and stored in Raft.
 #[derive(Clone, Serialize, Deserialize)]
@@ -144,6 +148,8 @@ pub(crate) struct RaftPosition {
     pub floor: Floor,
     pub membership: StoredMembership,
     pub version: u64,
+    /// Empty unless `version` is above the probe's.
+    pub members: Vec<Peer>,
     pub loss_declarations: Vec<LossDeclaration>,
 }
 

@@ -247,7 +247,7 @@ impl Member {
     pub async fn check_stopped(&self, node: NodeId) -> Result<(), ControlError> {
         let state = self.get_state();
         let name = &state.nodes.get(node).ok_or_else(|| CommandError::not_found("node", node))?.name;
-        if self.call(node, Probe, PEER_TIMEOUT).await.is_ok() {
+        if self.call(node, Probe { version: state.version }, PEER_TIMEOUT).await.is_ok() {
             let message = format!("node {name} is running; drain it, or stop it before declaring it lost");
             return Err(CommandError::Conflict(message).into());
         }

@@ -16,6 +16,7 @@ use openraft::raft::{StreamAppendError, VoteRequest, VoteResponse};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
+use crate::contacts::merge_contacts;
 use crate::journal::Journal;
 use crate::member::Member;
 use crate::messages::{Append, Message, Probe, RaftPosition, RequestVote, RpcError, SnapshotOffer};
@@ -108,7 +109,9 @@ fn covers_every_quorum(membership: &StoredMembership, own_id: NodeId, silent_pee
 }
 
 impl Member {
-    pub fn get_position(&self) -> RaftPosition {
+    /// Answers the probe of a node whose state has `peer_version`.
+    pub fn get_position(&self, peer_version: u64) -> RaftPosition {
+        let state = self.get_state();
         let (vote, last_log_id) = {
             let log = self.log.lock();
             (log.vote, log.get_last_id())
@@ -117,7 +120,8 @@ impl Member {
             stored: Floor { vote, last_log_id },
             floor: self.gate.floor.lock().unwrap_or_default(),
             membership: StoredMembership::clone(&self.get_membership()),
-            version: self.get_state().version,
+            version: state.version,
+            members: if state.version > peer_version { merge_contacts(&state, []) } else { Vec::new() },
             loss_declarations: self.outbox.lock().list_declarations(),
         }
     }
@@ -156,14 +160,18 @@ impl Member {
             }
         }
         *self.gate.floor.lock() = Some(Floor { last_log_id: None, ..floor });
+        self.discard_contact_hints().await;
     }
 
     /// Probes `peers`, adds the voters that they name, and returns the floor if the answers suffice.
     async fn probe_voters(&self, peers: &mut BTreeSet<NodeId>) -> Option<Floor> {
         peers.remove(&self.id);
-        let answers = join_all(peers.iter().map(|peer| self.call(*peer, Probe, PROBE_TIMEOUT))).await;
+        let version = self.get_state().version;
+        let answers = join_all(peers.iter().map(|peer| self.call(*peer, Probe { version }, PROBE_TIMEOUT))).await;
         let answers = peers.iter().zip(answers).filter_map(|(peer, answer)| Some((*peer, answer.ok()?)));
-        let positions: BTreeMap<NodeId, RaftPosition> = answers.chain([(self.id, self.get_position())]).collect();
+        let positions: BTreeMap<NodeId, RaftPosition> =
+            answers.chain([(self.id, self.get_position(version))]).collect();
+        positions.values().for_each(|position| self.add_reported_members(position.version, &position.members));
         for declaration in positions.values().flat_map(|position| &position.loss_declarations) {
             self.save_loss_declaration(declaration.clone()).await;
         }

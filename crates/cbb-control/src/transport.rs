@@ -6,7 +6,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_format::NodeId;
 use cbb_protocol::{Mesh, MeshLane, Peer, Rpc};
-use cbb_registry::{Node, Nodes};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -23,7 +22,7 @@ pub trait Transport: Send + Sync + 'static {
     fn set_handler(&self, handler: RequestHandler);
 
     /// Replaces the addresses and keys of the nodes.
-    fn set_nodes(&self, nodes: &Nodes);
+    fn set_contacts(&self, contacts: Vec<Peer>);
 }
 
 /// An encoded request of the control plane.
@@ -36,15 +35,6 @@ impl Rpc for ControlRpc {
     type Response = Bytes;
 }
 
-/// Returns the address of `node` and the keys with which it may authenticate.
-pub fn get_contact(node: &Node) -> Peer {
-    Peer {
-        id: node.id,
-        address: node.address.clone(),
-        public_keys: std::iter::once(&node.key).chain(&node.next_key).map(|key| key.public_key).collect(),
-    }
-}
-
 impl Transport for Mesh {
     fn call(&self, node: NodeId, request: Bytes, timeout: Duration) -> BoxFuture<'_, Result<Bytes, String>> {
         let response = Mesh::call(self, node, &ControlRpc(request), timeout);
@@ -55,7 +45,7 @@ impl Transport for Mesh {
         self.register(move |sender, ControlRpc(request)| handler(sender, request));
     }
 
-    fn set_nodes(&self, nodes: &Nodes) {
-        self.set_peers(nodes.iter_members().map(|node| get_contact(node)));
+    fn set_contacts(&self, contacts: Vec<Peer>) {
+        self.set_peers(contacts);
     }
 }

@@ -87,10 +87,8 @@ impl Node {
         let mesh =
             mesh.map_err(|error| NodeConfigError::for_listener("listen_address", config.listen_address, error))?;
         identity.install_keys(&mesh);
-        let seeds = &identity.membership.seeds;
-        mesh.set_peers(seeds.iter().cloned());
-        let control_options =
-            ControlOptions::new(id, config.get_control_directory(), seeds.iter().map(|seed| seed.id).collect());
+        let seeds = identity.membership.seeds.clone();
+        let control_options = ControlOptions::new(id, config.get_control_directory(), seeds);
         let control = Control::start(platform.clone(), mesh.clone(), control_options).await?;
         if control.get_state().fleet.id != identity.membership.fleet {
             let message = format!(
@@ -200,12 +198,16 @@ impl Node {
 /// Copies changes of the membership into the identity file, so that the node
 /// still finds the cluster if it loses its disk after its first peers have left.
 async fn keep_membership_current(control: Control, identity: Arc<IdentityFile>) {
+    const CATCH_UP_POLL_INTERVAL: std::time::Duration = std::time::Duration::from_millis(100);
+    // Until then the state may be older than the file.
+    while !control.has_caught_up() {
+        tokio::time::sleep(CATCH_UP_POLL_INTERVAL).await;
+    }
     let mut states = control.subscribe();
     loop {
         let state = states.borrow_and_update().clone();
         let (seeds, current) = (list_seeds(&state), identity.get());
         let own_address = state.nodes.get(control.get_node_id()).map(|node| node.api_address.clone());
-        // A state that lacks this node is older than the file.
         if let Some(api_address) = own_address
             && (&seeds, &api_address) != (&current.membership.seeds, &current.membership.api_address)
         {

@@ -5,9 +5,10 @@ use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use cbb_control::{Control, ControlError, ControlOptions, initialize_directory};
+use cbb_control::{Control, ControlError, ControlOptions, get_contact, initialize_directory};
 use cbb_format::{FleetId, NodeId, PublicKey, SigningKey, SiteId};
 use cbb_platform::{InlineExecutor, MemoryFileSystem, Platform, TaskGroup, TokioClock};
+use cbb_protocol::Peer;
 use cbb_registry::{Command, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Fleet, NewNode, NewSite, Outcome};
 
 use crate::network::Network;
@@ -31,6 +32,13 @@ pub fn build_add_node(id: u32) -> Command {
         labels: Default::default(),
         time: START_TIME,
     })
+}
+
+pub fn create_platform(seed: u64) -> Platform {
+    let mut platform = Platform::system().with_seed(seed);
+    platform.clock = Arc::new(TokioClock::new(START_TIME));
+    platform.executor = Arc::new(InlineExecutor);
+    platform
 }
 
 pub fn create_state(node_count: u32) -> ControlState {
@@ -81,7 +89,7 @@ pub struct Cluster {
     pub network: Network,
     pub disks: BTreeMap<u32, MemoryFileSystem>,
     processes: BTreeMap<u32, Process>,
-    seeds: Vec<NodeId>,
+    pub seeds: Vec<Peer>,
 }
 
 impl Cluster {
@@ -92,15 +100,13 @@ impl Cluster {
 
     /// As [`Cluster::start`], with `state` as the first state. It may have more than `node_count` nodes.
     pub async fn start_from_state(state: &ControlState, node_count: u32, seed: u64) -> Self {
-        let mut platform = Platform::system().with_seed(seed);
-        platform.clock = Arc::new(TokioClock::new(START_TIME));
-        platform.executor = Arc::new(InlineExecutor);
+        let platform = create_platform(seed);
         let mut cluster = Self {
             network: Network::new(platform.clone()),
             platform,
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
-            seeds: (1..=node_count.min(5)).map(NodeId).collect(),
+            seeds: state.nodes.iter().take(5).map(|node| get_contact(node)).collect(),
         };
         for id in 1..=node_count {
             initialize_directory(&cluster.get_platform(id), Path::new(DIRECTORY), state).await.unwrap();

@@ -86,3 +86,32 @@ async fn dead_node_is_replaced_after_the_grace_period_and_refilled_on_return() {
     wait_until("the node has shards again", || count_shards(&cluster, 2, 1) > 0).await;
     cluster.assert_convergence().await;
 }
+
+/// Node 3's disk lists only a removed node and a retired key, and no leader can be elected without it.
+#[tokio::test(start_paused = true)]
+async fn voter_whose_disk_knows_no_present_member_recovers_through_a_seed() {
+    let mut cluster = Cluster::start(3, 5).await;
+    let old_disk = cluster.copy_disk(3);
+    let control = cluster.get_control(2).clone();
+    control.propose(build_add_node(4)).await.unwrap();
+    cluster.start_node(4);
+    control.propose(build_status_change(1, NodeStatus::Draining)).await.unwrap();
+    wait_until("node 4 replaces node 1", || cluster.get_voters(2) == [2, 3, 4].into()).await;
+    let (node, public_key) = (NodeId(2), derive_key(2));
+    let commands = vec![
+        build_status_change(1, NodeStatus::Removed),
+        Command::AnnounceNodeKey { node, public_key, time: 0 },
+        Command::RotateNodeKey { node, public_key },
+    ];
+    control.propose(Command::Atomic(commands)).await.unwrap();
+    drop(control);
+    cluster.crash_node(1);
+    let state = cluster.assert_convergence().await;
+    cluster.network.links.lock().rotated_keys.insert(node, public_key);
+    cluster.seeds = vec![cbb_control::get_contact(state.nodes.get(NodeId(4)).unwrap())];
+
+    cluster.restart_node(2);
+    cluster.restart_with_disk(3, old_disk);
+    cluster.assert_convergence().await;
+    cluster.create_site(3, "dock").await.unwrap();
+}

@@ -6,9 +6,9 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_control::{RequestHandler, Transport};
-use cbb_format::NodeId;
+use cbb_format::{NodeId, PublicKey};
 use cbb_platform::Platform;
-use cbb_registry::Nodes;
+use cbb_protocol::Peer;
 use futures::future::BoxFuture;
 use parking_lot::Mutex;
 
@@ -18,6 +18,10 @@ pub struct Links {
     /// The request handler and the incarnation of each running node.
     handlers: BTreeMap<NodeId, (u64, Option<RequestHandler>)>,
     incarnation_count: u64,
+    /// The contacts of each node, in id order.
+    contacts: BTreeMap<NodeId, Vec<Peer>>,
+    /// The keys of the nodes that have rotated theirs.
+    pub rotated_keys: BTreeMap<NodeId, PublicKey>,
     /// The pairs of sender and receiver between which messages are lost.
     pub cuts: BTreeSet<(NodeId, NodeId)>,
     /// The share of messages that are lost at random.
@@ -64,6 +68,16 @@ impl Network {
         std::future::pending().await
     }
 
+    /// Whether `node` can authenticate `peer`.
+    fn knows_peer(&self, node: NodeId, peer: NodeId) -> bool {
+        let links = self.links.lock();
+        let contacts = links.contacts.get(&node).map_or(&[][..], Vec::as_slice);
+        let index = contacts.binary_search_by_key(&peer, |contact| contact.id);
+        index.is_ok_and(|index| {
+            links.rotated_keys.get(&peer).is_none_or(|key| contacts[index].public_keys.contains(key))
+        })
+    }
+
     fn is_attached(&self, node: NodeId, incarnation: u64) -> bool {
         self.links.lock().handlers.get(&node).is_some_and(|(current, _)| *current == incarnation)
     }
@@ -87,6 +101,9 @@ impl Transport for Endpoint {
             else {
                 return Err(format!("node {node} refused the connection"));
             };
+            if !network.knows_peer(self.node, node) || !network.knows_peer(node, self.node) {
+                return Err(format!("the handshake with node {node} failed"));
+            }
             // As on a real connection, the handler outlives a caller that stops waiting.
             let response = tokio::spawn(handler(self.node, request)).await.expect("the handler does not panic");
             if !network.is_attached(node, incarnation) {
@@ -102,5 +119,7 @@ impl Transport for Endpoint {
         self.network.links.lock().handlers.insert(self.node, (self.incarnation, Some(handler)));
     }
 
-    fn set_nodes(&self, _nodes: &Nodes) {}
+    fn set_contacts(&self, contacts: Vec<Peer>) {
+        self.network.links.lock().contacts.insert(self.node, contacts);
+    }
 }
