@@ -7,6 +7,7 @@
 //! All times are nanoseconds since the Unix epoch, and are supplied by the command's proposer.
 
 mod access;
+mod changes;
 mod command;
 mod error;
 mod findings;

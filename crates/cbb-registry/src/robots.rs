@@ -5,6 +5,7 @@ use std::sync::Arc;
 use cbb_format::PublicKey;
 use cbb_format::{ChainId, KeyId, RobotId, ShardId, SiteId};
 use imbl::OrdMap;
+use imbl::ordmap::DiffItem;
 use serde::{Deserialize, Serialize};
 
 use crate::index::MultiIndex;
@@ -89,9 +90,13 @@ impl Robot {
         self.site_history.iter().zip(ends).any(|(stay, end)| stay.site == site && stay.since <= to && from <= end)
     }
 
-    /// Returns the load that the robot adds to its shard.
+    /// Returns the load that the robot adds to its shard. Seals and connections do not depend on the
+    /// event rate, and are about half the cost of a robot at [`DEFAULT_ROBOT_LOAD`].
     pub(crate) fn get_active_load(&self) -> u64 {
-        if self.retired_at.is_some() { 0 } else { self.load.into() }
+        match self.retired_at.is_some() || self.is_recorder {
+            true => 0,
+            false => self.load.midpoint(DEFAULT_ROBOT_LOAD).into(),
+        }
     }
 
     fn check_not_before_last_move(&self, time: i64) -> Result<(), CommandError> {
@@ -204,6 +209,13 @@ impl Robots {
     /// Returns the number of enrolled robots, without recorder robots.
     pub fn count_enrolled(&self) -> usize {
         self.by_name.len()
+    }
+
+    /// Iterates over the robots that `earlier` lacks or has in another version.
+    pub(crate) fn iter_changed<'a>(&'a self, earlier: &'a Self) -> impl Iterator<Item = &'a Arc<Robot>> {
+        earlier.by_id.diff(&self.by_id).map(|item| match item {
+            DiffItem::Add(_, robot) | DiffItem::Update { new: (_, robot), .. } | DiffItem::Remove(_, robot) => robot,
+        })
     }
 
     fn insert(&mut self, robot: Robot) {

@@ -236,6 +236,16 @@ pub enum PendingChange {
     LogSettings(String),
 }
 
+/// The address of a shard's next tree. Every node receives one per shard every two seconds, so it
+/// omits the chain's id where it can (`journal/control-plane.md`).
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct TreeAddress {
+    shard: ShardId,
+    /// `None` stands for the chain of the shard's latest tree.
+    chain: Option<ChainId>,
+    sequence: u64,
+}
+
 /// One step of the log. Its record is saved before it is proposed.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogAdvance {
@@ -245,7 +255,7 @@ pub struct LogAdvance {
     pub address: RecordAddress,
     pub time_ns: i64,
     /// The shard trees whose roots are the round's first entries, in order.
-    pub trees: Vec<RecordAddress>,
+    pub trees: Vec<TreeAddress>,
     pub finding_count: usize,
     pub change_count: usize,
     pub has_rosters: bool,
@@ -308,6 +318,12 @@ impl Transparency {
         self.trees.get(&shard).cloned().unwrap_or_default()
     }
 
+    /// Returns `address` in the form that a [`LogAdvance`] from this state takes.
+    pub fn abbreviate_address(&self, RecordAddress { shard, chain, sequence }: RecordAddress) -> TreeAddress {
+        let latest_chain = self.get_trees(shard).get_latest().map(|link| link.address.chain);
+        TreeAddress { shard, chain: (latest_chain != Some(chain)).then_some(chain), sequence }
+    }
+
     pub(crate) fn queue_change(&mut self, version: u64, change: PendingChange) {
         self.pending_changes.push_back(Arc::new((version, change)));
     }
@@ -318,12 +334,12 @@ impl Transparency {
                 let size = advance.frontier.get_size();
                 check_growth(self.frontier.get_size(), advance.expected_size, size)?;
                 validate_length("list of logged changes", advance.change_count, self.pending_changes.len())?;
-                for (log_index, address) in (advance.expected_size..).zip(advance.trees) {
-                    Arc::make_mut(self.trees.entry(address.shard).or_default()).push(
-                        address,
-                        log_index,
-                        advance.time_ns,
-                    );
+                for (log_index, TreeAddress { shard, chain, sequence }) in (advance.expected_size..).zip(advance.trees)
+                {
+                    let history = Arc::make_mut(self.trees.entry(shard).or_default());
+                    let chain = chain.or(history.get_latest().map(|link| link.address.chain));
+                    let chain = chain.ok_or_else(|| CommandError::not_found("latest tree of shard", shard))?;
+                    history.push(RecordAddress { shard, chain, sequence }, log_index, advance.time_ns);
                 }
                 Arc::make_mut(&mut self.rounds).push(advance.address, size, advance.time_ns);
                 if advance.has_rosters {

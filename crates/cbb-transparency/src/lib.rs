@@ -27,4 +27,5 @@ pub use context::Stats;
 pub use error::LogError;
 pub use log_reader::sign_head;
 pub use prover::{ProofRequest, RangeRequest};
+pub use sequencer::{Inbox, Round, Sequencer, Submission};
 pub use transparency::Transparency;

@@ -8,13 +8,11 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_evidence::Roster;
-use cbb_platform::WorkClass;
+use cbb_platform::{Platform, WorkClass};
 use cbb_registry::{ControlState, RecordAddress, Transparency};
 use cbb_tlog::{Hash, LogEntry, RosterCommitment, hash_roster};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
-
-use crate::context::Context;
 
 const ROSTER_INTERVAL: Duration = Duration::from_secs(5);
 /// Changed rosters beyond this size wait for the next round.
@@ -37,8 +35,8 @@ struct SiteRoster {
 #[derive(Default)]
 pub(crate) struct RosterLogger {
     sites: BTreeMap<u32, SiteRoster>,
-    /// The registry version and the number of findings from which `sites` was computed.
-    inputs: Option<(u64, usize)>,
+    /// The state from which `sites` was computed.
+    state: Option<Arc<ControlState>>,
     /// The sites whose bytes are inline in the round that is being saved.
     inlined_sites: Vec<u32>,
     /// `None` if a roster is waiting.
@@ -55,12 +53,12 @@ impl RosterLogger {
     /// Appends a commitment for each site to `entries`, and returns the sources of their bytes.
     pub async fn append_rosters(
         &mut self,
-        context: &Context,
+        platform: &Platform,
         state: &Arc<ControlState>,
         time_ns: i64,
         entries: &mut Vec<LogEntry>,
     ) -> BTreeMap<u32, RosterSource> {
-        self.refresh_rosters(context, state).await;
+        self.refresh_rosters(platform, state).await;
         self.logged_at = Some(Instant::now());
         self.inlined_sites.clear();
         let (mut sources, mut inline_bytes) = (BTreeMap::new(), 0);
@@ -91,21 +89,18 @@ impl RosterLogger {
         }
     }
 
-    async fn refresh_rosters(&mut self, context: &Context, state: &Arc<ControlState>) {
-        let inputs = Some((state.registry_version, state.findings.len()));
-        if self.inputs == inputs {
-            return;
-        }
-        let state = state.clone();
+    async fn refresh_rosters(&mut self, platform: &Platform, state: &Arc<ControlState>) {
+        let (state, earlier) = (state.clone(), self.state.replace(state.clone()));
         let encode_rosters = move || {
-            let rosters = state.sites.iter().map(|site| (site.id.0, Roster::from_registry(&state, site).encode()));
+            let changed_ids = earlier.map(|earlier| state.list_changed_sites(&earlier));
+            let sites = state.sites.iter().filter(|site| changed_ids.as_ref().is_none_or(|ids| ids.contains(&site.id)));
+            let rosters = sites.map(|site| (site.id.0, Roster::from_registry(&state, site).encode()));
             Vec::from_iter(rosters.map(|(site, bytes)| (site, hash_roster(&bytes), bytes)))
         };
-        for (site, digest, bytes) in context.platform.run_blocking(WorkClass::Repair, encode_rosters).await {
+        for (site, digest, bytes) in platform.run_blocking(WorkClass::Repair, encode_rosters).await {
             if self.sites.get(&site).is_none_or(|roster| roster.digest != digest) {
                 self.sites.insert(site, SiteRoster { digest, source: RosterSource::Inline(bytes.into()) });
             }
         }
-        self.inputs = inputs;
     }
 }

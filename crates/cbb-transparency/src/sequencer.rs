@@ -9,8 +9,11 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use cbb_format::ShardId;
+use cbb_platform::Platform;
 use cbb_protocol::{MeshLane, Rpc};
-use cbb_registry::{Command, FindingRecord, LogAdvance, PendingChange, RecordAddress, RecordLink, TransparencyCommand};
+use cbb_registry::{
+    Command, ControlState, FindingRecord, LogAdvance, PendingChange, RecordAddress, RecordLink, TransparencyCommand,
+};
 use cbb_tlog::{Extension, Frontier, LogEntry, ShardRoot};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -28,12 +31,12 @@ const MAX_CHANGE_BYTES: usize = 16 << 10;
 
 /// Consecutive entries of the log.
 #[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct Round {
+pub struct Round {
     /// The log before this round.
     pub start: Frontier,
     pub entries: Vec<LogEntry>,
     /// Where the bytes of each [`LogEntry::Roster`] are, by site id.
-    pub rosters: BTreeMap<u32, RosterSource>,
+    pub(crate) rosters: BTreeMap<u32, RosterSource>,
     #[serde(skip)]
     extension: OnceLock<Extension>,
 }
@@ -53,7 +56,7 @@ impl Round {
 
 /// Asks the leader to log a saved tree as the successor of `previous`.
 #[derive(Debug, Clone, Serialize, Deserialize)]
-pub(crate) struct Submission {
+pub struct Submission {
     pub previous: Option<RecordLink>,
     pub address: RecordAddress,
     pub root: ShardRoot,
@@ -77,8 +80,8 @@ impl Rpc for RequestRosters {
 
 /// The requests for the next round: at most one tree for each shard.
 #[derive(Default)]
-pub(crate) struct Inbox {
-    submissions: BTreeMap<ShardId, Submission>,
+pub struct Inbox {
+    pub submissions: BTreeMap<ShardId, Submission>,
     are_rosters_requested: bool,
 }
 
@@ -90,13 +93,15 @@ pub(crate) fn start(context: &Arc<Context>) {
     let context_of_task = context.clone();
     context.tasks.spawn(async move {
         let context = context_of_task;
-        let (mut rosters, mut failure_count) = (RosterLogger::default(), 0);
+        let (mut sequencer, mut failure_count) = (Sequencer::default(), 0);
         let mut timer = create_timer(ROUND_INTERVAL);
         loop {
             timer.tick().await;
-            if context.control.is_leader()
-                && let Some(shard) = context.choose_log_shard(failure_count)
-                && let Err(error) = append_round(&context, shard, &mut rosters).await
+            if !context.control.is_leader() {
+                // Releases the state that it compares against.
+                sequencer = Sequencer::default();
+            } else if let Some(shard) = context.choose_log_shard(failure_count)
+                && let Err(error) = append_round(&context, shard, &mut sequencer).await
             {
                 failure_count += usize::from(matches!(error, LogError::Save(_)));
                 tracing::warn!(%error, "cannot extend the transparency log");
@@ -105,53 +110,77 @@ pub(crate) fn start(context: &Arc<Context>) {
     });
 }
 
-async fn append_round(context: &Context, shard: ShardId, roster_logger: &mut RosterLogger) -> Result<(), LogError> {
-    let Inbox { submissions, are_rosters_requested } = std::mem::take(&mut *context.inbox.lock());
+async fn append_round(context: &Context, shard: ShardId, sequencer: &mut Sequencer) -> Result<(), LogError> {
+    let inbox = std::mem::take(&mut *context.inbox.lock());
     let (time_ns, state) = (context.get_time(), context.control.get_state());
-    let log = &state.transparency;
-    let is_successor =
-        |submission: &Submission| log.get_trees(submission.address.shard).get_latest() == submission.previous;
-    let submissions: Vec<Submission> = submissions.into_values().filter(is_successor).collect();
-    let findings = take_descriptions(
-        (log.logged_finding_count..)
-            .map_while(|index| state.findings.get_by_index(index))
-            .map(|record| describe_finding(record)),
-    );
-    let changes = take_descriptions(log.pending_changes.iter().map(|change| describe_change(change.0, &change.1)));
-    let (finding_count, change_count) = (findings.len(), changes.len());
-
-    let mut entries: Vec<LogEntry> =
-        submissions.iter().map(|submission| LogEntry::ShardRoot(submission.root)).collect();
-    entries.extend(findings.into_iter().map(|description| LogEntry::Finding { description }));
-    entries.extend(changes.into_iter().map(|description| LogEntry::RegistryChange { description }));
-    let mut rosters = BTreeMap::new();
-    if roster_logger.is_due(log, !entries.is_empty()) || are_rosters_requested {
-        rosters = roster_logger.append_rosters(context, &state, time_ns, &mut entries).await;
+    let save_round = |round| context.save_record(shard, &state.transparency.rounds, round);
+    if let Some(command) = sequencer.prepare_round(&context.platform, &state, time_ns, inbox, save_round).await? {
+        context.control.propose(command).await?;
+        context.stats.round_count.fetch_add(1, Ordering::Relaxed);
     }
-    if entries.is_empty() {
-        return Ok(());
-    }
-
-    let round = Round { start: Frontier::clone(&log.frontier), entries, rosters, extension: OnceLock::new() };
-    let (frontier, has_rosters) = (round.get_extension().compute_frontier(), !round.rosters.is_empty());
-    let address = context.save_record(shard, &log.rounds, round).await?;
-    if has_rosters {
-        roster_logger.note_saved_round(address);
-    }
-    let trees = submissions.iter().map(|submission| submission.address).collect();
-    let advance = LogAdvance {
-        expected_size: log.frontier.get_size(),
-        frontier,
-        address,
-        time_ns,
-        trees,
-        finding_count,
-        change_count,
-        has_rosters,
-    };
-    context.control.propose(Command::Transparency(TransparencyCommand::Advance(advance))).await?;
-    context.stats.round_count.fetch_add(1, Ordering::Relaxed);
     Ok(())
+}
+
+/// What a leader remembers between its rounds.
+#[derive(Default)]
+pub struct Sequencer {
+    roster_logger: RosterLogger,
+}
+
+impl Sequencer {
+    /// Builds the round that extends the log of `state`, if there is anything to log, and passes it
+    /// to `save_round`. Returns the command that commits it.
+    pub async fn prepare_round<F: Future<Output = Result<RecordAddress, LogError>>>(
+        &mut self,
+        platform: &Platform,
+        state: &Arc<ControlState>,
+        time_ns: i64,
+        Inbox { submissions, are_rosters_requested }: Inbox,
+        save_round: impl FnOnce(Round) -> F,
+    ) -> Result<Option<Command>, LogError> {
+        let log = &state.transparency;
+        let is_successor =
+            |submission: &Submission| log.get_trees(submission.address.shard).get_latest() == submission.previous;
+        let submissions: Vec<Submission> = submissions.into_values().filter(is_successor).collect();
+        let findings = take_descriptions(
+            (log.logged_finding_count..)
+                .map_while(|index| state.findings.get_by_index(index))
+                .map(|record| describe_finding(record)),
+        );
+        let changes = take_descriptions(log.pending_changes.iter().map(|change| describe_change(change.0, &change.1)));
+        let (finding_count, change_count) = (findings.len(), changes.len());
+
+        let mut entries: Vec<LogEntry> =
+            submissions.iter().map(|submission| LogEntry::ShardRoot(submission.root)).collect();
+        entries.extend(findings.into_iter().map(|description| LogEntry::Finding { description }));
+        entries.extend(changes.into_iter().map(|description| LogEntry::RegistryChange { description }));
+        let mut rosters = BTreeMap::new();
+        if self.roster_logger.is_due(log, !entries.is_empty()) || are_rosters_requested {
+            rosters = self.roster_logger.append_rosters(platform, state, time_ns, &mut entries).await;
+        }
+        if entries.is_empty() {
+            return Ok(None);
+        }
+
+        let round = Round { start: Frontier::clone(&log.frontier), entries, rosters, extension: OnceLock::new() };
+        let (frontier, has_rosters) = (round.get_extension().compute_frontier(), !round.rosters.is_empty());
+        let address = save_round(round).await?;
+        if has_rosters {
+            self.roster_logger.note_saved_round(address);
+        }
+        let trees = submissions.iter().map(|submission| log.abbreviate_address(submission.address)).collect();
+        let advance = LogAdvance {
+            expected_size: log.frontier.get_size(),
+            frontier,
+            address,
+            time_ns,
+            trees,
+            finding_count,
+            change_count,
+            has_rosters,
+        };
+        Ok(Some(Command::Transparency(TransparencyCommand::Advance(advance))))
+    }
 }
 
 /// Returns the first of `descriptions` that fit one round.

@@ -143,3 +143,26 @@ fn refuses_an_encoded_table_that_declares_more_entries_than_it_has() {
     let declared_length = postcard::to_stdvec(&(1_u64 << 56)).unwrap();
     assert!(postcard::from_bytes::<cbb_registry::Sites>(&declared_length).is_err());
 }
+
+#[test]
+fn lists_exactly_the_sites_that_a_command_changes() {
+    let mut state = create_state(3, 3);
+    let sites = [300, 300, 300].map(|robot_count| populate_site(&mut state, robot_count));
+    let robot = state.robots.iter_site(sites[0]).nth(150).unwrap().id;
+    let finding = Finding { robot: Some(robot), ..Finding::new(FindingKind::Fork, NodeId(1), 0, String::new()) };
+    let update = SiteUpdate { clock_error_bound_ns: Some(1), ..SiteUpdate::new(sites[2]) };
+    for (command, expected) in [
+        (Command::SetNodeDown { node: NodeId(1), down_since: Some(0) }, &sites[..0]),
+        (Command::EnrollRobot(build_enrollment(sites[1], 900)), &sites[1..2]),
+        (Command::UpdateSite(update), &sites[2..]),
+        (Command::RegisterChain { robot, chain: ChainId([1; 32]), time: 0 }, &sites[..1]),
+        (Command::MoveRobot { robot, site: sites[1], time: 200 }, &sites[..2]),
+        (Command::ReportFinding(Box::new(finding)), &sites[..2]),
+    ] {
+        let earlier = state.clone();
+        state.apply(command).unwrap();
+        assert_eq!(Vec::from_iter(state.list_changed_sites(&earlier)), expected);
+        let decoded: ControlState = postcard::from_bytes(&postcard::to_stdvec(&state).unwrap()).unwrap();
+        assert_eq!(Vec::from_iter(decoded.list_changed_sites(&earlier)), expected);
+    }
+}

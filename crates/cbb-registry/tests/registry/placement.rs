@@ -102,7 +102,7 @@ fn split_keeps_the_replicas_and_the_epoch() {
     let mut state = create_state(3, 3);
     let site = populate_site(&mut state, 10);
     for robot in state.clone().robots.iter_site(site) {
-        state.apply(Command::SetRobotLoad { robot: robot.id, load: 2000 }).unwrap();
+        state.apply(Command::SetRobotLoad { robot: robot.id, load: 4000 - DEFAULT_ROBOT_LOAD }).unwrap();
     }
     assert_eq!(settle(&mut state, &[]), 0);
     let shards: Vec<_> = state.shards.iter().collect();
@@ -178,4 +178,19 @@ proptest! {
             assert_valid_layout(&state);
         }
     }
+}
+
+#[test]
+fn robots_with_a_low_event_rate_still_spread_over_all_nodes() {
+    let mut state = create_state(48, 3);
+    for robot_count in SITE_SIZES {
+        let site = populate_site(&mut state, 0);
+        for _ in 0..robot_count {
+            let enrollment = build_enrollment(site, state.robots.count_enrolled() as u64);
+            state.apply(Command::EnrollRobot(Enrollment { load: 2, ..enrollment })).unwrap();
+        }
+    }
+    settle(&mut state, &[]);
+    // The mean is four full shards, so a fifth one gives 1.25.
+    assert!(compute_imbalance(&state, |load| load.replica_load) < 1.3);
 }
