@@ -185,6 +185,12 @@ impl ChainWriter {
         Ok(())
     }
 
+    /// Returns the width of the estimate of the present time, or zero without an anchor.
+    pub fn get_time_uncertainty(&self) -> std::time::Duration {
+        let estimate = self.time_bounds.estimate_time(self.clock.get_monotonic_time());
+        std::time::Duration::from_nanos(estimate.map_or(0, |time| time.latest.abs_diff(time.earliest)))
+    }
+
     /// Ends the boot. The spool's reserve always has space for this.
     pub fn record_shutdown(&mut self) {
         if !std::mem::replace(&mut self.is_shut_down, true) {

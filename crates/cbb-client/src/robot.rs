@@ -21,6 +21,8 @@ use crate::{ClientError, Event, Observer, OfflineRobot, Receipt, RecordError, Ro
 const CONGESTED_WRITE_BUFFER_BYTES: u64 = 2 << 20;
 /// How long a shutdown waits for its anchor from a cluster that has saved everything else.
 const ANCHOR_TIMEOUT: Duration = Duration::from_secs(3);
+/// The longest that a shutdown waits for the uncertainty of its time to pass.
+const MAX_UNCERTAINTY_DELAY: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for a stalled disk.
 const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Keeps deadlines representable.
@@ -242,6 +244,9 @@ impl Robot {
         let deadline = Instant::now() + if is_paused { Duration::ZERO } else { drain_timeout.min(MAX_DRAIN_TIMEOUT) };
         if !is_paused {
             let _ = timeout_at(deadline, self.wait_for_anchor()).await;
+            // The shutdown entry covers a window that ended before this call only if it is certainly later.
+            let uncertainty = shared.recording.lock().chain.get_time_uncertainty();
+            tokio::time::sleep_until(deadline.min(Instant::now() + uncertainty.min(MAX_UNCERTAINTY_DELAY))).await;
         }
         shared.recording.lock().chain.record_shutdown();
         let _ = timeout_at(deadline, self.wait_until_saved()).await;
