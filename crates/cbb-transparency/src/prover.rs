@@ -26,7 +26,7 @@ use crate::shard_tree::ShardTree;
 
 const MAX_CONCURRENT_SHARDS: usize = 16;
 const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
-/// Rosters are logged every five rounds. A site that has none after this many did not exist yet.
+/// Rosters are logged at least every 20 rounds. A site that has none after this many did not exist yet.
 const MAX_ROSTER_SEARCH_ROUNDS: usize = 64;
 
 /// Entries of one chain that a bundle holds.

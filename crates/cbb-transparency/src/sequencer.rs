@@ -23,7 +23,8 @@ use crate::context::{Context, create_timer};
 use crate::records::RecordBody;
 use crate::rosters::{RosterLogger, RosterSource};
 
-const ROUND_INTERVAL: Duration = Duration::from_secs(1);
+/// When a steward dies, its data waits this long twice (`journal/transparency-log.md`). A tick without entries costs nothing.
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the findings of one round, and likewise its registry changes.
 const MAX_DESCRIPTION_BYTES_PER_ROUND: usize = 1 << 20;
 /// A larger change, such as a site's map, is logged as its digest.

@@ -22,7 +22,8 @@ use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge
 
 /// With the sequencer's interval, this bounds the time from saving data to its checkpoint.
 const TREE_INTERVAL: Duration = Duration::from_secs(2);
-const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(500);
+const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
+const STEWARD_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of a record. A shard with more work builds the next tree without a pause.
 const MAX_TREE_LEAVES: usize = 16_384;
 const MAX_METADATA_BYTES_PER_STREAM: usize = 1 << 20;
@@ -32,7 +33,7 @@ const MAX_CONCURRENT_READS: usize = 8;
 
 /// Keeps one task running for each shard of which this node is the steward.
 pub(crate) async fn supervise_shards(context: Arc<Context>) {
-    let mut timer = create_timer(RESUBMISSION_INTERVAL);
+    let mut timer = create_timer(STEWARD_CHECK_INTERVAL);
     loop {
         timer.tick().await;
         for shard in context.control.get_state().shards.iter_node(context.mesh.get_node_id()) {
