@@ -10,6 +10,7 @@ use cbb_registry::QUORUM_SIZE;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use super::declarations::Declaration;
 use super::session_table::Session;
 use crate::context::Context;
 
@@ -81,19 +82,39 @@ impl HoleChecker {
         };
         context.tasks.spawn(async move {
             while let Some(holdings) = take_next() {
-                tokio::time::sleep(SETTLE_DELAY).await;
-                for _ in 0..MAX_ATTEMPTS {
-                    if task_context.report_holes(&session, &holdings).await {
-                        break;
-                    }
-                    tokio::time::sleep(RETRY_INTERVAL).await;
-                }
+                let declaration =
+                    Declaration { robot: session.robot, submitted_by: session.description.clone(), holdings };
+                task_context.clone().check_declaration(declaration).await;
             }
         });
     }
 }
 
+pub(super) fn start(context: &Arc<Context>) {
+    let task_context = context.clone();
+    context.tasks.spawn(async move {
+        for declaration in task_context.load_declarations().await {
+            task_context.tasks.spawn(task_context.clone().check_declaration(declaration));
+        }
+    });
+}
+
 impl Context {
+    async fn check_declaration(self: Arc<Self>, declaration: Declaration) {
+        let missing = self.find_unexplained_sequences(declaration.robot, &declaration.holdings);
+        let admits_gap = !missing.subtract(&declaration.holdings.acknowledged).is_empty();
+        if admits_gap {
+            self.save_declaration(&declaration).await;
+        }
+        tokio::time::sleep(SETTLE_DELAY).await;
+        for _ in 0..if admits_gap { usize::MAX } else { MAX_ATTEMPTS } {
+            if self.report_holes(&declaration).await {
+                return self.remove_declaration(&declaration).await;
+            }
+            tokio::time::sleep(RETRY_INTERVAL).await;
+        }
+    }
+
     /// Returns the sealed entries that neither the robot nor this node holds, and that no finding names.
     fn find_unexplained_sequences(&self, robot: RobotId, holdings: &Holdings) -> SequenceSet {
         let sealed: SequenceSet =
@@ -115,14 +136,15 @@ impl Context {
     }
 
     /// Returns false if too few replicas answered to decide.
-    async fn report_holes(&self, session: &Session, holdings: &Holdings) -> bool {
-        let mut missing = self.find_unexplained_sequences(session.robot, holdings);
+    async fn report_holes(&self, declaration: &Declaration) -> bool {
+        let (robot, holdings) = (declaration.robot, &declaration.holdings);
+        let mut missing = self.find_unexplained_sequences(robot, holdings);
         let state = self.control.get_state();
-        let Some(shard) = state.get_robot_shard(session.robot).filter(|_| !missing.is_empty()) else {
+        let Some(shard) = state.get_robot_shard(robot).filter(|_| !missing.is_empty()) else {
             return true;
         };
         let nodes: Vec<_> = shard.list_nodes().into_iter().collect();
-        let inventories = self.fetch_inventories(&nodes, &state, &[session.robot]).await;
+        let inventories = self.fetch_inventories(&nodes, &state, &[robot]).await;
         let streams = inventories.values().flat_map(|inventory| &inventory.streams);
         for stream in
             streams.filter(|stream| stream.key.chain == holdings.chain && stream.key.class != StreamClass::Unsealed)
@@ -138,7 +160,7 @@ impl Context {
         let have_all_answered =
             nodes.iter().all(|node| inventories.contains_key(node) || self.control.is_declared_lost(*node));
 
-        let stream = StreamKey { robot: session.robot, chain: holdings.chain, class: StreamClass::Sealed };
+        let stream = StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed };
         let never_acknowledged = missing.subtract(&holdings.acknowledged);
         let acknowledged = missing.subtract(&never_acknowledged);
         let cases = [
@@ -161,7 +183,7 @@ impl Context {
             for range in sequences.get_ranges().iter().take(if is_confirmed { MAX_FINDINGS_PER_CHECK } else { 0 }) {
                 let finding = self.create_chain_finding(kind, stream, Some(*range), detail.to_owned());
                 is_decided &=
-                    self.report_finding(Finding { submitted_by: session.description.clone(), ..finding }).await;
+                    self.report_finding(Finding { submitted_by: declaration.submitted_by.clone(), ..finding }).await;
             }
         }
         is_decided

@@ -1,6 +1,7 @@
 //! The path from a robot's socket to its acknowledgement.
 
 mod admission;
+mod declarations;
 mod holes;
 mod pipeline;
 mod registration;
@@ -33,6 +34,7 @@ impl Ingest {
 pub(crate) fn start(context: &Arc<Context>, queues: pipeline::Queues) {
     pipeline::start(context, queues);
     registration::start(context);
+    holes::start(context);
     session_table::start(context);
     let handler_context = context.clone();
     context.mesh.set_robot_handler(move |connection| {

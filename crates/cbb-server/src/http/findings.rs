@@ -6,6 +6,7 @@ use axum::extract::State;
 use axum::response::IntoResponse;
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
+use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
 use cbb_api::findings::{AnnotateFinding, FindingFilter, FindingInfo, FindingList};
@@ -60,6 +61,13 @@ async fn list_findings(
         .into_iter()
         .map(|finding| Arc::new(FindingRecord { id: finding.get_id(), finding, version: 0, annotations: Vec::new() }));
     let records: Vec<_> = list.recorded.into_iter().chain(pending).collect();
+    let mut robots = records.iter().flat_map(|record| [record.finding.robot, record.finding.other_robot]).flatten();
+    if let Some(id) = robots.find(|id| registry.robots.get(*id).is_none()) {
+        return Err(HttpError::new(
+            ErrorCode::Unavailable,
+            format!("this node's registry does not have robot {id} yet"),
+        ));
+    }
     let is_selected = |finding: &Finding| {
         can_access_finding(&principal, &registry, finding)
             && filter.kind.is_none_or(|kind| kind == finding.kind)
