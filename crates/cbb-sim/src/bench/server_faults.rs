@@ -62,13 +62,16 @@ pub async fn run_server_faults(
     load_end: CancellationToken,
 ) -> Result<AuditResult, SimError> {
     let plan = &world.plan;
+    let mut rng = create_rng(plan.get_seed(), Stream::ServerFault, 0);
     let mut schedule = Vec::new();
     for fault in &plan.scenario.server_faults {
-        schedule.push((plan.get_mark(fault.after.as_deref())? + seconds_to_ns(fault.at_s), fault));
+        let first_ns = plan.get_mark(fault.after.as_deref())? + seconds_to_ns(fault.at_s);
+        schedule.extend(
+            plan.list_repetitions(first_ns, &fault.repeat_s, &mut rng).into_iter().map(|time_ns| (time_ns, fault)),
+        );
     }
     schedule.sort_by_key(|(time_ns, _)| *time_ns);
     schedule.reverse();
-    let rng = create_rng(plan.get_seed(), Stream::ServerFault, 0);
     let (active_faults, written_faults, departed_nodes, result) = Default::default();
     let mut runner =
         FaultRunner { world, nodes, rng, active_faults, written_faults, departed_nodes, waiting_since: None, result };

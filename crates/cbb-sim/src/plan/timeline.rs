@@ -64,6 +64,22 @@ pub struct PlannedAction {
     pub action: Action,
 }
 
+impl Plan {
+    /// Returns `first_ns` and the times of its repetitions before the end of the load.
+    pub(crate) fn list_repetitions(
+        &self,
+        first_ns: i64,
+        repeat_s: &Option<Distribution>,
+        rng: &mut SmallRng,
+    ) -> Vec<i64> {
+        let draw_next = |time_ns: &i64| {
+            let next_ns = repeat_s.is_some().then(|| time_ns + sample_duration_ns(repeat_s, rng).max(MIN_REPEAT_NS));
+            next_ns.filter(|next_ns| *next_ns < self.load_end_ns)
+        };
+        std::iter::successors(Some(first_ns), draw_next).collect()
+    }
+}
+
 /// Fills in `plan.marks` and the actions of `plan.robots`.
 pub fn add_actions(plan: &mut Plan, scenario: &Scenario, profiles: &mut ProfileBuilder) -> Result<(), ScenarioError> {
     let mut occurrences: Vec<Vec<(i64, usize)>> = vec![Vec::new(); plan.robots.len()];
@@ -79,15 +95,9 @@ pub fn add_actions(plan: &mut Plan, scenario: &Scenario, profiles: &mut ProfileB
         );
         let mut rng = create_rng(plan.get_seed(), Stream::Timeline, entry_index);
         for &robot_index in plan.get_group(entry.group.as_deref().unwrap_or(ALL_GROUP))? {
-            let mut time_ns = entry_time_ns + sample_duration_ns(&entry.delay_s, &mut rng);
-            occurrences[robot_index].push((time_ns, entry_index));
-            while entry.repeat_s.is_some() {
-                time_ns += sample_duration_ns(&entry.repeat_s, &mut rng).max(MIN_REPEAT_NS);
-                if time_ns >= plan.load_end_ns {
-                    break;
-                }
-                occurrences[robot_index].push((time_ns, entry_index));
-            }
+            let first_ns = entry_time_ns + sample_duration_ns(&entry.delay_s, &mut rng);
+            let times_ns = plan.list_repetitions(first_ns, &entry.repeat_s, &mut rng);
+            occurrences[robot_index].extend(times_ns.into_iter().map(|time_ns| (time_ns, entry_index)));
         }
     }
     for (robot_index, mut occurrences) in occurrences.into_iter().enumerate() {

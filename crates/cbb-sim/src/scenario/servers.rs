@@ -33,6 +33,8 @@ pub struct ServerFault {
     /// Time of the fault.
     #[serde(default)]
     pub at_s: f64,
+    /// Time between repetitions, until the run's duration ends.
+    pub repeat_s: Option<super::distribution::Distribution>,
     /// What happens.
     pub kind: ServerFaultKind,
     /// The node's name, `random` (the default), `leader` or `all`.
