@@ -7,6 +7,7 @@
 
 mod clock;
 mod digest_cache;
+mod digest_file;
 mod exception;
 mod messages;
 mod pending;

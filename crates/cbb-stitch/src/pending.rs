@@ -15,8 +15,9 @@ use cbb_format::{SequenceRange, SequenceSet};
 use cbb_platform::{File, FileSystem, OpenMode};
 
 const ROW_BYTES: usize = 36;
-/// The most rows of one chunk, which is read as a whole.
-const MAX_CHUNK_ROWS: usize = 8192;
+/// The most rows of one chunk, which is read as a whole. While a target uploads, each round reads
+/// and rewrites the chunks that straddle its progress, so they are small.
+const MAX_CHUNK_ROWS: usize = 256;
 /// A file is rewritten when fewer than one in this many of its rows are still pending.
 const COMPACTION_RATIO: u64 = 4;
 

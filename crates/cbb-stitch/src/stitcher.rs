@@ -15,7 +15,9 @@ use cbb_replica::Replica;
 use cbb_storage::{Store, StreamStatus};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
 
+use crate::digest_file::DigestFile;
 use crate::messages::{CompareDigests, ExchangeCheckpoints, InspectTarget, ListArrivals};
 use crate::progress::{Checkpoint, Progress};
 use crate::worker::run_worker;
@@ -33,14 +35,21 @@ pub struct StitcherOptions {
     pub directory: PathBuf,
     /// The most pending citations in memory, at 40 bytes each; the rest are on disk.
     pub max_buffered_citations: usize,
-    /// The most token digests in memory, at 4 bytes each. With 0, every target is read from the store.
+    /// The most token digests in memory, at 4 bytes each.
     pub max_cached_digests: usize,
+    /// The most token digests of uploaded backlog in a temporary file. The others are read from the store.
+    pub max_filed_digests: u64,
 }
 
 impl StitcherOptions {
     /// Returns the default settings.
     pub fn new(directory: impl Into<PathBuf>) -> Self {
-        Self { directory: directory.into(), max_buffered_citations: 1 << 20, max_cached_digests: 8 << 20 }
+        Self {
+            directory: directory.into(),
+            max_buffered_citations: 1 << 20,
+            max_cached_digests: 8 << 20,
+            max_filed_digests: 256 << 20,
+        }
     }
 }
 
@@ -81,6 +90,8 @@ pub(crate) struct Shared {
     pub(crate) options: StitcherOptions,
     pub(crate) digest_secret: u64,
     pub(crate) progress: Mutex<Progress>,
+    /// Exists while backlog arrives. It has the time of the last write.
+    pub(crate) digest_file: tokio::sync::Mutex<Option<(Arc<DigestFile>, Instant)>>,
     pub(crate) counters: Counters,
 }
 
@@ -109,6 +120,7 @@ impl Stitcher {
             replica,
             options,
             progress: Mutex::default(),
+            digest_file: Default::default(),
             counters: Counters::default(),
         });
         register_handlers(&shared);

@@ -1,9 +1,14 @@
 //! The cited robot's side: compares cited digests and tokens with the stored entries.
 
+use std::io;
+use std::sync::Arc;
+
 use cbb_format::{DecodedSegment, RecordMetadata, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Token};
 use cbb_platform::WorkClass;
+use tokio::time::Instant;
 
 use crate::StitchError;
+use crate::digest_file::DigestFile;
 use crate::messages::{CompareDigests, Comparison, Inspection, ListArrivals};
 use crate::pending::Arrival;
 use crate::stitcher::Shared;
@@ -27,19 +32,66 @@ impl Shared {
         request.0.iter().map(|stream| get_arrival(stream).unwrap_or_default()).collect()
     }
 
-    pub(crate) async fn compare_digests(&self, request: CompareDigests) -> Vec<Comparison> {
-        let mut comparisons = Vec::new();
-        for (stream, cited) in request.0 {
-            let start = comparisons.len();
-            comparisons.resize(start + cited.len(), Comparison::Unknown);
-            let comparisons = &mut comparisons[start..];
-            if let Some(source) = self.progress.lock().get(&stream) {
-                for ((sequence, digest), comparison) in cited.iter().zip(&mut *comparisons) {
-                    if source.digests.get(*sequence) == Some(*digest) {
-                        *comparison = Comparison::Equal;
-                    }
-                }
+    /// Keeps the digests of `records`, which are uploaded backlog of `stream`, in the digest file.
+    pub(crate) async fn file_digests(&self, stream: StreamKey, records: &[RecordMetadata]) {
+        let is_consecutive =
+            |left: &RecordMetadata, right: &RecordMetadata| left.summary.range.is_continued_by(&right.summary.range);
+        let concatenate = |run: &[RecordMetadata]| {
+            (
+                run[0].summary.range.sequences.first,
+                Vec::from_iter(run.iter().map(RecordMetadata::get_token_digests)).concat(),
+            )
+        };
+        let runs: Vec<_> = records.chunk_by(is_consecutive).map(concatenate).collect();
+        let result = async {
+            let file = self.open_digest_file().await?;
+            let append = move || runs.iter().try_for_each(|(first, digests)| file.append(stream, *first, digests));
+            self.platform.run_blocking(WorkClass::Background, append).await
+        };
+        if let Err(error) = result.await {
+            tracing::debug!(%error, "cannot write the digest file");
+        }
+    }
+
+    async fn open_digest_file(&self) -> io::Result<Arc<DigestFile>> {
+        let mut current = self.digest_file.lock().await;
+        let file = match current.take() {
+            Some((file, _)) => file,
+            None => {
+                let (file_system, options) = (self.platform.file_system.clone(), self.options.clone());
+                let create = move || DigestFile::create(&*file_system, &options.directory, options.max_filed_digests);
+                Arc::new(self.platform.run_blocking(WorkClass::Background, create).await?)
             }
+        };
+        *current = Some((file.clone(), Instant::now()));
+        Ok(file)
+    }
+
+    /// Returns, for each stream of `request`, the comparisons that the digest cache and file settle.
+    async fn confirm_recent_digests(&self, request: CompareDigests) -> (CompareDigests, Vec<Vec<Comparison>>) {
+        let compare_with_cache = |(stream, cited): &(StreamKey, Vec<(u64, u32)>)| {
+            let progress = self.progress.lock();
+            let cache = progress.get(stream).map(|source| &source.digests);
+            let is_cached = |&(sequence, digest): &(u64, u32)| cache.and_then(|it| it.get(sequence)) == Some(digest);
+            cited.iter().map(|row| if is_cached(row) { Comparison::Equal } else { Comparison::Unknown }).collect()
+        };
+        let mut comparisons: Vec<Vec<Comparison>> = request.0.iter().map(compare_with_cache).collect();
+        let Some((file, _)) = self.digest_file.lock().await.clone() else {
+            return (request, comparisons);
+        };
+        let compare_with_file = move || {
+            for ((stream, cited), comparisons) in request.0.iter().zip(&mut comparisons) {
+                // The store answers for what cannot be read here.
+                let _ = file.confirm_digests(stream, cited, comparisons);
+            }
+            (request, comparisons)
+        };
+        self.platform.run_blocking(WorkClass::Background, compare_with_file).await
+    }
+
+    pub(crate) async fn compare_digests(&self, request: CompareDigests) -> Vec<Comparison> {
+        let (request, mut comparisons) = self.confirm_recent_digests(request).await;
+        for ((stream, cited), comparisons) in request.0.into_iter().zip(&mut comparisons) {
             let misses: Vec<usize> =
                 (0..cited.len()).filter(|index| comparisons[*index] != Comparison::Equal).collect();
             let is_near =
@@ -53,7 +105,7 @@ impl Shared {
             }
             tokio::task::consume_budget().await;
         }
-        comparisons
+        comparisons.concat()
     }
 
     async fn compare_with_store(

@@ -31,6 +31,10 @@ const ROUND_INTERVAL_PER_STREAM: Duration = Duration::from_millis(4);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
 /// The most entries of one stream that one round examines, so that old data cannot delay new data.
 const MAX_ENTRIES_PER_STREAM_AND_ROUND: u64 = 1 << 17;
+/// Records with this many entries on average are backlog: a live one has a tenth of a second.
+const MIN_BACKLOG_RECORD_ENTRIES: u64 = 128;
+/// The digest file is deleted when no backlog has arrived for this long.
+const DIGEST_FILE_TIMEOUT: Duration = Duration::from_secs(120);
 /// The most citations that are queued or compared at once.
 const BATCH_ROWS: usize = 1 << 16;
 /// The most exceptions of one citing stream that one round decodes. The rest stay pending.
@@ -123,6 +127,10 @@ impl Worker {
         let stream_count = self.changed_streams.len() as u32;
         let has_more = self.examine_streams(&state).await?;
         self.check_citations(&state).await?;
+        let idle_file = shared.digest_file.lock().await.take_if(|(_, time)| time.elapsed() > DIGEST_FILE_TIMEOUT);
+        if let Some(file) = idle_file {
+            shared.platform.run_blocking(WorkClass::Background, || drop(file)).await;
+        }
         let pending = self.pending.lock();
         shared.counters.pending_count.store(pending.count_rows(), Ordering::Relaxed);
         shared.counters.spilled_count.store(pending.count_spilled_rows(), Ordering::Relaxed);
@@ -376,6 +384,9 @@ impl Shared {
                 records.retain(|record| !crate::target::is_tombstone(record));
                 let sequences = SequenceRange::new(first, next_sequence.map_or(range.last, |next| next - 1));
                 entry_count += sequences.get_count();
+                if sequences.get_count() >= records.len().max(1) as u64 * MIN_BACKLOG_RECORD_ENTRIES {
+                    self.file_digests(status.key, &records).await;
+                }
                 let anomalies = self.examine_records(status.key, sequences, &records, &policy, rows);
                 // The branches of a fork have different clocks.
                 let is_forked =
