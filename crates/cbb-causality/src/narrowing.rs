@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use cbb_format::{NameHash, Summary, SummaryFlags};
+use cbb_format::{NameHash, SequenceRange, SequenceSet, Summary, SummaryFlags};
 use serde::{Deserialize, Serialize};
 
 use crate::{Anchor, Area, ChainEntry, ClockPolicy, Interval, Window, estimate_times, to_signed_time};
@@ -30,9 +30,14 @@ pub struct Narrowed {
 impl Narrowed {
     /// Returns all of `summaries`, which need not be of one branch.
     pub fn from_all(summaries: &[&Summary]) -> Self {
-        let held: cbb_format::SequenceSet = summaries.iter().map(|summary| summary.range.sequences).collect();
+        let held: SequenceSet = summaries.iter().map(|summary| summary.range.sequences).collect();
         let sequences = held.get_ranges().iter().map(|range| range.first..=range.last).collect();
         Self { sequences, overlapping: 0..summaries.len(), bracketed: 0..summaries.len(), is_regular: false }
+    }
+
+    /// Returns `sequences` as a set.
+    pub fn to_sequence_set(&self) -> SequenceSet {
+        self.sequences.iter().map(|range| SequenceRange::new(*range.start(), *range.end())).collect()
     }
 }
 

@@ -151,6 +151,11 @@ impl Answer {
         self.listed.iter().map(|&id| self.get_event_by_id(id))
     }
 
+    /// Returns the ids of [`Answer::events`].
+    pub fn get_event_ids(&self) -> &[EventId] {
+        &self.listed
+    }
+
     /// Returns every loaded entry in causal order, also system entries and filtered ones.
     pub fn loaded_events(&self) -> impl DoubleEndedIterator<Item = Event<'_>> + ExactSizeIterator {
         self.loaded.iter().map(|&id| self.get_event_by_id(id))

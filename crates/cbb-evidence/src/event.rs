@@ -82,7 +82,7 @@ impl<'a> Event<'a> {
 
     /// The position in the chain.
     pub fn sequence(&self) -> u64 {
-        self.header().sequence
+        self.branch.entries[self.id.index as usize].sequence
     }
 
     /// The recomputed hash.

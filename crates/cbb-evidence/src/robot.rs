@@ -153,6 +153,11 @@ impl DecodedRobot {
         self.clock_error_bound_ns
     }
 
+    /// Returns the chain of each citation in the robot's entries.
+    pub fn iter_cited_chains(&self) -> impl Iterator<Item = ChainId> {
+        self.indexes.iter().flat_map(|index| &index.citations).map(|citation| citation.token.chain)
+    }
+
     /// Returns the number of distinct entries.
     pub fn get_entry_count(&self) -> usize {
         self.branches.iter().map(|branch| branch.entries.len()).sum()

@@ -4,7 +4,6 @@
 //! every segment of their site, which is ten to twenty times the result. Past a budget, the replicas
 //! confirm the cited tokens from their digests, and the entries are left out (`journal/query-speed.md`).
 
-use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_evidence::{MissingTargets, list_missing_targets};
@@ -12,7 +11,6 @@ use cbb_format::{SequenceRange, Token};
 
 use crate::QueryError;
 use crate::loader::{EntrySet, Loader};
-use crate::plan::RobotPlan;
 use crate::targets::TargetStatus;
 
 /// Cited ancestors are followed this many citations deep while the evidence is small.
@@ -23,6 +21,8 @@ const MAX_ENTRIES_FOR_DEEPER_CONTEXT: u64 = 20_000;
 const MAX_CONTEXT_ROUNDS: usize = 64;
 /// Context is loaded if the evidence stays below this many entries, or grows by less than an eighth.
 const AFFORDABLE_ENTRIES: u64 = 200_000;
+/// Context takes at most one part in this many of the entries that fit in query memory.
+const MEMORY_SHARE: u64 = 16;
 /// About how many entries a block has, all of which are read for one target.
 const BLOCK_ENTRIES: u64 = 512;
 
@@ -40,6 +40,7 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
 
         let entry_count = loader.count_entries();
         let budget = AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8);
+        let budget = budget.min(loader.scope.max_entry_count / MEMORY_SHARE);
         let mut tokens = required;
         let includes_all = loader.header.selection.include_all_context && loader.header.context_depth == 1;
         if includes_all || estimate_read_entries(&cited) <= budget {
@@ -86,14 +87,8 @@ fn estimate_read_entries(tokens: &[Token]) -> u64 {
 /// status needs the entry that contradicts them.
 async fn omit_confirmed_targets(loader: &mut Loader<'_>, tokens: Vec<Token>) -> Result<Vec<Token>, QueryError> {
     let session = loader.session;
-    // The records of the cited robots give the citations their names.
-    let chains = tokens.chunk_by(|left, right| left.chain == right.chain).map(|tokens| &tokens[0].chain);
-    let mut new_robots = BTreeSet::new();
-    let plans = (chains.filter_map(|chain| session.find_cited_robot(chain)))
-        .filter(|robot| !loader.robots.contains_key(&robot.id) && new_robots.insert(robot.id))
-        .map(|robot| RobotPlan::new(robot.clone(), true))
-        .collect();
-    let (statuses, ()) = futures::try_join!(session.check_targets(&tokens), loader.load_plans(plans))?;
+    let chains = tokens.chunk_by(|left, right| left.chain == right.chain).map(|tokens| tokens[0].chain).collect();
+    let (statuses, ()) = futures::try_join!(session.check_targets(&tokens), loader.load_records(chains))?;
 
     let list_tokens = |status| tokens.iter().zip(&statuses).filter(move |row| *row.1 == status).map(|row| row.0);
     let omitted = &mut Arc::make_mut(&mut loader.header).omitted_targets;

@@ -187,13 +187,18 @@ impl QueryEngine {
         result
     }
 
+    /// Returns a slot among the open queries.
+    pub(crate) fn acquire_open_slot(&self) -> Result<OwnedSemaphorePermit, QueryError> {
+        self.0.open_slots.clone().try_acquire_owned().map_err(|_| {
+            let limit = self.0.options.max_open_queries;
+            QueryError::Unavailable(format!("this node has {limit} open queries, which is its limit; retry"))
+        })
+    }
+
     /// Returns a slot among the open queries and one among the running queries.
     async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, SemaphorePermit<'_>), QueryError> {
-        let Engine { open_slots, running_slots, options, .. } = &*self.0;
-        let open_slot = open_slots.clone().try_acquire_owned().map_err(|_| {
-            let limit = options.max_open_queries;
-            QueryError::Unavailable(format!("this node has {limit} open queries, which is its limit; retry"))
-        })?;
+        let Engine { running_slots, options, .. } = &*self.0;
+        let open_slot = self.acquire_open_slot()?;
         match tokio::time::timeout(QUEUE_TIMEOUT, running_slots.acquire()).await {
             Ok(Ok(running_slot)) => Ok((open_slot, running_slot)),
             _ => Err(QueryError::Unavailable(format!(
@@ -231,6 +236,11 @@ impl QueryEngine {
             let (answer, output) = result?;
             return Ok((QueryResult::new(session, answer, slot), output));
         }
+    }
+
+    /// Starts a session that reads only indexes, and takes whatever replicas answer.
+    pub(crate) async fn start_survey_session(&self) -> Session {
+        self.start_session(Reservation::new(self.0.responder.budget.clone()), true).await
     }
 
     async fn start_session(&self, reservation: Reservation, is_last_attempt: bool) -> Session {

@@ -12,7 +12,7 @@ pub enum QueryError {
     /// The result does not fit the node's memory limit for queries.
     #[error(
         "the result needs at least {} MiB of memory, and the limit is {} MiB: \
-         shorten the window, select fewer robots, or use `cbb search`",
+         shorten the window or select fewer robots",
         .required_bytes >> 20,
         .limit_bytes >> 20
     )]
@@ -22,6 +22,11 @@ pub enum QueryError {
         /// [`QueryOptions::memory_bytes`](crate::QueryOptions::memory_bytes).
         limit_bytes: u64,
     },
+    /// The result fits neither the memory limit nor slices of it, for the given cause.
+    #[error(
+        "the result is too large for memory, and cannot be streamed because {0}: shorten the window or select fewer robots"
+    )]
+    Unsliceable(String),
     /// This node cannot answer now. Retry, also on another node.
     #[error("{0}")]
     Unavailable(String),

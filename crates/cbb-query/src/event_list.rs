@@ -11,18 +11,17 @@ pub struct EventList {
     /// The name of the field that lists `ids`.
     pub(crate) key: &'static str,
     pub(crate) ids: Vec<EventId>,
-    /// Whether `ids` are the answer's own listing, which has context events.
-    pub(crate) marks_context: bool,
 }
 
 impl EventList {
     pub(crate) fn new(fields: &impl Serialize, key: &'static str, ids: Vec<EventId>) -> Self {
-        Self {
-            fields: serde_json::to_string(fields).expect("the fields have string keys"),
-            key,
-            ids,
-            marks_context: false,
-        }
+        Self { fields: serde_json::to_string(fields).expect("the fields have string keys"), key, ids }
+    }
+
+    /// Returns the document up to its first event.
+    pub(crate) fn encode_prefix(&self) -> String {
+        let open_object = self.fields.strip_suffix('}').expect("the fields are an object");
+        format!("{open_object},\"{}\":[", self.key)
     }
 
     /// Returns the listed events.

@@ -311,6 +311,7 @@ async fn load_path(
 impl Loader<'_> {
     /// Orders a copy of the entries that are loaded so far.
     async fn take_snapshot(&mut self) -> Result<Answer, QueryError> {
+        self.load_cited_records().await?;
         let header = Arc::unwrap_or_clone(self.header.clone());
         Ok(self.inspect_robots(move |_, robots| cbb_evidence::assemble(header, robots.to_vec())).await?)
     }

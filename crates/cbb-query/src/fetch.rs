@@ -19,7 +19,9 @@ const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// How long a quorum write of one page is awaited. Past it, the entries are reported as not saved.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
 /// The memory of one decoded entry in an answer, beside its compressed bytes.
-pub(crate) const DECODED_ENTRY_BYTES: u64 = 240;
+pub(crate) const DECODED_ENTRY_BYTES: u64 = 220;
+/// The memory of one citation, in its segment and in the lists that resolve it.
+const DECODED_CITATION_BYTES: u64 = 500;
 /// The memory of one decoded segment, beside its entries.
 const DECODED_SEGMENT_BYTES: u64 = 1000;
 
@@ -126,10 +128,9 @@ impl Session {
 }
 
 fn estimate_memory(record: &StoredRecord) -> u64 {
-    if record.is_tombstone() {
-        return record.get_length() as u64;
-    }
-    record.get_length() as u64
-        + DECODED_SEGMENT_BYTES
-        + record.get_summary().range.sequences.get_count() * DECODED_ENTRY_BYTES
+    let summary = record.get_summary();
+    let decoded_bytes = DECODED_SEGMENT_BYTES
+        + summary.range.sequences.get_count() * DECODED_ENTRY_BYTES
+        + summary.citation_count * DECODED_CITATION_BYTES;
+    record.get_length() as u64 + if record.is_tombstone() { 0 } else { decoded_bytes }
 }

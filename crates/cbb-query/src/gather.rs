@@ -86,7 +86,7 @@ impl Session {
         Ok(loader)
     }
 
-    fn list_window_needs(&self, site: &Site, selection: &Selection) -> Vec<(Arc<Robot>, Need)> {
+    pub(crate) fn list_window_needs(&self, site: &Site, selection: &Selection) -> Vec<(Arc<Robot>, Need)> {
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
         let get_need = |robot: &Robot| {
             if !named_robots.is_empty() && !named_robots.contains(&robot.name) {

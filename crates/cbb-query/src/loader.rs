@@ -1,6 +1,6 @@
 //! Accumulates decoded evidence over the rounds of one query.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_evidence::{
@@ -20,8 +20,17 @@ use crate::plan::{RobotPlan, Session};
 
 /// The most jobs of one query that read or decode at once.
 const MAX_CONCURRENT_JOBS: usize = 32;
+/// An entry's usual share of citations, segments and stored headers.
+const LIKELY_ENTRY_BYTES: u64 = 120;
 /// Robots that need no records are decoded in jobs of this many.
 const ROBOTS_PER_EMPTY_JOB: usize = 256;
+
+/// Returns the memory that `plans` certainly need, and what they probably need beyond that.
+pub(crate) fn estimate_plan_memory(plans: &[RobotPlan]) -> [u64; 2] {
+    let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
+    let payload_bytes: u64 = plans.iter().map(|plan| plan.payload_bytes).sum();
+    [entry_count * DECODED_ENTRY_BYTES, entry_count * LIKELY_ENTRY_BYTES + payload_bytes / 2]
+}
 
 /// Single entries of any robots.
 #[derive(Default)]
@@ -80,12 +89,25 @@ impl<'a> Loader<'a> {
         self.load_plans(plans).await
     }
 
+    /// Loads the registry's records of the robots that have `chains`, which name the citations of those.
+    pub(crate) async fn load_records(&mut self, chains: BTreeSet<ChainId>) -> Result<(), QueryError> {
+        let robots = chains.iter().filter_map(|chain| self.session.find_cited_robot(chain));
+        let new_robots = robots.filter(|robot| !self.robots.contains_key(&robot.id));
+        let plans: BTreeMap<_, _> = new_robots.map(|robot| (robot.id, RobotPlan::new(robot.clone(), true))).collect();
+        self.load_plans(plans.into_values().collect()).await
+    }
+
+    /// Loads the record of every robot that a loaded entry cites.
+    pub(crate) async fn load_cited_records(&mut self) -> Result<(), QueryError> {
+        let chains =
+            self.inspect_robots(|_, robots| robots.iter().flat_map(DecodedRobot::iter_cited_chains).collect()).await;
+        self.load_records(chains).await
+    }
+
     /// Reads and decodes what `plans` name, adding to the robots that are already loaded.
     pub(crate) async fn load_plans(&mut self, mut plans: Vec<RobotPlan>) -> Result<(), QueryError> {
-        let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
-        let payload_bytes: u64 = plans.iter().map(|plan| plan.payload_bytes).sum();
-        // Compressed records and encoding buffers together rarely exceed three quarters of the payloads.
-        self.session.reservation.reserve(entry_count * DECODED_ENTRY_BYTES, payload_bytes / 4 * 3).await?;
+        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
+        self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
         // The longest job bounds the latency, so it starts first.
         plans.sort_by_key(|plan| std::cmp::Reverse(plan.payload_bytes));
 

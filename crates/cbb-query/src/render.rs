@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_evidence::{
-    Answer, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_proofs_section, encode_registry_section,
-    encode_robot_section,
+    Answer, AnswerSummary, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_proofs_section,
+    encode_registry_section, encode_robot_section,
 };
 use cbb_platform::{Platform, WorkClass};
 use cbb_tlog::LogProofs;
@@ -41,6 +41,30 @@ pub enum JsonLayout {
     Document,
     /// A line with `{"summary": ...}`, then one line per event.
     Lines,
+}
+
+impl JsonLayout {
+    /// Returns what precedes the line break before the first event.
+    pub(crate) fn encode_prefix(self, summary: &AnswerSummary) -> String {
+        let list = EventList::new(summary, "events", Vec::new());
+        match self {
+            Self::Document => list.encode_prefix(),
+            Self::Lines => format!("{{\"summary\":{}}}", list.fields),
+        }
+    }
+
+    pub(crate) fn get_separator(self) -> &'static [u8] {
+        if self == Self::Document { b",\n" } else { b"\n" }
+    }
+
+    fn get_suffix(self) -> &'static [u8] {
+        if self == Self::Document { b"\n]}\n" } else { b"\n" }
+    }
+
+    pub(crate) fn enclose_events(self, prefix: String, events: Body) -> Body {
+        let suffix = Bytes::from_static(self.get_suffix());
+        stream::iter([Ok(prefix.into())]).chain(events).chain(stream::iter([Ok(suffix)])).boxed()
+    }
 }
 
 /// An answer, with the memory that it is charged for.
@@ -170,16 +194,9 @@ pub fn encode_json<A>(platform: Platform, answer: Arc<A>, layout: JsonLayout) ->
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let summary = (*answer).as_ref().get_summary();
-    let ids: Vec<EventId> = (*answer).as_ref().events().map(|event| event.id()).collect();
-    let list = EventList { marks_context: true, ..EventList::new(summary, "events", ids) };
-    match layout {
-        JsonLayout::Document => encode_event_list(platform, answer, list),
-        JsonLayout::Lines => {
-            let prefix = format!("{{\"summary\":{}}}", list.fields);
-            encode_events(platform, answer, list, prefix, b"\n", b"\n")
-        }
-    }
+    let prefix = layout.encode_prefix((*answer).as_ref().get_summary());
+    let ids = (*answer).as_ref().get_event_ids().to_vec();
+    layout.enclose_events(prefix, encode_events(platform, answer, ids, true, [b"\n", layout.get_separator()]))
 }
 
 /// Encodes `list`, whose events are those of `answer`, as one JSON document.
@@ -187,24 +204,21 @@ pub fn encode_event_list<A>(platform: Platform, answer: Arc<A>, list: EventList)
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let open_object = list.fields.strip_suffix('}').expect("the fields are an object");
-    let prefix = format!("{open_object},\"{}\":[", list.key);
-    encode_events(platform, answer, list, prefix, b",\n", b"\n]}\n")
+    let (layout, prefix) = (JsonLayout::Document, list.encode_prefix());
+    layout.enclose_events(prefix, encode_events(platform, answer, list.ids, false, [b"\n", layout.get_separator()]))
 }
 
-/// Encodes `prefix`, a line break, the events with `separator` between them, and `suffix`.
-fn encode_events<A>(
+/// Encodes the events of `ids`. The first of `separators` precedes the first event, and the second each other.
+pub(crate) fn encode_events<A>(
     platform: Platform,
     answer: Arc<A>,
-    list: EventList,
-    prefix: String,
-    separator: &'static [u8],
-    suffix: &'static [u8],
+    ids: Vec<EventId>,
+    marks_context: bool,
+    separators: [&'static [u8]; 2],
 ) -> Body
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
-    let EventList { ids, marks_context, .. } = list;
     let (splitter, mut start) = (answer.clone(), 0);
     let jobs = std::iter::from_fn(move || {
         let (mut end, mut byte_count) = (start, 0);
@@ -223,12 +237,11 @@ where
             let (mut writer, mut output) = (EventWriter::new(answer), Vec::with_capacity(byte_count + byte_count / 4));
             writer.marks_context = marks_context;
             for (position, id) in (first..).zip(ids) {
-                output.extend_from_slice(if position == 0 { b"\n" } else { separator });
+                output.extend_from_slice(separators[usize::from(position > 0)]);
                 writer.write(&answer.get_event_by_id(id), &mut output).map_err(io::Error::other)?;
             }
             Ok(Bytes::from(output))
         })
     };
-    let events = stream::iter(jobs).map(encode).buffered(MAX_CONCURRENT_JOBS);
-    stream::iter([Ok(prefix.into())]).chain(events).chain(stream::iter([Ok(Bytes::from_static(suffix))])).boxed()
+    stream::iter(jobs).map(encode).buffered(MAX_CONCURRENT_JOBS).boxed()
 }

@@ -170,6 +170,7 @@ impl Session {
             entries.insert(found.stream.chain, SequenceRange::new(found.sequence, found.sequence), u32::MAX);
         }
         loader.load_entries(entries).await?;
+        loader.load_cited_records().await?;
         let answer = loader.finish().await?;
         let positions: BTreeSet<_> = best.matches.iter().map(|found| (found.stream.chain, found.sequence)).collect();
         let search = search.clone();

@@ -8,9 +8,8 @@ use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
-use crate::reconcile::overlaps;
 use crate::service::{Service, ServiceError};
-use crate::window_search::{list_summaries, locate_window};
+use crate::window_search::{list_summaries, locate_window, narrow_to_records};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
@@ -131,8 +130,9 @@ impl Service {
             else {
                 break;
             };
-            end = block.range.sequences.first;
-            for record in self.store.read_summaries(stream, block.range.sequences).await?.iter().rev() {
+            let sequences = SequenceRange::new(block.range.sequences.first, block.range.sequences.last.min(end - 1));
+            end = sequences.first;
+            for record in self.store.read_summaries(stream, sequences).await?.iter().rev() {
                 let seen_count = seen_types.len();
                 seen_types.extend(record.retained_types.iter().copied());
                 ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
@@ -210,27 +210,29 @@ fn survey_window(
     if is_bystander && !summaries[narrowed.overlapping.clone()].iter().copied().any(concerns_result) {
         return Ok(None);
     }
-    let mut needed: SequenceSet = match subject.need {
-        Need::ProvenWindow => summaries.iter().map(|summary| summary.range.sequences).collect(),
-        _ => narrowed.sequences.iter().map(|range| SequenceRange::new(*range.start(), *range.end())).collect(),
-    };
-    crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let status = &subject.status;
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
         && !status.is_forked;
-    let needed_blocks = summaries.iter().filter(|summary| overlaps(&needed, summary.range.sequences));
-    let survey = StreamSurvey {
-        stream: status.key,
-        ranges: status.ranges.clone(),
-        payload_bytes: needed_blocks.map(|summary| summary.payload_bytes).sum(),
-        presence: accepts_seals
-            .then(|| plan_presence(&summaries, &narrowed, scope.window, &policy, &scope.get_area()))
-            .flatten(),
-        needed,
+    let presence =
+        accepts_seals.then(|| plan_presence(&summaries, &narrowed, scope.window, &policy, &scope.get_area())).flatten();
+    let start = summaries[narrowed.bracketed.clone()].first().map_or(0, |summary| summary.range.sequences.first);
+    let (mut needed, start) = match subject.need {
+        Need::ProvenWindow => (summaries.iter().map(|summary| summary.range.sequences).collect(), start),
+        _ => {
+            (presence.is_none().then(|| narrow_to_records(index, &blocks, &narrowed, scope.window, &policy)).flatten())
+                .unwrap_or_else(|| (narrowed.to_sequence_set(), start))
+        }
     };
+    crate::expiry::shrink_tombstones(&mut needed, &summaries);
+    let estimate_payload_bytes = |summary: &&Summary| {
+        let sequences = summary.range.sequences;
+        let needed_parts = needed.get_ranges().iter().filter_map(|range| range.intersect(&sequences));
+        summary.payload_bytes / sequences.get_count() * needed_parts.map(|part| part.get_count()).sum::<u64>()
+    };
+    let payload_bytes = summaries.iter().map(estimate_payload_bytes).sum();
+    let survey = StreamSurvey { stream: status.key, ranges: status.ranges.clone(), payload_bytes, presence, needed };
     let needs_window = matches!(subject.need, Need::Window { .. });
-    let start = summaries[narrowed.bracketed].first().map_or(0, |summary| summary.range.sequences.first);
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
     // A robot that was elsewhere is not selected, so its retained entries are not listed.
     let is_elsewhere = survey.presence.as_ref().is_some_and(|plan| plan.is_continuous) && scope.circle.is_none();

@@ -4,13 +4,15 @@
 //! a storm. Within the boot of an anchor, the monotonic clock leads straight to the window.
 
 use cbb_causality::{ClockPolicy, Narrowed, Window, narrow_window, to_signed_time};
-use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, Summary};
+use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, Summary};
 use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, StreamIndex};
 
 /// Added on each side of a window for the round trips of other anchors.
 const MARGIN_NS: i64 = 2 * NANOSECONDS_PER_SECOND;
 /// The margin grows by one part in this many of the distance from the anchor, which exceeds the drift bound.
 const MARGIN_DIVISOR: i64 = 1000;
+/// For a longer window, reading the metadata of its blocks twice costs more than their unneeded ends.
+const MAX_SHORT_WINDOW_NS: i64 = 12 * NANOSECONDS_PER_SECOND;
 /// A proven range with fewer entries has too few blocks to be worth two more searches.
 const MIN_SPARSE_ENTRIES: u64 = 16_384;
 
@@ -41,6 +43,26 @@ pub(crate) fn locate_window(
     // Blocks of different branches can look like one chain with holes, whose times would not ascend.
     let narrowed = if ranges.len() > 1 { Narrowed::from_all(&list_summaries(&blocks)) } else { narrow(&blocks) };
     Ok((blocks, narrowed))
+}
+
+/// For a short `window`, returns the entries of `narrowed` without the records that it does not need,
+/// and the first sequence of its run. A live block has three seconds, which would be most of the read.
+pub(crate) fn narrow_to_records(
+    index: &StreamIndex<'_>,
+    blocks: &[BlockSummary],
+    narrowed: &Narrowed,
+    window: Window,
+    policy: &ClockPolicy,
+) -> Option<(SequenceSet, u64)> {
+    if window.to.saturating_sub(window.from) > MAX_SHORT_WINDOW_NS || !narrowed.is_regular {
+        return None;
+    }
+    let is_needed =
+        |block: &&BlockSummary| narrowed.sequences.iter().any(|it| it.contains(&block.range.sequences.first));
+    let split = |block: &BlockSummary| index.split_block(block).unwrap_or_else(|| vec![Summary::clone(block)]);
+    let records: Vec<Summary> = blocks.iter().filter(is_needed).flat_map(split).collect();
+    let refined = narrow_window(&Vec::from_iter(&records), window, policy);
+    refined.is_regular.then(|| (refined.to_sequence_set(), records[refined.bracketed.start].range.sequences.first))
 }
 
 pub(crate) fn list_summaries(blocks: &[BlockSummary]) -> Vec<&Summary> {

@@ -3,7 +3,7 @@
 use std::ops::Deref;
 use std::sync::Arc;
 
-use cbb_format::{SequenceRange, StreamKey, Summary};
+use cbb_format::{RecordMetadata, SequenceRange, StreamKey, Summary};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::index::{Interrupt, Node, Order, Search};
@@ -42,6 +42,13 @@ impl Deref for BlockSummary {
 }
 
 impl StreamIndex<'_> {
+    /// Returns the summaries of the records of `block`, if it is in memory or readable on the local disk.
+    pub fn split_block(&self, block: &BlockSummary) -> Option<Vec<Summary>> {
+        let is_local = block.0.get_entry().is_none_or(|entry| entry.object.is_none());
+        let records = self.0.get_blocking_access().filter(|_| is_local)?.read_block::<RecordMetadata>(&block.0).ok()?;
+        Some(records.into_iter().map(|record| record.summary).collect())
+    }
+
     /// As [`Store::find_first_block`].
     pub fn find_first_block(
         &self,

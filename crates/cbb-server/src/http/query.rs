@@ -11,14 +11,14 @@ use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
 use cbb_api::query::{ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest};
 use cbb_api::window::WindowError;
-use cbb_evidence::{Answer, Circle, ExportInfo, Interval, Redaction, Selection};
+use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Interval, Redaction, Selection};
 use cbb_format::system::is_system_type;
 use cbb_query::{LogEvidence, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::lookup::find_site;
-use super::query_encoding::{describe_encoding, encode_answer};
+use super::query_encoding::{describe_encoding, encode_answer, get_json_layout};
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
@@ -30,7 +30,7 @@ impl From<QueryError> for HttpError {
         let code = match error {
             QueryError::InvalidInput(_) => ErrorCode::InvalidInput,
             QueryError::NotFound(_) => ErrorCode::NotFound,
-            QueryError::TooLarge { .. } => ErrorCode::TooLarge,
+            QueryError::TooLarge { .. } | QueryError::Unsliceable(_) => ErrorCode::TooLarge,
             QueryError::Unavailable(_) | QueryError::Interrupted(_) => ErrorCode::Unavailable,
             QueryError::Evidence(_) => ErrorCode::Internal,
         };
@@ -56,10 +56,13 @@ pub fn convert_selection(request: &SelectionRequest, time_zone: &str) -> Result<
 
 /// Counts the events and robots of `answer`.
 pub fn count_result(answer: &Answer) -> ResultCounts {
-    let summary = answer.get_summary();
+    count_summary(answer.get_summary())
+}
+
+fn count_summary(summary: &AnswerSummary) -> ResultCounts {
     let incomplete_robots: BTreeSet<_> = summary.incomplete.iter().map(|span| &span.robot).collect();
     ResultCounts {
-        event_count: answer.len() as u64,
+        event_count: (summary.event_count + summary.context_count) as u64,
         covered_count: summary.covered.len() as u64,
         incomplete_count: incomplete_robots.len() as u64,
     }
@@ -67,15 +70,14 @@ pub fn count_result(answer: &Answer) -> ResultCounts {
 
 /// Returns the response headers that describe `result`.
 pub(super) fn describe_result(result: &QueryResult) -> impl IntoResponseParts + use<> {
-    let header = result.get_answer().get_header();
+    (describe_summary(result.get_answer().get_summary()), [("server-timing", result.get_server_timing().to_owned())])
+}
+
+fn describe_summary(summary: &AnswerSummary) -> impl IntoResponseParts + use<> {
     let degradation =
-        Degradation { has_quorum: header.is_fork_absence_confirmed, registry_version: header.registry_version };
-    let is_degraded = !header.is_registry_confirmed || !header.is_fork_absence_confirmed;
-    (
-        count_result(result.get_answer()).to_headers(),
-        is_degraded.then(|| degradation.to_headers()),
-        [("server-timing", result.get_server_timing().to_owned())],
-    )
+        Degradation { has_quorum: summary.is_fork_absence_confirmed, registry_version: summary.registry_version };
+    let is_degraded = !summary.is_registry_confirmed || !summary.is_fork_absence_confirmed;
+    (count_summary(summary).to_headers(), is_degraded.then(|| degradation.to_headers()))
 }
 
 /// Requires `permission` at the site of `request`, and reads its times in that site's time zone.
@@ -120,11 +122,22 @@ async fn run_query(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let ((), mut result) = tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?;
-    withhold_other_sites(&state, &principal, &mut result);
+    let queries = &state.node.queries;
+    let ((), result) = tokio::try_join!(audit, async { Ok(queries.run_query(selection.clone()).await) })?;
     let QueryRequest { format, summary_line, .. } = request;
+    if let (Err(QueryError::TooLarge { .. }), Some(layout)) = (&result, get_json_layout(format))
+        && !selection.include_all_context
+    {
+        let result = queries.run_sliced_query(selection).await?;
+        let headers =
+            (describe_encoding(result.get_summary(), format, summary_line), describe_summary(result.get_summary()));
+        let body = result.into_json(layout, move |slice| withhold_other_sites(&state, &principal, slice));
+        return Ok((headers, Body::from_stream(body)).into_response());
+    }
+    let mut result = result?;
+    withhold_other_sites(&state, &principal, &mut result);
     let headers = describe_result(&result);
-    let encoding = describe_encoding(result.get_answer(), format, summary_line);
+    let encoding = describe_encoding(result.get_answer().get_summary(), format, summary_line);
     let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
     Ok((encoding, headers, Body::from_stream(body)).into_response())
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use axum::http::HeaderName;
 use axum::http::header::{CONTENT_DISPOSITION, CONTENT_TYPE};
 use cbb_api::query::QueryFormat;
-use cbb_evidence::Answer;
+use cbb_evidence::{Answer, AnswerSummary};
 use cbb_export::{CsvEncoder, McapEncoder, ParquetEncoder, PerfettoEncoder};
 use cbb_platform::Platform;
 use cbb_query::{Body, JsonLayout, encode_file, encode_json};
@@ -29,7 +29,11 @@ where
 }
 
 /// Returns the media type and the file name of the body that [`encode_answer`] produces.
-pub fn describe_encoding(answer: &Answer, format: QueryFormat, summary_line: bool) -> [(HeaderName, String); 2] {
+pub fn describe_encoding(
+    summary: &AnswerSummary,
+    format: QueryFormat,
+    summary_line: bool,
+) -> [(HeaderName, String); 2] {
     let (media_type, extension) = match format {
         QueryFormat::Json => ("application/json", "json"),
         QueryFormat::Jsonl => ("application/jsonl", "jsonl"),
@@ -39,7 +43,16 @@ pub fn describe_encoding(answer: &Answer, format: QueryFormat, summary_line: boo
         QueryFormat::Mcap => ("application/octet-stream", "mcap"),
         QueryFormat::Perfetto => ("application/json", "trace.json"),
     };
-    let suffix = if answer.get_summary().incomplete.is_empty() { "" } else { "-incomplete" };
+    let suffix = if summary.incomplete.is_empty() { "" } else { "-incomplete" };
     let disposition = format!("attachment; filename=\"events{suffix}.{extension}\"");
     [(CONTENT_TYPE, media_type.to_owned()), (CONTENT_DISPOSITION, disposition)]
+}
+
+/// Returns the layout of `format`, if it is JSON.
+pub(super) fn get_json_layout(format: QueryFormat) -> Option<JsonLayout> {
+    match format {
+        QueryFormat::Json => Some(JsonLayout::Document),
+        QueryFormat::Jsonl => Some(JsonLayout::Lines),
+        _ => None,
+    }
 }

@@ -93,7 +93,7 @@ fn respond_with_events(file: Arc<BundleFile>, list: EventList) -> Response {
 async fn export_events(State(file): FileState, Json(request): Json<QueryRequest>) -> Response {
     let QueryRequest { format, summary_line, .. } = request;
     let counts = count_result(&file.bundle.answer).to_headers();
-    let encoding = describe_encoding(&file.bundle.answer, format, summary_line);
+    let encoding = describe_encoding(file.bundle.answer.get_summary(), format, summary_line);
     (encoding, counts, Body::from_stream(encode_answer(Platform::system(), file, format, summary_line))).into_response()
 }
 

@@ -1,11 +1,15 @@
 //! Large results and slow readers.
 
+use std::collections::BTreeMap;
+
 use cbb_api::Request;
 use cbb_api::query::{QUERY_PATH, QueryFormat, QueryRequest, QueryResponse, SelectionRequest};
 use jiff::Timestamp;
 use serde_json::json;
 
+use super::stitching::change_hash;
 use super::*;
+use crate::robot_session::{list_events, run_query};
 
 const EVENT_COUNT: usize = 20_000;
 
@@ -37,10 +41,83 @@ async fn answers_while_more_stalled_readers_wait_than_fit_in_memory() {
 }
 
 #[tokio::test]
-async fn refuses_result_that_exceeds_the_memory_limit() {
+async fn refuses_export_that_exceeds_the_memory_limit() {
     let (cluster, QueryRequest { selection, .. }) = start_with_events("[query]\nmemory_mib = 2").await;
     let selection = format!("--site plant --from {} --to {}", selection.from, selection.to);
-    cluster.run(&format!("query {selection}")).await.assert_error(2, "the limit is 2 MiB");
+    cluster.run(&format!("export {selection} --output large.cbb")).await.assert_error(2, "the limit is 2 MiB");
     let found = cluster.run(&format!("search {selection} --text 19999 --format json")).await.parse_json();
     assert_eq!(list_types(&found["events"]), ["scan"]);
+}
+
+const HISTORY_SCENARIO: &str = r#"
+sites = [{ name = "depot", robots = 8, grid.robots_per_zone = 2 }]
+run = { history_s = 120, warm_up_s = 0, duration_s = 3 }
+robots.emission.rate_hz = { uniform = [50, 150] }
+robots.payload.size_bytes = 600
+robots.citations = { share = 0.2, targets = [{ kind = "nearby" }] }
+"#;
+
+#[tokio::test]
+async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
+    let cluster = TestCluster::start_with(3, "[query]\nmemory_mib = 32").await;
+    std::fs::write(cluster.get_path("history.toml"), HISTORY_SCENARIO).unwrap();
+    cluster.run("sim history.toml --report report.json").await.assert_success();
+    let report: Value = serde_json::from_slice(&std::fs::read(cluster.get_path("report.json")).unwrap()).unwrap();
+    let selection = "--site depot --from 2020-01-01T00:00:00Z --to 2120-01-01T00:00:00Z";
+    cluster.run(&format!("export {selection} --output all.cbb")).await.assert_error(2, "the limit is 32 MiB");
+
+    let get_key = |row: &Value| (row["robot"].to_string(), row["sequence"].as_u64().unwrap());
+    let answer = run_query(&cluster, selection).await;
+    let events = list_events(&answer);
+    let positions: BTreeMap<_, _> =
+        events.iter().enumerate().map(|(position, event)| (get_key(event), position)).collect();
+    assert_eq!([&report["events_saved"], &answer["event_count"], &json!(positions.len())], [&json!(events.len()); 3]);
+    for ((key, position), (next_key, next_position)) in positions.iter().zip(positions.iter().skip(1)) {
+        assert!(key.0 != next_key.0 || position < next_position, "{key:?}");
+    }
+    for (position, event) in events.iter().enumerate() {
+        for citation in event["citations"].as_array().unwrap() {
+            assert!(citation["status"] == "resolved" && positions[&get_key(citation)] < position, "{event}");
+        }
+    }
+    assert_eq!(crate::harness::list_field(&answer["incomplete"], "reason"), ["not_sealed"; 8]);
+
+    // A zone selects its visitors for the whole window, also in the slices that they spent elsewhere.
+    let zones: std::collections::BTreeSet<_> = events.iter().filter_map(|event| event["zone"].as_str()).collect();
+    let zones = Vec::from_iter(zones.iter().copied().take((zones.len() - 1).max(1)));
+    let is_in_zones = |event: &&&Value| zones.iter().any(|zone| event["zone"] == *zone);
+    let visitors: BTreeMap<_, _> = events.iter().filter(is_in_zones).map(|event| get_key(event)).collect();
+    let zone_answer = run_query(&cluster, &format!("{selection} --zone {}", zones.join(" --zone "))).await;
+    let mut keys = Vec::from_iter(list_events(&zone_answer).into_iter().map(get_key));
+    keys.sort();
+    assert!(keys.iter().eq(positions.keys().filter(|(robot, _)| visitors.contains_key(robot))));
+}
+
+#[tokio::test]
+async fn resolves_citations_whose_targets_are_too_many_to_list() {
+    let cluster = start_with_robots("", &["door", "cart"]).await;
+    let receipts = record_with(&cluster, "door", "", &vec![json!({"type": "open"}); 220_000]).await;
+    let offline = record_with(&cluster, "door", "--offline", &[json!({"type": "open"})]).await;
+    let start = Timestamp::now();
+    let cite = |event_type: &str, token: &Value| json!({"type": event_type, "citations": [token], "urgent": event_type == "stop"});
+    let mut events = vec![
+        cite("forged", &change_hash(&receipts[100_000]).to_string().into()),
+        cite("early", &offline[0]["token"]),
+        cite("stop", &receipts[50_001]["token"]),
+    ];
+    events.extend(receipts.iter().step_by(500).map(|receipt| cite("react", &receipt["token"])));
+    record_with(&cluster, "cart", "", &events).await;
+    let selection = format!("{} --robot cart", close_window(&cluster, start, &["cart"]).await);
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+
+    for options in [&selection, OFFLINE, &format!("{selection} --all-context")] {
+        let answer = run_query(&cluster, options).await;
+        let statuses = Vec::from_iter(list_events(&answer).into_iter().map(|event| &event["citations"][0]["status"]));
+        assert_eq!(statuses, [&["mismatch", "pending"][..], &["resolved"; 441]].concat(), "{options}");
+        let [listed_count, omitted_count] =
+            ["context_count", "omitted_context_count"].map(|field| answer[field].as_u64().unwrap());
+        assert_eq!(listed_count + omitted_count, 441, "{options}");
+        assert_eq!(omitted_count == 0, options.ends_with("--all-context"), "{options}");
+        assert!(answer["events"].as_array().unwrap().iter().any(|event| event["hash"] == receipts[50_001]["hash"]));
+    }
 }
