@@ -44,23 +44,31 @@ pub fn evaluate(evidence: Evidence, options: DecodeOptions, executor: &impl Exec
 }
 
 /// Resolves citations across `robots`, which were decoded with `header`, and orders their entries.
-pub fn assemble(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
+pub fn assemble(header: EvidenceHeader, robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
+    let mut answer = assemble_unordered(header, robots)?;
+    let (robots, table, listings) = (&answer.robots, &answer.table, &answer.listings);
+    answer.dependencies = (0..table.get_lane_count()).map(|lane| list_dependencies(robots, table, lane)).collect();
+    let order = sort_causally(&list_lanes(robots, &answer.dependencies));
+    answer.listed = order.nodes.iter().copied().filter(|&id| listings.get(id) != Listing::Omitted).collect();
+    (answer.loaded, answer.summary.is_order_confirmed) = (order.nodes, order.conflicts.is_empty());
+    Ok(answer)
+}
+
+/// Like [`assemble`], but the answer serves only to write a bundle, which states no order. It has
+/// its coverage and its counts, and lists no events.
+pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
     robots.sort_unstable_by(|left, right| left.record.name.cmp(&right.record.name));
     if let Some(pair) = robots.windows(2).find(|pair| pair[0].record.name == pair[1].record.name) {
         return Err(EvidenceError::Duplicate(format!("robot {:?}", pair[0].record.name)));
     }
     let table = LaneTable::new(&robots)?;
     let listings = Listings::new(&header, &robots, &table);
-    let dependencies: Vec<_> =
-        (0..table.get_lane_count()).map(|lane| list_dependencies(&robots, &table, lane)).collect();
-    let order = sort_causally(&list_lanes(&robots, &dependencies));
     let summary = AnswerSummary {
-        is_order_confirmed: order.conflicts.is_empty(),
         omitted_context_count: listings.count_omitted_targets(&header.omitted_targets),
         ..AnswerSummary::new(&header, &robots)
     };
-    let (loaded, listed, excerpted_robots) = (order.nodes, Vec::new(), OnceLock::new());
-    let payloads = dependencies.iter().map(|_| Mutex::default()).collect();
+    let (dependencies, loaded, listed, excerpted_robots) = Default::default();
+    let payloads = (0..table.get_lane_count()).map(|_| Mutex::default()).collect();
     let mut answer = Answer {
         header,
         robots,
@@ -77,14 +85,9 @@ pub fn assemble(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
     }
-    for &id in &answer.loaded {
-        match answer.listings.get(id) {
-            Listing::Omitted => continue,
-            Listing::Result => answer.summary.event_count += 1,
-            Listing::Context | Listing::OuterContext => answer.summary.context_count += 1,
-        }
-        answer.listed.push(id);
-    }
+    answer.summary.event_count = answer.listings.count(Listing::Result);
+    answer.summary.context_count =
+        answer.listings.count(Listing::Context) + answer.listings.count(Listing::OuterContext);
     Ok(answer)
 }
 

@@ -27,7 +27,7 @@ mod summary;
 mod timeline;
 mod trust_root;
 
-pub use answer::{Answer, assemble, evaluate};
+pub use answer::{Answer, assemble, assemble_unordered, evaluate};
 pub use bundle::{
     BundleContents, BundleWriter, Claims, ExportInfo, LogRange, Manifest, RangeStatus, Redaction, Report, Roster,
     RosterStatus, Section, Statement, VerifiedBundle, encode_proofs_section, encode_registry_section,

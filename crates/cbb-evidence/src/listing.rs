@@ -94,6 +94,11 @@ impl Listings {
         builder.listings
     }
 
+    /// Returns the number of entries that have `listing`.
+    pub fn count(&self, listing: Listing) -> usize {
+        self.lanes.iter().map(|lane| lane.iter().filter(|&&other| other == listing).count()).sum()
+    }
+
     /// Returns the number of citations within the context depth whose target is among `omitted`.
     pub fn count_omitted_targets(&self, omitted: &OmittedTargets) -> usize {
         self.missing_targets.iter().filter(|(token, _)| omitted.contains(token)).count()

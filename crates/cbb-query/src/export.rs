@@ -18,6 +18,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::early_proofs::{EarlyProofs, list_planned_ranges};
 use crate::hedge::collect_replies;
 use crate::loader::Loader;
 use crate::messages::{ChainNeed, Need};
@@ -71,10 +72,10 @@ impl QueryEngine {
         log: &Transparency,
     ) -> Result<(QueryResult, LogEvidence), QueryError> {
         let selection = &selection;
-        self.retry_export(log, |session, log| async move {
-            let result = async { finish_export(session.gather_evidence(selection).await?, log).await }.await;
-            (result, session)
-        })
+        self.retry_export(
+            log,
+            |session, log| async move { (export_selection(&session, selection, log).await, session) },
+        )
         .await
     }
 
@@ -89,7 +90,7 @@ impl QueryEngine {
         let evidence = self.0.platform.run_blocking(WorkClass::Query, extract).await;
         let evidence = &evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         self.retry_export(log, |session, log| async move {
-            let result = async { finish_export(load_path(&session, evidence.clone()).await?, log).await }.await;
+            let result = async { finish_export(load_path(&session, evidence.clone()).await?, log, None).await }.await;
             (result, session)
         })
         .await
@@ -124,6 +125,23 @@ impl QueryEngine {
     }
 }
 
+async fn export_selection(
+    session: &Session,
+    selection: &Selection,
+    log: ProofSource<'_>,
+) -> Result<(Answer, LogEvidence), QueryError> {
+    let (loader, mut plans) = session.survey_selection(selection).await?;
+    let mut early_proofs = None;
+    // With witnesses the proofs are awaited, and that must follow the saving of what only one replica has.
+    if session.state.transparency.settings.witnesses.is_empty() {
+        let ranges = list_planned_ranges(&plans);
+        let proofs = request_proofs(&loader, ranges.clone(), log, Duration::ZERO).await;
+        early_proofs.insert(EarlyProofs { ranges, proofs }).extend_plans(&mut plans);
+        session.timer.end_phase("proofs");
+    }
+    finish_export(session.load_evidence(loader, plans).await?, log, early_proofs).await
+}
+
 async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
     let Evidence { header, robots } = evidence;
     let first_robot = session.find_robot(robots.first().map_or("", |robot| &robot.record.name))?;
@@ -139,12 +157,21 @@ async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, 
     Ok(loader)
 }
 
-async fn finish_export(mut loader: Loader<'_>, log: ProofSource<'_>) -> Result<(Answer, LogEvidence), QueryError> {
+async fn finish_export(
+    mut loader: Loader<'_>,
+    log: ProofSource<'_>,
+    early_proofs: Option<EarlyProofs>,
+) -> Result<(Answer, LogEvidence), QueryError> {
     let (session, started_at) = (loader.session, Instant::now());
     let policy = session.state.transparency.settings.build_policy();
     let timeout = if policy.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT };
-    let mut proofs = request_proofs(&loader, log, timeout).await;
+    let ranges = list_loaded_ranges(&mut loader).await;
+    let mut proofs = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
+        Some(proofs) => proofs,
+        None => request_proofs(&loader, ranges, log, timeout).await,
+    };
     session.timer.end_phase("proofs");
+    let mut logged_bound = start_reading_clock_bound(session, &proofs);
     let unaligned = align_presence_seals(&mut loader, &proofs).await;
     session.timer.end_phase("seals");
     if !unaligned.is_empty() && !policy.witnesses.is_empty() {
@@ -157,13 +184,18 @@ async fn finish_export(mut loader: Loader<'_>, log: ProofSource<'_>) -> Result<(
             );
         }
         loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await?;
-        proofs = request_proofs(&loader, log, timeout).await;
+        let ranges = list_loaded_ranges(&mut loader).await;
+        proofs = request_proofs(&loader, ranges, log, timeout).await;
+        logged_bound = start_reading_clock_bound(session, &proofs);
     }
-    adopt_logged_clock_bound(&mut loader, &proofs).await;
+    // A bound that was lowered after the window must not narrow the window's intervals.
+    if let Some(bound) = logged_bound.await.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
+        Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
+    }
     align_runs(&mut loader, &proofs).await?;
     session.timer.end_phase("align");
 
-    let answer = loader.finish().await?;
+    let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout);
     let check = move || {
@@ -193,17 +225,27 @@ impl Session {
     }
 }
 
-/// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
-async fn request_proofs(loader: &Loader<'_>, log: ProofSource<'_>, timeout: Duration) -> LogProofs {
-    let (session, header) = (loader.session, &loader.header);
-    let ranges = loader.robots.iter().flat_map(|(&robot, decoded)| {
-        let ranges = decoded.list_log_ranges(header).into_iter();
-        ranges.map(move |range| RangeRequest { robot, chain: range.chain, sequences: range.sequences })
+async fn list_loaded_ranges(loader: &mut Loader<'_>) -> Vec<RangeRequest> {
+    let ranges: Vec<_> =
+        loader.inspect_robots(|header, robots| robots.iter().map(|it| it.list_log_ranges(header)).collect()).await;
+    let requests = loader.robots.keys().zip(ranges).flat_map(|(&robot, ranges)| {
+        ranges.into_iter().map(move |range| RangeRequest { robot, chain: range.chain, sequences: range.sequences })
     });
+    requests.collect()
+}
+
+/// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
+async fn request_proofs(
+    loader: &Loader<'_>,
+    ranges: Vec<RangeRequest>,
+    log: ProofSource<'_>,
+    timeout: Duration,
+) -> LogProofs {
+    let (session, header) = (loader.session, &loader.header);
     let request = ProofRequest {
         site: session.state.sites.get_by_name(&header.selection.site).map(|site| site.id).unwrap_or_default(),
         window_end_ns: header.selection.to.min(session.get_time()).max(log.min_roster_time),
-        ranges: ranges.collect(),
+        ranges,
         timeout,
     };
     let result = tokio::time::timeout(timeout + ASSEMBLY_TIMEOUT, log.transparency.prove(&request)).await;
@@ -226,16 +268,13 @@ fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<RobotId, Vec<
     leaves
 }
 
-/// A bound that was lowered after the window must not narrow the window's intervals.
-async fn adopt_logged_clock_bound(loader: &mut Loader<'_>, proofs: &LogProofs) {
+/// Returns a future of the largest clock error bound in the rosters of `proofs`.
+fn start_reading_clock_bound(session: &Session, proofs: &LogProofs) -> impl Future<Output = Option<i64>> + use<> {
     let rosters = proofs.checkpoints.iter().flat_map(|checkpoint| &checkpoint.rosters);
     let rosters: Vec<_> = rosters.map(|proof| proof.roster.clone()).collect();
     let find_bound =
         move || rosters.iter().filter_map(|bytes| Some(Roster::decode(bytes).ok()?.site.clock_error_bound_ns)).max();
-    let logged_bound = loader.session.engine.platform.run_blocking(WorkClass::Query, find_bound).await;
-    if let Some(bound) = logged_bound.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
-        Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
-    }
+    session.engine.platform.run_blocking(WorkClass::Query, find_bound)
 }
 
 /// Replaces presence seals with those that end their leaves. Returns the robots for which that failed.

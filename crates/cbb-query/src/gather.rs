@@ -12,7 +12,7 @@ use crate::QueryError;
 use crate::context::load_context;
 use crate::loader::Loader;
 use crate::messages::{FindZone, Need};
-use crate::plan::Session;
+use crate::plan::{RobotPlan, Session};
 
 impl Session {
     /// Checks that the cluster knows every name in `selection`, and returns its site.
@@ -55,13 +55,17 @@ impl Session {
 
     /// Answers `selection`.
     pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
-        let answer = self.gather_evidence(selection).await?.finish().await?;
+        let (loader, plans) = self.survey_selection(selection).await?;
+        let answer = self.load_evidence(loader, plans).await?.finish(cbb_evidence::assemble).await?;
         self.prioritize_backlog(&answer);
         Ok(answer)
     }
 
-    /// Loads everything that the answer to `selection` needs.
-    pub(crate) async fn gather_evidence(&self, selection: &Selection) -> Result<Loader<'_>, QueryError> {
+    /// Returns an empty loader, and the plans for the window of `selection`.
+    pub(crate) async fn survey_selection(
+        &self,
+        selection: &Selection,
+    ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
         let mut plans = self.plan_reads(&loader.scope, self.list_window_needs(site, selection)).await?;
@@ -72,6 +76,15 @@ impl Session {
         plans.retain(|plan| {
             !plan.portions.is_empty() || named_robots.is_empty() || named_robots.contains(&plan.robot.name)
         });
+        Ok((loader, plans))
+    }
+
+    /// Loads `plans`, and everything else that the answer then turns out to need.
+    pub(crate) async fn load_evidence<'a>(
+        &self,
+        mut loader: Loader<'a>,
+        plans: Vec<RobotPlan>,
+    ) -> Result<Loader<'a>, QueryError> {
         loader.load_plans(plans).await?;
 
         // Summaries show only some clock readings, so decoding can widen the intervals.

@@ -5,6 +5,7 @@
 //! `cbb-evidence`, as the offline verifier does.
 
 mod context;
+mod early_proofs;
 mod engine;
 mod error;
 mod event_list;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use cbb_evidence::{
     Answer, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, FindingRecord, RobotEvidence,
-    Selection, assemble, decode_robot,
+    Selection, decode_robot,
 };
 use cbb_format::{ChainId, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
@@ -197,8 +197,11 @@ impl<'a> Loader<'a> {
         result
     }
 
-    /// Orders the loaded entries.
-    pub(crate) async fn finish(self) -> Result<Answer, QueryError> {
+    /// Turns the loaded robots into an answer with `assemble`.
+    pub(crate) async fn finish(
+        self,
+        assemble: fn(EvidenceHeader, Vec<DecodedRobot>) -> Result<Answer, EvidenceError>,
+    ) -> Result<Answer, QueryError> {
         let (header, robots) = (Arc::unwrap_or_clone(self.header), self.robots);
         let job = move || assemble(header, robots.into_values().collect());
         let answer = self.session.engine.platform.run_blocking(WorkClass::Query, job).await?;

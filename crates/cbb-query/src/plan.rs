@@ -62,12 +62,21 @@ pub(crate) struct RobotPlan {
     pub(crate) presence: Option<Box<PresenceProof>>,
     pub(crate) is_available: bool,
     pub(crate) payload_bytes: u64,
+    /// For each stream, the entries that all holders of its portions have, if they are on one branch.
+    pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
 }
 
 impl RobotPlan {
     /// Creates a plan that reads nothing.
     pub(crate) fn new(robot: Arc<Robot>, is_available: bool) -> Self {
-        Self { robot, portions: Vec::new(), presence: None, is_available, payload_bytes: 0 }
+        Self {
+            robot,
+            portions: Vec::new(),
+            presence: None,
+            is_available,
+            payload_bytes: 0,
+            common_sequences: Vec::new(),
+        }
     }
 
     pub(crate) fn count_entries(&self) -> u64 {
@@ -243,6 +252,12 @@ impl Session {
                 let needed = surveys().flat_map(|view| view.needed.get_ranges()).copied().collect();
                 let portions = views.split(&needed, &replica_sets);
                 plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
+                if views.is_same_branch {
+                    let held =
+                        surveys().map(|view| SequenceSet::from_iter(view.ranges.iter().map(|range| range.sequences)));
+                    plan.common_sequences
+                        .extend(held.reduce(|left, right| left.intersect(&right)).map(|it| (*stream, it)));
+                }
                 plan.payload_bytes += surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
             }
         }

@@ -29,6 +29,10 @@ pub(crate) struct PresenceProof {
 }
 
 impl PresenceProof {
+    pub(crate) fn iter_seals(&self) -> impl Iterator<Item = &Seal> {
+        self.seals.iter().chain(&self.reference)
+    }
+
     pub(crate) fn add_to(self, evidence: &mut RobotEvidence) {
         evidence.presence_seals = self.seals;
         evidence.reference_seal = self.reference;

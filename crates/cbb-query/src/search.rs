@@ -171,7 +171,7 @@ impl Session {
         }
         loader.load_entries(entries).await?;
         loader.load_cited_records().await?;
-        let answer = loader.finish().await?;
+        let answer = loader.finish(cbb_evidence::assemble).await?;
         let positions: BTreeSet<_> = best.matches.iter().map(|found| (found.stream.chain, found.sequence)).collect();
         let search = search.clone();
         let list_matches = move || {

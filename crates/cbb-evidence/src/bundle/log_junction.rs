@@ -90,7 +90,7 @@ impl<'a> Run<'a> {
         let mut runs: Vec<Self> = Vec::new();
         for index in indexes.into_iter().rev() {
             let LoadedSegment { segment, decoded, class, .. } = &segments[index];
-            let last_hash = decoded.get_range().last_hash;
+            let last_hash = segment.get_sealed_range().unwrap_or_else(|| decoded.get_range()).last_hash;
             let same_stream = runs.iter_mut().rev().take_while(|run| (run.chain, run.class) == (segment.chain, *class));
             let mut successors = same_stream.filter(|run| run.sequences.first <= segment.sequences.last + 1);
             match successors
