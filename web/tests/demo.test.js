@@ -156,7 +156,7 @@ describe("the demo's collision", () => {
 
     const proofPage = await openPage(test, browser, await workspace.startServer(["view", "path.cbb", ...TRUST_ROOT]));
     assert.deepEqual(await listEventTypes(proofPage, "Key events"), ["reverse", "brake", "collision"]);
-    await assertCanvasDraws(getRegion(proofPage, "Timeline"), ["reverse", "brake", "collision"]);
+    await assertCanvasDraws(getRegion(proofPage, "Timeline"), ["forklift-07", "cart-0412", "1", "2", "3"]);
     assert.equal(await proofPage.getByText("Complete").count(), 0);
   });
 

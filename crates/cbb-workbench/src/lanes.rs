@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use cbb_evidence::{Answer, Event, EventId};
+use cbb_evidence::{Event, EventId};
+
+use crate::graph::Graph;
 
 /// One branch of one chain or, in a bridge's chain, what it observed of one vehicle.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
@@ -20,9 +22,9 @@ impl<'a> LaneKey<'a> {
 }
 
 /// Returns the listed events of each lane, in chain order. Lanes are sorted by robot name.
-pub fn group_by_lane(answer: &Answer) -> BTreeMap<LaneKey<'_>, Vec<EventId>> {
+pub fn group_by_lane<'a>(graph: &Graph<'a>) -> BTreeMap<LaneKey<'a>, Vec<EventId>> {
     let mut lanes = BTreeMap::<_, Vec<_>>::new();
-    for event in answer.events() {
+    for event in graph.iter_events().filter(Event::is_listed) {
         lanes.entry(LaneKey::new(&event)).or_default().push(event.id());
     }
     lanes

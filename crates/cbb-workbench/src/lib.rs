@@ -3,7 +3,7 @@
 //! `cbb view` serve the same bytes.
 
 mod assets;
-mod display_time;
+mod graph;
 mod key_events;
 mod lanes;
 mod report;

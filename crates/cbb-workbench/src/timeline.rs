@@ -1,12 +1,12 @@
 //! An answer without payloads, as columns that a browser uses without parsing them.
 //! `docs/api.md` specifies the layout.
 
-use cbb_evidence::{Answer, AnswerSummary, CitationStatus, Event, EvidenceError, format_time};
+use cbb_evidence::{Answer, AnswerSummary, Event, EvidenceError, format_time};
 use cbb_format::{ChainId, ChannelSchema};
 use indexmap::IndexSet;
 use serde::Serialize;
 
-use crate::display_time::{EntryTable, compute_display_times};
+use crate::graph::{EdgeKind, Graph};
 use crate::key_events::suggest_key_events;
 use crate::lanes::group_by_lane;
 
@@ -14,16 +14,6 @@ use crate::lanes::group_by_lane;
 const ALIGNMENT: usize = 8;
 /// The `edge_cause` of a citation whose target the timeline does not have.
 const NO_EVENT: u32 = u32::MAX;
-
-#[derive(Clone, Copy)]
-enum EdgeKind {
-    Cited,
-    MatchedByBridge,
-    Branch,
-    Pending,
-    LostTail,
-    Mismatch,
-}
 
 #[derive(Serialize)]
 struct Header<'a> {
@@ -118,26 +108,6 @@ impl Columns {
         self.edge_kind.push(kind as u8);
     }
 
-    fn push_edges(&mut self, event: &Event<'_>, indexes: &EntryTable<u32>) {
-        let effect = indexes[event.id()];
-        if event.id().index == 0
-            && let Some(parent) = event.predecessor()
-        {
-            self.push_edge(indexes[parent.id()], effect, EdgeKind::Branch);
-        }
-        for citation in event.citations() {
-            let kind = match citation.status {
-                CitationStatus::Resolved if event.header().flags.observed => EdgeKind::MatchedByBridge,
-                CitationStatus::Resolved => EdgeKind::Cited,
-                CitationStatus::Pending => EdgeKind::Pending,
-                CitationStatus::LostTail => EdgeKind::LostTail,
-                CitationStatus::Mismatch => EdgeKind::Mismatch,
-                CitationStatus::Unchecked => continue,
-            };
-            self.push_edge(citation.target.map_or(NO_EVENT, |target| indexes[target]), effect, kind);
-        }
-    }
-
     fn into_named(self) -> [(&'static str, Vec<u8>); 13] {
         [
             ("time", self.time),
@@ -157,20 +127,22 @@ impl Columns {
     }
 }
 
-/// Encodes the listed events of `answer`, lane by lane.
-pub fn encode_timeline(answer: &Answer) -> Result<Vec<u8>, EvidenceError> {
-    let (times, lanes) = (compute_display_times(answer), group_by_lane(answer));
-    let mut indexes = EntryTable::new(answer, NO_EVENT);
+/// Encodes the listed events of `answer`, lane by lane, and returns the consecutive parts of the response.
+pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
+    let graph = Graph::new(answer);
+    let (lanes, mut indexes) = (group_by_lane(&graph), graph.create_table(NO_EVENT));
     (0..).zip(lanes.values().flatten()).for_each(|(index, &id)| indexes[id] = index);
     // The proof of a path has no window.
     let first_step = answer.events().next().filter(|_| !answer.get_header().path.is_empty());
-    let origin = first_step.map_or(answer.get_summary().from, |event| times[event.id()]);
+    let origin = first_step.map_or(answer.get_summary().from, |event| graph.get_time(event.id()));
 
     let (mut columns, mut types) = (Columns::default(), IndexSet::new());
     for &id in lanes.values().flatten() {
         let event = answer.get_event_by_id(id);
-        columns.push_event(&event, types.insert_full(event.event_type()).0, times[id], origin);
-        columns.push_edges(&event, &indexes);
+        columns.push_event(&event, types.insert_full(event.event_type()).0, graph.get_time(id), origin);
+        for edge in graph.get_edges(id) {
+            columns.push_edge(edge.cause.map_or(NO_EVENT, |cause| indexes[cause]), indexes[id], edge.kind);
+        }
     }
     let columns = columns.into_named();
     let lanes = lanes.iter().map(|(key, ids)| {
@@ -183,24 +155,21 @@ pub fn encode_timeline(answer: &Answer) -> Result<Vec<u8>, EvidenceError> {
         origin: format_time(origin),
         types,
         lanes: lanes.collect(),
-        key_events: suggest_key_events(answer).iter().map(|event| indexes[event.id()]).collect(),
-        schemas: collect_schemas(answer)?,
+        key_events: suggest_key_events(&graph).iter().map(|event| indexes[event.id()]).collect(),
+        schemas: collect_schemas(&graph)?,
         columns: columns.iter().map(|(name, bytes)| (*name, bytes.len())).collect(),
     };
 
     let header = serde_json::to_vec(&header).expect("all keys are strings");
-    let mut output = [&(header.len() as u32).to_le_bytes()[..], &header].concat();
-    output.reserve(columns.iter().map(|(_, bytes)| bytes.len() + ALIGNMENT).sum());
-    for (_, bytes) in columns {
-        output.resize(output.len().next_multiple_of(ALIGNMENT), 0);
-        output.extend(bytes);
-    }
-    Ok(output)
+    let mut parts = vec![[&(header.len() as u32).to_le_bytes()[..], &header].concat()];
+    parts.extend(columns.map(|(_, bytes)| bytes));
+    parts.iter_mut().for_each(|part| part.resize(part.len().next_multiple_of(ALIGNMENT), 0));
+    Ok(parts)
 }
 
-fn collect_schemas(answer: &Answer) -> Result<Schemas<'_>, EvidenceError> {
-    let (mut result, mut payloads) = (Schemas::default(), answer.payload_reader());
-    for event in answer.loaded_events().filter(Event::is_retained) {
+fn collect_schemas<'a>(graph: &Graph<'a>) -> Result<Schemas<'a>, EvidenceError> {
+    let (mut result, mut payloads) = (Schemas::default(), graph.answer.payload_reader());
+    for event in graph.iter_events().filter(Event::is_retained) {
         if let Some(event_type) = event.event_type().strip_prefix(ChannelSchema::TYPE_PREFIX)
             && let Some(payload) = payloads.read(&event)?
         {

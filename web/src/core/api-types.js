@@ -41,6 +41,7 @@
  * @property {MissingSpan[]} incomplete
  * @property {Finding[]} findings
  * @property {number} event_count
+ * @property {number} omitted_context_count
  * @property {boolean} registry_confirmed
  * @property {boolean} fork_absence_confirmed
  * @property {boolean} order_confirmed

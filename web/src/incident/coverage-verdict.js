@@ -102,6 +102,11 @@ export function describeCoverage(incident) {
       ),
       caveats.map((text) => p({ class: "callout warning" }, text)),
       renderMissingSpans(incident),
+      summary.omitted_context_count > 0 &&
+        p(
+          { class: "muted" },
+          `The timeline omits ${formatCount(summary.omitted_context_count, "cited event")} of other robots. Select an event to see all that it cites.`,
+        ),
     ],
   };
 }

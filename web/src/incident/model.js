@@ -117,8 +117,10 @@ export class Timeline {
     }
     const [from, to] = this.window;
     const margin = Math.max((last - first) / 10, 500);
-    const isMostlyEmpty = first <= last && to - from > Math.max(10 * (last - first), MAX_EMPTY_WINDOW_MS);
-    return isMostlyEmpty ? [first - margin, last + margin] : [Math.min(from, first), Math.max(to, last, from + 1)];
+    const isUsable = to > from && to - from <= Math.max(10 * (last - first), MAX_EMPTY_WINDOW_MS);
+    return first <= last && !isUsable
+      ? [first - margin, last + margin]
+      : [Math.min(from, first), Math.max(to, last, from + 1)];
   }
 
   /** @param {number} index */

@@ -38,7 +38,7 @@ function renderVerdict({ relation, path, time_basis: timeBasis, search_complete:
     "warning",
     "? Unknown",
     ["Either ", earlier, " or ", later, " may have come first."],
-    "No hash path was found, and their time bounds overlap.",
+    "Neither a hash path nor their time bounds decide it.",
   ];
   if (path.some((event) => event.observed)) {
     verdict = [

@@ -3,6 +3,7 @@
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
 import { EdgeKind } from "../incident/model.js";
 import { listKeyEvents } from "../incident/state.js";
+import { groupEdges } from "./edge-groups.js";
 import { arrangeRows, createSeriesCache } from "./rows.js";
 
 /**
@@ -34,6 +35,10 @@ export class TimelineLayout {
   selectedEvents = [];
   /** @type {number[] | null} For one selected event, the end of its ancestors in each lane. */
   ancestorEnds = null;
+  /** @type {ReturnType<typeof groupEdges> | null} */
+  #edgeGroups = null;
+  /** @type {Map<number, number>} */
+  #keyEventXs = new Map();
   #store;
 
   /**
@@ -45,6 +50,10 @@ export class TimelineLayout {
     this.surface = surface;
     this.series = createSeriesCache(store.state);
     store.subscribe(["timeline", "axis", "hiddenTypes"], (state) => (this.series = createSeriesCache(state)));
+    store.subscribe(
+      ["timeline", "axis", "hiddenTypes", "pins", "event", "other", "path"],
+      () => (this.#edgeGroups = null),
+    );
     store.subscribe(["timeline"], ({ timeline: { edgeEffects, edgeKinds } }) => {
       this.unresolvedEvents = [...edgeEffects.filter((_, edge) => edgeKinds[edge] >= EdgeKind.PENDING)];
     });
@@ -78,6 +87,10 @@ export class TimelineLayout {
 
   get state() {
     return this.#store.state;
+  }
+
+  get edgeGroups() {
+    return (this.#edgeGroups ??= groupEdges(this.state, this.series.isShown));
   }
 
   get pixelsPerMs() {
@@ -127,7 +140,19 @@ export class TimelineLayout {
    * @returns {Point}
    */
   locateEvent(index) {
-    return [this.getX(this.getEventTime(index)), this.getBaseline(this.getRow(index))];
+    return [this.#keyEventXs.get(index) ?? this.getX(this.getEventTime(index)), this.getBaseline(this.getRow(index))];
+  }
+
+  /** Moves key events to the right where their markers would overlap, and keeps their order. */
+  separateKeyEvents() {
+    const freeXs = new Map();
+    let x = -Infinity;
+    this.#keyEventXs.clear();
+    for (const index of this.keyEvents.toSorted((left, right) => this.getEventTime(left) - this.getEventTime(right))) {
+      x = Math.max(x, this.getX(this.getEventTime(index)), freeXs.get(this.getRow(index)) ?? x);
+      freeXs.set(this.getRow(index), x + 2 * KEY_MARKER_RADIUS + 1);
+      this.#keyEventXs.set(index, x);
+    }
   }
 
   /** @param {number} y */
@@ -161,7 +186,7 @@ export class TimelineLayout {
   findEventAt([x, y]) {
     const lane = this.rows.at(this.#findRowIndex(y))?.lane;
     if (!lane || x < LABEL_WIDTH || y < AXIS_HEIGHT) return null;
-    const getDistance = (/** @type {number} */ index) => Math.abs(this.getX(this.getEventTime(index)) - x);
+    const getDistance = (/** @type {number} */ index) => Math.abs(this.locateEvent(index)[0] - x);
     const isHit = (/** @type {number} */ index) =>
       index >= lane.start && index < lane.end && getDistance(index) <= HIT_DISTANCE_PX;
     const marked = [this.keyEvents, this.state.timeline.urgentEvents, this.unresolvedEvents].flatMap((indexes) =>

@@ -1,6 +1,6 @@
 // The arrows from an event to those that cite it.
 
-import { EdgeKind, NO_EVENT } from "../incident/model.js";
+import { EdgeKind } from "../incident/model.js";
 import { KEY_MARKER_RADIUS } from "./layout.js";
 
 /** @import { TimelineLayout } from "./layout.js" */
@@ -20,7 +20,7 @@ function paintArrow(layout, { cause, effect, kind }, lineWidth) {
   const length = Math.hypot(toX - fromX, toY - fromY);
   const [unitX, unitY] = [(toX - fromX) / length, (toY - fromY) / length];
   const gap = layout.keyEvents.includes(effect) ? KEY_MARKER_RADIUS + 2 : 3;
-  const isReversed = toX < fromX;
+  const isReversed = layout.getEventTime(effect) < layout.getEventTime(cause);
   const color = isReversed ? "danger" : kind === EdgeKind.BRANCH ? "warning" : "accent";
   const dashPattern = kind === EdgeKind.MATCHED_BY_BRIDGE ? [2, 3] : isReversed ? [8, 4] : [];
 
@@ -54,31 +54,9 @@ function paintArrow(layout, { cause, effect, kind }, lineWidth) {
  * @param {TimelineLayout} layout
  */
 export function paintEdges(layout) {
-  const { timeline, axis, range, path, other } = layout.state;
+  const { timeline, range, path } = layout.state;
   const { edgeCauses, edgeEffects, edgeKinds } = timeline;
-  const [times, [start, end], { isShown }] = [timeline.times[axis], range, layout.series];
-  const [keyEvents, pathEvents] = [
-    new Set(layout.keyEvents),
-    new Set(path.map((reference) => timeline.findEvent(reference))),
-  ];
-  const selected = other ? -1 : (layout.selectedEvents.at(0) ?? -1);
-  /** @type {number[][]} */
-  const [background, emphasized, onPath] = [[], [], []];
-  let backgroundCount = 0;
-  for (let edge = 0; edge < edgeCauses.length; edge++) {
-    const cause = edgeCauses[edge];
-    const effect = edgeEffects[edge];
-    if (cause === NO_EVENT) continue;
-    if (Math.max(times[cause], times[effect]) < start || Math.min(times[cause], times[effect]) > end) continue;
-    const isEmphasized =
-      cause === selected ||
-      effect === selected ||
-      edgeKinds[edge] === EdgeKind.BRANCH ||
-      (keyEvents.has(effect) && keyEvents.has(cause));
-    if (pathEvents.has(effect) && pathEvents.has(cause)) onPath.push(edge);
-    else if (isEmphasized && emphasized.length < MAX_EMPHASIZED_EDGES) emphasized.push(edge);
-    else if (isShown(cause) && isShown(effect) && ++backgroundCount <= MAX_BACKGROUND_EDGES) background.push(edge);
-  }
+  const { onPath, emphasized, background } = layout.edgeGroups;
   /**
    * @param {number[]} edges
    * @param {number} lineWidth
@@ -90,9 +68,11 @@ export function paintEdges(layout) {
       paintArrow(layout, { cause: edgeCauses[edge], effect: edgeEffects[edge], kind: edgeKinds[edge] }, lineWidth),
     );
   };
-  const omittedCount = backgroundCount > MAX_BACKGROUND_EDGES ? backgroundCount : 0;
-  paintGroup(omittedCount ? [] : background, 0.8, background.length > 20 ? 0.22 : 0.6);
-  paintGroup(emphasized, 1.5, path.length > 0 ? 0.35 : 1);
-  paintGroup(onPath, 2.5, 1);
-  return omittedCount;
+  const faint = background.findVisible(range, MAX_BACKGROUND_EDGES);
+  const bold = emphasized.findVisible(range, MAX_EMPHASIZED_EDGES);
+  const isCrowded = faint.count > MAX_BACKGROUND_EDGES;
+  paintGroup(isCrowded ? [] : faint.edges, 0.8, faint.count > 20 ? 0.22 : 0.6);
+  paintGroup(bold.edges, 1.5, path.length > 0 ? 0.35 : 1);
+  paintGroup(onPath.findVisible(range, Infinity).edges, 2.5, 1);
+  return (isCrowded ? faint.count : 0) + bold.count - bold.edges.length;
 }

@@ -26,6 +26,7 @@ const { canvas, div } = tags;
  */
 function paintTimeline(layout, clock) {
   const [{ surface }, rows] = [layout, layout.listVisibleRows()];
+  layout.separateKeyEvents();
   paintGrid(layout);
   rows.forEach((row) => paintLane(layout, row));
   paintCursor(layout);

@@ -1,5 +1,9 @@
 //! What the web page draws and watches: the timeline, coverage, maps and the robots' status.
 
+use std::io;
+use std::sync::Arc;
+
+use axum::body::Body;
 use axum::extract::State;
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
@@ -8,10 +12,12 @@ use cbb_api::access::Permission;
 use cbb_api::query::ResultSummary;
 use cbb_api::window::parse_window;
 use cbb_api::workbench::{MapFilter, RobotStatusList, SelectionBody, SiteFilter};
+use cbb_evidence::Answer;
 use cbb_format::TimeInterval;
-use cbb_platform::WorkClass;
+use cbb_platform::{Platform, WorkClass};
 use cbb_query::QueryResult;
 use cbb_workbench::encode_timeline;
+use futures::{StreamExt, TryStreamExt, stream};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -49,10 +55,22 @@ async fn get_timeline(
     State(state): State<AppState>,
     principal: Principal,
     Json(request): Json<SelectionBody>,
-) -> Result<Vec<u8>, HttpError> {
+) -> Result<Response, HttpError> {
     let result = run_audited_query(&state, &principal, "query", &request).await?;
-    let encode = move || encode_timeline(result.get_answer());
-    state.node.platform.run_blocking(WorkClass::Query, encode).await.map_err(HttpError::internal)
+    let body = Body::from_stream(result.into_body(stream_timeline));
+    Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
+}
+
+/// Encodes the timeline of `answer` on the query pool of `platform`.
+pub fn stream_timeline<A>(platform: Platform, answer: Arc<A>) -> cbb_query::Body
+where
+    A: AsRef<Answer> + Send + Sync + 'static,
+{
+    let encode = async move {
+        let parts = platform.run_blocking(WorkClass::Query, move || encode_timeline((*answer).as_ref())).await;
+        Ok::<_, io::Error>(stream::iter(parts.map_err(io::Error::other)?).map(|part| Ok(part.into())))
+    };
+    stream::once(encode).try_flatten().boxed()
 }
 
 /// Returns a selection's coverage and findings, without its events.

@@ -2,13 +2,14 @@
 
 use std::fmt::Write;
 
-use cbb_evidence::{Answer, Event};
+use cbb_evidence::Event;
 use maud::{Markup, html};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::order_figure::{FIGURE_WIDTH, MARKER_RADIUS, render_marker};
 use super::text::{Untrusted, name_actor};
+use crate::graph::Graph;
 use crate::lanes::{LaneKey, group_by_lane};
 
 const FIGURE_HEIGHT: f64 = 380.0;
@@ -65,11 +66,11 @@ fn get_position(event: &Event<'_>) -> Option<Point> {
     event.pose().map(|pose| pose.to_metres()).map(|(x, y, _)| [x, y])
 }
 
-fn list_trails(answer: &Answer, key_events: &[Event<'_>]) -> Vec<Trail> {
-    let trails = group_by_lane(answer).into_iter().map(|(key, ids)| {
-        let events = ids.iter().map(|&id| answer.get_event_by_id(id)).filter(|event| !event.is_context());
+fn list_trails(graph: &Graph<'_>, key_events: &[Event<'_>]) -> Vec<Trail> {
+    let trails = group_by_lane(graph).into_iter().map(|(key, ids)| {
+        let events = ids.iter().map(|&id| graph.answer.get_event_by_id(id)).filter(|event| !event.is_context());
         Trail {
-            name: name_actor(&answer.get_event_by_id(ids[0])),
+            name: name_actor(&graph.answer.get_event_by_id(ids[0])),
             has_key_event: key_events.iter().any(|event| LaneKey::new(event) == key),
             points: events.filter_map(|event| get_position(&event)).collect(),
         }
@@ -102,8 +103,8 @@ fn arrange_markers(key_events: &[Event<'_>], viewport: &Viewport) -> Vec<(usize,
 }
 
 /// Returns nothing if no event has a pose.
-pub fn render_figure(answer: &Answer, key_events: &[Event<'_>], map: Option<&Value>) -> Markup {
-    let mut trails = list_trails(answer, key_events);
+pub fn render_figure(graph: &Graph<'_>, key_events: &[Event<'_>], map: Option<&Value>) -> Markup {
+    let mut trails = list_trails(graph, key_events);
     trails.sort_by_key(|trail| trail.has_key_event);
     let Some(&Trail { has_key_event: is_focused, .. }) = trails.last() else {
         return html! {};

@@ -14,7 +14,7 @@ use zip::ZipWriter;
 use zip::write::SimpleFileOptions;
 
 use self::text::{SiteClock, Untrusted};
-use crate::display_time::compute_display_times;
+use crate::graph::Graph;
 use crate::key_events::suggest_key_events;
 
 /// The most key events that a report lists.
@@ -43,14 +43,14 @@ impl IncidentReport<'_> {
     pub fn render_html(&self) -> Result<String, EvidenceError> {
         let answer = &self.bundle.answer;
         let summary = answer.get_summary();
-        let (clock, times) = (SiteClock::new(&summary.time_zone), compute_display_times(answer));
+        let (clock, graph) = (SiteClock::new(&summary.time_zone), Graph::new(answer));
         let events: Vec<Event<'_>> = match self.key_events.is_empty() {
-            true => suggest_key_events(answer),
-            false => answer.loaded_events().filter(|event| self.key_events.contains(&event.id())).collect(),
+            true => suggest_key_events(&graph),
+            false => graph.sort_events(self.key_events.iter().copied()),
         };
         let is_listed = |event: &Event<'_>| events.iter().any(|listed| listed.id() == event.id());
         let other_urgent_count = answer.events().filter(|event| event.is_urgent() && !is_listed(event)).count();
-        let default_title = format!("Incident at {}", summary.site);
+        let default_title = format!("Incident at {}", answer.get_header().site.name);
         let title = Untrusted(if self.title.is_empty() { &default_title } else { self.title });
         let document = html! {
             (DOCTYPE)
@@ -90,9 +90,9 @@ impl IncidentReport<'_> {
                         @if other_urgent_count > 0 {
                             p.verdict.warning { "▲ Further urgent events in the bundle, not listed here: " (other_urgent_count) "." }
                         }
-                        (order_figure::render_figures(&events, &times, &clock))
+                        (order_figure::render_figures(&events, &graph, &clock))
                     }
-                    (map_figure::render_figure(answer, &events, self.map))
+                    (map_figure::render_figure(&graph, &events, self.map))
                     (sections::render_conclusions(self.bundle))
                     (sections::render_instructions(self, &events, &clock))
                 }

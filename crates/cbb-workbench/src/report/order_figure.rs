@@ -5,7 +5,7 @@ use indexmap::IndexMap;
 use maud::{Markup, html};
 
 use super::text::{SiteClock, Untrusted, name_actor};
-use crate::display_time::EntryTable;
+use crate::graph::Graph;
 use crate::lanes::LaneKey;
 
 /// The width of every figure, in SVG units.
@@ -16,12 +16,12 @@ const PLOT_MARGIN: f64 = 40.0;
 const LANE_HEIGHT: f64 = 36.0;
 const TICK_COUNT: i32 = 4;
 
-pub fn render_figures(events: &[Event<'_>], times: &EntryTable<i64>, clock: &SiteClock) -> Markup {
+pub fn render_figures(events: &[Event<'_>], graph: &Graph<'_>, clock: &SiteClock) -> Markup {
     let edges = list_edges(events);
     let reversed_count = edges.iter().filter(|&&(cause, effect)| is_reversed(&events[cause], &events[effect])).count();
     html! {
         figure {
-            (render_lanes(events, &edges, clock, |event| times[event.id()]))
+            (render_lanes(events, &edges, clock, |event| graph.get_time(event.id())))
             figcaption {
                 strong { "In causal order. " }
                 "A solid arrow leads from an event to the one that cites its hash. "
@@ -82,9 +82,11 @@ fn render_lanes<'a>(
     let locate = |event: &Event<'a>| {
         [get_x(get_offset(event)), get_y(lanes.get_index_of(&LaneKey::new(event)).expect("every event has a lane"))]
     };
+    let points = separate_markers(events.iter().map(locate).collect());
+    let width = points.iter().map(|[x, _]| x + PLOT_MARGIN).fold(FIGURE_WIDTH, f64::max);
     let height = lanes.len() as f64 * LANE_HEIGHT;
     html! {
-        svg viewBox=(format!("0 0 {FIGURE_WIDTH} {}", height + 20.0)) role="img" aria-label="Key events by robot and time" {
+        svg viewBox=(format!("0 0 {width} {}", height + 20.0)) role="img" aria-label="Key events by robot and time" {
             @for offset in (0..=TICK_COUNT).map(|tick| duration * f64::from(tick) / f64::from(TICK_COUNT)) {
                 line.grid x1=(get_x(offset)) x2=(get_x(offset)) y2=(height) {}
                 text.tick x=(get_x(offset)) y=(height + 14.0) {
@@ -92,17 +94,31 @@ fn render_lanes<'a>(
                 }
             }
             @for (lane_index, name) in lanes.values().enumerate() {
-                line.grid x1=(LABEL_WIDTH) x2=(FIGURE_WIDTH) y1=(get_y(lane_index)) y2=(get_y(lane_index)) {}
+                line.grid x1=(LABEL_WIDTH) x2=(width) y1=(get_y(lane_index)) y2=(get_y(lane_index)) {}
                 text x="8" y=(get_y(lane_index) + 4.0) { (Untrusted(name)) }
             }
-            @for (cause, effect) in edges.iter().map(|&(cause, effect)| (&events[cause], &events[effect])) {
-                g.edge.reversed[get_time(effect) < get_time(cause)].matched[effect.header().flags.observed] {
-                    (render_arrow(locate(cause), locate(effect)))
+            @for &(cause, effect) in edges {
+                @let is_reversed = get_time(&events[effect]) < get_time(&events[cause]);
+                g.edge.reversed[is_reversed].matched[events[effect].header().flags.observed] {
+                    (render_arrow(points[cause], points[effect]))
                 }
             }
-            @for (index, event) in events.iter().enumerate() { (render_marker(index, event, locate(event))) }
+            @for (index, event) in events.iter().enumerate() { (render_marker(index, event, points[index])) }
         }
     }
+}
+
+/// Moves `points` to the right where the markers of one lane would overlap, and keeps their order.
+fn separate_markers(mut points: Vec<[f64; 2]>) -> Vec<[f64; 2]> {
+    let mut sorted: Vec<&mut [f64; 2]> = points.iter_mut().collect();
+    sorted.sort_by(|left, right| left[0].total_cmp(&right[0]));
+    for index in 1..sorted.len() {
+        let [x, y] = *sorted[index];
+        let get_minimum_x =
+            |other: &&mut [f64; 2]| other[0] + if other[1] == y { 2.0 * MARKER_RADIUS + 1.0 } else { 0.0 };
+        sorted[index][0] = sorted[..index].iter().map(get_minimum_x).fold(x, f64::max);
+    }
+    points
 }
 
 fn render_arrow([from_x, from_y]: [f64; 2], [to_x, to_y]: [f64; 2]) -> Markup {

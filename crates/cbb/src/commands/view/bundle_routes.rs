@@ -18,9 +18,8 @@ use cbb_server::http::explain::{convert_question, convert_search};
 use cbb_server::http::query::count_result;
 use cbb_server::http::query_encoding::{describe_encoding, encode_answer};
 use cbb_server::http::report::{describe_verification, respond_with_report};
-use cbb_server::http::workbench::EMPTY_MAP;
+use cbb_server::http::workbench::{EMPTY_MAP, stream_timeline};
 use cbb_server::http::{HttpError, Json};
-use cbb_workbench::encode_timeline;
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
@@ -61,8 +60,8 @@ async fn get_map(State(file): FileState) -> String {
     file.map.as_ref().map_or(EMPTY_MAP.to_owned(), Value::to_string)
 }
 
-async fn get_timeline(State(file): FileState) -> Result<Vec<u8>, HttpError> {
-    block_in_place(|| encode_timeline(&file.bundle.answer)).map_err(HttpError::internal)
+async fn get_timeline(State(file): FileState) -> Body {
+    Body::from_stream(stream_timeline(Platform::system(), file))
 }
 
 async fn get_verification(State(file): FileState) -> Json<Verification> {
