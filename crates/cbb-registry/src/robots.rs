@@ -72,6 +72,12 @@ pub struct Robot {
     pub retired_at: Option<i64>,
 }
 
+/// Returns the shard load of a robot with `event_rate`. Seals and connections do not depend on the
+/// rate, and are about half the cost of a robot at [`DEFAULT_ROBOT_LOAD`].
+fn compute_shard_load(event_rate: u32) -> u64 {
+    event_rate.midpoint(DEFAULT_ROBOT_LOAD).into()
+}
+
 impl Robot {
     /// Returns the robot's latest site, or `None` for a recorder robot.
     pub fn get_site(&self) -> Option<SiteId> {
@@ -90,13 +96,9 @@ impl Robot {
         self.site_history.iter().zip(ends).any(|(stay, end)| stay.site == site && stay.since <= to && from <= end)
     }
 
-    /// Returns the load that the robot adds to its shard. Seals and connections do not depend on the
-    /// event rate, and are about half the cost of a robot at [`DEFAULT_ROBOT_LOAD`].
+    /// Returns the load that the robot adds to its shard.
     pub(crate) fn get_active_load(&self) -> u64 {
-        match self.retired_at.is_some() || self.is_recorder {
-            true => 0,
-            false => self.load.midpoint(DEFAULT_ROBOT_LOAD).into(),
-        }
+        if self.retired_at.is_some() || self.is_recorder { 0 } else { compute_shard_load(self.load) }
     }
 
     fn check_not_before_last_move(&self, time: i64) -> Result<(), CommandError> {
@@ -328,7 +330,7 @@ impl ControlState {
             }
             Some(_) => return Err(CommandError::already_exists("robot", name)),
             None => {
-                let shard = self.assign_shard(site, load.into())?;
+                let shard = self.assign_shard(site, compute_shard_load(load))?;
                 let id = self.get_next_robot_id();
                 self.robots.insert(Robot {
                     id,
@@ -342,7 +344,7 @@ impl ControlState {
                     enrolled_at: time,
                     retired_at: None,
                 });
-                self.shards.change_load(shard, 0, load.into())?;
+                self.shards.change_load(shard, 0, compute_shard_load(load))?;
                 self.robots.add_key(id, public_key, time)?;
                 id
             }

@@ -193,4 +193,8 @@ fn robots_with_a_low_event_rate_still_spread_over_all_nodes() {
     settle(&mut state, &[]);
     // The mean is four full shards, so a fifth one gives 1.25.
     assert!(compute_imbalance(&state, |load| load.replica_load) < 1.3);
+    for robot in state.clone().robots.iter().filter(|robot| !robot.is_recorder) {
+        state.apply(Command::RetireRobot { robot: robot.id, time: 100 }).unwrap();
+    }
+    assert_eq!(state.shards.get_total_load(), 0);
 }
