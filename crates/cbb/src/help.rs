@@ -10,9 +10,10 @@ pub fn add_inherited_examples(command: Command) -> Command {
 
 fn inherit_examples(mut command: Command, path: &str, parent_examples: &[String]) -> Command {
     if command.get_after_help().is_none() {
-        let child_examples = command.get_subcommands().filter_map(|child| list_examples(child).into_iter().next());
-        let examples = parent_examples.iter().cloned().chain(child_examples);
-        let examples: Vec<_> = examples.filter(|example| invokes_command(example, path)).collect();
+        let is_relevant = |example: &String| invokes_command(example, path);
+        let child_examples =
+            command.get_subcommands().filter_map(|child| list_examples(child).into_iter().find(is_relevant));
+        let examples: Vec<_> = parent_examples.iter().cloned().chain(child_examples).filter(is_relevant).collect();
         command = command.after_help(format!("Examples:\n{}", examples.join("\n")));
     }
     let examples = list_examples(&command);

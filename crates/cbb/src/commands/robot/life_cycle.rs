@@ -13,6 +13,7 @@ use crate::output::{ListFormat, print_json, print_table, shorten_time};
 
 /// List the enrolled robots
 #[derive(clap::Args)]
+#[command(after_help = "Example:\n  cbb robot list --site plant --format json")]
 pub struct ListArguments {
     /// Only this site's robots
     #[arg(long)]
