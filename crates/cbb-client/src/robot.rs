@@ -70,7 +70,7 @@ impl Robot {
                 hedge_count: 0,
                 upload_error: None,
             }),
-            pacer: Arc::new(Mutex::new(Pacer::new(robot.config.options.upload_limit_bytes_per_second, Instant::now()))),
+            pacer: Mutex::new(Pacer::new(robot.config.options.upload_limit_bytes_per_second, Instant::now())),
             sent_bytes: 0.into(),
             wake_writer: Notify::new(),
             wake_live_lane: Notify::new(),

@@ -55,7 +55,7 @@ pub(crate) struct Shared {
     /// No code holds two of these three locks at once.
     pub recording: Mutex<Recording>,
     pub uplink: Mutex<Uplink>,
-    pub pacer: Arc<Mutex<Pacer>>,
+    pub pacer: Mutex<Pacer>,
     pub sent_bytes: AtomicU64,
     pub wake_writer: Notify,
     pub wake_live_lane: Notify,

@@ -15,9 +15,11 @@ use super::{FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolConte
 const MAX_LIVE_AGE: Duration = Duration::from_secs(2);
 /// The limit of segments that are kept in memory for the live lane.
 const MAX_LIVE_BYTES: usize = 4 << 20;
-/// Widens a prioritized window by the error of the clock offset, and by the distance to the
-/// entries that bracket it.
-const WINDOW_MARGIN_NS: i64 = 3 * NANOSECONDS_PER_SECOND;
+/// Widens a prioritized window by the usual error of the clock offset.
+const PRIORITIZED_MARGIN_NS: i64 = NANOSECONDS_PER_SECOND * 3 / 4;
+/// Reaches the entries that bracket a window also if they are heartbeats, or dated by the wall clock.
+/// The segments in this margin are sent next, but do not displace other robots' windows.
+const BRACKET_MARGIN_NS: i64 = 4 * NANOSECONDS_PER_SECOND;
 const MAX_WINDOW_COUNT: usize = 64;
 /// Fewer segments than this are not worth rewriting.
 const MIN_REBATCHED_SEGMENT_COUNT: usize = 4;
@@ -213,10 +215,6 @@ impl SpoolIndex {
 
     /// Sends the segments that overlap `window` before other backlog.
     pub fn prioritize_window(&mut self, window: TimeInterval) {
-        let window = TimeInterval {
-            earliest: window.earliest.saturating_sub(WINDOW_MARGIN_NS),
-            latest: window.latest.saturating_add(WINDOW_MARGIN_NS),
-        };
         if !self.windows.contains(&window) {
             self.windows.truncate(MAX_WINDOW_COUNT - 1);
             self.windows.push_back(window);
@@ -230,30 +228,34 @@ impl SpoolIndex {
         now: Instant,
         get_clock_offset: impl Fn(&SegmentDescriptor) -> i64,
     ) -> Option<(SegmentKey, Frame, bool)> {
-        let (key, segment) = loop {
-            let window = self.windows.front().copied();
-            let is_in_window = |descriptor: &SegmentDescriptor| {
-                window.is_none_or(|window| {
-                    let offset = get_clock_offset(descriptor);
-                    let earliest = offset.wrapping_add_unsigned(descriptor.first_monotonic_time);
-                    window.overlaps(&TimeInterval {
-                        earliest,
-                        latest: offset.wrapping_add_unsigned(descriptor.last_monotonic_time),
-                    })
-                })
-            };
+        let (key, frame, is_prioritized) = loop {
             let mut candidates = self.segments.iter().filter(|(_, segment)| match segment.state {
                 UploadState::Backlog => true,
                 UploadState::Deferred(retry_at) => retry_at <= now,
                 UploadState::Live | UploadState::InFlight => false,
             });
-            match candidates.find(|(_, segment)| is_in_window(&segment.frame.descriptor)) {
-                Some((key, segment)) => break (*key, segment.frame),
-                None => self.windows.pop_front()?,
+            let Some(window) = self.windows.front() else {
+                let (key, segment) = candidates.next()?;
+                break (*key, segment.frame, false);
+            };
+            let find_within = |margin_ns: i64| {
+                let (key, segment) = candidates.clone().find(|(_, segment)| {
+                    let descriptor = &segment.frame.descriptor;
+                    let convert_time = |time| get_clock_offset(descriptor).wrapping_add_unsigned(time);
+                    window.overlaps(&TimeInterval {
+                        earliest: convert_time(descriptor.first_monotonic_time).saturating_sub(margin_ns),
+                        latest: convert_time(descriptor.last_monotonic_time).saturating_add(margin_ns),
+                    })
+                })?;
+                Some((*key, segment.frame, margin_ns == PRIORITIZED_MARGIN_NS))
+            };
+            match find_within(PRIORITIZED_MARGIN_NS).or_else(|| find_within(BRACKET_MARGIN_NS)) {
+                Some(found) => break found,
+                None => self.windows.pop_front(),
             };
         };
         self.set_state(key, UploadState::InFlight);
-        Some((key, segment, !self.windows.is_empty()))
+        Some((key, frame, is_prioritized))
     }
 
     /// Returns when a backlog segment can next be taken, if there is any that is not in flight.

@@ -115,11 +115,7 @@ impl BacklogLane {
         }
         let last_progress = Arc::new(Mutex::new(Instant::now()));
         let mut platform = shared.platform.clone();
-        platform.network = Arc::new(PacedNetwork {
-            network: platform.network,
-            pacer: shared.pacer.clone(),
-            last_progress: last_progress.clone(),
-        });
+        platform.network = Arc::new(PacedNetwork { shared: self.shared.clone(), last_progress: last_progress.clone() });
         let link = tokio::select! {
             biased;
             link = Link::connect(shared, &platform, node.clone(), Lane::Backlog) => link?,

@@ -148,6 +148,7 @@ impl Link {
             NodeMessage::Time { .. } => self.time_request = None,
             NodeMessage::Prioritize { window } => {
                 shared.uplink.lock().index.prioritize_window(*window);
+                shared.pacer.lock().set_prioritized(true);
                 shared.wake_backlog_lane.notify_one();
             }
             _ => {}

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep_until};
 
 use super::connector::{Connector, Demand};
 use super::link::Link;
+use super::pacer::FAST_PROBE_INTERVAL;
 use crate::shared::Shared;
 
 const ANCHOR_INTERVAL: Duration = Duration::from_secs(2);
@@ -286,23 +287,16 @@ impl LiveLane {
         {
             standby.request_time(&self.shared, now);
         }
-        let Some(primary) = primary else { return };
+        let Some(primary) = primary.as_mut().filter(|primary| primary.time_request.is_none()) else { return };
         let probe_at = self.shared.pacer.lock().get_probe_interval().map(|interval| self.probed_at + interval);
-        if let Some((_, sent_at)) = primary.time_request {
-            // A late reply is already a lower bound on the queueing delay.
-            if probe_at.is_some_and(|probe_at| deadline.is_due(probe_at + COALESCING_TIME)) {
-                self.shared.pacer.lock().add_late_probe(now - sent_at);
-                self.probed_at = now;
-            }
-            return;
-        }
         let mut request_at = probe_at.map_or(self.anchor_at, |probe_at| probe_at.min(self.anchor_at));
         let is_anchor_needed = self.shared.uplink.lock().anchor_needed_after.is_some();
         if is_anchor_needed {
             let is_retry = self.has_requested_final_anchor;
             request_at = request_at.min(if is_retry { self.probed_at + ANCHOR_RETRY_DELAY } else { now });
         }
-        if (has_sent_segment && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at) {
+        let can_coalesce = has_sent_segment && now >= self.probed_at + FAST_PROBE_INTERVAL;
+        if (can_coalesce && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at) {
             primary.request_time(&self.shared, now);
             self.probed_at = now;
             self.has_requested_final_anchor = is_anchor_needed;
@@ -375,7 +369,7 @@ impl LiveLane {
                 if request_monotonic_time == expected =>
             {
                 if slot == 0 {
-                    self.shared.pacer.lock().add_round_trip(sent_at, now);
+                    self.shared.pacer.lock().add_round_trip(now - sent_at, now);
                 }
                 let reply_monotonic_time = self.shared.platform.clock.get_monotonic_time();
                 let anchor = time.map(|(beacon, node_time)| Anchor {

@@ -12,7 +12,7 @@ use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::{Instant, Sleep, sleep_until};
 
-use super::Pacer;
+use crate::shared::Shared;
 
 /// Bounds the time until a changed upload limit takes effect.
 const MAX_SLEEP: Duration = Duration::from_millis(250);
@@ -21,8 +21,7 @@ const UNPACED_BYTES: usize = 4096;
 
 /// Opens the backlog lane's connection.
 pub(super) struct PacedNetwork {
-    pub network: Arc<dyn Network>,
-    pub pacer: Arc<Mutex<Pacer>>,
+    pub shared: Arc<Shared>,
     /// When the connection last accepted bytes or waited for the pacer.
     pub last_progress: Arc<Mutex<Instant>>,
 }
@@ -31,8 +30,8 @@ pub(super) struct PacedNetwork {
 impl Network for PacedNetwork {
     async fn connect(&self, address: &str) -> io::Result<BoxedStream> {
         Ok(Box::new(PacedStream {
-            stream: self.network.connect(address).await?,
-            pacer: self.pacer.clone(),
+            stream: self.shared.platform.network.connect(address).await?,
+            shared: self.shared.clone(),
             last_progress: self.last_progress.clone(),
             timer: Box::pin(sleep_until(Instant::now())),
             written_bytes: 0,
@@ -40,26 +39,26 @@ impl Network for PacedNetwork {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        self.network.listen(address).await
+        self.shared.platform.network.listen(address).await
     }
 }
 
 struct PacedStream {
     stream: BoxedStream,
-    pacer: Arc<Mutex<Pacer>>,
+    shared: Arc<Shared>,
     last_progress: Arc<Mutex<Instant>>,
     timer: Pin<Box<Sleep>>,
     written_bytes: usize,
 }
 
 impl PacedStream {
-    fn poll_allowance(&mut self, context: &mut Context<'_>, requested_bytes: usize) -> Poll<usize> {
+    fn poll_allowance(&mut self, context: &mut Context<'_>) -> Poll<usize> {
         if self.written_bytes < UNPACED_BYTES {
             return Poll::Ready(UNPACED_BYTES - self.written_bytes);
         }
         loop {
             let now = Instant::now();
-            let allowance = self.pacer.lock().get_backlog_allowance(requested_bytes, now);
+            let allowance = self.shared.pacer.lock().get_backlog_allowance(context.waker(), now);
             match allowance {
                 Ok(byte_count) => return Poll::Ready(byte_count),
                 Err(retry_at) => self.timer.as_mut().reset(retry_at.min(now + MAX_SLEEP)),
@@ -90,7 +89,7 @@ impl AsyncWrite for PacedStream {
         context: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let mut allowance = ready!(self.poll_allowance(context, slices.iter().map(|slice| slice.len()).sum()));
+        let mut allowance = ready!(self.poll_allowance(context));
         let allowed_slices: Vec<_> = (slices.iter())
             .map(|slice| {
                 let length = slice.len().min(allowance);
@@ -103,7 +102,12 @@ impl AsyncWrite for PacedStream {
         let now = Instant::now();
         *self.last_progress.lock() = now;
         if self.written_bytes >= UNPACED_BYTES {
-            self.pacer.lock().consume_backlog_bytes(byte_count, now);
+            let mut pacer = self.shared.pacer.lock();
+            let probe_interval = pacer.get_probe_interval();
+            pacer.consume_backlog_bytes(byte_count, now);
+            if pacer.get_probe_interval() != probe_interval {
+                self.shared.wake_live_lane.notify_one();
+            }
         }
         self.written_bytes = self.written_bytes.saturating_add(byte_count);
         Poll::Ready(Ok(byte_count))

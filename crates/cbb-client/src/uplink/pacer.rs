@@ -1,28 +1,37 @@
 //! Paces backlog so that the queue on a shared radio or uplink stays short, and applies the
-//! upload limit. No I/O. journal/lanes-and-pacing.md explains the controller.
+//! upload limit. No I/O. journal/backlog-pacing.md explains the controller.
+//!
+//! The live lane's time requests cross the same queues as the backlog, so their answers serve as
+//! acknowledgements: each starts a round in which the backlog lane may write one window. The
+//! window follows the ratio of the target round trip to the measured one.
 
 use std::num::NonZeroU64;
+use std::task::Waker;
 use std::time::Duration;
 
 use tokio::time::Instant;
 
-/// The queueing delay that backlog may cause, in seconds.
-const TARGET_DELAY: f64 = 0.06;
+/// The queueing delay that backlog may cause.
+const TARGET_DELAY: Duration = Duration::from_millis(70);
 /// The target while an investigation waits. It is higher, so the other robots' backlog yields.
-const PRIORITIZED_TARGET_DELAY: f64 = 0.18;
-/// The time in which the controller tries to correct the delay, in seconds.
-const CORRECTION_TIME: f64 = 0.5;
-/// Below this queueing delay, in seconds, the link counts as not full.
-const SHORT_QUEUE_DELAY: f64 = 0.015;
-/// The lowest load, as a share of the link's capacity, that the controller infers or aims for.
-const MIN_LOAD: f64 = 0.25;
-const INITIAL_RATE: f64 = 32e3;
+const PRIORITIZED_TARGET_DELAY: Duration = Duration::from_millis(200);
+/// The factor by which the window changes at once when an investigation starts or stops waiting.
+const PRIORITIZED_WINDOW_FACTOR: f64 = 3.0;
+/// Below this queueing delay the link counts as not full.
+const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
+/// The least growth per round on a link that is not full, which matters if its round trip is long.
+const SHORT_QUEUE_GAIN: f64 = 1.25;
+const MIN_GAIN: f64 = 0.5;
+const MAX_GAIN: f64 = 1.5;
+const INITIAL_WINDOW_BYTES: f64 = 8e3;
+const MAX_WINDOW_BYTES: f64 = 1e9;
+/// Each round adds this many times the square root of the window. Small windows gain relatively
+/// more, so competing robots converge to equal shares on slow and fast links alike.
+const WINDOW_INCREMENT_FACTOR: f64 = 2.0;
+/// In bytes per second. It applies also while no time request is answered.
 const MIN_RATE: f64 = 2e3;
-const MAX_RATE: f64 = 100e9;
-/// The additive increase per sample, which makes competing robots converge to equal rates.
-const RATE_INCREMENT: f64 = 200.0;
-/// After this many samples without a queue, the link has spare capacity and the rate grows fast.
-const SLOW_START_SAMPLE_COUNT: u32 = 8;
+/// A window is written within this share of the expected round.
+const PACED_ROUND_SHARE: f64 = 0.8;
 /// A node closes a connection that takes much longer for one frame, in seconds.
 const MAX_SEGMENT_SEND_TIME: f64 = 60.0;
 /// One write may carry the bytes of this time.
@@ -30,7 +39,12 @@ const BURST_TIME: Duration = Duration::from_millis(20);
 const MIN_WRITE_BYTES: usize = 1400;
 /// The lowest round-trip time is remembered for one to two of these periods.
 const BASE_DELAY_PERIOD: Duration = Duration::from_secs(600);
-const FAST_PROBE_INTERVAL: Duration = Duration::from_millis(100);
+/// A robot that connects during a storm has not seen the empty link. Its estimate of that round
+/// trip is limited to this, plus the time since its first sample divided by `BASE_GROWTH_DIVISOR`.
+const INITIAL_BASE_ROUND_TRIP: Duration = Duration::from_millis(20);
+const BASE_GROWTH_DIVISOR: u32 = 50;
+/// The interval between time requests while the window limits the upload, and so the shortest round.
+pub(super) const FAST_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A token bucket, as the time at which everything sent so far is paid for.
@@ -44,24 +58,43 @@ impl Bucket {
     }
 }
 
+/// Estimates the round-trip time of the link without a queue.
+struct BaseRoundTrip {
+    /// The lowest samples of the previous and the current period.
+    minimums: [Duration; 2],
+    period_end: Instant,
+    first_sample_at: Option<Instant>,
+}
+
+impl BaseRoundTrip {
+    /// Returns the new estimate.
+    fn add_sample(&mut self, round_trip: Duration, now: Instant) -> Duration {
+        if now >= self.period_end {
+            (self.minimums, self.period_end) = ([self.minimums[1], Duration::MAX], now + BASE_DELAY_PERIOD);
+        }
+        self.minimums[1] = self.minimums[1].min(round_trip);
+        let limit = INITIAL_BASE_ROUND_TRIP + (now - *self.first_sample_at.get_or_insert(now)) / BASE_GROWTH_DIVISOR;
+        self.minimums.into_iter().fold(limit, Duration::min)
+    }
+}
+
 pub(crate) struct Pacer {
-    /// The backlog rate, in bytes per second.
-    rate: f64,
-    /// The rates that the last two samples set, the older first.
-    probed_rates: [f64; 2],
+    /// The backlog that one round may write.
+    window_bytes: f64,
+    /// What the current round has written, and what the previous one wrote beyond its window.
+    written_bytes: f64,
+    written_at: Instant,
+    was_window_limited: bool,
+    expected_round_time: Duration,
+    /// Wakes the backlog connection when the next round starts.
+    round_waker: Option<Waker>,
+    /// In bytes per second.
     min_rate: f64,
     backlog_bucket: Bucket,
     is_backlog_active: bool,
     is_prioritized: bool,
-    /// Whether a write has waited for `backlog_bucket` since the last sample.
-    is_rate_limited: bool,
-    was_rate_limited: bool,
-    short_queue_sample_count: u32,
-    /// When the last answered probe was sent, and its queueing delay.
-    last_sample: (Instant, f64),
-    /// The lowest round-trip times of the previous and the current period.
-    base_round_trips: [Duration; 2],
-    base_period_end: Instant,
+    base_round_trip: BaseRoundTrip,
+    queueing_delay: Duration,
 
     limit: Option<NonZeroU64>,
     /// Live segments consume both buckets of the limit, but wait only for their own.
@@ -72,18 +105,18 @@ pub(crate) struct Pacer {
 impl Pacer {
     pub fn new(limit: Option<NonZeroU64>, now: Instant) -> Self {
         Self {
-            rate: INITIAL_RATE,
-            probed_rates: [INITIAL_RATE; 2],
+            window_bytes: INITIAL_WINDOW_BYTES,
+            written_bytes: 0.0,
+            written_at: now,
+            was_window_limited: true,
+            expected_round_time: FAST_PROBE_INTERVAL,
+            round_waker: None,
             min_rate: MIN_RATE,
             backlog_bucket: Bucket(now),
             is_backlog_active: false,
             is_prioritized: false,
-            is_rate_limited: false,
-            was_rate_limited: true,
-            short_queue_sample_count: SLOW_START_SAMPLE_COUNT,
-            last_sample: (now, 0.0),
-            base_round_trips: [Duration::MAX; 2],
-            base_period_end: now + BASE_DELAY_PERIOD,
+            base_round_trip: BaseRoundTrip { minimums: [Duration::MAX; 2], period_end: now, first_sample_at: None },
+            queueing_delay: Duration::ZERO,
             limit,
             live_limit_bucket: Bucket(now),
             total_limit_bucket: Bucket(now),
@@ -100,98 +133,90 @@ impl Pacer {
 
     /// Starts or ends a backlog connection. Each starts slowly, because the link may have changed.
     pub fn set_backlog_active(&mut self, is_active: bool) {
-        (self.is_backlog_active, self.was_rate_limited, self.is_prioritized) = (is_active, true, false);
-        (self.rate, self.short_queue_sample_count) = (INITIAL_RATE, SLOW_START_SAMPLE_COUNT);
-        self.probed_rates = [INITIAL_RATE; 2];
+        (self.is_backlog_active, self.was_window_limited, self.is_prioritized) = (is_active, true, false);
+        (self.window_bytes, self.written_bytes) = (INITIAL_WINDOW_BYTES, 0.0);
     }
 
     /// Announces the backlog segment that is written next.
     pub fn start_segment(&mut self, byte_count: usize, is_prioritized: bool) {
         self.min_rate = MIN_RATE.max(byte_count as f64 / MAX_SEGMENT_SEND_TIME);
-        if is_prioritized && !self.is_prioritized {
-            self.short_queue_sample_count = SLOW_START_SAMPLE_COUNT;
+        self.set_prioritized(is_prioritized);
+    }
+
+    /// Sets whether an investigation waits for the segment that is being written, or for one behind it.
+    pub fn set_prioritized(&mut self, is_prioritized: bool) {
+        match (std::mem::replace(&mut self.is_prioritized, is_prioritized), is_prioritized) {
+            (false, true) => self.window_bytes *= PRIORITIZED_WINDOW_FACTOR,
+            (true, false) => self.window_bytes /= PRIORITIZED_WINDOW_FACTOR,
+            _ => {}
         }
-        self.is_prioritized = is_prioritized;
+    }
+
+    /// Returns whether the current round has used so much of the window that it may become the limit.
+    pub fn is_window_limited(&self) -> bool {
+        self.written_bytes >= self.window_bytes / 2.0
     }
 
     /// Returns how often the live lane should measure the round trip for this pacer.
     pub fn get_probe_interval(&self) -> Option<Duration> {
-        let is_limited = self.is_rate_limited || self.was_rate_limited;
+        let is_limited = self.was_window_limited || self.is_window_limited();
         self.is_backlog_active.then_some(if is_limited { FAST_PROBE_INTERVAL } else { SLOW_PROBE_INTERVAL })
     }
 
     /// Returns the latest measurement of the queueing delay.
     pub fn get_queueing_delay(&self) -> Duration {
-        Duration::from_secs_f64(self.last_sample.1)
+        self.queueing_delay
     }
 
-    fn get_target_delay(&self) -> f64 {
-        if self.is_prioritized { PRIORITIZED_TARGET_DELAY } else { TARGET_DELAY }
-    }
-
-    fn compute_queueing_delay(&self, round_trip: Duration) -> f64 {
-        round_trip.saturating_sub(self.base_round_trips[0].min(self.base_round_trips[1])).as_secs_f64()
-    }
-
-    /// Takes the time that an unanswered probe has waited, which bounds the delay from below.
-    pub fn add_late_probe(&mut self, elapsed: Duration) {
-        let excess = self.compute_queueing_delay(elapsed) - self.get_target_delay();
-        if excess > CORRECTION_TIME / 2.0 {
-            let limit = self.probed_rates[1] * (1.0 - excess / CORRECTION_TIME).max(MIN_LOAD);
-            self.rate = self.rate.min(limit).max(MIN_RATE);
-        }
-    }
-
-    /// Takes a round trip of the live lane, which has crossed the same queues as the backlog.
-    pub fn add_round_trip(&mut self, sent_at: Instant, now: Instant) {
-        if now >= self.base_period_end {
-            self.base_round_trips = [self.base_round_trips[1], Duration::MAX];
-            self.base_period_end = now + BASE_DELAY_PERIOD;
-        }
-        self.base_round_trips[1] = self.base_round_trips[1].min(now - sent_at);
-        let delay = self.compute_queueing_delay(now - sent_at);
-        let (last_sent_at, last_delay) = std::mem::replace(&mut self.last_sample, (sent_at, delay));
+    /// Takes a round trip of the live lane, and starts the next round.
+    pub fn add_round_trip(&mut self, round_trip: Duration, now: Instant) {
+        let base_round_trip = self.base_round_trip.add_sample(round_trip, now);
+        self.queueing_delay = round_trip - base_round_trip;
+        self.expected_round_time = round_trip.max(FAST_PROBE_INTERVAL);
         if !self.is_backlog_active {
             return;
         }
-        let target = self.get_target_delay();
-        let rate = if delay < SHORT_QUEUE_DELAY {
-            self.short_queue_sample_count += 1;
-            self.rate * if self.short_queue_sample_count > SLOW_START_SAMPLE_COUNT { 1.5 } else { 1.05 }
-        } else {
-            self.short_queue_sample_count = 0;
-            // Between two probes, the queue grew by the excess of the load over the link's capacity.
-            let elapsed = (sent_at - last_sent_at).max(FAST_PROBE_INTERVAL).as_secs_f64();
-            let load = (1.0 + (delay - last_delay) / elapsed).max(MIN_LOAD);
-            let desired_load = (1.0 + (target - delay) / CORRECTION_TIME).max(MIN_LOAD);
-            // That load came from the rate before the last change. Going halfway damps noise.
-            let desired_rate = self.probed_rates[0] * desired_load / load;
-            (self.rate * desired_rate).sqrt().clamp(self.rate * 0.5, self.rate * 1.25)
-        };
-        self.was_rate_limited = std::mem::take(&mut self.is_rate_limited) || self.backlog_bucket.0 > now;
-        if rate < self.rate || self.was_rate_limited {
-            let increment = if delay < target { RATE_INCREMENT } else { 0.0 };
-            self.rate = (rate + increment).clamp(MIN_RATE, MAX_RATE);
+        let target = base_round_trip + if self.is_prioritized { PRIORITIZED_TARGET_DELAY } else { TARGET_DELAY };
+        // The sample reflects the previous round's window, so a full correction would oscillate.
+        let gain = target.div_duration_f64(round_trip).sqrt();
+        let min_gain = if self.queueing_delay < SHORT_QUEUE_DELAY { SHORT_QUEUE_GAIN } else { MIN_GAIN };
+        let window_bytes =
+            self.window_bytes * gain.clamp(min_gain, MAX_GAIN) + WINDOW_INCREMENT_FACTOR * self.window_bytes.sqrt();
+        self.was_window_limited = self.is_window_limited();
+        self.written_bytes = (self.written_bytes - self.window_bytes).clamp(0.0, MIN_WRITE_BYTES as f64);
+        self.window_bytes =
+            window_bytes.min(if self.was_window_limited { MAX_WINDOW_BYTES } else { self.window_bytes });
+        self.backlog_bucket.0 = self.backlog_bucket.0.min(now);
+        if let Some(waker) = self.round_waker.take() {
+            waker.wake();
         }
-        self.probed_rates = [self.probed_rates[1], self.rate];
     }
 
-    /// Returns how many backlog bytes may be written now, or when to ask again.
-    pub fn get_backlog_allowance(&mut self, requested_bytes: usize, now: Instant) -> Result<usize, Instant> {
-        let burst_bytes = |rate: f64| ((rate * BURST_TIME.as_secs_f64()) as usize).max(MIN_WRITE_BYTES);
-        if self.total_limit_bucket.0 > now {
-            return Err(self.total_limit_bucket.0);
+    /// Returns the bytes per second at which the current window is written.
+    fn get_pacing_rate(&self) -> f64 {
+        (self.window_bytes / (PACED_ROUND_SHARE * self.expected_round_time.as_secs_f64())).max(self.min_rate)
+    }
+
+    /// Returns how many backlog bytes may be written now, or when to ask again. `waker` is woken
+    /// if a round starts before that.
+    pub fn get_backlog_allowance(&mut self, waker: &Waker, now: Instant) -> Result<usize, Instant> {
+        let remaining_bytes = self.window_bytes - self.written_bytes;
+        let mut allowed_at = self.total_limit_bucket.0.max(self.backlog_bucket.0);
+        if remaining_bytes <= 0.0 {
+            allowed_at =
+                allowed_at.max(self.written_at + Duration::from_secs_f64(MIN_WRITE_BYTES as f64 / self.min_rate));
         }
-        self.is_rate_limited |= self.backlog_bucket.0 > now || requested_bytes > burst_bytes(self.rate);
-        if self.backlog_bucket.0 > now {
-            return Err(self.backlog_bucket.0);
+        if allowed_at > now {
+            self.round_waker = Some(waker.clone());
+            return Err(allowed_at);
         }
-        let limit = self.limit.map_or(MAX_RATE, |limit| limit.get() as f64);
-        Ok(requested_bytes.min(burst_bytes(self.rate.min(limit))))
+        let rate = self.get_pacing_rate().min(self.limit.map_or(f64::INFINITY, |limit| limit.get() as f64));
+        Ok((remaining_bytes.min(rate * BURST_TIME.as_secs_f64()) as usize).max(MIN_WRITE_BYTES))
     }
 
     pub fn consume_backlog_bytes(&mut self, byte_count: usize, now: Instant) {
-        self.backlog_bucket.consume(byte_count, self.rate.max(self.min_rate), now);
+        (self.written_bytes, self.written_at) = (self.written_bytes + byte_count as f64, now);
+        self.backlog_bucket.consume(byte_count, self.get_pacing_rate(), now);
         if let Some(limit) = self.limit {
             self.total_limit_bucket.consume(byte_count, limit.get() as f64, now);
         }

@@ -33,6 +33,9 @@ struct Host {
 pub struct NetworkState {
     hosts: BTreeMap<String, Host>,
     pub uplink_bytes_per_second: Option<f64>,
+    pub extra_one_way_delay: Duration,
+    /// All bytes that robots have sent, with TLS and framing.
+    pub uplink_byte_count: usize,
     uplink_free_at: Option<Instant>,
     pub attempt_count: usize,
     /// Connections with a lower number silently lose everything.
@@ -60,8 +63,9 @@ impl FakeNetwork {
             departure = departure.max(state.uplink_free_at.unwrap_or(departure))
                 + Duration::from_secs_f64(byte_count as f64 / rate);
             state.uplink_free_at = Some(departure);
+            state.uplink_byte_count += byte_count;
         }
-        departure + ONE_WAY_DELAY
+        departure + ONE_WAY_DELAY + state.extra_one_way_delay
     }
 
     async fn relay_bytes(

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_client::{Robot, RobotOptions};
-use cbb_format::TimeInterval;
+use cbb_format::{SequenceRange, TimeInterval};
 use cbb_platform::Clock;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep};
@@ -16,6 +16,8 @@ use crate::fixture::*;
 const SECOND: Duration = Duration::from_secs(1);
 const UPLINK_BYTES_PER_SECOND: f64 = 1e6;
 const ROBOT_COUNT: u64 = 12;
+/// What one robot's live lane sends, with seals and TLS.
+const LIVE_BYTES_PER_SECOND: f64 = 23e3;
 
 async fn start_slow_cluster() -> (FakeCluster, Vec<TestRobot>) {
     let cluster = FakeCluster::start().await;
@@ -70,6 +72,68 @@ async fn yields_the_uplink_to_a_robot_under_investigation() {
     let window_ratio = start.elapsed().as_secs_f64() / (window_bytes as f64 / UPLINK_BYTES_PER_SECOND);
     println!("window_ratio={window_ratio:.3}");
     assert!(window_ratio < 1.5);
+}
+
+/// Robots with uneven backlogs return within a second, and an investigation waits for every fourth.
+#[tokio::test(start_paused = true)]
+async fn uploads_an_incident_ahead_of_a_staggered_storm() {
+    let (cluster, machines) = start_slow_cluster().await;
+    let (start, now) = (Instant::now(), cluster.clock.get_wall_time());
+    let mut tasks = JoinSet::new();
+    for (index, machine) in (0u32..).zip(machines) {
+        let backlog_seconds = 120 + 40 * (index % 5);
+        let get_sequence =
+            |age_seconds: u32| u64::from((backlog_seconds - age_seconds) * 1000 / EVENT_INTERVAL.subsec_millis());
+        let incident_sequences = (index % 4 == 3).then(|| SequenceRange::new(get_sequence(90), get_sequence(30)));
+        if incident_sequences.is_some() {
+            let window = TimeInterval { earliest: now - 90_000_000_000, latest: now - 30_000_000_000 };
+            cluster.lock_store().windows.insert(machine.public_key, window);
+        }
+        let robot = machine.open_with_backlog(backlog_seconds * SECOND);
+        tasks.spawn(async move {
+            sleep(SECOND * index / ROBOT_COUNT as u32).await;
+            let (robot, mut receipts) = (robot.start(Arc::new(())), Vec::new());
+            while robot.get_status().backlog_bytes > 0 {
+                receipts.extend(record_for(&robot, SECOND / 4).await);
+            }
+            robot.wait_until_saved().await;
+            (receipts, incident_sequences.map(|sequences| (machine.chain, sequences)))
+        });
+    }
+    let (receipts, incident): (Vec<_>, Vec<_>) = tasks.join_all().await.into_iter().unzip();
+    let utilization =
+        cluster.network.0.lock().uplink_byte_count as f64 / UPLINK_BYTES_PER_SECOND / start.elapsed().as_secs_f64();
+    let latencies = list_latencies(&cluster, &receipts.concat());
+    let p99 = latencies[latencies.len() * 99 / 100];
+    // A segment verifies only as a whole, so the incident needs each one that overlaps its window.
+    let (store, mut incident_bytes, mut incident_end) = (cluster.lock_store(), 0, start);
+    for (chain, sequences) in incident.into_iter().flatten() {
+        for (_, segment) in &store.segments {
+            if segment.chain == chain && segment.sequences.intersect(&sequences).is_some() {
+                incident_bytes += segment.get_bytes().len();
+                incident_end = incident_end.max(store.entries[&(chain, segment.sequences.last)].saved_at);
+            }
+        }
+    }
+    let floor_seconds = incident_bytes as f64 / (UPLINK_BYTES_PER_SECOND - ROBOT_COUNT as f64 * LIVE_BYTES_PER_SECOND);
+    let incident_ratio = (incident_end - start).as_secs_f64() / floor_seconds;
+    println!(
+        "utilization={utilization:.3} p99={p99:?} incident_ratio={incident_ratio:.3} floor_seconds={floor_seconds:.2}"
+    );
+    assert!(utilization > 0.95 && p99 < Duration::from_millis(500) && incident_ratio < 1.35);
+}
+
+#[tokio::test(start_paused = true)]
+async fn fills_a_link_with_a_long_round_trip() {
+    let (cluster, machines) = start_slow_cluster().await;
+    cluster.network.0.lock().extra_one_way_delay = Duration::from_millis(150);
+    let robot = start_with_backlog(&machines[..1], 1500 * SECOND).remove(0);
+    sleep(25 * SECOND).await;
+    let start_bytes = robot.get_status().sent_bytes;
+    sleep(4 * SECOND).await;
+    let utilization = (robot.get_status().sent_bytes - start_bytes) as f64 / (4.0 * UPLINK_BYTES_PER_SECOND);
+    println!("utilization={utilization:.3}");
+    assert!(utilization > 0.9);
 }
 
 #[tokio::test(start_paused = true)]
