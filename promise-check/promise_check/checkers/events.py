@@ -54,13 +54,16 @@ def check_citation_statuses(history: History) -> Iterator[Violation]:
     durable_hashes = find_durable_hashes(history)
 
     def list_possible_statuses(query: Query, citing: Recorded, target_hash: str) -> set[str]:
+        statuses = {"pending"}
+        if history.get_node_faults(query.call.started, query.call.finished):
+            # The target's absence may be impossible to confirm.
+            statuses.add("unchecked")
         if citing.event.has_forged_citations:
-            return {"pending", "mismatch", "lost_tail"}
+            return statuses | {"mismatch", "lost_tail"}
         target = history.events_by_hash[target_hash]
         is_saved = saved_times.get(target_hash, NEVER) < query.call.started
         if is_saved and not history.overlaps_outage(query.call):
             return {"resolved"}
-        statuses = {"pending"}
         if target_hash in history.final_hashes:
             statuses.add("resolved")
         elif target_hash not in durable_hashes:

@@ -36,6 +36,9 @@ class Exporter:
         bundle = self._directory / f"{time.time_ns()}.cbb"
         options = [f"--output={bundle}", *(f"--redact-type={name}" for name in redacted_types)]
         export, _ = self._user.run_command("export", *format_selection(selection), *options)
+        # docs/threat-model.md: a `--redact-type` that matches no event is refused.
+        if redacted_types and export.status == 2 and "cannot redact type" in export.stderr:
+            return self.export_selection(selection, trust_root)
         if export.status != 0:
             return [Query(export, selection, None, self._user.name, "export")]
 
