@@ -72,11 +72,19 @@ impl QueryEngine {
         log: &Transparency,
     ) -> Result<(QueryResult, LogEvidence), QueryError> {
         let selection = &selection;
-        self.retry_export(
-            log,
-            |session, log| async move { (export_selection(&session, selection, log).await, session) },
-        )
-        .await
+        let export = self.retry_export(log, |session, log| async move {
+            (export_selection(&session, selection, log).await, session)
+        });
+        // In the archive, each step through the log is a request, so they start beside the gathering.
+        let prefetch = async {
+            log.prefetch_records(&selection.site, selection.to).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = export => result,
+            result = prefetch => result,
+        }
     }
 
     /// Reduces `result` to the hash path between two of its events, for a bundle.

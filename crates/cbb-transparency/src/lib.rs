@@ -17,6 +17,7 @@ mod log_reader;
 mod prover;
 mod records;
 mod rosters;
+mod search;
 mod sequencer;
 mod shard_tree;
 mod transparency;

@@ -19,7 +19,6 @@ use crate::attestation::AttestedCheckpoint;
 use crate::context::Context;
 use crate::error::skip_lost;
 use crate::log_reader::{LogReader, sign_frontier};
-use crate::records::Record;
 use crate::rosters::RosterSource;
 use crate::sequencer::{RequestRosters, Round};
 use crate::shard_tree::ShardTree;
@@ -111,7 +110,7 @@ impl Context {
         let state = self.wait_until_logged(request, deadline).await?;
         let searches = group_by_shard(&state, &request.ranges)
             .into_iter()
-            .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges));
+            .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges, request.window_end_ns));
         let shards: Vec<ShardProof> =
             stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_concat().await?;
         let roster = skip_lost(find_roster(&mut LogReader::new(self, state), request).await)?.flatten();
@@ -182,37 +181,12 @@ impl Context {
         state: &ControlState,
         shard: ShardId,
         ranges: ShardRanges,
+        window_end_ns: i64,
     ) -> Result<Vec<ShardProof>, LogError> {
-        let mut trees: Vec<(RecordLink, Arc<Record<ShardTree>>)> = Vec::new();
-        // Each search is a list of links, the number of the tree before them, and that tree's count.
-        let mut searches = vec![(state.transparency.get_trees(shard).get_links().to_vec(), 0, 0)];
-        while let Some((links, floor_number, floor_count)) = searches.pop() {
-            let mut newer: Option<(RecordLink, Arc<Record<ShardTree>>, u64)> = None;
-            for link in links.into_iter().rev().take_while(|link| link.number > floor_number).map(Some).chain([None]) {
-                let current = match link {
-                    Some(link) => {
-                        let tree = skip_lost(self.read_record::<ShardTree>(link.address).await)?;
-                        tree.map(|tree| (link, tree.clone(), ranges.count_logged(&tree)))
-                    }
-                    None => None,
-                };
-                let (number, count) =
-                    current.as_ref().map_or((floor_number, floor_count), |(link, _, count)| (link.number, *count));
-                if let Some((newer_link, newer_tree, newer_count)) = std::mem::replace(&mut newer, current)
-                    && newer_count > count
-                {
-                    // The count rises after `number`: in the newer tree, or in one that it links to.
-                    searches.push((newer_tree.history.get_links().to_vec(), number, count));
-                    trees.push((newer_link, newer_tree));
-                }
-                if count <= floor_count {
-                    break;
-                }
-            }
-        }
+        let history = state.transparency.get_trees(shard);
+        let trees = self.find_count_increases(&history, window_end_ns, |tree| ranges.count_logged(tree)).await?;
         let prove_trees = move || {
             let mut proofs = Vec::new();
-            trees.sort_unstable_by_key(|(link, _)| link.number);
             for (link, tree) in trees {
                 let leaves = ranges.prove_leaves(&tree)?;
                 if !leaves.is_empty() {

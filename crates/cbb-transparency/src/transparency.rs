@@ -69,6 +69,13 @@ impl Transparency {
         state.is_ok_and(|state| state.transparency.roster_round.is_some_and(|round| round.time_ns >= time_ns))
     }
 
+    /// Reads what [`Self::prove`] will need for a window of the site `site_name` that ends at `time_ns`.
+    pub async fn prefetch_records(&self, site_name: &str, time_ns: i64) {
+        if let Some(site) = self.0.control.get_state().sites.get_by_name(site_name) {
+            self.0.prefetch_records(site.id, time_ns).await;
+        }
+    }
+
     /// Returns the latest checkpoint of `state` that enough witnesses have cosigned, as a signed note.
     pub async fn read_witnessed_checkpoint(&self, state: &ControlState) -> Result<Option<String>, LogError> {
         let Some(latest) = state.transparency.get_attestations(AttestationKind::Cosignatures).get_latest() else {
