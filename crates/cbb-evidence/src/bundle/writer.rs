@@ -87,6 +87,12 @@ impl BundleWriter {
                 export.redaction.robots.push(name);
             }
         }
+        // Retention may have removed payloads before the export.
+        for event in answer.iter_by_chain().filter(|event| event.is_redacted()) {
+            if !export.redaction.applies_to(event.robot(), event.event_type()) {
+                export.redaction.types.push(event.event_type().to_owned());
+            }
+        }
         self.finish_with_claims(Claims::new(answer.get_summary()), export, key)
     }
 
