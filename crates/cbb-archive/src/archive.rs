@@ -38,6 +38,8 @@ pub struct ArchiveOptions {
     pub object_bytes: usize,
     /// The zstd level; `journal/codec-and-dictionary.md` has what higher ones gain and cost.
     pub compression_level: i32,
+    /// Added to every read, so that a benchmark can imitate a distant store.
+    pub injected_read_delay: Duration,
 }
 
 impl Default for ArchiveOptions {
@@ -48,6 +50,7 @@ impl Default for ArchiveOptions {
             retention_interval: Duration::from_secs(24 * 3600),
             object_bytes: 64 << 20,
             compression_level: BlockCodec::new(0).level,
+            injected_read_delay: Duration::ZERO,
         }
     }
 }
@@ -249,7 +252,7 @@ impl Archive {
             store,
             cluster,
             is_shared: backend.is_shared(),
-            objects: Objects(backend),
+            objects: Objects { backend, injected_read_delay: options.injected_read_delay },
             codec: BlockCodec { level: options.compression_level, ..BlockCodec::new(digest_secret) },
             options,
             import_lock: Default::default(),
@@ -258,7 +261,7 @@ impl Archive {
         });
         if let Some(was_shared) = context.get_position().is_shared.filter(|it| *it != context.is_shared) {
             return Err(ArchiveError::Config(match was_shared {
-                true => "this node's history is in an archive, and none is configured".into(),
+                true => "this node's history is in an archive, and none is configured; restore `archive.directory` or `[archive.s3]`".into(),
                 false => "this node has compacted its history on its own disk; to use an archive, empty the \
                           data directory of one node at a time and let its peers refill it"
                     .into(),

@@ -5,7 +5,7 @@ use cbb_storage::StoreError;
 /// A failure that lost nothing. The next pass repeats the work.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
 pub enum ArchiveError {
-    #[error("invalid archive configuration: {0}")]
+    #[error("{0}")]
     Config(String),
     #[error("cannot {operation} {path} in the archive: {reason}")]
     Request { operation: &'static str, path: String, reason: String },

@@ -36,13 +36,19 @@ fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -
 }
 
 /// The object store. Every path is written once and never changed.
-pub(crate) struct Objects(pub Backend);
+pub(crate) struct Objects {
+    pub backend: Backend,
+    pub injected_read_delay: Duration,
+}
 
 impl Objects {
     async fn get(&self, object: &ObjectName, options: GetOptions) -> Result<(u64, Bytes), Error> {
+        if !self.injected_read_delay.is_zero() {
+            tokio::time::sleep(self.injected_read_delay).await;
+        }
         let (is_head, version) = (options.head, object.version.clone());
         let path = Path::from(object.path.as_str());
-        let result = self.0.get_store()?.get_opts(&path, GetOptions { version, ..options }).await?;
+        let result = self.backend.get_store()?.get_opts(&path, GetOptions { version, ..options }).await?;
         let length = result.meta.size;
         Ok((length, if is_head { Bytes::new() } else { result.bytes().await? }))
     }
@@ -64,7 +70,8 @@ impl Objects {
     /// Uploads `bytes` in one request, which either creates the whole object or nothing, and
     /// returns only after it has read back the same bytes.
     pub async fn write_verified(&self, path: String, bytes: Bytes) -> Result<ObjectName, ArchiveError> {
-        let result = (async { self.0.get_store()?.put(&Path::from(path.as_str()), bytes.clone().into()).await }.await)
+        let result = (async { self.backend.get_store()?.put(&Path::from(path.as_str()), bytes.clone().into()).await }
+            .await)
             .map_err(|error| describe_failure("upload", &path, error))?;
         let object = ObjectName { path, version: result.version };
         let compare = |start: usize| {
@@ -127,7 +134,7 @@ impl Objects {
     /// Returns the paths below `prefix` that sort after `prefix/start`, from all pages, in order.
     pub async fn list(&self, prefix: &str, start: &str) -> Result<Vec<String>, ArchiveError> {
         let (prefix_path, offset) = (Path::from(prefix), Path::from(format!("{prefix}/{start}")));
-        let store = self.0.get_store().map_err(|error| describe_failure("list", prefix, error))?;
+        let store = self.backend.get_store().map_err(|error| describe_failure("list", prefix, error))?;
         let listing = store.list_with_offset(Some(&prefix_path), &offset);
         let mut paths: Vec<String> = (listing.map_ok(|object| object.location.into()).try_collect().await)
             .map_err(|error| describe_failure("list", prefix, error))?;
@@ -137,7 +144,7 @@ impl Objects {
 
     /// Deletes an object. A versioned bucket keeps it until its lifecycle rule removes the version.
     pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
-        match async { self.0.get_store()?.delete(&Path::from(path)).await }.await {
+        match async { self.backend.get_store()?.delete(&Path::from(path)).await }.await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(describe_failure("delete", path, error)),
         }

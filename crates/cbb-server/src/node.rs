@@ -38,9 +38,6 @@ pub enum StartError {
     /// The store could not be opened.
     #[error(transparent)]
     Store(#[from] cbb_storage::StoreError),
-    /// The cold tier could not be attached.
-    #[error(transparent)]
-    Archive(#[from] cbb_archive::ArchiveError),
 }
 
 /// The running components of one node.
@@ -100,7 +97,8 @@ impl Node {
 
         let data_directory = &config.data_directory;
         let store = Store::open(platform.clone(), config.storage.to_options(data_directory)).await?;
-        let history = History::start(&platform, &config, &control, &store)?;
+        let history = History::start(&platform, &config, &control, &store)
+            .map_err(|error| NodeConfigError::for_key("archive", error))?;
         let replica = Replica::start(
             platform.clone(),
             mesh.clone(),

@@ -70,18 +70,23 @@ impl Shared {
         id: FileId,
         bytes_per_second: Option<u64>,
     ) -> Result<Vec<DamageReport>, StoreError> {
-        let catalog = self.get_catalog();
         let read_entries = move |shared: &Self| {
             (FileKind::ALL.into_iter()).for_each(|kind| shared.directory.close_file(id, kind));
             read_all_entries(&shared.directory, id)
         };
-        let mut entries = match self.run_read(read_entries).await {
-            Ok(entries) => entries,
-            // Rebuilding the index checks the data file as well.
-            Err(error) => {
-                return self.repair_index(id, catalog.rebuild_count, error.into_reason()?).await;
+        let mut entries = loop {
+            let catalog = self.get_catalog();
+            let error = match self.run_read(read_entries).await {
+                Ok(entries) => break entries,
+                Err(error) => error,
+            };
+            // Rebuilding the index checks the data file as well. It is skipped after any other rebuild.
+            let reports = self.repair_index(id, catalog.rebuild_count, error.into_reason()?).await?;
+            if !reports.is_empty() || !self.get_catalog().manifest.files.contains_key(&id) {
+                return Ok(reports);
             }
         };
+        let catalog = self.get_catalog();
         entries.retain(|entry| {
             matches!(entry.target, Target::Block { .. })
                 && entry.location.file == id

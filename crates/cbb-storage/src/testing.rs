@@ -14,6 +14,8 @@ use crate::Store;
 
 /// The time of the first entry of every [`TestChain`].
 pub const START_TIME: Timestamp = 1_800_000_000_000_000_000;
+/// The key of the token digests of every record.
+pub const DIGEST_SECRET: u64 = 1;
 const ZONE: &str = "dock-7";
 
 /// Returns a deterministic platform on `file_system`.
@@ -208,7 +210,7 @@ impl TestChain {
         let mut decoded = DecodedSegment::default();
         decoded.decode(&segment).expect("it is valid");
         let summary = Summary::extract(self.stream, &segment, &decoded, time + 1_000_000, |_| true);
-        StoredRecord::new(summary, &segment, &decoded, Some(1))
+        StoredRecord::new(summary, &segment, &decoded, Some(DIGEST_SECRET))
     }
 
     /// Returns the whole chain as records of `entry_count` entries each.

@@ -67,6 +67,7 @@ fn classify_error(error: &anyhow::Error) -> ExitStatus {
             cause.is::<BadInput>()
                 || cause.is::<ConfigError>()
                 || cause.is::<NodeConfigError>()
+                || matches!(cause.downcast_ref(), Some(cbb_server::StartError::Config(_)))
                 || matches!(code, Some(InvalidInput | NotFound | Conflict | TooLarge))
         });
     if is_bad_input { ExitStatus::BadInput } else { ExitStatus::Failure }

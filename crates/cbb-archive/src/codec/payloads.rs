@@ -14,6 +14,8 @@ use cbb_format::{FormatError, Name};
 use super::{BlockCodec, FIELD, read_compressed, write_compressed};
 
 const MIN_TRANSPOSED_ROWS: usize = 16;
+/// Each group is a zstd frame of its own.
+const MIN_TRANSPOSED_BYTES: usize = 2 << 10;
 const SAMPLE_BYTES: usize = 8 << 10;
 const SAMPLE_LEVEL: i32 = 1;
 
@@ -89,15 +91,13 @@ impl Group {
     }
 }
 
-/// Returns the group of the most common length among `spans`, if transposing a sample pays.
+/// Returns the group of `spans`, which have one type and length, if transposing a sample pays.
 fn choose_group(payloads: &[u8], spans: &[(u32, usize, usize)]) -> Option<Group> {
-    let mut lengths: Vec<usize> = spans.iter().map(|span| span.2).collect();
-    // A length that at least half of the payloads have is the median.
-    let width = *lengths.select_nth_unstable(spans.len() / 2).1;
-    let offsets: Vec<usize> = spans.iter().filter(|span| span.2 == width).map(|span| span.1).collect();
-    if width == 0 || offsets.len() < MIN_TRANSPOSED_ROWS.max(spans.len() / 2) {
+    let width = spans[0].2;
+    if spans.len() < MIN_TRANSPOSED_ROWS || spans.len() * width < MIN_TRANSPOSED_BYTES {
         return None;
     }
+    let offsets: Vec<usize> = spans.iter().map(|span| span.1).collect();
     let sample = &offsets[..offsets.len().min((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS))];
     let measure = |bytes: &[u8]| {
         let mut output = Vec::new();
@@ -123,7 +123,9 @@ pub(super) fn write_payloads(
     output: &mut Vec<u8>,
 ) {
     let mut spans = list_spans(types, lengths);
-    let groups: Vec<Group> = (spans.chunk_by(|left, right| left.0 == right.0))
+    let mut spans_by_length = spans.clone();
+    spans_by_length.sort_by_key(|span| (span.0, span.2));
+    let groups: Vec<Group> = (spans_by_length.chunk_by(|left, right| (left.0, left.2) == (right.0, right.2)))
         .filter(|_| codec.transposes)
         .filter_map(|spans| choose_group(payloads, spans))
         .collect();
@@ -148,7 +150,7 @@ pub(super) fn read_payloads(
     let total_length = lengths.iter().map(|length| *length as usize).sum();
     FormatError::check_limit("payload bytes of a cold block", total_length, MAX_SEGMENT_BYTES)?;
     let (mut payloads, mut spans) = (vec![0; total_length], list_spans(types, lengths));
-    for _ in 0..reader.read_count(FIELD, types.numbers.len())? {
+    for _ in 0..reader.read_count(FIELD, lengths.len())? {
         let group = Group {
             type_number: reader.read_count(FIELD, types.numbers.len())? as u32,
             width: reader.read_count(FIELD, total_length)?,

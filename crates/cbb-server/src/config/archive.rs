@@ -29,6 +29,8 @@ pub struct ArchiveConfig {
     retention_interval_s: Option<NonZeroU32>,
     object_mib: Option<NonZeroU32>,
     compression_level: Option<i32>,
+    #[serde(default)]
+    injected_read_delay_ms: u32,
 }
 
 /// The `[archive.s3]` table; see [`S3Options`].
@@ -81,6 +83,7 @@ impl ArchiveConfig {
                 .map_or(defaults.retention_interval, |seconds| convert(seconds.get())),
             object_bytes: self.object_mib.map_or(defaults.object_bytes, |mib| (mib.get() as usize) << 20),
             compression_level: self.compression_level.unwrap_or(defaults.compression_level),
+            injected_read_delay: Duration::from_millis(self.injected_read_delay_ms.into()),
         }
     }
 

@@ -61,6 +61,7 @@ pub struct StorageConfig {
     memtable_mib: Option<NonZeroU32>,
     metadata_cache_mib: Option<NonZeroU32>,
     index_cache_mib: Option<NonZeroU32>,
+    cold_cache_mib: Option<NonZeroU32>,
     reserved_disk_mib: Option<NonZeroU32>,
     scrub_mib_per_second: Option<u32>,
     commit_interval_ms: Option<u32>,
@@ -74,6 +75,7 @@ impl StorageConfig {
         override_with(&mut options.memtable_bytes, self.memtable_mib, convert_mib);
         override_with(&mut options.metadata_cache_bytes, self.metadata_cache_mib, convert_mib_to_usize);
         override_with(&mut options.index_cache_bytes, self.index_cache_mib, convert_mib_to_usize);
+        override_with(&mut options.cold_cache_bytes, self.cold_cache_mib, convert_mib_to_usize);
         override_with(&mut options.reserved_disk_bytes, self.reserved_disk_mib, convert_mib);
         override_with(&mut options.scrub_bytes_per_second, self.scrub_mib_per_second, convert_mib);
         override_with(&mut options.commit_interval, self.commit_interval_ms, convert_milliseconds);

@@ -10,6 +10,8 @@ use crate::directory::{Directory, FileId, FileKind, Location};
 use crate::error::ReadError;
 
 const MAX_PAGE_ENTRIES: usize = 16;
+/// Each level costs a request to the object store. An hour of a robot at 60 kB/s has two.
+const MAX_COLD_PAGE_ENTRIES: usize = 48;
 const TRAILER_LENGTH: u32 = 12;
 
 /// The part of an index file that stays in memory until the file is merged.
@@ -47,9 +49,10 @@ fn append_page(file: FileId, entries: &[Entry], output: &mut Vec<u8>) -> Locatio
 
 /// Appends the pages of a tree over `nodes`, which are not empty, and returns its root.
 pub(crate) fn append_tree(file: FileId, mut nodes: Vec<Entry>, page_target: Target, output: &mut Vec<u8>) -> Entry {
+    let page_length = if page_target == Target::Page { MAX_PAGE_ENTRIES } else { MAX_COLD_PAGE_ENTRIES };
     loop {
         let create_parent = |page: &[Entry]| Entry::for_page(page, page_target, append_page(file, page, output));
-        nodes = nodes.chunks(MAX_PAGE_ENTRIES).map(create_parent).collect();
+        nodes = nodes.chunks(page_length).map(create_parent).collect();
         if nodes.len() == 1 {
             return nodes.remove(0);
         }

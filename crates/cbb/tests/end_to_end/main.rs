@@ -6,6 +6,7 @@ mod audit_log;
 mod bootstrap;
 mod cluster;
 mod harness;
+mod history;
 mod http;
 mod ingest;
 mod investigation;

@@ -26,7 +26,7 @@ async fn save_trust_root(cluster: &TestCluster, path: &str) {
 }
 
 /// Starts the witness whose name and directory are `name`, and registers it with the log.
-async fn start_witness(cluster: &TestCluster, name: &str) -> Child {
+pub async fn start_witness(cluster: &TestCluster, name: &str) -> Child {
     save_trust_root(cluster, "witness-root.json").await;
     let key = cluster.run(&format!("witness init {name} --data-dir {name}")).await.assert_success().stdout;
     let command_line = format!("witness serve --data-dir {name} --trust-root witness-root.json --listen 127.0.0.1:0");
@@ -45,7 +45,7 @@ fn parse_checkpoint(note: &Value) -> Checkpoint {
 }
 
 /// Waits until the status field `name` reaches the log's present size.
-async fn wait_for_attestation(cluster: &TestCluster, name: &str) {
+pub async fn wait_for_attestation(cluster: &TestCluster, name: &str) {
     let size = get_log_status(cluster).await["size"].as_u64();
     wait_until(name, async || (get_log_status(cluster).await[name].as_u64() >= size).then_some(())).await;
 }
@@ -63,7 +63,7 @@ async fn verify_bundle(cluster: &TestCluster, bundle: &str, trust_root: &str) ->
 
 /// Exports `selection` until `field` is set for every range, and returns the verifier's output.
 /// An export waits only so long for the log, and a loaded machine can take longer.
-async fn export_until(cluster: &TestCluster, selection: &str, bundle: &str, field: &str) -> Value {
+pub async fn export_until(cluster: &TestCluster, selection: &str, bundle: &str, field: &str) -> Value {
     save_trust_root(cluster, "root.json").await;
     wait_until(field, async || {
         let export = cluster.run(&format!("export {selection} --output {bundle}")).await;

@@ -1,6 +1,6 @@
 //! What a node does with each kind of segment that a robot can send.
 
-mod raw_robot;
+pub mod raw_robot;
 
 use bytes::Bytes;
 use cbb_format::{SequenceRange, SigningKey};

@@ -5,7 +5,7 @@ mod limits;
 mod query;
 mod replicas;
 mod search;
-mod stitching;
+pub mod stitching;
 
 use jiff::Timestamp;
 use serde_json::Value;
@@ -15,14 +15,14 @@ use crate::robot_session::{enroll_robot, run_agent};
 
 const OFFLINE: &str = "--bundle incident.cbb --trust-root cluster/trust-root.json";
 
-async fn start_with_robots(node_settings: &str, robots: &[&str]) -> TestCluster {
+pub async fn start_with_robots(node_settings: &str, robots: &[&str]) -> TestCluster {
     let cluster = TestCluster::start_with(3, node_settings).await;
     futures::future::join_all(robots.iter().map(|robot| enroll_robot(&cluster, robot))).await;
     cluster
 }
 
 /// Records `events` in one run of the agent with `options`, and returns their receipts.
-async fn record_with(cluster: &TestCluster, robot: &str, options: &str, events: &[Value]) -> Vec<Value> {
+pub async fn record_with(cluster: &TestCluster, robot: &str, options: &str, events: &[Value]) -> Vec<Value> {
     let input: String = events.iter().map(|event| format!("{event}\n")).collect();
     let mut lines = run_agent(cluster, robot, options, &input).await.parse_json_lines();
     lines.retain(|line| line["saved"].is_null());
@@ -31,12 +31,12 @@ async fn record_with(cluster: &TestCluster, robot: &str, options: &str, events: 
 }
 
 /// Records and saves one event, and returns its receipt.
-async fn record_event(cluster: &TestCluster, robot: &str, event: Value) -> Value {
+pub async fn record_event(cluster: &TestCluster, robot: &str, event: Value) -> Value {
     record_with(cluster, robot, "", &[event]).await.remove(0)
 }
 
 /// Returns the selection from `start` until now, once `robots` are sealed past it.
-async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&str]) -> String {
+pub async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&str]) -> String {
     let selection = format!("--site plant --from {start} --to {}", Timestamp::now());
     let seal_past_window = async |robot: &&str| {
         let probe = async || {
@@ -52,7 +52,7 @@ async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&str]) 
 }
 
 /// Returns the type of each event, with a `*` after those that are context.
-fn list_types(events: &Value) -> Vec<String> {
+pub fn list_types(events: &Value) -> Vec<String> {
     let describe = |event: &Value| {
         format!("{}{}", event["type"].as_str().unwrap(), if event["context"] == true { "*" } else { "" })
     };
@@ -60,7 +60,7 @@ fn list_types(events: &Value) -> Vec<String> {
 }
 
 /// Returns `ROBOT REASON` for each missing span.
-fn list_reasons(answer: &Value) -> Vec<String> {
+pub fn list_reasons(answer: &Value) -> Vec<String> {
     let describe = |row: &Value| format!("{} {}", row["robot"].as_str().unwrap(), row["reason"].as_str().unwrap());
     answer["incomplete"].as_array().unwrap().iter().map(describe).collect()
 }

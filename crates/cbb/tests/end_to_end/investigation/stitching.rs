@@ -19,7 +19,7 @@ pub fn change_hash(receipt: &Value) -> Citation {
 }
 
 /// Waits until all entries are stitched and the live nodes have `expected_count` pending citations.
-async fn wait_for_pending(cluster: &TestCluster, expected_count: u64) {
+pub async fn wait_for_pending(cluster: &TestCluster, expected_count: u64) {
     wait_until(&format!("{expected_count} citations are pending"), async || {
         let (mut pending_count, mut unstitched_count) = (0, 0);
         for index in 0..cluster.nodes.node_count() {
@@ -34,7 +34,7 @@ async fn wait_for_pending(cluster: &TestCluster, expected_count: u64) {
     .await;
 }
 
-async fn wait_for_one_finding(cluster: &TestCluster) -> Value {
+pub async fn wait_for_one_finding(cluster: &TestCluster) -> Value {
     let mut findings = wait_until("there is a finding", async || {
         let findings = cluster.run("findings --format json").await.parse_json()["findings"].take();
         (findings != json!([])).then_some(findings)

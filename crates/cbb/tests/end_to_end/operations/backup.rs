@@ -21,14 +21,14 @@ fn format_restore(index: usize, options: &str) -> String {
 }
 
 /// Kills node `index`, and deletes its data and its identity.
-async fn destroy_node(cluster: &TestCluster, index: usize) {
+pub async fn destroy_node(cluster: &TestCluster, index: usize) {
     cluster.nodes.kill_node(index).await.unwrap();
     std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(index)).unwrap();
     std::fs::remove_file(&cluster.nodes.get_node_config(index).identity_file).unwrap();
 }
 
 /// Restores and starts all nodes, with the control state on the first.
-async fn restore_cluster(cluster: &TestCluster) {
+pub async fn restore_cluster(cluster: &TestCluster) {
     for (index, options) in ["--control-state", "", ""].into_iter().enumerate() {
         cluster.run(&format_restore(index, options)).await.assert_success();
     }

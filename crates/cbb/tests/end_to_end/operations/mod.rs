@@ -1,9 +1,9 @@
 //! Changes of membership, restarts, key rotation and restores, while robots record and users query.
 
-mod backup;
+pub mod backup;
 mod membership;
 mod restarts;
-mod workload;
+pub mod workload;
 
 use serde_json::Value;
 

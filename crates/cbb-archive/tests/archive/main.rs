@@ -1,0 +1,5 @@
+//! Tests of the codec, and of passes on one store. `crates/cbb/tests` has those on whole clusters.
+
+mod codec;
+mod passes;
+mod single_node;

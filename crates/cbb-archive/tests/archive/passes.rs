@@ -1,0 +1,90 @@
+//! What passes leave in the archive and on the disk.
+
+use std::sync::Arc;
+
+use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
+use cbb_format::codec::compute_checksum;
+use cbb_format::{DecodedSegment, Segment, SequenceRange, StoredRecord, Summary, Timestamp};
+use cbb_platform::MemoryFileSystem;
+use cbb_storage::testing::{TestChain, create_memory_platform};
+use cbb_storage::{Priority, Store, StoreConfig};
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::single_node::{ROBOT_COUNT, open_node};
+
+const OBJECT_BYTES: usize = 80_000;
+
+async fn open_memory_node() -> (Store, Archive, Arc<InMemory>) {
+    let (platform, objects) = (create_memory_platform(&MemoryFileSystem::default(), 1), Arc::new(InMemory::new()));
+    let options = ArchiveOptions { object_bytes: OBJECT_BYTES, ..ArchiveOptions::default() };
+    let backend = Backend::new_shared(objects.clone(), "");
+    let (store, archive) = open_node(platform, StoreConfig::new("/store"), backend, options).await;
+    (store, archive, objects)
+}
+
+async fn archive_records(store: &Store, archive: &Archive, records: Vec<StoredRecord>) {
+    store.insert(records, Priority::Bulk).await.unwrap();
+    archive.archive_records(Timestamp::MAX, |_| ()).await.unwrap();
+    archive.release_copies().await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
+async fn no_object_of_a_large_pass_is_small() {
+    let (store, archive, objects) = open_memory_node().await;
+    let build_record = |robot| {
+        let mut chain = TestChain::new(robot);
+        let payload = (0..1000_u32).flat_map(|index| cbb_crypto::sha256(&[&index.to_le_bytes()]).0);
+        chain.append_event("lidar", payload.collect());
+        chain.build_record(0, 1)
+    };
+    archive_records(&store, &archive, (0..ROBOT_COUNT).map(build_record).collect()).await;
+    let sizes = objects.list(Some(&"objects".into())).map_ok(|object| object.size as usize / OBJECT_BYTES);
+    let mut sizes: Vec<usize> = sizes.try_collect().await.unwrap();
+    sizes.sort_unstable();
+    assert_eq!(sizes, [1, 2], "three records, and then the other five");
+}
+
+#[tokio::test(start_paused = true)]
+async fn number_of_files_does_not_grow_with_the_passes() {
+    let (store, archive, _) = open_memory_node().await;
+    let chain = TestChain::generate(0, 1000);
+    for record in chain.build_records(10) {
+        archive_records(&store, &archive, vec![record]).await;
+    }
+    let stats = store.get_stats();
+    assert_eq!((stats.file_count, stats.archived_bytes), (1, archive.get_stats().totals.written_bytes));
+    assert_eq!(store.read_summaries(&chain.stream, SequenceRange::ALL).await.unwrap().len(), 100);
+}
+
+#[tokio::test(start_paused = true)]
+async fn record_without_a_confirmed_receipt_expires_only_with_a_later_one() {
+    let (store, archive, _) = open_memory_node().await;
+    let chain = TestChain::generate(0, 20);
+    let record = chain.build_record(0, 9);
+    let (segment, mut decoded) = (Segment::parse(record.segment.clone()).unwrap(), DecodedSegment::default());
+    decoded.decode(&segment).unwrap();
+    let summary = Summary { received_at: Timestamp::MAX, ..record.metadata.summary };
+    archive_records(&store, &archive, vec![StoredRecord::new(summary, &segment, &decoded, None)]).await;
+
+    let expire_everything = async || {
+        let plan = RetentionPlan { default_cutoff: Some(Timestamp::MAX - 1), ..RetentionPlan::default() };
+        archive.apply_retention(plan, false, |_| ()).await.unwrap()
+    };
+    assert_eq!(expire_everything().await, Default::default());
+    archive_records(&store, &archive, vec![chain.build_record(10, 19)]).await;
+    let report = expire_everything().await;
+    assert_eq!((report.expiry.deleted_entries, report.deleted_objects), (20, 2));
+    assert_eq!(expire_everything().await, Default::default());
+}
+
+#[tokio::test(start_paused = true)]
+async fn refuses_a_catalogue_of_a_later_format_version() {
+    let (_, archive, objects) = open_memory_node().await;
+    let version = 2_u32.to_le_bytes();
+    let entry = [compute_checksum(&version).to_le_bytes(), version].concat();
+    objects.put(&"catalog/1/000000000000-0000000000000000".into(), entry.into()).await.unwrap();
+    let message = archive.release_copies().await.unwrap_err().to_string();
+    assert!(message.contains("format version 2; this release supports only 1"), "{message}");
+}

@@ -1,0 +1,134 @@
+//! The archive in an S3 bucket.
+
+use std::sync::atomic::Ordering;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use object_store::aws::AmazonS3;
+use object_store::path::Path;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use super::faulty_proxy::{Fault, FaultyProxy};
+use super::seaweed::Seaweed;
+use super::*;
+
+async fn find_objects(bucket: &AmazonS3, pattern: &str) -> Vec<Path> {
+    let mut paths: Vec<Path> = bucket.list(None).map_ok(|object| object.location).try_collect().await.unwrap();
+    paths.retain(|path| path.as_ref().contains(pattern));
+    paths
+}
+
+#[tokio::test]
+async fn replicas_keep_their_copies_until_an_upload_is_read_back() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let (proxy, url) = FaultyProxy::start(&store).await;
+    let cluster = start_with_robots(&store.format_settings(&url), &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    for (fault, expected_message) in [
+        (Fault::Outage, "503"),
+        (Fault::PartialUpload, "cannot read back"),
+        (Fault::WrongBytes, "differ from the upload"),
+    ] {
+        proxy.set_fault(Some(fault));
+        cluster.run("archive run --all").await.assert_error(1, expected_message);
+        assert!(sum_file_bytes(&cluster, ".data") > 3 * EVENT_COUNT * PAYLOAD_BYTES, "{fault:?}");
+        assert_eq!(find_objects(&store.create_client(), "cbb/").await, [], "{fault:?}");
+        incident.assert_unchanged(&cluster).await;
+    }
+    proxy.set_fault(Some(Fault::LostCommitReply));
+    cluster.run("archive run --all").await.assert_error(1, "cannot upload catalog/");
+    proxy.set_fault(None);
+    cluster.run("archive run --all").await.assert_success();
+    assert!(sum_file_bytes(&cluster, ".data") < EVENT_COUNT * PAYLOAD_BYTES);
+    restart_nodes(&cluster, |_| ()).await;
+    proxy.set_fault(Some(Fault::StalledRead));
+    incident.assert_unchanged(&cluster).await;
+    cluster.run("scrub").await.assert_success();
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn outage_is_reported_and_stops_neither_restarts_nor_recording() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let (proxy, url) = FaultyProxy::start(&store).await;
+    let cluster =
+        start_with_robots(&format!("[archive]\ninterval_s = 3\n{}", store.format_settings(&url)), &["cart"]).await;
+    let old = Incident::record(&cluster, &create_events("old")).await;
+    archive_everything(&cluster).await;
+    Incident::record(&cluster, &[json!({"type": "hot"})]).await;
+    proxy.set_fault(Some(Fault::Outage));
+    restart_nodes(&cluster, |_| ()).await;
+
+    let answer = run_query(&cluster, &old.selection).await;
+    assert_eq!(list_reasons(&answer), ["cart replicas_unavailable"]);
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "", &[json!({"type": "new"})]).await;
+    let answer = run_query(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+    assert_eq!((list_types(&answer["events"]), &answer["incomplete"]), (vec!["new".to_owned()], &json!([])));
+    let has_problem = |status: &NodeStatus| status.problems.iter().any(|problem| problem.contains("archiving"));
+    wait_for_all_nodes(&cluster, "the outage is a problem", has_problem).await;
+
+    proxy.set_fault(None);
+    wait_for_all_nodes(&cluster, "the problem is gone", |status| !has_problem(status)).await;
+    old.assert_unchanged(&cluster).await;
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+}
+
+#[tokio::test]
+async fn catalogue_is_read_beyond_the_first_page_of_its_listing() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let ((proxy, url), bucket) = (FaultyProxy::start(&store).await, store.create_client());
+    let cluster = start_with_robots(&store.format_settings(&url), &["cart"]).await;
+    Incident::record(&cluster, &[json!({"type": "first"})]).await;
+    archive_everything(&cluster).await;
+    let path = find_objects(&bucket, "/catalog/").await.remove(0);
+    let entry = bucket.get(&path).await.unwrap().bytes().await.unwrap();
+    let second = Incident::record(&cluster, &[json!({"type": "second"})]).await;
+    archive_everything(&cluster).await;
+
+    // Copies of the first entry fill the page of 1,000 keys before the second one.
+    let copy_entry = async |suffix: u32| {
+        let copy_path = format!("{}-{suffix:016x}", path.as_ref().rsplit_once('-').unwrap().0);
+        bucket.put(&copy_path.into(), entry.clone().into()).await.unwrap();
+    };
+    stream::iter(0..1000).for_each_concurrent(8, copy_entry).await;
+    erase_stores(&cluster).await;
+    assert!(proxy.continuation_count.load(Ordering::Relaxed) > 0);
+    assert_eq!(run_query(&cluster, &second.selection).await["events"], second.events);
+}
+
+#[tokio::test]
+async fn locked_and_encrypted_objects_survive_overwrites_and_deletions() {
+    let Some(store) = Seaweed::start(true).await else { return };
+    let (settings, bucket) = (store.format_settings(&store.endpoint), store.create_client());
+    let cluster = start_with_robots(&format!("{NO_ARCHIVE}{settings}encrypt = true"), &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    let object = find_objects(&bucket, "/objects/").await.remove(0);
+    let headers = store.send_request(&format!("/{object}"), &["--head"]).await.unwrap().to_lowercase();
+    assert!(headers.contains("server-side-encryption: aes256") && headers.contains("lock-mode: compliance"));
+
+    bucket.put(&object, "overwritten".into()).await.unwrap();
+    for path in find_objects(&bucket, "cbb/").await {
+        bucket.delete(&path).await.unwrap();
+    }
+    restart_nodes(&cluster, |_| ()).await;
+    incident.assert_unchanged(&cluster).await;
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains("1 damaged, 1 repaired"));
+    erase_stores(&cluster).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
+    assert_eq!(run_job(&cluster, "retention apply", "redacted_events").await, EVENT_COUNT);
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
+}
+
+#[tokio::test]
+async fn wrong_credentials_are_named_without_the_secret() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let settings = store.format_settings(&store.endpoint).replace("'recorder'", "'unknown'");
+    let cluster = start_with_robots(&settings, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[json!({"type": "brake"})]).await;
+    let output = cluster.run("archive run --all").await.assert_error(1, "InvalidAccessKeyId");
+    assert!(!output.stderr.contains("secret-of-this-test"));
+}

@@ -1,0 +1,76 @@
+//! `cbb scrub`, and queries over damaged history.
+
+use super::*;
+
+/// Inverts one byte in the middle of the largest file whose path contains `pattern`.
+fn invert_byte(cluster: &TestCluster, pattern: &str) {
+    use std::os::unix::fs::FileExt;
+    let (length, path) = find_files(cluster, pattern).remove(0);
+    let byte = std::fs::read(&path).unwrap()[length as usize / 2];
+    std::fs::File::options().write(true).open(path).unwrap().write_all_at(&[!byte], length / 2).unwrap();
+}
+
+async fn assert_scrub_repairs(cluster: &TestCluster) {
+    let output = cluster.run("scrub").await.assert_success().stdout;
+    assert!(!output.contains(" 0 damaged"), "{output}");
+    let output = cluster.run("scrub").await.assert_success().stdout;
+    assert!(output.contains(" 0 damaged"), "{output}");
+}
+
+#[tokio::test]
+async fn scrub_repairs_a_data_file_and_a_compacted_object_from_peers() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    assert!(run_job(&cluster, "scrub", "checked_bytes").await > 3 * EVENT_COUNT * PAYLOAD_BYTES);
+    invert_byte(&cluster, ".data");
+    assert_scrub_repairs(&cluster).await;
+    archive_everything(&cluster).await;
+    for node in ["node-1", "node-2", "node-3"] {
+        invert_byte(&cluster, &format!("{node}/data/cold/objects/"));
+        assert_scrub_repairs(&cluster).await;
+    }
+    incident.assert_unchanged(&cluster).await;
+    assert_eq!(list_finding_kinds(&cluster).await, ["storage_damage"]);
+}
+
+#[tokio::test]
+async fn scrub_restores_the_catalogue_from_the_nodes_and_their_indexes_from_the_catalogue() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    invert_byte(&cluster, "/catalog/");
+    assert_scrub_repairs(&cluster).await;
+    for (_, path) in find_files(&cluster, ".index").iter().filter(|(_, path)| path.iter().any(|name| name == "node-2"))
+    {
+        std::fs::write(path, "damaged").unwrap();
+    }
+    assert_scrub_repairs(&cluster).await;
+    wait_for_all_nodes(&cluster, "the extents are imported", |status| status.archived_bytes > 0).await;
+    incident.assert_unchanged(&cluster).await;
+    erase_stores(&cluster).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+}
+
+#[tokio::test]
+async fn damaged_archive_object_is_named_and_is_served_again_once_it_is_restored() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "door", "", &[json!({"type": "open"})]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    let site = close_window(&cluster, start, &["cart", "door"]).await;
+    wait_until_logged(&cluster, &site).await;
+    archive_everything(&cluster).await;
+    invert_byte(&cluster, "/objects/");
+    restart_nodes(&cluster, |_| ()).await;
+
+    let answer = run_query(&cluster, &site).await;
+    assert_eq!(answer["covered"], json!(["door"]));
+    assert_eq!(list_reasons(&answer), ["cart replicas_unavailable"]);
+    let output = cluster.run("scrub").await;
+    assert!(output.status == 1 && output.stdout.contains("NOT REPAIRED"), "{output:?}");
+    assert_eq!(list_finding_kinds(&cluster).await, ["storage_damage"]);
+
+    invert_byte(&cluster, "/objects/");
+    cluster.run("scrub").await.assert_success();
+    incident.assert_unchanged(&cluster).await;
+}
