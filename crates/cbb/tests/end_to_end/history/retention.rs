@@ -64,16 +64,14 @@ async fn expiry_frees_the_disks_of_a_cluster_without_an_archive() {
 #[tokio::test]
 async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await;
-    // A hold keeps 5 s on each side of its window, and the anchors beyond them.
+    // A hold keeps 5 s on each side of its window, and the next whole block with an anchor.
     let leave_margin = async || {
-        record_with(&cluster, "cart", "", &[]).await;
         archive_everything(&cluster).await;
         record_with(&cluster, "cart", "", &[]).await;
+        archive_everything(&cluster).await;
         tokio::time::sleep(std::time::Duration::from_secs(6)).await;
     };
     record_with(&cluster, "cart", "", &[json!({"type": "map", "retained": true, "payload": "v1"})]).await;
-    // The hold also keeps the anchors that date the map.
-    close_window(&cluster, Timestamp::now(), &["cart"]).await;
     let open = record_with(&cluster, "door", "", &[json!({"type": "open", "payload": "wide"})]).await.remove(0);
     let before = Incident::record(&cluster, &create_events("before")).await;
     leave_margin().await;
