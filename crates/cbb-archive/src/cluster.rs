@@ -1,7 +1,7 @@
 //! What the archive needs to know of the cluster.
 
 use async_trait::async_trait;
-use cbb_format::{Hash, RobotId, ShardId};
+use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp};
 use cbb_storage::DamageReport;
 
 use crate::{ExpiryCounts, RetentionPlan};
@@ -39,6 +39,14 @@ pub trait Cluster: Send + Sync {
 
     /// Returns the confirmed rules and what the holds protect, or nothing if there is no rule.
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String>;
+
+    /// Returns the entries of the transparency log's leaves that overlap `sequences`, received at about `time`.
+    async fn list_leaf_sequences(
+        &self,
+        stream: StreamKey,
+        sequences: SequenceRange,
+        time: Timestamp,
+    ) -> Result<SequenceSet, String>;
 
     /// Logs `batch` before it takes effect. It must fail if a rule or hold has changed since the plan.
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String>;

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, Timestamp};
+use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags, Timestamp};
 use cbb_storage::cold::Extent;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -14,6 +14,8 @@ use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
 
 /// The stored bytes that one job encodes.
 const PAGE_BYTES: usize = 4 << 20;
+/// A leaf is one segment, or up to 2.5 s of them. This covers 100,000 entries a second.
+const MAX_LEAF_ENTRIES: u64 = 1 << 18;
 
 /// What a pass does.
 #[derive(Debug, Clone)]
@@ -33,6 +35,8 @@ pub(crate) struct Unit {
     pub generation: u32,
     pub replaced: Vec<ExtentId>,
     pub plan: Option<Arc<StreamPlan>>,
+    /// Entries whose headers the proofs of retained and held entries need.
+    pub proof_sequences: SequenceSet,
     /// The summary of the replaced extent, if all of it has expired, so that it need not be read.
     pub deleted: Option<Summary>,
 }
@@ -116,6 +120,7 @@ impl Context {
                         generation: generation + 1,
                         replaced: vec![id],
                         plan: plan.cloned(),
+                        proof_sequences: SequenceSet::default(),
                         deleted: plan
                             .is_some_and(|plan| plan.can_delete(&summary, summary.received_at))
                             .then_some(summary),
@@ -139,9 +144,48 @@ impl Context {
         }
         for (branch, sequences) in self.store.list_hot_ranges(&stream, pass.received_before).await? {
             let (plan, replaced) = (plan.clone(), Vec::new());
-            units.push(Unit { stream, branch, sequences, generation: 1, replaced, plan, deleted: None });
+            units.push(Unit {
+                stream,
+                branch,
+                sequences,
+                generation: 1,
+                replaced,
+                plan,
+                proof_sequences: SequenceSet::default(),
+                deleted: None,
+            });
+        }
+        if let Some(plan) = plan.filter(|plan| plan.plan.default_cutoff.is_some()) {
+            for unit in &mut units {
+                unit.proof_sequences = self.list_proof_sequences(unit, &plan).await?;
+                unit.deleted.take_if(|_| !unit.proof_sequences.is_empty());
+            }
         }
         Ok(units)
+    }
+
+    /// Returns the entries of `unit` that share a leaf of the transparency log with an entry that
+    /// stays. A proof of that entry runs through their headers to the end of the leaf.
+    async fn list_proof_sequences(&self, unit: &Unit, plan: &StreamPlan) -> Result<SequenceSet, ArchiveError> {
+        let Unit { stream, sequences, .. } = *unit;
+        let nearby =
+            SequenceRange::new(sequences.first.saturating_sub(MAX_LEAF_ENTRIES), sequences.last + MAX_LEAF_ENTRIES);
+        let held_ends = plan.held.get_ranges().iter().map(|range| range.last);
+        let held_ends: Vec<u64> = held_ends.filter(|sequence| nearby.contains(*sequence)).collect();
+        let has_kept_entry = move |summary: &Summary| {
+            summary.flags.intersects(SummaryFlags::RETAINED)
+                || held_ends.iter().any(|end| summary.range.sequences.contains(*end))
+        };
+        let mut needed = SequenceSet::default();
+        for block in self.store.find_blocks(&stream, nearby, has_kept_entry.clone()).await? {
+            let mut records = self.store.read_summaries(&stream, block.range.sequences).await?;
+            records.retain(|record| has_kept_entry(record) && !record.flags.intersects(SummaryFlags::EXPIRED));
+            for record in records {
+                let leaves = self.cluster.list_leaf_sequences(stream, record.range.sequences, record.received_at).await;
+                leaves.map_err(ArchiveError::Retention)?.get_ranges().iter().for_each(|range| needed.insert(*range));
+            }
+        }
+        Ok(needed.intersect(&SequenceSet::from_iter([sequences])))
     }
 
     /// Returns the tombstone of a whole extent, with the first and the last anchor from its index.

@@ -154,14 +154,21 @@ impl StreamPlan {
             && self.intersect_held(summary).is_empty()
     }
 
-    /// Applies the plan to `records`, which are of one branch and in ascending order. It blocks.
-    pub fn expire_records(&self, records: Vec<StoredRecord>, digest_secret: u64) -> (Vec<StoredRecord>, ExpiryCounts) {
+    /// Applies the plan to `records`, which are of one branch and in ascending order. It keeps the
+    /// headers of `proof_sequences`. It blocks.
+    pub fn expire_records(
+        &self,
+        records: Vec<StoredRecord>,
+        proof_sequences: &SequenceSet,
+        digest_secret: u64,
+    ) -> (Vec<StoredRecord>, ExpiryCounts) {
         let receipts = self.list_receipts(&records);
         let (mut output, mut counts) = (Vec::new(), ExpiryCounts::default());
         let mut deleted: Option<Summary> = None;
         for (record, received_at) in records.into_iter().zip(receipts) {
             let summary = record.get_summary();
-            let can_delete = self.can_delete(summary, received_at);
+            let can_delete = self.can_delete(summary, received_at)
+                && SequenceSet::from_iter([summary.range.sequences]).intersect(proof_sequences).is_empty();
             let is_finished = |run: &mut Summary| !(can_delete && run.range.is_continued_by(&summary.range));
             output.extend(deleted.take_if(is_finished).map(create_tombstone));
             if can_delete {

@@ -47,7 +47,7 @@ impl Context {
             let latest_receipt =
                 page.unit.plan.as_ref().and_then(|plan| plan.list_receipts(&records).into_iter().max());
             if let Some(plan) = page.unit.plan.as_ref().filter(|_| page.unit.deleted.is_none()) {
-                (records, page.counts) = plan.expire_records(records, codec.digest_secret);
+                (records, page.counts) = plan.expire_records(records, &page.unit.proof_sequences, codec.digest_secret);
             }
             Ok(EncodedPage {
                 page,

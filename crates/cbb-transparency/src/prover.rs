@@ -175,6 +175,18 @@ impl Context {
         }
     }
 
+    pub async fn list_leaf_sequences(&self, range: RangeRequest, time_ns: i64) -> Result<SequenceSet, LogError> {
+        let (state, mut sequences) = (self.control.get_state(), SequenceSet::default());
+        for (shard, ranges) in group_by_shard(&state, &[range]) {
+            for LeafProof { leaf, .. } in
+                self.prove_shard(&state, shard, ranges, time_ns).await?.iter().flat_map(|proof| &proof.leaves)
+            {
+                sequences.insert(SequenceRange::new(leaf.first_sequence, leaf.last_sequence));
+            }
+        }
+        Ok(sequences)
+    }
+
     /// Returns the proofs, still without paths in the log, from each tree that logged some of `ranges`.
     async fn prove_shard(
         &self,

@@ -69,6 +69,15 @@ impl Transparency {
         state.is_ok_and(|state| state.transparency.roster_round.is_some_and(|round| round.time_ns >= time_ns))
     }
 
+    /// Returns the entries of the leaves that overlap `range`, which was logged at about `time_ns`.
+    pub async fn list_leaf_sequences(
+        &self,
+        range: crate::RangeRequest,
+        time_ns: i64,
+    ) -> Result<cbb_format::SequenceSet, LogError> {
+        self.0.list_leaf_sequences(range, time_ns).await
+    }
+
     /// Reads what [`Self::prove`] will need for a window of the site `site_name` that ends at `time_ns`.
     pub async fn prefetch_records(&self, site_name: &str, time_ns: i64) {
         if let Some(site) = self.0.control.get_state().sites.get_by_name(site_name) {

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use cbb_archive::{Archive, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView};
-use cbb_format::{RobotId, ShardId};
+use cbb_format::{RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp};
 use cbb_platform::Platform;
 use cbb_storage::testing::DIGEST_SECRET;
 use cbb_storage::{DamageReport, Store, StoreConfig};
@@ -22,6 +22,15 @@ impl Cluster for SingleShard {
 
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
         Ok(None)
+    }
+
+    async fn list_leaf_sequences(
+        &self,
+        _: StreamKey,
+        sequences: SequenceRange,
+        _: Timestamp,
+    ) -> Result<SequenceSet, String> {
+        Ok(SequenceSet::from_iter([sequences]))
     }
 
     async fn record_expiry(&self, _: ExpiryBatch) -> Result<(), String> {

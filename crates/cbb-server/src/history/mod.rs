@@ -8,7 +8,9 @@ use std::sync::{Arc, OnceLock, Weak};
 use cbb_archive::{Archive, ArchiveError, Cluster, ExpiryBatch, RetentionPlan, ShardView};
 use cbb_control::Control;
 use cbb_format::codec::compute_checksum;
-use cbb_format::{Finding, FindingKind, NANOSECONDS_PER_SECOND, ShardId};
+use cbb_format::{
+    Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp,
+};
 use cbb_platform::Platform;
 use cbb_registry::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
 use cbb_storage::{DamageReport, Store};
@@ -95,6 +97,16 @@ impl Cluster for NodeCluster {
             return Ok(None);
         }
         plan_retention(&*self.get_node()?, None).await
+    }
+
+    async fn list_leaf_sequences(
+        &self,
+        stream: StreamKey,
+        sequences: SequenceRange,
+        time: Timestamp,
+    ) -> Result<SequenceSet, String> {
+        let range = cbb_transparency::RangeRequest { robot: stream.robot, chain: stream.chain, sequences };
+        self.get_node()?.transparency.list_leaf_sequences(range, time).await.map_err(|error| error.to_string())
     }
 
     async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String> {

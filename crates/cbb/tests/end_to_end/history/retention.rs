@@ -71,7 +71,13 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
         archive_everything(&cluster).await;
         tokio::time::sleep(std::time::Duration::from_secs(6)).await;
     };
-    record_with(&cluster, "cart", "", &[json!({"type": "map", "retained": true, "payload": "v1"})]).await;
+    // The map's leaf of the transparency log goes on into later segments, which expire.
+    let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "map", "retained": true, "payload": "v1"})).await;
+    for _ in 0..5 {
+        agent.save_event(json!({"type": "step"})).await;
+    }
+    agent.finish().await;
     let open = record_with(&cluster, "door", "", &[json!({"type": "open", "payload": "wide"})]).await.remove(0);
     let before = Incident::record(&cluster, &create_events("before")).await;
     leave_margin().await;
@@ -95,6 +101,8 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
     assert_eq!(list_reasons(&run_query(&cluster, &held.selection).await), ["cart expired"]);
 
+    // Coverage needs an entry before the window that has not expired.
+    record_with(&cluster, "cart", "", &[]).await;
     let later = Incident::record(&cluster, &[json!({"type": "later", "citations": [open["token"]]})]).await;
     assert_eq!(list_types(&later.events), ["map*", "later"]);
     later.assert_unchanged(&cluster).await;
