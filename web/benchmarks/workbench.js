@@ -8,7 +8,7 @@ import { Workspace } from "../tests/support/workspace.js";
 /** @import { Browser, Page } from "playwright-core" */
 
 const SCENARIO_PATH = fileURLToPath(new URL("../../scenarios/workbench.toml", import.meta.url));
-const RUN_COUNT = 5;
+const RUN_COUNT = 3;
 const FRAME_COUNT = 240;
 /** The first window starts this long before the simulation does, inside its history. */
 const HISTORY_MS = 275_000;
