@@ -32,7 +32,7 @@ impl ReplicaOptions {
         Self {
             quarantine_directory,
             clock_error_bound: Duration::from_millis(1),
-            live_batch_interval: Duration::from_millis(5),
+            live_batch_interval: Duration::from_millis(12),
             live_budget_bytes: 32 << 20,
             backlog_budget_bytes: 64 << 20,
             anti_entropy_interval: Duration::from_secs(2),

@@ -1,6 +1,7 @@
 //! Collects uploads into batches, and takes each batch through verification and a quorum write.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -17,10 +18,11 @@ use super::verification::{Candidate, verify_segments};
 use crate::context::Context;
 use crate::{WriteError, stats};
 
-/// Large enough to amortize a signature batch, small enough to verify in a few milliseconds.
-const MAX_BATCH_SEGMENTS: usize = 192;
-const MAX_BATCH_BYTES: usize = 1 << 20;
-const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(2);
+/// A batch costs about a millisecond of CPU in wake-ups and messages, whatever its size. So it
+/// starts only at this size, after its interval, or for an urgent segment; it ends at twice the size.
+const LIVE_BATCH_BYTES: usize = 512 << 10;
+const BACKLOG_BATCH_BYTES: usize = 2 << 20;
+const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
 /// third replica writes it. Outrunning a healthy replica would only turn writes into costlier repairs.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -47,6 +49,12 @@ pub(super) enum UploadClass {
     Live,
     Prioritized,
     Backlog,
+}
+
+impl UploadClass {
+    fn get_batch_bytes(self) -> usize {
+        if self == Self::Live { LIVE_BATCH_BYTES } else { BACKLOG_BATCH_BYTES }
+    }
 }
 
 /// A segment that waits for its answer.
@@ -79,7 +87,8 @@ impl Upload {
 struct Pipeline {
     /// Bounded by admission.
     sender: mpsc::UnboundedSender<Upload>,
-    has_expedited: Notify,
+    queued_bytes: AtomicUsize,
+    is_due: Notify,
 }
 
 pub(super) struct Pipelines([Pipeline; 3]);
@@ -93,17 +102,20 @@ impl Pipelines {
         let pipelines = std::array::from_fn(|_| {
             let (sender, receiver) = mpsc::unbounded_channel();
             receivers.push(receiver);
-            Pipeline { sender, has_expedited: Notify::new() }
+            Pipeline { sender, queued_bytes: 0.into(), is_due: Notify::new() }
         });
         (Self(pipelines), Queues(receivers))
     }
 
     pub fn submit(&self, class: UploadClass, upload: Upload, is_expedited: bool) {
         let pipeline = &self.0[class as usize];
+        let cost = get_cost(upload.bytes.len());
+        let queued_bytes = pipeline.queued_bytes.fetch_add(cost, Ordering::Relaxed);
         // The receiver is gone only after shutdown, when no answer is owed.
         let _ = pipeline.sender.send(upload);
-        if is_expedited {
-            pipeline.has_expedited.notify_one();
+        let fills_batch = (queued_bytes..queued_bytes + cost).contains(&class.get_batch_bytes());
+        if fills_batch || (is_expedited && class == UploadClass::Live) {
+            pipeline.is_due.notify_one();
         }
     }
 }
@@ -118,18 +130,18 @@ pub(super) fn start(context: &Arc<Context>, queues: Queues) {
 async fn collect_batches(context: Arc<Context>, class: UploadClass, mut queue: mpsc::UnboundedReceiver<Upload>) {
     let interval =
         if class == UploadClass::Live { context.options.live_batch_interval } else { BACKLOG_BATCH_INTERVAL };
+    let pipeline = &context.ingest.pipelines.0[class as usize];
     while let Some(first) = queue.recv().await {
-        let expedited = context.ingest.pipelines.0[class as usize].has_expedited.notified();
-        let _ = tokio::time::timeout_at(first.arrived_at + interval, expedited).await;
+        let _ = tokio::time::timeout_at(first.arrived_at + interval, pipeline.is_due.notified()).await;
         let mut next = Some(first);
         while next.is_some() {
             let (mut batch, mut batch_bytes) = (Vec::new(), 0);
-            while let Some(upload) = next.take_if(|_| batch.len() < MAX_BATCH_SEGMENTS && batch_bytes < MAX_BATCH_BYTES)
-            {
-                batch_bytes += upload.bytes.len();
+            while let Some(upload) = next.take_if(|_| batch_bytes < 2 * class.get_batch_bytes()) {
+                batch_bytes += get_cost(upload.bytes.len());
                 batch.push(upload);
                 next = queue.try_recv().ok();
             }
+            pipeline.queued_bytes.fetch_sub(batch_bytes, Ordering::Relaxed);
             context.tasks.spawn(process_batch(context.clone(), class, batch));
         }
     }
