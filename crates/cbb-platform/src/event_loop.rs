@@ -8,32 +8,38 @@ use std::time::{Duration, Instant};
 
 use tokio::runtime::{Builder, Handle};
 
-/// The shortest time between two wake-ups of a thread, and so the most that one delays a frame.
-const WAKE_INTERVAL: Duration = Duration::from_millis(2);
-
 thread_local! {
-    /// When this thread's next pass may start, if it is an event loop.
-    static NEXT_WAKE_TIME: Cell<Option<Instant>> = const { Cell::new(None) };
+    static IS_EVENT_LOOP: Cell<bool> = const { Cell::new(false) };
+    static LAST_WAKE_TIME: Cell<Instant> = Cell::new(Instant::now());
 }
 
-/// Whether the calling thread is an event loop.
+/// Whether the calling thread was started by [`start_event_loop`].
 pub(crate) fn is_event_loop_thread() -> bool {
-    NEXT_WAKE_TIME.get().is_some()
+    IS_EVENT_LOOP.get()
 }
 
-fn wait_for_next_pass() {
-    std::thread::sleep(NEXT_WAKE_TIME.get().map_or(Duration::ZERO, |wake_time| wake_time - Instant::now()));
-    NEXT_WAKE_TIME.set(Some(Instant::now() + WAKE_INTERVAL));
+/// Returns the builder of a single-threaded runtime that wakes at most once per `wake_interval`,
+/// which is therefore the most that it delays a frame or a timer.
+pub fn configure_event_loop(wake_interval: Duration) -> Builder {
+    let mut builder = Builder::new_current_thread();
+    builder.enable_all().on_thread_park(move || {
+        std::thread::sleep(wake_interval.saturating_sub(LAST_WAKE_TIME.get().elapsed()));
+        LAST_WAKE_TIME.set(Instant::now());
+    });
+    builder
 }
 
 /// Starts an event loop that runs until the process exits. Its thread calls `on_start` first.
-pub(crate) fn start_event_loop(thread_name: String, on_start: impl FnOnce() + Send + 'static) -> Handle {
-    let mut builder = Builder::new_current_thread();
-    let runtime = builder.enable_all().on_thread_park(wait_for_next_pass).build().expect("cannot create an event loop");
+pub(crate) fn start_event_loop(
+    thread_name: String,
+    wake_interval: Duration,
+    on_start: impl FnOnce() + Send + 'static,
+) -> Handle {
+    let runtime = configure_event_loop(wake_interval).build().expect("cannot create an event loop");
     let handle = runtime.handle().clone();
     let run = move || {
         on_start();
-        NEXT_WAKE_TIME.set(Some(Instant::now()));
+        IS_EVENT_LOOP.set(true);
         runtime.block_on(std::future::pending::<()>());
     };
     std::thread::Builder::new().name(thread_name).spawn(run).expect("cannot start the thread of an event loop");

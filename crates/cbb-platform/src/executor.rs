@@ -2,6 +2,7 @@
 
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use tokio::runtime::{Builder, Handle, Runtime};
 
@@ -105,12 +106,20 @@ impl Executor for ThreadPoolExecutor {
 
     fn select_event_loop(&self, class: WorkClass) -> Handle {
         static EVENT_LOOPS: [OnceLock<(Vec<Handle>, AtomicUsize)>; 6] = [const { OnceLock::new() }; 6];
+        // A loop takes a run of connections, so that a few of them do not keep every loop awake.
+        let (wake_interval, run_length) = match class {
+            WorkClass::Live => (Duration::from_millis(3), 256),
+            _ => (Duration::from_millis(8), 16),
+        };
         let (handles, selection_count) = EVENT_LOOPS[class as usize].get_or_init(|| {
             let (name, set_priority) = class.prepare_threads();
             let loop_count = self.get_parallelism().div_ceil(CORES_PER_EVENT_LOOP);
-            ((0..loop_count).map(|_| start_event_loop(format!("{name}-io"), set_priority)).collect(), 0.into())
+            (
+                (0..loop_count).map(|_| start_event_loop(format!("{name}-io"), wake_interval, set_priority)).collect(),
+                0.into(),
+            )
         });
-        handles[selection_count.fetch_add(1, Ordering::Relaxed) % handles.len()].clone()
+        handles[selection_count.fetch_add(1, Ordering::Relaxed) / run_length % handles.len()].clone()
     }
 }
 
