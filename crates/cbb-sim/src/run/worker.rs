@@ -18,6 +18,9 @@ use crate::world::World;
 
 /// Time between passes over a worker's robots.
 const TICK_INTERVAL: Duration = Duration::from_millis(2);
+/// Shortest time between two wake-ups of a worker. On loopback, the sender of each acknowledgement
+/// would otherwise pay for waking the worker, which no node pays for a real robot.
+const WAKE_INTERVAL: Duration = Duration::from_millis(1);
 /// Time between updates of a worker's progress.
 const PROGRESS_INTERVAL: Duration = Duration::from_millis(20);
 /// Tasks that run between two polls of timers and sockets. Backlog uploads have long polls, so a low
@@ -138,8 +141,7 @@ impl Workers {
                 robots: robots.into_iter().map(Some).collect(),
                 actions: JoinSet::new(),
             };
-            let runtime =
-                tokio::runtime::Builder::new_current_thread().enable_all().event_interval(EVENT_INTERVAL).build();
+            let runtime = cbb_platform::configure_event_loop(WAKE_INTERVAL).event_interval(EVENT_INTERVAL).build();
             let runtime = runtime.map_err(SimError::from_io("create a worker runtime"))?;
             let handle =
                 std::thread::Builder::new().name("cbb-sim-robots".into()).spawn(move || runtime.block_on(worker.run()));
