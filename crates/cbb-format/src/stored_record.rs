@@ -234,7 +234,8 @@ impl StoredRecord {
 
     /// Parses concatenated records.
     pub fn parse_all(bytes: &Bytes) -> Result<Vec<Self>, FormatError> {
-        let (mut records, mut offset) = (Vec::new(), 0);
+        const TYPICAL_LIVE_RECORD_BYTES: usize = 2 << 10;
+        let (mut records, mut offset) = (Vec::with_capacity((bytes.len() / TYPICAL_LIVE_RECORD_BYTES).min(256)), 0);
         while offset < bytes.len() {
             let record = Self::parse(&bytes.slice(offset..))?;
             offset += record.get_length();

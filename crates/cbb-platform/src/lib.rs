@@ -10,6 +10,7 @@ mod executor;
 mod file_system;
 mod memory_file_system;
 mod network;
+mod prefetch;
 mod system_file_system;
 mod task_group;
 
@@ -25,6 +26,7 @@ pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass}
 pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
 pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
+pub use prefetch::prefetch_value;
 pub use system_file_system::SystemFileSystem;
 pub use task_group::TaskGroup;
 

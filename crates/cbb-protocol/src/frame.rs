@@ -127,6 +127,10 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
 
     /// Writes all queued frames. Cancel safe: the next call continues where this one stopped.
     pub async fn flush(&mut self) -> io::Result<()> {
+        // Frames without attachments need no allocation.
+        if self.queue.is_empty() {
+            self.output.write_all_buf(&mut self.tail).await?;
+        }
         self.enqueue_tail();
         while !self.queue.is_empty() {
             let slices: Vec<_> = self.queue.iter().take(MAX_SLICES_PER_WRITE).map(|part| IoSlice::new(part)).collect();

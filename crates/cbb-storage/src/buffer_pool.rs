@@ -45,7 +45,10 @@ impl BufferPool {
         if length > CHUNK_BYTES {
             return allocate_aligned(length);
         }
-        if self.current.capacity() < length {
+        // The start of a chunk that is free again is still in the cache.
+        if self.current.try_reclaim(CHUNK_BYTES + DIRECT_IO_ALIGNMENT) {
+            align_start(&mut self.current);
+        } else if self.current.capacity() < length {
             let chunk = self.take_free_chunk();
             self.retired.push_back(std::mem::replace(&mut self.current, chunk));
         }

@@ -252,6 +252,7 @@ impl Batch {
         let mut guard = shared.state.lock();
         let state = &mut *guard;
         state.version += 1;
+        state.streams.prefetch_latest_blocks(self.ranges.iter().map(|(slot, ..)| *slot));
         for (index, (slot, layer, range)) in self.ranges.iter().enumerate() {
             let stream = &mut state.streams.slots[*slot];
             stream.confirm(layer.branch, range);

@@ -1,9 +1,10 @@
 //! What the store keeps in memory for each stream: its ranges and its unindexed blocks.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use cbb_format::{ChainRange, RobotId, StreamKey, Summary};
+use cbb_platform::prefetch_value;
 use smallvec::SmallVec;
 
 use crate::block::Block;
@@ -29,7 +30,7 @@ pub(crate) struct Stream {
     /// The ranges of `durable` and `pending`, against which a new record is checked.
     pub accepted: StreamRanges,
     pub durable: StreamRanges,
-    pending: VecDeque<(Branch, ChainRange)>,
+    pending: SmallVec<[(Branch, ChainRange); 1]>,
     /// The durable blocks that are in no index, and the log of each.
     pub recent: Vec<(FileId, Node)>,
     version: u64,
@@ -41,7 +42,7 @@ impl Stream {
     /// Notes a record that has been queued for writing.
     pub fn accept(&mut self, branch: Branch, range: ChainRange) {
         self.accepted.insert(Layer::original(branch), range);
-        self.pending.push_back((branch, range));
+        self.pending.push((branch, range));
     }
 
     /// Notes that an accepted record has been synced.
@@ -118,7 +119,7 @@ impl Stream {
 #[derive(Default)]
 pub(crate) struct Streams {
     pub slots: Vec<Stream>,
-    slots_by_robot: BTreeMap<RobotId, SmallVec<[u32; 3]>>,
+    slots_by_robot: HashMap<RobotId, SmallVec<[u32; 3]>>,
 }
 
 impl Streams {
@@ -126,6 +127,26 @@ impl Streams {
         (self.slots_by_robot.get(&key.robot)?.iter().rev())
             .map(|slot| *slot as usize)
             .find(|slot| self.slots[*slot].key == *key)
+    }
+
+    /// Starts loading the streams of `robots` into the cache.
+    pub fn prefetch_robots(&self, robots: impl Iterator<Item = RobotId>) {
+        robots.flat_map(|robot| self.iter_robot(robot)).for_each(prefetch_value);
+    }
+
+    /// Starts loading what [`Stream::add_live_block`] touches in each of `slots`, one level of
+    /// pointers at a time.
+    pub fn prefetch_latest_blocks(&self, slots: impl Iterator<Item = usize> + Clone) {
+        let streams = slots.map(|slot| &self.slots[slot]);
+        streams.clone().for_each(prefetch_value);
+        let nodes = streams.filter_map(|stream| stream.recent.last());
+        nodes.clone().for_each(prefetch_value);
+        let blocks = nodes.filter_map(|(_, node)| match node {
+            Node::Memory(block) => Some(&**block),
+            Node::Stored(..) => None,
+        });
+        blocks.clone().for_each(prefetch_value);
+        blocks.filter_map(|block| block.records.last()).for_each(prefetch_value);
     }
 
     pub fn get(&self, key: &StreamKey) -> Option<&Stream> {
@@ -141,7 +162,7 @@ impl Streams {
                 key: *key,
                 accepted: StreamRanges::default(),
                 durable: StreamRanges::default(),
-                pending: VecDeque::new(),
+                pending: SmallVec::new(),
                 recent: Vec::new(),
                 version: 0,
                 tails: [None; 2],
@@ -161,8 +182,10 @@ impl Streams {
 
     /// Returns the robots that have a durable record, in ascending order.
     pub fn list_robots(&self) -> Vec<RobotId> {
-        (self.slots_by_robot.keys().copied())
+        let mut robots: Vec<_> = (self.slots_by_robot.keys().copied())
             .filter(|robot| self.iter_robot(*robot).any(|stream| !stream.durable.is_empty()))
-            .collect()
+            .collect();
+        robots.sort_unstable();
+        robots
     }
 }

@@ -11,13 +11,13 @@ use cbb_platform::WorkClass;
 use cbb_protocol::RobotConnection;
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use cbb_registry::Robot;
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
 use tokio::time::Instant;
 
 use super::admission::{MAX_UNRESERVED_FRAME_BYTES, get_cost};
 use super::holes::HoleChecker;
 use super::pipeline::{Upload, UploadClass};
-use super::session_table::{Outbound, Session};
+use super::session_table::Session;
 use crate::context::Context;
 use crate::stats;
 
@@ -35,7 +35,7 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         Err(error) => return close_connection(writer, &error, &remote_address).await,
     };
     let class = if lane == Lane::Live { WorkClass::Live } else { WorkClass::Backlog };
-    let (session, outbound) = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
+    let session = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
     let connection = Connection::new(context.clone(), session);
     context.tasks.spawn_on(&context.platform.executor.select_event_loop(class), async move {
         let Connection { context, session, .. } = &connection;
@@ -43,7 +43,7 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         session.update_placement(&context.control.get_state());
         let Err(error) = tokio::select! {
             biased;
-            result = connection.write_messages(&mut writer, outbound) => result,
+            result = connection.write_messages(&mut writer) => result,
             result = connection.read_messages(&mut reader) => result,
             result = connection.detect_silence() => result,
         };
@@ -138,16 +138,11 @@ impl Connection {
         }
     }
 
-    async fn write_messages(
-        &self,
-        writer: &mut Writer,
-        mut outbound: mpsc::UnboundedReceiver<Outbound>,
-    ) -> io::Result<Infallible> {
-        let mut batch = Vec::new();
+    async fn write_messages(&self, writer: &mut Writer) -> io::Result<Infallible> {
         loop {
-            outbound.recv_many(&mut batch, usize::MAX).await;
+            self.session.has_outbound.notified().await;
             let mut released_bytes = 0;
-            for item in batch.drain(..) {
+            for item in self.session.outbound.lock().drain(..) {
                 if let NodeMessage::Rejected { cause } = item.message {
                     return Err(create_error(io::ErrorKind::PermissionDenied, cause));
                 }

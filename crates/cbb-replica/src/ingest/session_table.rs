@@ -11,7 +11,7 @@ use cbb_protocol::{MeshLane, Rpc};
 use cbb_registry::ControlState;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::mpsc;
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
 use crate::context::Context;
@@ -47,30 +47,31 @@ pub(super) struct Session {
     /// Names the connection in findings.
     pub description: String,
     /// Bounded by the connection's limit on unanswered segments and by its write timeout.
-    outbound: mpsc::UnboundedSender<Outbound>,
+    pub outbound: Mutex<Vec<Outbound>>,
+    pub has_outbound: Notify,
     placement: Mutex<Option<NodeMessage>>,
     pub backlog_entries: AtomicU64,
     pub backlog_bytes: AtomicU64,
 }
 
 impl Session {
-    pub fn new(robot: RobotId, lane: Lane, description: String) -> (Arc<Self>, mpsc::UnboundedReceiver<Outbound>) {
-        let (outbound, receiver) = mpsc::unbounded_channel();
-        let session = Self {
+    pub fn new(robot: RobotId, lane: Lane, description: String) -> Arc<Self> {
+        Arc::new(Self {
             robot,
             lane,
             description,
-            outbound,
+            outbound: Mutex::default(),
+            has_outbound: Notify::new(),
             placement: Mutex::default(),
             backlog_entries: 0.into(),
             backlog_bytes: 0.into(),
-        };
-        (Arc::new(session), receiver)
+        })
     }
 
-    /// Queues `message`. It is dropped if the connection has closed.
+    /// Queues `message`. It is never sent if the connection has closed.
     pub fn send(&self, message: NodeMessage, released_bytes: usize) {
-        let _ = self.outbound.send(Outbound { message, released_bytes });
+        self.outbound.lock().push(Outbound { message, released_bytes });
+        self.has_outbound.notify_one();
     }
 
     /// Tells the robot its replicas if they have changed. Robots start at different replicas, which

@@ -9,6 +9,7 @@ use cbb_format::{
     DecodedSegment, FormatError, KeyId, PublicKey, RobotId, Segment, SiteId, StoredRecord, StreamClass, StreamKey,
     Summary, Timestamp, decode_batch,
 };
+use cbb_platform::prefetch_value;
 use cbb_registry::{ControlState, Robot};
 
 use crate::context::Context;
@@ -64,6 +65,7 @@ struct SealCheck {
 /// Returns the verdict on each candidate. `received_at` bounds the time of their arrival.
 pub(super) fn verify_segments(context: &Context, candidates: &[Candidate], received_at: Timestamp) -> Vec<Verdict> {
     thread_local!(static BUFFERS: RefCell<Vec<DecodedSegment>> = const { RefCell::new(Vec::new()) });
+    candidates.iter().for_each(|candidate| prefetch_value(&*candidate.bytes));
     let state = context.control.get_state();
     let mut verifier =
         Verifier { context, state: &state, received_at, seal_checks: Vec::with_capacity(candidates.len()) };
