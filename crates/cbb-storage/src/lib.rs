@@ -9,6 +9,7 @@ mod anchors;
 mod block;
 mod branching;
 mod buffer_pool;
+mod bulk_throttle;
 mod cache;
 mod catalog;
 pub mod cold;

@@ -2,6 +2,7 @@
 
 use std::collections::VecDeque;
 use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_format::{ChainRange, StoredRecord, SummaryFlags};
 use parking_lot::Mutex;
@@ -22,6 +23,8 @@ pub(crate) const LANE_COUNT: usize = 3;
 const LIVE_LANE: usize = 0;
 /// Bulk records wait this many commit intervals for a full frame.
 const BULK_INTERVAL_FACTOR: u32 = 3;
+/// A live commit that takes this long is logged.
+const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(150);
 
 /// The contents of one frame. A summary is large, so a record is moved into its batch and no further.
 #[derive(Default)]
@@ -194,6 +197,7 @@ impl LogWriter {
 
     async fn commit_batch(&mut self) -> Result<(), StoreError> {
         let shared = self.shared.clone();
+        let due_at = Instant::now();
         (shared.retry_while_stalled(|state| self.can_write(state))).await?;
         let mut log = match self.log.take() {
             Some(log) => log,
@@ -214,13 +218,26 @@ impl LogWriter {
                 Ok(frame)
             })
         };
+        let started_at = Instant::now();
         let frame = shared.retry_while_full(write_frame).await?;
+        let (wait_duration, write_duration) = (started_at - due_at, started_at.elapsed());
         log.length += frame.bytes.len() as u64;
         let batch = Arc::into_inner(batch).expect("the finished job has dropped its reference");
         let record_count = batch.ranges.len() as u64;
         batch.publish(&shared, self.lane, log.file.id, offset, frame);
         shared.lane_progress[self.lane].send_modify(|count| *count += record_count);
         self.log = Some(log);
+        if self.lane == LIVE_LANE {
+            shared.state.lock().bulk_throttle.add_live_commit(write_duration, shared.config.tolerated_commit_delay);
+            if wait_duration + write_duration >= SLOW_COMMIT_DURATION {
+                tracing::warn!(?wait_duration, ?write_duration, "the disk delayed a commit of live records");
+            }
+        } else {
+            let pause = shared.state.lock().bulk_throttle.add_bulk_commit(write_duration);
+            if pause.as_millis() > 0 {
+                tokio::time::sleep(pause).await;
+            }
+        }
         Ok(())
     }
 }

@@ -10,6 +10,7 @@ use cbb_platform::{Platform, TaskGroup, WorkClass};
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 
+use crate::bulk_throttle::BulkThrottle;
 use crate::cache::FifoCache;
 use crate::catalog::Catalog;
 use crate::cold::ColdTier;
@@ -41,6 +42,7 @@ pub(crate) struct State {
     /// Increases whenever a stream's durable ranges change.
     pub version: u64,
     pub lanes: [LaneQueue; LANE_COUNT],
+    pub bulk_throttle: BulkThrottle,
     /// The bytes that are accepted and not yet durable, by priority.
     pub pending_bytes: [u64; 2],
     /// The numbers of the inserts that must read stored records before they are queued.

@@ -65,6 +65,7 @@ pub struct StorageConfig {
     reserved_disk_mib: Option<NonZeroU32>,
     scrub_mib_per_second: Option<u32>,
     commit_interval_ms: Option<u32>,
+    tolerated_commit_delay_ms: Option<NonZeroU32>,
     max_log_age_ms: Option<NonZeroU32>,
     direct_io: Option<bool>,
 }
@@ -79,6 +80,7 @@ impl StorageConfig {
         override_with(&mut options.reserved_disk_bytes, self.reserved_disk_mib, convert_mib);
         override_with(&mut options.scrub_bytes_per_second, self.scrub_mib_per_second, convert_mib);
         override_with(&mut options.commit_interval, self.commit_interval_ms, convert_milliseconds);
+        override_with(&mut options.tolerated_commit_delay, self.tolerated_commit_delay_ms, convert_milliseconds);
         override_with(&mut options.max_log_age, self.max_log_age_ms, convert_milliseconds);
         options.use_direct_io = self.direct_io.unwrap_or(options.use_direct_io);
         options
