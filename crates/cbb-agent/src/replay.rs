@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cbb_client::{ClientError, Event, RecordError, Robot};
 use cbb_format::{ChannelSchema, SchemaDefinition};
-use mcap::records::Record;
+use mcap::records::{Record, op};
 use mcap::sans_io::linear_reader::{LinearReadEvent, LinearReader, LinearReaderOptions};
 use tokio::time::Instant;
 
@@ -95,7 +95,11 @@ impl<R: Read> MessageReader<R> {
                     self.parser.notify_read(length);
                     continue;
                 }
-                LinearReadEvent::Record { opcode, data } => (opcode, data),
+                LinearReadEvent::Record { opcode: opcode @ (op::SCHEMA | op::CHANNEL | op::MESSAGE), data } => {
+                    (opcode, data)
+                }
+                // Other records are not needed, and `mcap` panics on a truncated attachment.
+                LinearReadEvent::Record { .. } => continue,
             };
             match mcap::parse_record(opcode, body)? {
                 // Files repeat definitions in each chunk and in the summary section.
@@ -214,4 +218,15 @@ fn record_message(
     }
     robot.record(&Event { event_type: &channel.topic, payload: &message.payload, ..Event::default() })?;
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reports_a_file_that_ends_in_an_attachment_without_a_checksum() {
+        let file = [mcap::MAGIC, &[op::ATTACHMENT], &32_u64.to_le_bytes(), &[0; 32]].concat();
+        assert!(matches!(MessageReader::new(&file[..]).read_message(), Err(ReplayError::Format(_))));
+    }
 }

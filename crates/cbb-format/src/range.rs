@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainId, Hash, RobotId};
+use crate::{ChainId, FormatError, Hash, RobotId};
 
 /// How far the entries of a stream are authenticated. Only `Sealed` entries give coverage.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -39,6 +39,18 @@ impl SequenceRange {
         Self { first, last }
     }
 
+    /// Returns the range, if entries can have it: it is not empty and lies within [`Self::ALL`].
+    pub fn validate(self) -> Result<Self, FormatError> {
+        match self.first <= self.last && self.last <= Self::ALL.last {
+            true => Ok(self),
+            false => Err(FormatError::malformed("sequence range", format!("first={}, last={}", self.first, self.last))),
+        }
+    }
+
+    fn deserialize_valid<'de, D: serde::Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        Self::deserialize(deserializer)?.validate().map_err(serde::de::Error::custom)
+    }
+
     /// Returns the number of sequence numbers in the range.
     pub fn get_count(&self) -> u64 {
         self.last.saturating_add(1).saturating_sub(self.first)
@@ -65,6 +77,7 @@ impl std::fmt::Display for SequenceRange {
 /// Hash-linked consecutive entries. The hashes distinguish the branches of a fork.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct ChainRange {
+    #[serde(deserialize_with = "SequenceRange::deserialize_valid")]
     pub sequences: SequenceRange,
     /// The hash of the entry before the first.
     pub previous_hash: Hash,

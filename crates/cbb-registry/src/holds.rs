@@ -64,7 +64,7 @@ pub enum HoldCommand {
 
 /// The table of holds.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Holds(OrdMap<String, Arc<Hold>>);
+pub struct Holds(#[serde(deserialize_with = "crate::index::deserialize_map")] OrdMap<String, Arc<Hold>>);
 
 impl Holds {
     /// Returns the hold named `name`.

@@ -129,7 +129,7 @@ impl Frame {
             descriptor: SegmentDescriptor {
                 chain: ChainId(reader.read_array()?),
                 range: ChainRange {
-                    sequences: SequenceRange::new(reader.read_u64()?, reader.read_u64()?),
+                    sequences: SequenceRange::new(reader.read_u64()?, reader.read_u64()?).validate()?,
                     previous_hash: Hash(reader.read_array()?),
                     last_hash: Hash(reader.read_array()?),
                 },

@@ -129,3 +129,13 @@ fn varints_of_every_length_decode_at_every_distance_from_the_end() {
     assert!(Reader::new("test", &[0xff; 12]).read_varint().is_err());
     assert!(Reader::new("test", &[0xff; 3]).read_varint().is_err());
 }
+
+#[test]
+fn decodes_only_chain_ranges_that_entries_can_have() {
+    use cbb_format::{ChainRange, Hash, SequenceRange};
+    for (first, last, is_valid) in [(0, SequenceRange::ALL.last, true), (5, 4, false), (0, u64::MAX, false)] {
+        let range =
+            ChainRange { sequences: SequenceRange::new(first, last), previous_hash: Hash::ZERO, last_hash: Hash::ZERO };
+        assert_eq!(postcard::from_bytes::<ChainRange>(&postcard::to_stdvec(&range).unwrap()).is_ok(), is_valid);
+    }
+}

@@ -141,7 +141,8 @@ fn previous_replica_sets_stay_until_a_quorum_of_the_current_epoch_has_copied() {
 #[test]
 fn refuses_an_encoded_table_that_declares_more_entries_than_it_has() {
     let declared_length = postcard::to_stdvec(&(1_u64 << 56)).unwrap();
-    assert!(postcard::from_bytes::<cbb_registry::Sites>(&declared_length).is_err());
+    assert!(postcard::from_bytes::<Sites>(&declared_length).is_err());
+    assert!(postcard::from_bytes::<Holds>(&declared_length).is_err());
 }
 
 #[test]

@@ -26,7 +26,7 @@ impl Shared {
     async fn fetch_bytes(&self, entry: &Entry) -> Result<Bytes, ColdError> {
         let object = entry.object.as_ref().expect("a cold entry has an object");
         let start = entry.location.offset;
-        let range = start..start + u64::from(entry.location.length);
+        let range = start..start.saturating_add(entry.location.length.into());
         self.get_cold_tier()?.read_bytes(object, range).await
     }
 
