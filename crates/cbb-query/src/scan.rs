@@ -84,7 +84,7 @@ pub(crate) struct StreamScan {
     pub(crate) remainder: Option<SequenceRange>,
     /// Whether no entry between the window's proven bounds is missing.
     pub(crate) is_unbroken: bool,
-    /// Whether an entry is proven to be after the window.
+    /// Whether an entry is certainly after the window.
     pub(crate) is_sealed_past: bool,
     /// Whether retention has removed something that the search would have read.
     pub(crate) has_expiry: bool,
@@ -155,12 +155,16 @@ impl Service {
             Some(range) => self.store.find_first_block(&stream, range, hides_match).await?.is_some(),
             None => false,
         };
+        let mut is_sealed_past = proven_range.is_some_and(|range| range.last <= head);
+        if !is_sealed_past && let Some(block) = self.store.find_last_block(&stream, SequenceRange::ALL, |_| true).await? {
+            is_sealed_past = self.estimate_block_times(&stream, &block, &policy).await?[1].is_after(context.scope.window);
+        }
         Ok(StreamScan {
             has_expiry,
             stream,
             remainder,
             is_unbroken: proven_range.is_none_or(is_held),
-            is_sealed_past: proven_range.is_some_and(|range| range.last <= head),
+            is_sealed_past,
         })
     }
 
