@@ -1,0 +1,79 @@
+# An independent check of the promises
+
+## Problem
+
+The simulator, its audit and the end-to-end tests were written with the implementation, so they share its
+assumptions. `promise-check/` was written by a model that saw only the design, the documentation and
+`cbb --help`. Its [README](../promise-check/README.md) lists the promises, checkers and faults.
+
+## Method
+
+Clients record every request and answer. The checkers then work out, from the history alone, what each
+answer had to contain: an event whose `saved` line arrived before a query started must be in that query's
+answer, and an event that is absent must lie in a named span. All processes share one clock, so an event's true
+time lies between its line to the agent and the agent's answer.
+
+| Need | Chosen | Not chosen, and why |
+|---|---|---|
+| Partitions | A network namespace for each node, and `ip rule ... blackhole` in a router | A TCP proxy cannot tell which node connects, and cannot drop one direction's packets |
+| Installation | `cbb init` and `cbb join`, which also tests the runbook | `cbb cluster start` puts all nodes on one loopback address |
+| Power loss, disk errors, clocks | One preloaded library with an undo log | A killed process keeps its unsynced writes. A faulty block device needs root |
+| Progress under one fault | Keep the fault until each healthy robot has a new acknowledgement | A latency limit fails on a loaded machine |
+| Which node answers | A random first endpoint for each request | A fixed order seldom asks the faulty node, and would have hidden most failover defects |
+
+**Does it detect a loss?** Each checker has a unit test with a planted defect. For the whole path, the shim was
+changed once so that syncs returned at once, without effect, for up to 0.7 s before a power loss. That is an
+acknowledgement before the sync. Three power losses on all nodes gave 231 violations of
+`check_saved_events_survive`.
+
+## Runs
+
+Runs took 45 to 200 s each, on three or five nodes, on a shared, loaded machine. A run of 150 s has about 20 node
+faults, 370 robot boots, 36,000 events and 600 answers, and uses about two cores.
+
+There were 24 runs against successive builds, the last of which had b66529c. The last 16 had 248 node faults,
+549,000 events and 9,000 queries and exports. **Every run failed.** None showed a lost acknowledged event, an
+interval without the true time, a changed event, an honest robot blamed, a tampered bundle accepted, or a
+checkpoint that the witness refused. Three runs ended without a final answer, so they say nothing about loss.
+
+| Promise | Defect | Trigger | Fix |
+|---|---|---|---|
+| Ordered | 19 of 309 answers listed an effect before its cause, and `explain` denied stored paths. A boot without a time anchor merged no token | An offline boot, or the first milliseconds of any boot | 6c0dd25 |
+| Provable | The bundle of a forked robot did not verify | A cloned directory | 90ca183 |
+| Provable | `export` exited 0 with a bundle that contradicted the log | An enrolment or a finding during the export | 57e14d0 |
+| Detected | Acknowledged events of a fork's second branch were absent, and citations of them were `mismatch` | A restored directory | 832fe05 |
+| Detected | A gap was never reported | The robot declared it during a power loss, and then stayed off | 0b8f158 |
+| Detected | False `clock_anomaly` findings | An enrolment that took over 2 s; a fork | 96a23f0 |
+| Recovery | Queries of a whole site failed from then on, because a saved chain was never registered | A new chain during partitions and power losses | dcb7dd0 |
+| Recovery | No leader from then on, with all four nodes running: one waited for a node that had been removed | Power loss just after a join | 6e40e37 |
+| One faulty node | "Unknown robot", false claims of corruption and `replicas_unavailable`, although two nodes were healthy | The client's first endpoint was cut off from its peers | ae0b12d, 912f6c6 |
+| One faulty node | `replicas_unavailable` from every node | A kill during a drain | 9ca0767 |
+| Access | A user of one site received another site's payloads as context | A citation across sites | 5c97b8b |
+
+Several needed no node fault at all, only robots that fork, boot offline or cite across sites.
+
+The fix of the unreported gap came after the last run. That defect and the lost leader were each seen once, so their
+absence from later runs is weak evidence.
+
+### Open after the last run
+
+| Defect | Trigger |
+|---|---|
+| A bundle gives `pending` for a citation whose target was acknowledged before the export | A window that reaches the present |
+| A citation of a fork's branch is `mismatch`, and order through that entry is lost | A cloned robot outside the result; mostly wide windows |
+| The leader undid `declare-lost`, so the node could not be removed | A declaration 1.2 s after the node died |
+| A few answers had `replicas_unavailable`, and one export exited 3, with one faulty node | Restarts during recovery; an old disk; a drain; a partition |
+| `cbb findings` printed a robot's number in place of its name | A node whose registry was behind |
+| `cbb audit` reported a missing entry | Power loss on all nodes; seen once |
+
+## Wrong guesses of the check
+
+- It expected every zone name to be accepted. An unknown zone is an error, so the sites now have a map.
+- It counted a response that broke off when its node was killed. The API documents that, so the client repeats
+  such a request once.
+- It expected `explain` to answer a user of one site even when the causes lie in another.
+- It expected an answer during an outage to name a robot that had just been enrolled. The design lets that answer
+  say `registry_confirmed: false` instead. With only one faulty node, the omission is still a violation.
+- Two documented behaviours changed under it, and it followed: a citation whose target's absence cannot be
+  confirmed is `unchecked`, and a `--redact-type` that matches nothing is refused.
+- Paused processes died of SIGHUP when their process group was orphaned. Each now has its own session.
