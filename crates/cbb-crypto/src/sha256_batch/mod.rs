@@ -94,6 +94,7 @@ impl HashBackend {
     ) {
         let order = sort_by_descending_length::<HEAD, IS_PADDED>(messages);
         for group in order.chunks(16) {
+            #[cfg_attr(not(target_arch = "x86_64"), expect(unused_mut))]
             let mut first_block = 0;
             #[cfg(target_arch = "x86_64")]
             if self.has_avx512 && group.len() >= self.get_minimum_lane_count() {

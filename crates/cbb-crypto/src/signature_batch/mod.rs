@@ -58,7 +58,7 @@ impl SignatureBackend {
         if items.is_empty() {
             return Vec::new();
         }
-        let mut results = match self.0 {
+        let mut results: Vec<bool> = match self.0 {
             #[cfg(target_arch = "x86_64")]
             // SAFETY: `list_supported` creates this variant only after it detects the features.
             Implementation::Avx512Ifma => unsafe { lanes::confirm_signatures(items) },
