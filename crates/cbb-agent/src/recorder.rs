@@ -39,8 +39,10 @@ impl Recorder {
             .enable_all()
             .build()?;
         let _guard = runtime.enter();
-        let robot =
-            OfflineRobot::open(Platform::system(), robot_directory)?.with_upload_paused(is_offline).start(Arc::new(()));
+        let robot = OfflineRobot::open(Platform::system(), robot_directory)?
+            .with_upload_paused(is_offline)
+            .with_writer_thread()
+            .start(Arc::new(()));
         Ok(Self { backend: Backend::Embedded { robot, runtime }, source: source.map(Into::into) })
     }
 

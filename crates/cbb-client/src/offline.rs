@@ -28,6 +28,7 @@ pub struct OfflineRobot {
     /// Closed segments whose write failed.
     pub(crate) unwritten_segments: Vec<EncodedSegment>,
     pub(crate) is_upload_paused: bool,
+    pub(crate) has_writer_thread: bool,
 }
 
 impl OfflineRobot {
@@ -82,6 +83,7 @@ impl OfflineRobot {
             index: SpoolIndex::new(contents),
             unwritten_segments: Vec::new(),
             is_upload_paused: false,
+            has_writer_thread: false,
             platform,
             directory,
             config,
@@ -154,6 +156,13 @@ impl OfflineRobot {
     /// Makes the started robot record without connecting, until it is resumed.
     pub fn with_upload_paused(self, is_upload_paused: bool) -> Self {
         Self { is_upload_paused, ..self }
+    }
+
+    /// Writes the spool on a thread of its own instead of the platform's pool, which saves two
+    /// thread wake-ups per write. For a process that runs one robot on the real clock.
+    pub fn with_writer_thread(mut self) -> Self {
+        self.has_writer_thread = true;
+        self
     }
 
     /// Continues this boot with background tasks on the current tokio runtime. `Arc::new(())`

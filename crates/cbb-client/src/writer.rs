@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::system::SystemEvent;
-use cbb_platform::WorkClass;
+use cbb_platform::{Platform, WorkClass};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::chain_writer::ClosedSegment;
@@ -85,8 +85,10 @@ struct DiskState {
     is_fork_marked: bool,
 }
 
+/// Runs until `should_stop_writer` is set. Disk access runs on the executor of `platform`.
 pub(crate) async fn run_writer(
     shared: Arc<Shared>,
+    platform: Platform,
     spool: Arc<SpoolDirectory>,
     writer: SpoolWriter,
     unwritten: Vec<EncodedSegment>,
@@ -108,7 +110,7 @@ pub(crate) async fn run_writer(
                     write_segments(&job_shared, &mut disk, segments, is_expedited, should_stop, now);
                     disk
                 };
-                disk = shared.platform.run_blocking(WorkClass::Disk, job).await;
+                disk = platform.run_blocking(WorkClass::Disk, job).await;
             }
             Work::Tail(tail) => {
                 let job = move || {
@@ -116,7 +118,7 @@ pub(crate) async fn run_writer(
                     let _ = disk.writer.write_tail(&tail, job_shared.config.options.sync_tail);
                     disk
                 };
-                disk = shared.platform.run_blocking(WorkClass::Disk, job).await;
+                disk = platform.run_blocking(WorkClass::Disk, job).await;
             }
             Work::None => {}
         }

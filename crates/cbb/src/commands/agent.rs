@@ -125,7 +125,7 @@ impl UploadArguments {
             options.upload_limit_bytes_per_second = self.upload_limit.or(options.upload_limit_bytes_per_second);
             options.spool_limit_bytes = self.spool_limit.unwrap_or(options.spool_limit_bytes);
         });
-        Ok(robot.map_err(classify_client_error)?.with_upload_paused(self.offline))
+        Ok(robot.map_err(classify_client_error)?.with_upload_paused(self.offline).with_writer_thread())
     }
 
     /// Shuts `robot` down, and returns the exit status.
