@@ -1,0 +1,75 @@
+# The workbench draws columns, and fetches payloads on demand
+
+The page must show a useful picture of 180,000 events within 1 s, pan and zoom smoothly, and stay usable with
+1.8 million. The figures here are from `scenarios/workbench.toml` on a shared 32-core machine with a load of 30
+to 60, so they compare options and are slower than those in `docs/performance.md`.
+
+## What the browser receives
+
+| Option | 180,000 events | Request until usable in Chromium, 3 alternating runs |
+|---|---|---|
+| `/v1/query` as JSON | 182 MB | 1,771, 1,780 and 1,859 ms |
+| `/v1/timeline`: binary columns without payloads | 7.9 MB | 455, 485 and 576 ms |
+
+JSON misses the target before anything is drawn, and ten times as much would be 1.8 GB. The columns become
+typed arrays without a copy. A selected event's payload comes from `/v1/explain`.
+
+Tiles aggregated on the server were considered and not built. They would send less, but need either an answer
+cached on one node, which breaks failover, or a query and an audit entry per pan. The price of columns is the
+network: by arithmetic, 7.9 MB takes 0.6 s at 100 Mbit/s. They are not compressed.
+
+## Encoding
+
+The guess was that encoding would be negligible beside gathering the answer. For 1.8 million events it took
+2.7 s, and gathering 1.2 s. The first encoder (commit 00ccbca) made its passes in causal order, which jumps
+between 41 chains, and resolved each citation three times. The second (8727842) reads entries chain by chain,
+resolves each citation once, and makes the two passes that need causal order over 24 bytes per entry.
+
+| Encoder | 1.8 million events of one bundle, 4 alternating runs |
+|---|---|
+| In causal order | 2.56, 2.71, 2.76 and 2.81 s |
+| Chain by chain | 0.96, 1.04, 1.18 and 1.34 s |
+
+The two changes were not timed apart. In the profile of the first encoder, citation look-ups had about as many
+samples as its own passes. It still uses one thread.
+
+## Drawing
+
+A 2D canvas suffices, so WebGL was not tried. A dense lane is drawn as 3-pixel bins that binary search finds, so
+its cost follows the pixels. Citations were the surprise: classifying 180,000 edges in each frame, with random
+reads of their times, took 14 ms, and a tenth of the frames took 33 ms or more. Classifying once per change of
+selection, and scanning two contiguous arrays per frame, takes 1.1 to 1.6 ms.
+
+A 10 s view has about 8,000 citations, far more than anyone can read. Above 150, only the arrows of key and
+selected events are drawn, and the page says how many it omits.
+
+## Where an event is drawn
+
+The middle of each interval can put a reaction left of its cause. Raising it above its causes fixes that, but
+one cause with a 4 s interval then drags a precise robot's events outside their own bounds. So a backward pass
+first lowers each event below its descendants' upper bounds. The MCAP export instead raises `earliest`, because
+it must reproduce the list's total order; here that would draw uncertain events too early.
+
+That leaves a cause and its reaction 1 ns apart where intervals are wide, as in the proof of a path. Their
+markers hid each other, so numbered markers are now moved apart, in order.
+
+## Other decisions
+
+- **No framework or bundler.** `cargo install` must not need Node, and a committed bundle can drift from its
+  source. Elements are built by one function that makes every string a text node, and Trusted Types with no
+  policy makes the browser enforce it.
+- **The report is made in Rust, from a verified bundle.** The page and `cbb report` then share it, and it cannot
+  state what the verifier did not. Each export has its own time and hash, so a report and a bundle that are
+  downloaded separately would not match; the page gets both in one archive.
+- **The proof is checked after the first picture**, because it takes longer than the picture does.
+- **`cbb view` also proxies a cluster.** Nodes have a private certificate authority, and single sign-on in the
+  page would need requests to another origin. The proxy needs neither, and keeps the credential out of the browser.
+
+## Defects that real data and screenshots showed
+
+- An explanation called a citation `unchecked` although it had looked for the target, so a late robot was not
+  shown as late.
+- `cbb verify` counted a bridge's matches among the proven citations.
+- The suggested key events stopped at eight urgent ones without saying that there were more.
+- A robot that was only cited looked like one that had recorded almost nothing. Its lane is now marked `partial`.
+- The arrow to a fork's branch was never drawn, because a fork starts at a boot entry, which is not listed.
