@@ -96,7 +96,7 @@ describe("the demo's collision", () => {
     await form.locator("canvas").click({ position: labels["aisle-3"] });
     await assertAccessible(page);
     await clickButton(page, "Investigate");
-    await waitForText(page, "2 here");
+    await waitForText(page, /^2 selected/);
 
     await page.getByRole("link", { name: "Edit question" }).click();
     await page.getByLabel("Around a point").check();

@@ -7,6 +7,7 @@ import { after, before, describe, it } from "node:test";
 
 import { strFromU8, unzipSync } from "fflate";
 
+import { EdgeKind, Timeline } from "../src/incident/model.js";
 import {
   assertAccessible,
   assertCanvasDraws,
@@ -94,9 +95,17 @@ describe("unusual records", () => {
 
   it("shows both branches of a fork", async (test) => {
     createSite("forked", ["original"]);
+    workspace.recordEvents("original", [{ type: "shared" }]);
     cpSync(workspace.getPath("original"), workspace.getPath("clone"), { recursive: true });
     for (const type of ["original", "clone"]) workspace.recordEvents(type, [{ type, payload: `from the ${type}` }]);
     const page = await openSite(test, "forked");
+    const response = await fetch(`${pageUrl}v1/timeline`, {
+      method: "POST",
+      headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
+      body: JSON.stringify({ selection: { site: "forked", from: startTime, to: new Date().toISOString() } }),
+    });
+    const timeline = new Timeline(await response.arrayBuffer());
+    assert.deepEqual(timeline.listEffects(0, EdgeKind.BRANCH), [timeline.lanes[1].start]);
     await page
       .getByRole("row", { name: /^original Fork/ })
       .first()

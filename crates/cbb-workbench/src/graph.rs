@@ -25,7 +25,7 @@ impl<T> IndexMut<EventId> for EntryTable<T> {
 }
 
 /// The values of the timeline's `edge_kind` column.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum EdgeKind {
     Cited,
     MatchedByBridge,

@@ -1,12 +1,12 @@
 //! An answer without payloads, as columns that a browser uses without parsing them.
 //! `docs/api.md` specifies the layout.
 
-use cbb_evidence::{Answer, AnswerSummary, Event, EvidenceError, format_time};
+use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, format_time};
 use cbb_format::{ChainId, ChannelSchema};
 use indexmap::IndexSet;
 use serde::Serialize;
 
-use crate::graph::{EdgeKind, Graph};
+use crate::graph::{EdgeKind, EntryTable, Graph};
 use crate::key_events::suggest_key_events;
 use crate::lanes::group_by_lane;
 
@@ -137,11 +137,16 @@ pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
     let origin = first_step.map_or(answer.get_summary().from, |event| graph.get_time(event.id()));
 
     let (mut columns, mut types) = (Columns::default(), IndexSet::new());
-    for &id in lanes.values().flatten() {
-        let event = answer.get_event_by_id(id);
-        columns.push_event(&event, types.insert_full(event.event_type()).0, graph.get_time(id), origin);
-        for edge in graph.get_edges(id) {
-            columns.push_edge(edge.cause.map_or(NO_EVENT, |cause| indexes[cause]), indexes[id], edge.kind);
+    for ids in lanes.values() {
+        if let Some(cause) = find_branch_point(&graph, &indexes, ids[0]) {
+            columns.push_edge(cause, indexes[ids[0]], EdgeKind::Branch);
+        }
+        for &id in ids {
+            let event = answer.get_event_by_id(id);
+            columns.push_event(&event, types.insert_full(event.event_type()).0, graph.get_time(id), origin);
+            for edge in graph.get_edges(id).iter().filter(|edge| edge.kind != EdgeKind::Branch) {
+                columns.push_edge(edge.cause.map_or(NO_EVENT, |cause| indexes[cause]), indexes[id], edge.kind);
+            }
         }
     }
     let columns = columns.into_named();
@@ -165,6 +170,13 @@ pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
     parts.extend(columns.map(|(_, bytes)| bytes));
     parts.iter_mut().for_each(|part| part.resize(part.len().next_multiple_of(ALIGNMENT), 0));
     Ok(parts)
+}
+
+/// Returns the last listed event before the branch of `id` left its parent. A fork usually starts
+/// at system entries, which are not listed.
+fn find_branch_point(graph: &Graph<'_>, indexes: &EntryTable<u32>, id: EventId) -> Option<u32> {
+    let parent = graph.get_edges(EventId { index: 0, ..id }).iter().find(|edge| edge.kind == EdgeKind::Branch)?.cause?;
+    (0..=parent.index).map(|index| indexes[EventId { index, ..parent }]).rfind(|&index| index != NO_EVENT)
 }
 
 fn collect_schemas<'a>(graph: &Graph<'a>) -> Result<Schemas<'a>, EvidenceError> {

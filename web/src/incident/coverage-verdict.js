@@ -85,7 +85,7 @@ export function describeCoverage(incident) {
     incomplete.length > 0 ? `${formatCount(incomplete.length, "robot")} incomplete` : "Coverage has caveats";
   const counts = [
     !isComplete && covered,
-    `${summary.selected.length} here`,
+    `${summary.selected.length} selected`,
     elsewhere.size > 0 && `${elsewhere.size} elsewhere`,
     formatCount(summary.event_count, "event"),
   ];
@@ -96,7 +96,7 @@ export function describeCoverage(incident) {
     details: [
       div(
         { class: "row robot-lists" },
-        renderRobotList("Covered and here", present),
+        renderRobotList("Covered and selected", present),
         renderRobotList("Covered and elsewhere", summary.elsewhere),
         renderPrioritizeButton(incident),
       ),

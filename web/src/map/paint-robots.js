@@ -22,7 +22,7 @@ const STALE_POSE_MS = 2000;
  * @param {Track[]} tracks
  * @param {{keyLanes: Lane[], selectedLanes: Lane[]}} emphasis
  */
-export function paintRobots(map, { cursor }, tracks, { keyLanes, selectedLanes }) {
+export function paintRobots(map, { cursor, timeline }, tracks, { keyLanes, selectedLanes }) {
   const { surface } = map;
   const robots = tracks.flatMap((track) => {
     const pose = track.findPose(cursor);
@@ -71,7 +71,12 @@ export function paintRobots(map, { cursor }, tracks, { keyLanes, selectedLanes }
   for (const { track, pose, x, y, rank, isStale } of robots.reverse()) {
     const isObserved = track.lane.observed_subject !== null;
     if (rank === 0 && !isSparse && !isObserved) continue;
-    const notes = [isObserved && "observed", isStale && `${formatDuration(cursor - pose.time)} ago`].filter(Boolean);
+    const isForked = timeline.missingSpans.some((span) => span.reason === "fork" && span.robot === track.lane.robot);
+    const notes = [
+      isObserved && "observed",
+      isForked && "forked",
+      isStale && `${formatDuration(cursor - pose.time)} ago`,
+    ].filter(Boolean);
     const text = notes.length > 0 ? `${track.lane.actor} (${notes.join(", ")})` : track.lane.actor;
     /** @type {(width: number) => Point[]} */
     const listCandidates = (width) => [

@@ -31,7 +31,8 @@ export class LabelLayer {
    */
   drawLabel(text, listCandidates, style) {
     const { width } = this.#surface.measureText(text, style);
-    const center = listCandidates(width).find(([x, y]) =>
+    const candidates = listCandidates(width).filter(([x]) => x >= width / 2 && x + width / 2 <= this.#surface.width);
+    const center = candidates.find(([x, y]) =>
       this.#boxes.every(
         (box) => Math.abs(box.y - y) >= LINE_HEIGHT || Math.abs(box.x - x) >= (box.width + width) / 2 + GAP,
       ),
