@@ -23,8 +23,6 @@ const FIELD: &str = "cold block";
 /// Concatenated stored records: tombstones, and whatever the columnar kind does not reproduce.
 const KIND_VERBATIM: u8 = 0;
 const KIND_COLUMNAR: u8 = 1;
-/// Decoded segments below this size stay uncompressed, because an export merges and compresses them.
-const MIN_RECOMPRESSED_BYTES: usize = 64 << 10;
 
 /// What the headers do not tell. Times are relative to the `hlc` of the entry that they concern.
 #[derive(Serialize, Deserialize)]
@@ -197,7 +195,7 @@ impl BlockCodec {
                 && parse_seals(original) == parse_seals(copy)
         };
         let is_reproduced = |body: &Vec<u8>| {
-            (self.decode_columns(body, usize::MAX))
+            (self.decode_columns(body, Compression::None))
                 .is_ok_and(|copies| copies.len() == records.len() && records.iter().zip(&copies).all(is_equivalent))
         };
         let bytes = match self.encode_columns(&records).ok().filter(is_reproduced) {
@@ -247,14 +245,15 @@ impl BlockCodec {
         verify_checksum(FIELD, &body, checksum)?;
         match body.try_get_u8().map_err(describe_truncation)? {
             KIND_VERBATIM => StoredRecord::parse_all(&body),
-            KIND_COLUMNAR => self.decode_columns(&body, MIN_RECOMPRESSED_BYTES),
+            // Uncompressed segments would make the same answer exceed the memory limit only when cold.
+ KIND_COLUMNAR => self.decode_columns(&body, Compression::default()),
             actual => {
                 Err(FormatError::UnsupportedVersion { field: "cold block kind", actual, supported: KIND_COLUMNAR })
             }
         }
     }
 
-    fn decode_columns(&self, body: &[u8], min_recompressed_bytes: usize) -> Result<Vec<StoredRecord>, FormatError> {
+    fn decode_columns(&self, body: &[u8], compression: Compression) -> Result<Vec<StoredRecord>, FormatError> {
         let mut reader = Reader::new(FIELD, body);
         let layout: Layout = postcard::from_bytes(&read_compressed(&mut reader)?)
             .map_err(|error| FormatError::malformed(FIELD, error))?;
@@ -285,10 +284,6 @@ impl BlockCodec {
             for seal in &row.seals {
                 builder.push_seal(&seal.restore(&decoded, Signature(signatures.read_array()?))?);
             }
-            let compression = match builder.get_uncompressed_length() < min_recompressed_bytes {
-                true => Compression::None,
-                false => Compression::default(),
-            };
             let segment = Segment::parse(builder.finish(compression))?;
             let last_hlc = decoded.get_header(decoded.get_entry_count() - 1).hlc;
             let received_at = row.receipt_delay.wrapping_add_unsigned(last_hlc);
