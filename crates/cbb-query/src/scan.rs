@@ -156,16 +156,13 @@ impl Service {
             None => false,
         };
         let mut is_sealed_past = proven_range.is_some_and(|range| range.last <= head);
-        if !is_sealed_past && let Some(block) = self.store.find_last_block(&stream, SequenceRange::ALL, |_| true).await? {
-            is_sealed_past = self.estimate_block_times(&stream, &block, &policy).await?[1].is_after(context.scope.window);
+        if !is_sealed_past
+            && let Some(block) = self.store.find_last_block(&stream, SequenceRange::ALL, |_| true).await?
+        {
+            is_sealed_past =
+                self.estimate_block_times(&stream, &block, &policy).await?[1].is_after(context.scope.window);
         }
-        Ok(StreamScan {
-            has_expiry,
-            stream,
-            remainder,
-            is_unbroken: proven_range.is_none_or(is_held),
-            is_sealed_past,
-        })
+        Ok(StreamScan { has_expiry, stream, remainder, is_unbroken: proven_range.is_none_or(is_held), is_sealed_past })
     }
 
     /// Scans the next block of `sequences` that can match, and returns what is left after it.

@@ -16,6 +16,7 @@ use crate::service::{Service, ServiceError};
 
 /// Entries in one aligned run of this many are hashed from one read.
 const REHASHED_RUN_ENTRIES: u64 = 2048;
+const MAX_CONCURRENT_COLD_CHECKS: usize = 64;
 const MAX_CONCURRENT_REHASHES: usize = 8;
 
 /// What a replica knows of a cited token. Of several replicas' answers, the greatest holds.
@@ -133,7 +134,7 @@ impl Service {
         };
         let results = self.store.search_streams(streams.clone(), compare).await?;
 
-        let mut rehashes = Vec::new();
+        let mut cold_checks = Vec::new();
         for ((stream, chain_index), (matches, restarted_head)) in streams.into_iter().zip(results) {
             let digests = &request.0[chain_index].digests;
             let mut unconfirmed = Vec::new();
@@ -146,6 +147,19 @@ impl Service {
                     }
                     DigestMatch::Absent => {}
                 }
+            }
+            cold_checks.extend((!unconfirmed.is_empty()).then_some(async move {
+                let cited: Vec<_> = unconfirmed.iter().map(|(_, row)| *row).collect();
+                let results = self.store.confirm_cold_digests(&stream, &cited).await;
+                results.map(|results| (stream, chain_index, unconfirmed, results))
+            }));
+        }
+        let mut rehashes = Vec::new();
+        let mut cold_checks = futures::stream::iter(cold_checks).buffer_unordered(MAX_CONCURRENT_COLD_CHECKS);
+        while let Some((stream, chain_index, mut unconfirmed, results)) = cold_checks.try_next().await? {
+            let mut results = results.into_iter();
+            for (index, _) in unconfirmed.extract_if(.., |_| results.next() == Some(true)) {
+                statuses[chain_index][index] = TargetStatus::Confirmed;
             }
             let get_run = |(_, (sequence, _)): &(usize, (u64, u32))| sequence / REHASHED_RUN_ENTRIES;
             let runs = unconfirmed.chunk_by(|left, right| get_run(left) == get_run(right));
@@ -162,7 +176,7 @@ impl Service {
         Ok(statuses)
     }
 
-    /// Compares the indexed digests of `run` with recomputed ones. Archived records store none.
+    /// Compares the indexed digests of `run` with recomputed ones.
     async fn rehash_targets(
         &self,
         stream: StreamKey,

@@ -246,7 +246,7 @@ impl BlockCodec {
         match body.try_get_u8().map_err(describe_truncation)? {
             KIND_VERBATIM => StoredRecord::parse_all(&body),
             // Uncompressed segments would make the same answer exceed the memory limit only when cold.
- KIND_COLUMNAR => self.decode_columns(&body, Compression::default()),
+            KIND_COLUMNAR => self.decode_columns(&body, Compression::default()),
             actual => {
                 Err(FormatError::UnsupportedVersion { field: "cold block kind", actual, supported: KIND_COLUMNAR })
             }

@@ -59,6 +59,19 @@ async fn number_of_files_does_not_grow_with_the_passes() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn confirms_only_the_right_digests_without_reading_a_block() {
+    let (store, archive, _) = open_memory_node().await;
+    let chain = TestChain::generate(0, 1000);
+    let record = chain.build_record(0, 999);
+    let get_digest = |index: usize| u32::from_le_bytes(record.metadata.get_token_digests()[index]);
+    archive_records(&store, &archive, chain.build_records(10)).await;
+    let cited = [(0, get_digest(0)), (500, get_digest(501)), (999, get_digest(999)), (1000, get_digest(999))];
+    assert_eq!(store.confirm_cold_digests(&chain.stream, &cited).await.unwrap(), [true, false, true, false]);
+    let stats = archive.get_stats();
+    assert!(stats.read_requests == 2 && stats.read_bytes < 8000, "{stats:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn record_without_a_confirmed_receipt_expires_only_with_a_later_one() {
     let (store, archive, _) = open_memory_node().await;
     let chain = TestChain::generate(0, 20);

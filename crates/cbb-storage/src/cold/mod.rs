@@ -5,6 +5,7 @@
 //! [`ColdTier`]. An imported extent has a generation above 0, so the blocks that it covers become
 //! garbage. The `cbb-archive` crate encodes the blocks, and decides what is written and when.
 
+mod digests;
 mod import;
 mod object;
 mod read;

@@ -1,4 +1,4 @@
-//! The layout of an object: for each extent, its blocks and then the pages of its tree.
+//! The layout of an object: for each extent, its blocks, their token digests, and the pages of its tree.
 
 use std::sync::Arc;
 
@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cbb_format::{StoredRecord, Summary};
 use serde::{Deserialize, Serialize};
 
+use super::digests::encode_digests;
 use crate::block::Block;
 use crate::directory::{FileId, Location};
 use crate::index::{Entry, Target, TimeBounds, append_tree};
@@ -24,15 +25,15 @@ pub struct ObjectName {
 pub struct ColdBlock {
     entry: Entry,
     bytes: Vec<u8>,
+    digests: Option<Vec<u8>>,
 }
 
 impl ColdBlock {
     /// Creates the block whose `bytes` decode to `records`, of which each continues the one before.
     pub fn new(records: Vec<StoredRecord>, bytes: Vec<u8>) -> Self {
-        let layer = Layer::default();
-        let mut entry = Entry::for_block(&Block::from_records(layer, records), Location::default());
-        entry.target = Target::ColdBlock { layer };
-        Self { entry, bytes }
+        let (layer, digests) = (Layer::default(), encode_digests(&records));
+        let entry = Entry::for_block(&Block::from_records(layer, records), Location::default());
+        Self { entry, bytes, digests }
     }
 
     /// Returns the encoded size.
@@ -106,7 +107,8 @@ impl Extent {
 pub struct ObjectBuilder {
     id: FileId,
     bytes: Vec<u8>,
-    blocks: Vec<Entry>,
+    /// The blocks of the open extent, and their encoded digests.
+    blocks: Vec<(Entry, Option<Vec<u8>>)>,
     extents: Vec<Extent>,
 }
 
@@ -127,19 +129,25 @@ impl ObjectBuilder {
     }
 
     /// Adds `block` to the open extent, which it must continue or overlap.
-    pub fn push_block(&mut self, ColdBlock { mut entry, bytes }: ColdBlock) {
+    pub fn push_block(&mut self, ColdBlock { mut entry, bytes, digests }: ColdBlock) {
         entry.location = Location { file: self.id, offset: self.bytes.len() as u64, length: bytes.len() as u32 };
         self.bytes.extend_from_slice(&bytes);
-        self.blocks.push(entry);
+        self.blocks.push((entry, digests));
     }
 
     /// Ends the open extent, if it has a block. `compute_tag` gets the extent's summary.
     pub fn finish_extent(&mut self, generation: u32, compute_tag: impl FnOnce(&Summary) -> u64) {
-        let Some(start) = self.blocks.first().map(|block| block.location.offset) else {
+        let Some(start) = self.blocks.first().map(|(block, _)| block.location.offset) else {
             return;
         };
+        let append_digests = |(entry, digests): (Entry, Option<Vec<u8>>)| {
+            let digest_offset = digests.is_some().then_some(self.bytes.len() as u64);
+            self.bytes.extend(digests.unwrap_or_default());
+            Entry { target: Target::ColdBlock { layer: Layer::default(), digest_offset }, ..entry }
+        };
+        let blocks = self.blocks.drain(..).map(append_digests).collect();
         let target = Target::ColdPage { layer: Layer::default() };
-        let root = append_tree(self.id, std::mem::take(&mut self.blocks), target, &mut self.bytes);
+        let root = append_tree(self.id, blocks, target, &mut self.bytes);
         self.extents.push(Extent {
             policy_tag: compute_tag(&root.summary),
             summary: root.summary,

@@ -38,7 +38,7 @@ impl Shared {
             child.target = match child.target {
                 _ if child.summary.stream != parent.summary.stream => None,
                 Target::ColdPage { .. } => Some(Target::ColdPage { layer }),
-                Target::ColdBlock { .. } => Some(Target::ColdBlock { layer }),
+                Target::ColdBlock { digest_offset, .. } => Some(Target::ColdBlock { layer, digest_offset }),
                 _ => None,
             }
             .ok_or_else(|| ReadError::damaged("the page belongs to another extent"))?;
@@ -124,6 +124,9 @@ impl Shared {
     pub async fn scrub_extent(self: &Arc<Self>, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
         let mut level = vec![extent.to_entry(0, FileId::default())];
         while !level.is_empty() {
+            if let Err(error) = self.fetch_digests(&level).await {
+                return self.handle_cold_failure(&level[0], error).await;
+            }
             let check = |entry: Entry| async move {
                 let children = match entry.target {
                     Target::ColdBlock { .. } => {

@@ -25,8 +25,8 @@ pub(crate) enum Target {
     Extent { layer: Layer, owner: FileId, policy_tag: u64, byte_count: u64 },
     /// A lower page of an extent.
     ColdPage { layer: Layer },
-    /// A block of an extent.
-    ColdBlock { layer: Layer },
+    /// A block of an extent, and where its token digests are in the object.
+    ColdBlock { layer: Layer, digest_offset: Option<u64> },
 }
 
 /// The summary and location of a block, or of everything below a page.
@@ -110,7 +110,7 @@ impl Entry {
             Target::Block { layer, .. }
             | Target::Extent { layer, .. }
             | Target::ColdPage { layer }
-            | Target::ColdBlock { layer } => Some(layer),
+            | Target::ColdBlock { layer, .. } => Some(layer),
             Target::Page => None,
         }
     }
