@@ -23,6 +23,8 @@ const FIELD: &str = "cold block";
 /// Concatenated stored records: tombstones, and whatever the columnar kind does not reproduce.
 const KIND_VERBATIM: u8 = 0;
 const KIND_COLUMNAR: u8 = 1;
+/// A smaller block continues across a zone change.
+const MIN_STAY_BLOCK_BYTES: usize = 16 << 10;
 
 /// What the headers do not tell. Times are relative to the `hlc` of the entry that they concern.
 #[derive(Serialize, Deserialize)]
@@ -171,7 +173,13 @@ impl BlockCodec {
             let count = summary.range.sequences.get_count() as usize;
             (byte_count, entry_count) = (byte_count + length, entry_count + count);
             let can_follow = |previous: &StoredRecord| {
+                // The index proves that a robot was elsewhere only from blocks of one boot, and it
+                // has the seal that ends a stay only if a block ends there.
+                let is_same_boot = previous.get_summary().first.boot == summary.last.boot;
+                let is_same_stay = previous.get_summary().last_zone == summary.last_zone;
                 previous.get_summary().range.is_continued_by(&summary.range)
+                    && is_same_boot
+                    && (is_same_stay || byte_count - length < MIN_STAY_BLOCK_BYTES)
                     && !(previous.is_tombstone() || record.is_tombstone())
                     && byte_count <= self.block_bytes
                     && entry_count <= MAX_SEGMENT_ENTRIES
