@@ -71,6 +71,65 @@ async fn releases_no_seal_and_bounds_its_memory_while_the_flash_fails() {
     assert!(cluster.lock_store().verify_chain(machine.chain).iter().any(|entry| entry.event_type == "cbb.overflow"));
 }
 
+/// Runs no disk job while its flag is set, like flash whose sync does not return.
+struct StallingExecutor(tokio::sync::watch::Receiver<bool>);
+
+impl cbb_platform::Executor for StallingExecutor {
+    fn submit(&self, _class: cbb_platform::WorkClass, job: cbb_platform::Job) {
+        let mut is_stalled = self.0.clone();
+        tokio::spawn(async move {
+            let _ = is_stalled.wait_for(|is_stalled| !is_stalled).await.map(drop);
+            job();
+        });
+    }
+
+    fn get_parallelism(&self) -> usize {
+        1
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn keeps_recording_through_a_stalled_flash_until_its_buffer_is_full() {
+    let cluster = FakeCluster::start().await;
+    let (mut machine, (stall, is_stalled)) = (TestRobot::enroll(&cluster, 1), tokio::sync::watch::channel(false));
+    machine.platform.executor = std::sync::Arc::new(StallingExecutor(is_stalled));
+    let robot = machine.start();
+    sleep(SECOND).await;
+    stall.send_replace(true);
+    let receipts = record_for(&robot, 30 * SECOND).await;
+    let (_, error) = record_until_refused(&robot, &create_event(&vec![0; 1 << 20])).await;
+    assert!(matches!(error, RecordError::SpoolStalled { .. }));
+    assert!(!cluster.lock_store().entries.contains_key(&(machine.chain, receipts[0].0.sequence)));
+
+    stall.send_replace(false);
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    assert!(receipts.iter().all(|(receipt, _)| entries[receipt.sequence as usize].hash == receipt.token.hash));
+    assert!(entries.iter().any(|entry| entry.event_type == "cbb.overflow"));
+}
+
+#[tokio::test(start_paused = true)]
+async fn loses_at_most_one_sync_interval_of_events_in_a_power_cut() {
+    for (sync_tail, max_lost_count) in [(false, 15), (true, 4)] {
+        let mut lost_counts = Vec::new();
+        for seed in 0..50 {
+            let cluster = FakeCluster::start().await;
+            let mut machine =
+                TestRobot::enroll_with(&cluster, seed, RobotOptions { sync_tail, ..RobotOptions::default() });
+            let robot = machine.start();
+            let recorded_count = record_for(&robot, SECOND + EVENT_INTERVAL * seed as u32).await.len();
+            machine.cut_power(seed);
+            drop(robot);
+            machine.drain().await;
+            let entries = cluster.lock_store().verify_chain(machine.chain);
+            lost_counts.push(recorded_count - entries.iter().filter(|entry| entry.event_type == "pose").count());
+        }
+        lost_counts.sort_unstable();
+        println!("sync_tail={sync_tail} median_lost_count={} max_lost_count={}", lost_counts[25], lost_counts[49]);
+        assert!((1..=max_lost_count).contains(&lost_counts[49]));
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn boots_on_a_full_disk_and_frees_it_by_uploading() {
     let cluster = FakeCluster::start().await;
