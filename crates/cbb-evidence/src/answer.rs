@@ -165,7 +165,7 @@ impl Answer {
     }
 
     /// Returns the listed events chain by chain, which reads memory in order.
-    pub(crate) fn iter_by_chain(&self) -> impl Iterator<Item = Event<'_>> {
+    pub fn iter_by_chain(&self) -> impl Iterator<Item = Event<'_>> {
         let ids = (0..self.robots.len()).flat_map(|robot_index| self.list_entry_ids(robot_index));
         ids.filter(|&id| self.listings.get(id) != Listing::Omitted).map(|id| self.get_event_by_id(id))
     }

@@ -172,7 +172,7 @@ async fn export_bundle(
 /// Refuses a name in `redacted_types` that would withhold no payload of `answer`.
 fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<(), HttpError> {
     let mut unmatched: BTreeSet<&str> = redacted_types.iter().map(String::as_str).collect();
-    let mut types = answer.events().map(|event| event.event_type()).filter(|name| !is_system_type(name));
+    let mut types = answer.iter_by_chain().map(|event| event.event_type()).filter(|name| !is_system_type(name));
     while let Some(&name) = unmatched.first() {
         unmatched.remove(types.next().ok_or_else(|| {
             HttpError::invalid_input(format!(
