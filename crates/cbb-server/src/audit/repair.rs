@@ -4,12 +4,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cbb_format::{Finding, FindingKind, Hash};
 use cbb_platform::WorkClass;
 use cbb_registry::{AccessCommand, AuditHead, Command};
+use futures::future::join_all;
+use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::time::sleep;
 
-use super::copies::{COPY_COUNT, Copies, rank_holders};
+use super::copies::{AppendToChain, CALL_TIMEOUT, COPY_COUNT, Copies, rank_holders};
 
 const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
@@ -32,12 +35,41 @@ pub(super) async fn commit_heads(copies: Arc<Copies>) {
         let heads = copies.list_uncommitted_heads();
         // A peer steps in only when the writer has left the same head uncommitted for an interval.
         let is_due = |head: &&AuditHead| head.node == copies.control.get_node_id() || previous_heads.contains(*head);
-        let commands =
-            heads.iter().filter(is_due).map(|head| Command::Access(AccessCommand::AdvanceAuditHead(head.clone())));
+        let replicate = async |head: &AuditHead| {
+            let command = Command::Access(AccessCommand::AdvanceAuditHead(head.clone()));
+            replicate_head(&copies, head).await.then_some(command)
+        };
+        let commands = join_all(Vec::from_iter(heads.iter().filter(is_due).map(replicate))).await.into_iter().flatten();
         // Without a majority the heads stay uncommitted, and are proposed again.
         copies.control.propose_all(commands.collect()).await;
         previous_heads = heads;
     }
+}
+
+/// Returns whether two holders, or the only one, have synced the chain up to `head`, after sending
+/// them what they lack. If a committed entry were lost, that would look like tampering for ever.
+async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
+    let append = async |node, offset, bytes| {
+        copies.mesh.call(node, &AppendToChain { head: head.clone(), offset, bytes }, CALL_TIMEOUT).await.ok()?.ok()
+    };
+    let sync_copy = async |node| {
+        let mut length = append(node, 0, Bytes::new()).await?;
+        if length < head.byte_count {
+            let bytes = copies.read_local_copy(head.chain).await;
+            length =
+                append(node, length, bytes.slice_ref(bytes.get(length as usize..head.byte_count as usize)?)).await?;
+        }
+        (length >= head.byte_count).then_some(())
+    };
+    let holders = rank_holders(&copies.control.get_state(), head.chain, head.node);
+    let mut missing_count = holders.len().min(2);
+    let mut calls: FuturesUnordered<_> = holders.into_iter().take(COPY_COUNT).map(sync_copy).collect();
+    while missing_count > 0
+        && let Some(result) = calls.next().await
+    {
+        missing_count -= usize::from(result.is_some());
+    }
+    missing_count == 0
 }
 
 /// Verifies each chain that this node should keep once per process, and then follows its growth.

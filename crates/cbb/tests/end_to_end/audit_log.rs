@@ -62,7 +62,8 @@ async fn records_who_queried_and_exported_also_without_a_raft_majority() {
     assert_eq!(list_field(&entries, "action"), ["site.create", "robot.enroll", "token.create", "export", "query"]);
     let file_name = format!("audit/{}.log", entries[4]["chain"].as_str().unwrap());
     let paths = [0, 1, 2].map(|index| cluster.nodes.get_node_data_directory(index).join(&file_name));
-    wait_until_copies_equal(&paths, &std::fs::read_to_string(&paths[0]).unwrap()).await;
+    let [original, copies @ ..] = paths.map(|path| std::fs::read(path).ok());
+    assert!(copies.contains(&original), "an entry was committed with one copy");
     cluster.nodes.kill_node(0).await.unwrap();
     std::fs::remove_dir_all(cluster.nodes.get_node_data_directory(0)).unwrap();
     assert_eq!(wait_until_committed(&cluster).await, entries);
