@@ -54,8 +54,8 @@ pub fn assemble(header: EvidenceHeader, robots: Vec<DecodedRobot>) -> Result<Ans
     Ok(answer)
 }
 
-/// Like [`assemble`], but the answer serves only to write a bundle, which states no order. It has
-/// its coverage and its counts, and lists no events.
+/// Like [`assemble`], for writing a bundle, which states no order. The answer lists its events chain
+/// by chain, and cannot relate them.
 pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
     robots.sort_unstable_by(|left, right| left.record.name.cmp(&right.record.name));
     if let Some(pair) = robots.windows(2).find(|pair| pair[0].record.name == pair[1].record.name) {
@@ -85,9 +85,10 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
     }
+    answer.loaded = (0..answer.robots.len()).flat_map(|robot_index| answer.list_entry_ids(robot_index)).collect();
+    answer.listed = answer.loaded.iter().copied().filter(|&id| answer.listings.get(id) != Listing::Omitted).collect();
     answer.summary.event_count = answer.listings.count(Listing::Result);
-    answer.summary.context_count =
-        answer.listings.count(Listing::Context) + answer.listings.count(Listing::OuterContext);
+    answer.summary.context_count = answer.listed.len() - answer.summary.event_count;
     Ok(answer)
 }
 
