@@ -284,7 +284,7 @@ impl Client {
             }
         };
         let status = inner.status();
-        let mut response = Response { inner, endpoint: endpoint.clone() };
+        let mut response = Response::new(inner, endpoint.clone());
         if status.is_success() {
             return Ok(response);
         }

@@ -48,7 +48,7 @@ impl Responder {
         source: impl Stream<Item = io::Result<Bytes>> + Send + 'static,
         slot: OwnedSemaphorePermit,
     ) -> Body {
-        let (sender, receiver) = mpsc::channel(1);
+        let (sender, receiver) = mpsc::channel(2);
         let responder = self.clone();
         tokio::spawn(async move {
             let result = tokio::select! {
