@@ -2,8 +2,6 @@
 
 use std::ops::Range;
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
 use cbb_format::NANOSECONDS_PER_SECOND;
 
 use crate::{Answer, Event, EvidenceError, PayloadReader};
@@ -114,9 +112,7 @@ impl<'a> EventWriter<'a> {
         }
         if let Some(payload) = entry.payload.get_bytes() {
             output.extend_from_slice(b",\"payload_base64\":\"");
-            let start = output.len();
-            output.resize(start + payload.len().div_ceil(3) * 4, 0);
-            STANDARD.encode_slice(payload, &mut output[start..]).expect("the slice has the encoded length");
+            base64_simd::STANDARD.encode_append(payload, output);
             output.push(b'"');
         }
         output.extend_from_slice(b",\"citations\":");
@@ -174,8 +170,8 @@ fn write_integer(prefix: &[u8], value: u64, output: &mut Vec<u8>) {
 }
 
 fn write_hash(prefix: &[u8], hash: &[u8; 32], output: &mut Vec<u8>) {
-    let mut text = [b'"'; 66];
-    hex::encode_to_slice(hash, &mut text[1..65]).expect("the slice has the encoded length");
     output.extend_from_slice(prefix);
-    output.extend_from_slice(&text);
+    output.push(b'"');
+    hex_simd::encode_append(hash, output, hex_simd::AsciiCase::Lower);
+    output.push(b'"');
 }
