@@ -69,6 +69,11 @@ impl OmittedTargets {
         self.0.get(&token.chain).is_some_and(|sequences| sequences.binary_search(&token.sequence).is_ok())
     }
 
+    /// Returns each chain with its sequences.
+    pub fn iter(&self) -> impl Iterator<Item = (&ChainId, &Vec<u64>)> {
+        self.0.iter()
+    }
+
     /// Returns whether no target is omitted.
     pub fn is_empty(&self) -> bool {
         self.0.is_empty()

@@ -7,12 +7,72 @@ use cbb_causality::{EntryTime, TimeBasis, Timeline};
 use cbb_format::{Compression, DecodedSegment, FormatError, Payload, SegmentBuilder, StreamClass};
 
 use crate::listing::Listing;
-use crate::{Answer, CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceSegment, Interval, Redaction};
+use crate::segment::LoadedSegment;
+use crate::{
+    Answer, CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceHeader, EvidenceSegment, Interval, Redaction,
+};
 
 /// Whole segments are kept while excerpts would remove fewer entries than this from a bundle.
 const MIN_REMOVED_ENTRIES: usize = 1024;
 
+/// Encodes excerpts, decompressing each segment once for consecutive ones.
+#[derive(Default)]
+struct ExcerptWriter<'a> {
+    builder: SegmentBuilder,
+    scratch: DecodedSegment,
+    scratch_source: Option<&'a LoadedSegment>,
+}
+
+impl<'a> ExcerptWriter<'a> {
+    fn write(
+        &mut self,
+        loaded: &'a LoadedSegment,
+        row: usize,
+        time: Interval,
+        is_withheld: bool,
+    ) -> Result<EvidenceSegment, FormatError> {
+        if !loaded.has_payloads && !self.scratch_source.replace(loaded).is_some_and(|it| std::ptr::eq(it, loaded)) {
+            self.scratch.decode_unverified(&loaded.segment)?;
+        }
+        let mut entry = if loaded.has_payloads { &loaded.decoded } else { &self.scratch }.get_entry(row);
+        let sequence = entry.header.sequence;
+        entry.payload = match is_withheld {
+            true => Payload::Redacted { digest: entry.payload.compute_digest(sequence) },
+            false => entry.payload.conceal_seed(sequence),
+        };
+        self.builder.reset(loaded.segment.chain, sequence, loaded.get_previous_hash(row));
+        self.builder.push_entry(&entry);
+        Ok(EvidenceSegment::new_excerpt(self.builder.finish(Compression::None), time, loaded.is_saved))
+    }
+}
+
 impl DecodedRobot {
+    /// Replaces the segments of a robot that gives only context with excerpts of the entries at
+    /// `sequences`, and returns their encoded size. Any other robot stays as it is.
+    pub fn reduce_to_excerpts(
+        &mut self,
+        header: &EvidenceHeader,
+        sequences: &[u64],
+    ) -> Result<Option<usize>, EvidenceError> {
+        if !self.can_be_excerpted(header) {
+            return Ok(None);
+        }
+        let (trunk, mut writer) = (&self.branches[0], ExcerptWriter::default());
+        let excerpts = sequences.iter().filter_map(|&sequence| trunk.search(sequence)).map(|index| {
+            let (location, time) = (trunk.locations[index], trunk.timeline.times[index].interval);
+            writer.write(&self.segments[location.segment as usize], location.row as usize, time, false)
+        });
+        let excerpts: Vec<_> = (excerpts.collect::<Result<_, _>>())
+            .map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
+        let byte_count = excerpts.iter().map(|excerpt| excerpt.bytes.len()).sum();
+        self.segments = Vec::new();
+        self.add_segments(header, excerpts).map(|()| Some(byte_count))
+    }
+
+    fn can_be_excerpted(&self, header: &EvidenceHeader) -> bool {
+        !self.is_accountable(header) && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
+    }
+
     /// Returns whether the robot's entries are excerpts.
     pub(crate) fn has_excerpts(&self) -> bool {
         self.segments.iter().any(|loaded| loaded.attested_time.is_some())
@@ -20,7 +80,7 @@ impl DecodedRobot {
 
     /// Sets the timelines of a robot that has only excerpts.
     pub(crate) fn apply_attested_times(&mut self) -> Result<(), EvidenceError> {
-        let is_excerpt = |loaded: &crate::segment::LoadedSegment| {
+        let is_excerpt = |loaded: &LoadedSegment| {
             loaded.attested_time.is_some_and(|time| !time.is_empty()) && loaded.decoded.get_entry_count() == 1
         };
         if !self.segments.iter().all(is_excerpt) {
@@ -62,10 +122,7 @@ impl Answer {
 
     /// Returns, for each robot, whether a bundle holds its context entries as excerpts.
     pub(crate) fn choose_excerpted_robots(&self) -> Vec<bool> {
-        let is_eligible = |robot: &DecodedRobot| {
-            !robot.is_accountable(&self.header)
-                && matches!(&robot.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
-        };
+        let is_eligible = |robot: &DecodedRobot| robot.can_be_excerpted(&self.header);
         let mut is_excerpted: Vec<bool> = self.robots.iter().map(is_eligible).collect();
         let has_candidates = is_excerpted.contains(&true);
         for (robot_index, robot) in self.robots.iter().enumerate().filter(|_| has_candidates) {
@@ -100,31 +157,14 @@ impl Answer {
         robot_index: usize,
         redaction: &Redaction,
     ) -> Result<Vec<EvidenceSegment>, FormatError> {
-        let (mut builder, mut scratch, mut scratch_source) =
-            (SegmentBuilder::default(), DecodedSegment::default(), None);
-        let mut excerpts = Vec::new();
-        for event in
-            self.list_entry_ids(robot_index).map(|id| self.get_event_by_id(id)).filter(|event| event.is_listed())
-        {
-            let loaded = event.segment;
-            if !loaded.has_payloads && scratch_source.replace(std::ptr::from_ref(loaded)) != Some(loaded) {
-                scratch.decode_unverified(&loaded.segment)?;
-            }
-            let mut entry = if loaded.has_payloads { &loaded.decoded } else { &scratch }.get_entry(event.row);
-            entry.payload = if event.is_withheld() || redaction.applies_to(event.robot(), entry.event_type) {
-                Payload::Redacted { digest: entry.payload.compute_digest(event.sequence()) }
-            } else {
-                entry.payload.conceal_seed(event.sequence())
-            };
-            builder.reset(event.chain(), event.sequence(), loaded.get_previous_hash(event.row));
-            builder.push_entry(&entry);
-            excerpts.push(EvidenceSegment::new_excerpt(
-                builder.finish(Compression::None),
-                event.interval(),
-                event.is_saved(),
-            ));
-        }
-        Ok(excerpts)
+        let mut writer = ExcerptWriter::default();
+        let events =
+            self.list_entry_ids(robot_index).map(|id| self.get_event_by_id(id)).filter(|event| event.is_listed());
+        let excerpts = events.map(|event| {
+            let is_withheld = event.is_withheld() || redaction.applies_to(event.robot(), event.event_type());
+            writer.write(event.segment, event.row, event.interval(), is_withheld)
+        });
+        excerpts.collect()
     }
 
     pub(crate) fn list_entry_ids(&self, robot_index: usize) -> impl Iterator<Item = EventId> {

@@ -46,7 +46,7 @@ pub use listing::{MissingTargets, list_missing_targets};
 pub use path::EntryReference;
 pub use payload::PayloadReader;
 pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotRecord, SiteRecord};
-pub use robot::{DecodedRobot, decode_robot};
+pub use robot::{DecodedRobot, SegmentBatch, decode_robot};
 pub use selection::{Selection, SelectionError};
 pub use summary::{AnswerSummary, Incomplete};
 pub use trust_root::{TrustRoot, TrustRootError};

@@ -73,6 +73,22 @@ pub fn decode_robot(
     DecodedRobot::decode(header, evidence, options, &Serial)
 }
 
+/// Authenticated segments of one robot that are not linked yet.
+#[derive(Debug)]
+pub struct SegmentBatch(Vec<LoadedSegment>);
+
+impl SegmentBatch {
+    /// Decodes some `segments` of the robot that `record` describes, on the calling thread.
+    pub fn decode(
+        header: &EvidenceHeader,
+        record: &RobotRecord,
+        segments: Vec<EvidenceSegment>,
+        options: DecodeOptions,
+    ) -> Result<Self, EvidenceError> {
+        SegmentDecoder { header, record, options }.decode_all(segments, &Serial).map(Self)
+    }
+}
+
 impl DecodedRobot {
     pub(crate) fn decode(
         header: &EvidenceHeader,
@@ -111,7 +127,13 @@ impl DecodedRobot {
         segments: Vec<EvidenceSegment>,
     ) -> Result<(), EvidenceError> {
         let segments = self.create_decoder(header).decode_all(segments, &Serial)?;
-        self.segments.extend(segments);
+        self.add_batches(header, vec![SegmentBatch(segments)])
+    }
+
+    /// Adds `batches`, which were decoded with this robot's record, and evaluates the robot again.
+    pub fn add_batches(&mut self, header: &EvidenceHeader, batches: Vec<SegmentBatch>) -> Result<(), EvidenceError> {
+        self.segments.reserve_exact(batches.iter().map(|batch| batch.0.len()).sum());
+        batches.into_iter().for_each(|batch| self.segments.extend(batch.0));
         self.relink(header)
     }
 

@@ -7,11 +7,13 @@
 use std::sync::Arc;
 
 use cbb_evidence::{MissingTargets, list_missing_targets};
-use cbb_format::{SequenceRange, Token};
+use cbb_format::{RobotId, SequenceRange, Token};
+use cbb_platform::WorkClass;
 
 use crate::QueryError;
 use crate::loader::{EntrySet, Loader};
-use crate::targets::TargetStatus;
+use crate::messages::Scope;
+use crate::targets::{TargetStatus, get_chain_prefix};
 
 /// Cited ancestors are followed this many citations deep while the evidence is small.
 const MAX_CONTEXT_DEPTH: u8 = 16;
@@ -25,6 +27,10 @@ const AFFORDABLE_ENTRIES: u64 = 200_000;
 const MEMORY_SHARE: u64 = 16;
 /// About how many entries a block has, all of which are read for one target.
 const BLOCK_ENTRIES: u64 = 512;
+/// The chains whose segments are in memory at once while all context is loaded.
+const CHAINS_PER_BATCH: usize = 48;
+/// The memory of one decoded excerpt, beside its encoding.
+const EXCERPT_BYTES: u64 = 1500;
 
 /// Looks up the targets of the result's citations, and sets the depth to which they were followed.
 pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryError> {
@@ -39,25 +45,24 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         insert_sorted(&mut looked_up, &cited);
 
         let entry_count = loader.count_entries();
-        let budget = AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8);
-        let budget = budget.min(loader.scope.max_entry_count / MEMORY_SHARE);
+        let budget = get_context_budget(&loader.scope, entry_count);
+        let is_affordable = |tokens: &[Token]| {
+            estimate_read_entries(tokens.iter().map(|token| (get_chain_prefix(&token.chain), token.sequence))) <= budget
+        };
         let mut tokens = required;
-        let includes_all = loader.header.selection.include_all_context && loader.header.context_depth == 1;
-        if includes_all || estimate_read_entries(&cited) <= budget {
+        if is_affordable(&cited) {
             tokens.append(&mut cited);
         } else {
-            if estimate_read_entries(&cited_by_urgent) <= budget {
-                cited.retain(|token| cited_by_urgent.binary_search(token).is_err());
-                tokens.append(&mut cited_by_urgent);
-            }
             tokens.extend(omit_confirmed_targets(loader, cited).await?);
+            cited_by_urgent.retain(|token| loader.header.omitted_targets.contains(token));
+            if is_affordable(&cited_by_urgent) {
+                // They are known to match, so they make no other entry necessary.
+                loader.load_entries(list_entries(&cited_by_urgent)).await?;
+            }
         }
         insert_sorted(&mut loaded, &tokens);
-        let mut entries = EntrySet::default();
-        for token in tokens {
-            entries.insert(token.chain, SequenceRange::new(token.sequence, token.sequence), token.boot);
-        }
-        loader.load_entries(entries).await?;
+        let entry_count = loader.count_entries();
+        loader.load_entries(list_entries(&tokens)).await?;
         if loader.count_entries() > entry_count {
             continue;
         }
@@ -69,6 +74,60 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         }
         Arc::make_mut(&mut loader.header).context_depth += 1;
     }
+    if loader.header.selection.include_all_context { load_omitted_targets(loader).await } else { Ok(()) }
+}
+
+/// Returns how many entries may be read as the context of `entry_count` entries.
+pub(crate) fn get_context_budget(scope: &Scope, entry_count: u64) -> u64 {
+    AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8).min(scope.max_entry_count / MEMORY_SHARE)
+}
+
+fn list_entries(tokens: &[Token]) -> EntrySet {
+    let mut entries = EntrySet::default();
+    for token in tokens {
+        entries.insert(token.chain, SequenceRange::new(token.sequence, token.sequence), token.boot);
+    }
+    entries
+}
+
+/// Loads the omitted targets some chains at a time, and keeps only the cited entries of their segments.
+async fn load_omitted_targets(loader: &mut Loader<'_>) -> Result<(), QueryError> {
+    let (session, omitted) = (loader.session, std::mem::take(&mut Arc::make_mut(&mut loader.header).omitted_targets));
+    for chains in Vec::from_iter(omitted.iter()).chunks(CHAINS_PER_BATCH) {
+        let (mut entries, mut new_robots) = (EntrySet::default(), Vec::new());
+        for &(chain, sequences) in chains {
+            sequences
+                .iter()
+                .for_each(|&sequence| entries.insert(*chain, SequenceRange::new(sequence, sequence), u32::MAX));
+            let id = session.find_cited_robot(chain).map(|robot| robot.id);
+            let is_new = |id: &RobotId| loader.robots.get(id).is_none_or(|robot| robot.get_entry_count() == 0);
+            new_robots.extend(id.filter(is_new).map(|id| (id, sequences.clone())));
+        }
+        let (used_bytes, entry_count) = (session.reservation.get_used_bytes(), loader.count_entries());
+        loader.load_entries(entries).await?;
+        let bytes_per_entry =
+            (session.reservation.get_used_bytes() - used_bytes) / (loader.count_entries() - entry_count).max(1);
+        let mut jobs = Vec::new();
+        for (id, sequences) in new_robots {
+            let header = loader.header.clone();
+            jobs.extend(loader.robots.remove(&id).map(|mut robot| {
+                let entry_count = robot.get_entry_count() as u64;
+                let reduce =
+                    move || robot.reduce_to_excerpts(&header, &sequences).map(|bytes| (id, robot, entry_count, bytes));
+                session.engine.platform.run_blocking(WorkClass::Query, reduce)
+            }));
+        }
+        for (id, robot, entry_count, excerpt_bytes) in futures::future::try_join_all(jobs).await? {
+            if let Some(excerpt_bytes) = excerpt_bytes {
+                session.reservation.release(entry_count * bytes_per_entry);
+                session
+                    .reservation
+                    .consume(excerpt_bytes as u64 + robot.get_entry_count() as u64 * EXCERPT_BYTES)
+                    .await?;
+            }
+            loader.robots.insert(id, robot);
+        }
+    }
     Ok(())
 }
 
@@ -77,10 +136,11 @@ fn insert_sorted(tokens: &mut Vec<Token>, new_tokens: &[Token]) {
     tokens.sort();
 }
 
-/// Returns about how many entries must be read for the sorted `tokens`.
-fn estimate_read_entries(tokens: &[Token]) -> u64 {
-    let get_block = |token: &Token| (token.sequence / BLOCK_ENTRIES, token.chain);
-    tokens.chunk_by(|left, right| get_block(left) == get_block(right)).count() as u64 * BLOCK_ENTRIES
+/// Returns about how many entries must be read for the sorted chain prefixes and sequences of `targets`.
+pub(crate) fn estimate_read_entries(targets: impl Iterator<Item = (u64, u64)>) -> u64 {
+    let mut previous = None;
+    let blocks = targets.map(|(chain_prefix, sequence)| (chain_prefix, sequence / BLOCK_ENTRIES));
+    blocks.filter(|&block| previous.replace(block) != Some(block)).count() as u64 * BLOCK_ENTRIES
 }
 
 /// Notes in the header those of the sorted `tokens` that a replica confirms. Returns those whose
@@ -88,7 +148,8 @@ fn estimate_read_entries(tokens: &[Token]) -> u64 {
 async fn omit_confirmed_targets(loader: &mut Loader<'_>, tokens: Vec<Token>) -> Result<Vec<Token>, QueryError> {
     let session = loader.session;
     let chains = tokens.chunk_by(|left, right| left.chain == right.chain).map(|tokens| tokens[0].chain).collect();
-    let (statuses, ()) = futures::try_join!(session.check_targets(&tokens), loader.load_records(chains))?;
+    let known = std::mem::take(&mut loader.target_statuses);
+    let (statuses, ()) = futures::try_join!(session.check_targets(&tokens, &known), loader.load_records(chains))?;
 
     let list_tokens = |status| tokens.iter().zip(&statuses).filter(move |row| *row.1 == status).map(|row| row.0);
     let omitted = &mut Arc::make_mut(&mut loader.header).omitted_targets;

@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use cbb_evidence::EvidenceSegment;
-use cbb_format::{NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
+use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
 
 use crate::QueryError;
@@ -28,6 +28,8 @@ const DECODED_SEGMENT_BYTES: u64 = 1000;
 /// What was read of one robot.
 pub(crate) struct Fetched {
     pub(crate) segments: Vec<EvidenceSegment>,
+    /// The citations in the records, except in archived ones.
+    pub(crate) citations: Vec<CitationDigest>,
     /// The tombstones, and the records with expired payloads.
     pub(crate) expired: Vec<StoredRecord>,
     /// Whether a quorum was surveyed and everything that it holds was read.
@@ -48,7 +50,7 @@ impl Session {
         let mut can_repair = plan.is_available;
         // A record can straddle two portions. It is saved only if both say so.
         let mut segments = BTreeMap::new();
-        let mut expired = Vec::new();
+        let (mut expired, mut citations) = (Vec::new(), Vec::new());
         for (stream, portion) in &plan.portions {
             // A new chain cannot be registered without a Raft majority.
             if self.is_last_attempt && !plan.robot.chains.iter().any(|chain| chain.id == stream.chain) {
@@ -74,6 +76,7 @@ impl Session {
                 let is_saved = portion.is_saved || can_repair;
                 expired.extend(page.records.iter().filter(|record| has_expiry(record)).cloned());
                 for record in page.records.iter().filter(|record| !record.is_tombstone()) {
+                    citations.extend(record.metadata.iter_citation_digests());
                     (segments.entry((*stream, record.get_summary().range)))
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
                         .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));
@@ -81,7 +84,7 @@ impl Session {
                 sequences = page.remainder;
             }
         }
-        Ok(Fetched { segments: segments.into_values().collect(), expired, is_available })
+        Ok(Fetched { segments: segments.into_values().collect(), citations, expired, is_available })
     }
 
     /// Reads the first page of `sequences`, and moves the holder that served it to the front.
@@ -101,7 +104,8 @@ impl Session {
         let (response, bytes) = call.await.map_err(|error| error.to_string())?;
         let next_sequence = response?.unwrap_or(u64::MAX);
         self.engine.stats.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        let parse = self.engine.platform.run_blocking(WorkClass::Query, move || StoredRecord::parse_all(&bytes));
+        // On the query pool, this short job and the next read would wait for the decoding of other pages.
+        let parse = self.engine.platform.run_blocking(WorkClass::Disk, move || StoredRecord::parse_all(&bytes));
         let records = parse.await.map_err(|error| error.to_string())?;
 
         // A replica that lost the range after the survey must not make it look absent.

@@ -85,7 +85,7 @@ impl Session {
         mut loader: Loader<'a>,
         plans: Vec<RobotPlan>,
     ) -> Result<Loader<'a>, QueryError> {
-        loader.load_plans(plans).await?;
+        loader.load_window(plans).await?;
 
         // Summaries show only some clock readings, so decoding can widen the intervals.
         let widened = loader.robots.iter().filter(|(_, robot)| robot.has_clock_anomaly() && !robot.is_covered());

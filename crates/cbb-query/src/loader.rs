@@ -4,22 +4,30 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, FindingRecord, RobotEvidence,
-    Selection, decode_robot,
+    Answer, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, EvidenceSegment, FindingRecord,
+    RobotEvidence, SegmentBatch, Selection, decode_robot,
 };
-use cbb_format::{ChainId, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, CitationDigest, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 use cbb_registry::{Robot, Site};
+use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::QueryError;
+use crate::context::get_context_budget;
 use crate::expiry::list_expiry_defects;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::messages::{ChainNeed, Need, Scope};
 use crate::plan::{RobotPlan, Session};
+use crate::targets::{CitedEntry, TargetStatus};
 
 /// The most jobs of one query that read or decode at once.
-const MAX_CONCURRENT_JOBS: usize = 32;
+const MAX_CONCURRENT_JOBS: usize = 48;
+/// A robot's segments are decoded in batches of about this many compressed bytes, some at once.
+const BATCH_BYTES: usize = 384 << 10;
+const MAX_CONCURRENT_BATCHES: usize = 4;
+/// Seals were checked at ingest, and the records have checksums.
+const DECODE_OPTIONS: DecodeOptions = DecodeOptions { keep_payloads: false, verify_seals: false };
 /// An entry's usual share of citations, segments and stored headers.
 const LIKELY_ENTRY_BYTES: u64 = 120;
 /// Robots that need no records are decoded in jobs of this many.
@@ -52,6 +60,8 @@ pub(crate) struct Loader<'a> {
     pub(crate) header: Arc<EvidenceHeader>,
     pub(crate) scope: Scope,
     pub(crate) robots: BTreeMap<RobotId, DecodedRobot>,
+    /// What the replicas said of some cited entries while the window was decoded, in ascending order.
+    pub(crate) target_statuses: Vec<(CitedEntry, TargetStatus)>,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
 }
@@ -73,7 +83,14 @@ impl<'a> Loader<'a> {
         };
         let mut pending_findings = session.engine.control.list_pending_findings(None);
         pending_findings.retain(|finding| session.state.findings.get(&finding.get_id()).is_none());
-        Self { session, header: Arc::new(header), scope, robots: BTreeMap::new(), pending_findings }
+        Self {
+            session,
+            header: Arc::new(header),
+            scope,
+            robots: BTreeMap::new(),
+            target_statuses: Vec::new(),
+            pending_findings,
+        }
     }
 
     /// Reads `entries`. Those of unregistered chains are skipped.
@@ -105,7 +122,31 @@ impl<'a> Loader<'a> {
     }
 
     /// Reads and decodes what `plans` name, adding to the robots that are already loaded.
-    pub(crate) async fn load_plans(&mut self, mut plans: Vec<RobotPlan>) -> Result<(), QueryError> {
+    pub(crate) async fn load_plans(&mut self, plans: Vec<RobotPlan>) -> Result<(), QueryError> {
+        self.run_plans(plans, unbounded().0).await
+    }
+
+    /// Like [`Self::load_plans`], and meanwhile checks what the records cite of other robots.
+    pub(crate) async fn load_window(&mut self, plans: Vec<RobotPlan>) -> Result<(), QueryError> {
+        let (session, (sender, receiver)) = (self.session, unbounded());
+        let read_chains = plans.iter().flat_map(|plan| &plan.portions).map(|(stream, _)| stream.chain).collect();
+        let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
+        // With a type filter, most citations in the records are not those of the result.
+        let budget = match self.header.selection.types.is_empty() {
+            true => get_context_budget(&self.scope, entry_count),
+            false => u64::MAX,
+        };
+        let check = async { session.check_indexed_targets(receiver.concat().await, &read_chains, budget).await };
+        ((), self.target_statuses) = futures::try_join!(self.run_plans(plans, sender), check)?;
+        Ok(())
+    }
+
+    /// Sends the citations of each plan to `citations` as soon as its records have been read.
+    async fn run_plans(
+        &mut self,
+        mut plans: Vec<RobotPlan>,
+        citations: UnboundedSender<Vec<CitationDigest>>,
+    ) -> Result<(), QueryError> {
         let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
         self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
         // The longest job bounds the latency, so it starts first.
@@ -125,7 +166,10 @@ impl<'a> Loader<'a> {
             }
         }
         jobs.extend((!empty_job.is_empty()).then_some(empty_job));
-        let results = futures::stream::iter(jobs).map(|job| self.run_job(job)).buffer_unordered(MAX_CONCURRENT_JOBS);
+        let senders = vec![citations; jobs.len()];
+        let results = futures::stream::iter(jobs.into_iter().zip(senders))
+            .map(|(job, sender)| self.run_job(job, sender))
+            .buffer_unordered(MAX_CONCURRENT_JOBS);
         for (id, robot, is_available) in results.try_concat().await? {
             self.robots.insert(id, robot);
             if !is_available {
@@ -138,30 +182,54 @@ impl<'a> Loader<'a> {
     async fn run_job(
         &self,
         job: Vec<(RobotPlan, Option<DecodedRobot>)>,
+        citations: UnboundedSender<Vec<CitationDigest>>,
     ) -> Result<Vec<(RobotId, DecodedRobot, bool)>, QueryError> {
         let mut inputs = Vec::with_capacity(job.len());
         for (plan, loaded) in job {
             let fetched = self.session.fetch_segments(&plan).await?;
+            // A caller that needs no citations has closed the channel.
+            let _ = citations.unbounded_send(fetched.citations);
             let mut evidence = self.create_evidence(&plan.robot);
             (evidence.record.defects).extend(list_expiry_defects(fetched.expired, &self.header.selection));
             (evidence.segments, evidence.is_available) = (fetched.segments, fetched.is_available);
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);
             }
-            inputs.push((plan.robot.id, evidence, loaded));
+            inputs.push((plan.robot.id, evidence, Vec::new(), loaded));
+        }
+        drop(citations);
+        for (_, evidence, batches, _) in &mut inputs {
+            *batches = self.decode_segments(std::mem::take(&mut evidence.segments), evidence).await?;
         }
         let header = self.header.clone();
-        let decode = move |(id, evidence, loaded): (RobotId, RobotEvidence, Option<DecodedRobot>)| {
+        let link = move |(id, evidence, batches, loaded): (RobotId, RobotEvidence, Vec<_>, Option<DecodedRobot>)| {
             let is_available = evidence.is_available;
-            let robot = match loaded {
-                Some(robot) if evidence.segments.is_empty() => robot,
-                Some(mut robot) => robot.add_segments(&header, evidence.segments).map(|()| robot)?,
-                None => decode_robot(&header, evidence, DecodeOptions { keep_payloads: false, verify_seals: false })?,
-            };
+            let mut robot = loaded.map_or_else(|| decode_robot(&header, evidence, DECODE_OPTIONS), Ok)?;
+            if !batches.is_empty() {
+                robot.add_batches(&header, batches)?;
+            }
             Ok::<_, EvidenceError>((id, robot, is_available))
         };
-        let decode_all = move || inputs.into_iter().map(decode).collect::<Result<_, _>>();
-        Ok(self.session.engine.platform.run_blocking(WorkClass::Query, decode_all).await?)
+        let link_all = move || inputs.into_iter().map(link).collect::<Result<_, _>>();
+        Ok(self.session.engine.platform.run_blocking(WorkClass::Query, link_all).await?)
+    }
+
+    /// Decodes in small jobs, so that a busy robot neither bounds the latency nor delays other queries.
+    async fn decode_segments(
+        &self,
+        segments: Vec<EvidenceSegment>,
+        robot: &RobotEvidence,
+    ) -> Result<Vec<SegmentBatch>, EvidenceError> {
+        let byte_count: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
+        let batch_length = segments.len() / (byte_count / BATCH_BYTES + 1) + 1;
+        let decode = |start: usize| {
+            let batch = segments[start..segments.len().min(start + batch_length)].to_vec();
+            let (header, record) = (self.header.clone(), robot.record.clone());
+            let job = move || SegmentBatch::decode(&header, &record, batch, DECODE_OPTIONS);
+            self.session.engine.platform.run_blocking(WorkClass::Query, job)
+        };
+        let starts = (0..segments.len()).step_by(batch_length);
+        futures::stream::iter(starts).map(decode).buffered(MAX_CONCURRENT_BATCHES).try_collect().await
     }
 
     fn create_evidence(&self, robot: &Robot) -> RobotEvidence {

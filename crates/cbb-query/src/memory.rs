@@ -132,6 +132,16 @@ impl Reservation {
         self.reserve(0, 0).await
     }
 
+    /// Accounts for `bytes` that the query no longer holds. They stay reserved for it.
+    pub(crate) fn release(&self, bytes: u64) {
+        let usage = &mut *self.usage.lock();
+        usage.used_bytes = usage.used_bytes.saturating_sub(bytes);
+    }
+
+    pub(crate) fn get_used_bytes(&self) -> u64 {
+        self.usage.lock().used_bytes
+    }
+
     async fn grow(&self, total_bytes: u64) -> Result<(), QueryError> {
         let _growth_guard = self.growth_lock.lock().await;
         let (missing_bytes, is_growth) = {

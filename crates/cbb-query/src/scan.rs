@@ -17,7 +17,7 @@ use crate::service::{Service, ServiceError};
 
 /// After this long a replica replies with what it has found and where to continue.
 const SCAN_DURATION: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_STREAMS: usize = 4;
+const MAX_CONCURRENT_STREAMS: usize = 12;
 
 /// An entry that matches, with an estimate of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -188,6 +188,6 @@ impl Service {
             records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));
             Bytes::from(page)
         };
-        Ok((next_sequence, self.platform.run_blocking(WorkClass::Query, concatenate).await))
+        Ok((next_sequence, self.platform.run_blocking(WorkClass::Disk, concatenate).await))
     }
 }

@@ -76,7 +76,8 @@ impl QueryEngine {
             return Err(QueryError::Unsliceable(format!("it reads more than {MAX_SLICED_ENTRIES} entries")));
         }
         let (mut slicer, mut next_start, mut duration) = (Slicer::default(), Some(selection.from), MIN_SLICE_NS);
-        let mut target_bytes = self.0.options.memory_bytes / 2;
+        // In a large site, the blocks at the two ends of a slice alone take half of the memory.
+        let mut target_bytes = self.0.options.memory_bytes / 8 * 7;
         while let Some(from) = next_start {
             let rest = Selection { from, ..selection.clone() };
             duration = self.start_survey_session().await.find_slice_duration(&rest, duration, target_bytes).await?;
@@ -84,7 +85,7 @@ impl QueryEngine {
             let result = match self.run_query(Selection { to, ..rest }).await {
                 // The estimate knows neither the citations nor the compression ratio.
                 Err(QueryError::TooLarge { .. }) if duration > MIN_SLICE_NS => {
-                    target_bytes /= 2;
+                    target_bytes -= target_bytes / 4;
                     continue;
                 }
                 result => result?,

@@ -1,6 +1,10 @@
 //! Asks replicas whether cited tokens match their entries, without transferring the entries.
 
-use cbb_format::{ChainId, DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Token};
+use std::collections::BTreeSet;
+
+use cbb_format::{
+    ChainId, CitationDigest, DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Token,
+};
 use cbb_platform::WorkClass;
 use cbb_protocol::{MeshLane, Rpc};
 use cbb_registry::Shard;
@@ -10,6 +14,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::QueryError;
+use crate::context::estimate_read_entries;
 use crate::messages::QuorumRead;
 use crate::plan::Session;
 use crate::service::{Service, ServiceError};
@@ -26,6 +31,28 @@ pub(crate) enum TargetStatus {
     /// The chain has another entry at the sequence, or restarted before it.
     Contradicted,
     Confirmed,
+}
+
+/// A token in the short form that replicas compare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct CitedEntry {
+    /// The first 8 bytes of a registered chain's id, big-endian.
+    chain_prefix: u64,
+    sequence: u64,
+    boot: u32,
+    digest: u32,
+}
+
+impl From<CitationDigest> for CitedEntry {
+    fn from(citation: CitationDigest) -> Self {
+        let CitationDigest { chain_prefix, target_sequence: sequence, target_boot: boot, token_digest: digest, .. } =
+            citation;
+        Self { chain_prefix: u64::from_be_bytes(chain_prefix), sequence, boot, digest }
+    }
+}
+
+pub(crate) fn get_chain_prefix(chain: &ChainId) -> u64 {
+    u64::from_be_bytes(*chain.0.first_chunk().expect("a chain id has 32 bytes"))
 }
 
 /// Cited entries of one chain.
@@ -58,40 +85,97 @@ impl QuorumRead for CheckTargets {
 }
 
 impl Session {
-    /// Returns the status of each of the sorted `tokens`.
-    pub(crate) async fn check_targets(&self, tokens: &[Token]) -> Result<Vec<TargetStatus>, QueryError> {
+    /// Checks those of `citations` that are not of `read_chains`, unless their targets can be loaded
+    /// within `budget` entries.
+    pub(crate) async fn check_indexed_targets(
+        &self,
+        citations: Vec<CitationDigest>,
+        read_chains: &BTreeSet<ChainId>,
+        budget: u64,
+    ) -> Result<Vec<(CitedEntry, TargetStatus)>, QueryError> {
+        let read_prefixes: BTreeSet<u64> = read_chains.iter().map(get_chain_prefix).collect();
+        let sort = move || {
+            let entries = citations.into_iter().map(CitedEntry::from);
+            let mut entries: Vec<_> = entries.filter(|entry| !read_prefixes.contains(&entry.chain_prefix)).collect();
+            entries.sort_unstable();
+            entries.dedup();
+            entries
+        };
+        // On the query pool it would wait for the decoding that it is meant to overlap.
+        let entries = self.engine.platform.run_blocking(WorkClass::Disk, sort).await;
+        if estimate_read_entries(entries.iter().map(|entry| (entry.chain_prefix, entry.sequence))) <= budget {
+            return Ok(Vec::new());
+        }
+        let statuses = self.check_entries(&entries).await?;
+        Ok(entries.into_iter().zip(statuses).collect())
+    }
+
+    /// Returns the status of each of the sorted `tokens`. Replicas are asked only for those not in `known`.
+    pub(crate) async fn check_targets(
+        &self,
+        tokens: &[Token],
+        known: &[(CitedEntry, TargetStatus)],
+    ) -> Result<Vec<TargetStatus>, QueryError> {
+        let secret = self.state.fleet.get_digest_secret();
+        let (mut statuses, mut unknown_entries, mut unknown_indexes) = (Vec::new(), Vec::new(), Vec::new());
+        for run in tokens.chunk_by(|left, right| left.chain == right.chain) {
+            let (start, chain_prefix) = (statuses.len(), get_chain_prefix(&run[0].chain));
+            statuses.resize(start + run.len(), TargetStatus::Absent);
+            if self.find_cited_robot(&run[0].chain).is_none() {
+                continue;
+            }
+            for (index, token) in (start..).zip(run) {
+                let entry = CitedEntry {
+                    chain_prefix,
+                    sequence: token.sequence,
+                    boot: token.boot,
+                    digest: token.compute_digest(secret),
+                };
+                if let Ok(known_index) = known.binary_search_by_key(&entry, |(entry, _)| *entry) {
+                    statuses[index] = known[known_index].1;
+                } else {
+                    unknown_entries.push(entry);
+                    unknown_indexes.push(index);
+                }
+            }
+        }
+        for (index, status) in unknown_indexes.into_iter().zip(self.check_entries(&unknown_entries).await?) {
+            statuses[index] = status;
+        }
+        Ok(statuses)
+    }
+
+    /// Returns the status of each of `entries`, which are sorted by chain and sequence.
+    async fn check_entries(&self, entries: &[CitedEntry]) -> Result<Vec<TargetStatus>, QueryError> {
         let mut end = 0;
-        let chains = tokens.chunk_by(|left, right| left.chain == right.chain).filter_map(|run| {
+        let chains = entries.chunk_by(|left, right| left.chain_prefix == right.chain_prefix).filter_map(|run| {
             end += run.len();
-            Some((self.find_cited_robot(&run[0].chain)?.clone(), Vec::from_iter(end - run.len()..end)))
+            let (chain, robot) = self.state.robots.find_chain_by_prefix(run[0].chain_prefix.to_be_bytes())?;
+            Some((self.find_cited_robot(&chain)?.clone(), ((robot, chain), Vec::from_iter(end - run.len()..end))))
         });
         let checks = self.group_by_shard(chains).into_iter().map(|(shard, chains)| {
-            self.check_shard(shard, tokens, chains.into_iter().map(|(robot, indexes)| (robot.id, indexes)).collect())
+            self.check_shard(shard, entries, chains.into_iter().map(|(_, chain)| chain).collect())
         });
-        let mut statuses = vec![TargetStatus::Absent; tokens.len()];
+        let mut statuses = vec![TargetStatus::Absent; entries.len()];
         for (index, status) in try_join_all(Vec::from_iter(checks)).await?.into_iter().flatten() {
             statuses[index] = statuses[index].max(status);
         }
         Ok(statuses)
     }
 
-    /// Checks the tokens at the indexes in `chains`. One replica can confirm a token; only a quorum
+    /// Checks the entries at the indexes in `chains`. One replica can confirm a token; only a quorum
     /// can tell that none does.
     async fn check_shard(
         &self,
         shard: &Shard,
-        tokens: &[Token],
-        mut chains: Vec<(RobotId, Vec<usize>)>,
+        entries: &[CitedEntry],
+        mut chains: Vec<((RobotId, ChainId), Vec<usize>)>,
     ) -> Result<Vec<(usize, TargetStatus)>, QueryError> {
-        let secret = self.state.fleet.get_digest_secret();
-        let describe_chain = |(robot, indexes): &(RobotId, Vec<usize>)| CitedChain {
-            robot: *robot,
-            chain: tokens[indexes[0]].chain,
-            min_boot: indexes.iter().map(|&index| tokens[index].boot).fold(u32::MAX, u32::min),
-            digests: indexes
-                .iter()
-                .map(|&index| (tokens[index].sequence, tokens[index].compute_digest(secret)))
-                .collect(),
+        let describe_chain = |&((robot, chain), ref indexes): &(_, Vec<usize>)| CitedChain {
+            robot,
+            chain,
+            min_boot: indexes.iter().map(|&index| entries[index].boot).fold(u32::MAX, u32::min),
+            digests: indexes.iter().map(|&index| (entries[index].sequence, entries[index].digest)).collect(),
         };
         let mut statuses = Vec::new();
         let reply = self.call_any_replica(shard, &CheckTargets(chains.iter().map(describe_chain).collect())).await;
