@@ -96,19 +96,15 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
     }
 
     /// Queues a frame whose attachment is the concatenation of `attachment`.
-    pub fn queue_frame(
-        &mut self,
-        message: &impl Serialize,
-        attachment: impl IntoIterator<Item = Bytes, IntoIter: Clone>,
-    ) {
-        let parts = attachment.into_iter();
+    pub fn queue_frame(&mut self, message: &impl Serialize, attachment: impl IntoIterator<Item = Bytes>) {
+        let parts = Vec::from_iter(attachment);
         let start = self.tail.len();
         self.tail.put_u32_le(0);
-        self.tail.put_u32_le(parts.clone().map(|part| part.len()).sum::<usize>() as u32);
+        self.tail.put_u32_le(parts.iter().map(Bytes::len).sum::<usize>() as u32);
         postcard::to_io(message, (&mut self.tail).writer()).expect("serialization to memory cannot fail");
         let message_length = (self.tail.len() - start - HEADER_BYTES) as u32;
         self.tail[start..][..4].copy_from_slice(&message_length.to_le_bytes());
-        for part in parts.filter(|part| !part.is_empty()) {
+        for part in parts.into_iter().filter(|part| !part.is_empty()) {
             self.enqueue_tail();
             self.queue.push_back(part);
         }

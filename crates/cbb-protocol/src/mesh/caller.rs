@@ -140,7 +140,7 @@ async fn exchange_frames(shared: &Shared, peer: &super::Peer, link: &Link) -> io
                 (std::mem::take(&mut state.queue), state.queued_bytes)
             };
             for Call { id, method, body, attachment } in calls {
-                writer.queue_frame(&RequestHeader { call_id: id, method, body: &body }, attachment.iter().cloned());
+                writer.queue_frame(&RequestHeader { call_id: id, method, body: &body }, attachment);
             }
             writer.flush().await?;
             link.state.lock().queued_bytes -= byte_count;
