@@ -17,6 +17,8 @@ use crate::ReplicaOptions;
 pub(super) const MAX_UNRESERVED_FRAME_BYTES: usize = 16 << 10;
 /// The least that a segment counts towards a budget, which bounds the number of segments too.
 const MIN_SEGMENT_COST_BYTES: usize = 2 << 10;
+/// This many sites can each use their whole share of the memory for backlog frames at once.
+const SITE_SHARE_COUNT: usize = 8;
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// The sustained rate of a robot whose chain is forked or whose key is revoked: ten times a typical robot's.
@@ -45,6 +47,7 @@ impl Pacer {
 }
 
 /// A pool of memory for frames. Waiters are served in arrival order, so connections share it equally.
+#[derive(Clone)]
 pub(super) struct Budget {
     semaphore: Arc<Semaphore>,
     capacity: usize,
@@ -56,7 +59,7 @@ impl Budget {
     }
 
     /// Whether more than half of the budget is in use.
-    pub fn is_busy(&self) -> bool {
+    fn is_busy(&self) -> bool {
         self.semaphore.available_permits() < self.capacity / 2
     }
 
@@ -71,7 +74,13 @@ pub(super) fn get_cost(length: usize) -> usize {
 }
 
 pub(super) struct Admission {
+    /// Backlog that is being verified or written.
     pub backlog: Budget,
+    /// Backlog frames from their first byte on. A slow link holds this, and not `backlog`.
+    backlog_frames: Budget,
+    /// Each site's share of `backlog_frames`. It also limits what the site can queue for `backlog`,
+    /// so busy sites get equal throughput however many robots each has.
+    site_shares: Mutex<BTreeMap<Option<SiteId>, Budget>>,
     /// Backlog that an investigation waits for.
     pub prioritized: Budget,
     /// Live frames above [`MAX_UNRESERVED_FRAME_BYTES`].
@@ -86,6 +95,8 @@ impl Admission {
     pub fn new(options: &ReplicaOptions) -> Self {
         Self {
             backlog: Budget::new(options.backlog_budget_bytes),
+            backlog_frames: Budget::new(options.backlog_budget_bytes / 2 * SITE_SHARE_COUNT),
+            site_shares: Mutex::default(),
             prioritized: Budget::new(options.backlog_budget_bytes / 2),
             large_live: Budget::new(options.live_budget_bytes * 2),
             live_budget_bytes: options.live_budget_bytes,
@@ -109,6 +120,21 @@ impl Admission {
 
     pub fn release_live(&self, length: usize) {
         self.live_bytes.fetch_sub(get_cost(length), Ordering::Relaxed);
+    }
+
+    fn get_site_share(&self, site: Option<SiteId>) -> Budget {
+        let create_share = || Budget::new(self.backlog_frames.capacity / SITE_SHARE_COUNT);
+        self.site_shares.lock().entry(site).or_insert_with(create_share).clone()
+    }
+
+    /// Waits until `site` may receive a backlog frame of `length` bytes.
+    pub async fn reserve_backlog_frame(&self, site: Option<SiteId>, length: usize) -> Vec<OwnedSemaphorePermit> {
+        vec![self.get_site_share(site).reserve(length).await, self.backlog_frames.reserve(length).await]
+    }
+
+    /// Whether the node may be the reason that the backlog of a robot of `site` does not arrive.
+    pub fn is_backlog_busy(&self, site: Option<SiteId>) -> bool {
+        self.backlog.is_busy() || self.backlog_frames.is_busy() || self.get_site_share(site).is_busy()
     }
 
     /// Returns the credit of one of `connection_count` backlog connections. Powers of two keep it
@@ -157,6 +183,26 @@ mod tests {
         assert!(!admission.admit_live(3000, 0, 10));
         admission.release_live(100_000);
         assert!(admission.admit_live(3000, 0, 10));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn busy_sites_get_equal_throughput_beside_a_stalled_one() {
+        const FRAME_BYTES: usize = 100_000;
+        let options = ReplicaOptions { backlog_budget_bytes: 8 * FRAME_BYTES, ..ReplicaOptions::new("".into()) };
+        let (admission, disk) = (Admission::new(&options), tokio::sync::Mutex::new([0_u32; 3]));
+        let upload_frames = async |(site, transfer_ms): (u32, u64)| loop {
+            let _frame_permits = admission.reserve_backlog_frame(Some(SiteId(site)), FRAME_BYTES).await;
+            tokio::time::sleep(Duration::from_millis(transfer_ms)).await;
+            let _permit = admission.backlog.reserve(FRAME_BYTES).await;
+            let mut frame_counts = disk.lock().await;
+            tokio::time::sleep(Duration::from_millis(10)).await;
+            frame_counts[site as usize] += 1;
+        };
+        let robots = [vec![(0, 60_000); 100], vec![(1, 1); 100], vec![(2, 1); 5]].concat();
+        let uploads = futures::future::join_all(robots.into_iter().map(upload_frames));
+        let _: Result<Vec<()>, _> = tokio::time::timeout(Duration::from_secs(10), uploads).await;
+        let [_, large_site_count, small_site_count] = *disk.lock().await;
+        assert!(large_site_count.min(small_site_count) >= 490, "{large_site_count} and {small_site_count} frames");
     }
 
     #[tokio::test(start_paused = true)]

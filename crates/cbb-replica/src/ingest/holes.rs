@@ -48,7 +48,8 @@ impl HoleChecker {
         };
         let mut holes = holdings.held.subtract(&stored);
         holes.remove(SequenceRange::new(head.first, u64::MAX));
-        self.stall.take_if(|stall| stall.holes != holes || context.ingest.admission.backlog.is_busy());
+        let site = context.get_robot_site(robot);
+        self.stall.take_if(|stall| stall.holes != holes || context.ingest.admission.is_backlog_busy(site));
         let stall = self.stall.get_or_insert_with(|| Stall {
             holes,
             sealed_count: holdings.sealed_count,

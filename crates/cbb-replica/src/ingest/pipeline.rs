@@ -66,7 +66,7 @@ pub(super) struct Upload {
     pub index: u64,
     pub bytes: Bytes,
     pub arrived_at: Instant,
-    pub permit: Option<OwnedSemaphorePermit>,
+    pub permits: Vec<OwnedSemaphorePermit>,
 }
 
 impl Upload {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
-use cbb_format::{Finding, FindingKind, PublicKey};
+use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
 use cbb_platform::WorkClass;
 use cbb_protocol::RobotConnection;
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
@@ -157,14 +157,11 @@ impl Connection {
     }
 
     /// Waits until the node has memory for a frame of `length` bytes.
-    async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Option<OwnedSemaphorePermit> {
+    async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Vec<OwnedSemaphorePermit> {
+        if length <= MAX_UNRESERVED_FRAME_BYTES {
+            return Vec::new();
+        }
         let admission = &self.context.ingest.admission;
-        let budget = match self.session.lane {
-            _ if length <= MAX_UNRESERVED_FRAME_BYTES => return None,
-            Lane::Live => &admission.large_live,
-            Lane::Backlog if is_prioritized => &admission.prioritized,
-            Lane::Backlog => &admission.backlog,
-        };
         self.is_throttled.store(true, Ordering::Relaxed);
         if self.session.lane == Lane::Backlog
             && let Some(delay) = admission.charge_site(&self.context.control.get_state(), self.session.robot, length)
@@ -172,9 +169,15 @@ impl Connection {
         {
             tokio::time::sleep(delay).await;
         }
-        let permit = budget.reserve(length).await;
+        let permits = match self.session.lane {
+            Lane::Live => vec![admission.large_live.reserve(length).await],
+            Lane::Backlog if is_prioritized => vec![admission.prioritized.reserve(length).await],
+            Lane::Backlog => {
+                admission.reserve_backlog_frame(self.context.get_robot_site(self.session.robot), length).await
+            }
+        };
         self.is_throttled.store(false, Ordering::Relaxed);
-        Some(permit)
+        permits
     }
 
     async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
@@ -191,7 +194,7 @@ impl Connection {
             while self.unanswered_bytes.load(Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
                 self.has_answered.notified().await;
             }
-            let permit = self.reserve_frame(reader.peek_length().await?, is_prioritized).await;
+            let permits = self.reserve_frame(reader.peek_length().await?, is_prioritized).await;
             let frame = reader.read_frame().await?;
             self.has_received.store(true, Ordering::Relaxed);
             match frame.decode()? {
@@ -204,7 +207,7 @@ impl Connection {
                             index: segment_count,
                             bytes,
                             arrived_at: Instant::now(),
-                            permit,
+                            permits,
                         },
                         is_expedited,
                     )
@@ -245,15 +248,24 @@ impl Connection {
             Lane::Backlog if is_expedited => UploadClass::Prioritized,
             Lane::Backlog => UploadClass::Backlog,
         };
-        if upload.permit.is_none() && class != UploadClass::Live {
-            let budget = if is_expedited { &ingest.admission.prioritized } else { &ingest.admission.backlog };
-            upload.permit = Some(budget.reserve(length).await);
+        self.is_throttled.store(true, Ordering::Relaxed);
+        match class {
+            UploadClass::Backlog => upload.permits.push(ingest.admission.backlog.reserve(length).await),
+            UploadClass::Prioritized if upload.permits.is_empty() => {
+                upload.permits.push(ingest.admission.prioritized.reserve(length).await);
+            }
+            _ => {}
         }
+        self.is_throttled.store(false, Ordering::Relaxed);
         ingest.pipelines.submit(class, upload, is_expedited);
     }
 }
 
 impl Context {
+    pub(super) fn get_robot_site(&self, robot: RobotId) -> Option<SiteId> {
+        self.control.get_state().robots.get(robot)?.get_site()
+    }
+
     /// The retry time is random, so that refused robots do not return together.
     pub(super) fn create_unavailable_refusal(&self, cause: String) -> Refusal {
         Refusal::Unavailable { cause, retry_after_ms: 100 + self.platform.generate_random::<u32>() % 200 }
