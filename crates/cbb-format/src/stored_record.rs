@@ -244,15 +244,6 @@ impl StoredRecord {
         Ok(records)
     }
 
-    /// Moves `records` into one allocation, so that later copies of them read sequentially.
-    pub fn pack_all(records: &mut [&mut Self]) {
-        let parts: Vec<&[u8]> = records.iter().flat_map(|record| record.get_parts()).map(|part| &part[..]).collect();
-        let mut bytes = Bytes::from(parts.concat());
-        for part in records.iter_mut().flat_map(|record| [&mut record.metadata.bytes, &mut record.segment]) {
-            *part = bytes.split_to(part.len());
-        }
-    }
-
     /// Returns the index data.
     pub fn get_summary(&self) -> &Summary {
         &self.metadata.summary

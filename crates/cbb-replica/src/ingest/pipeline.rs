@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{ChainRange, RobotId, Segment, StoredRecord};
-use cbb_platform::{WorkClass, prefetch_value};
+use cbb_platform::WorkClass;
 use cbb_protocol::robot::{NodeMessage, Refusal};
 use cbb_storage::Priority;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
@@ -26,8 +26,6 @@ const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
 /// third replica writes it. Outrunning a healthy replica would only turn writes into costlier repairs.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
-/// How many answers ahead a session is loaded into the cache.
-const SESSION_PREFETCH_DISTANCE: usize = 4;
 
 /// Why a submitted segment or entry was not saved.
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
@@ -160,15 +158,10 @@ async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<U
         .map(|upload| Candidate { robot: upload.session.robot, bytes: upload.bytes.clone(), may_be_unsealed: false })
         .collect();
     let (job_context, received_at) = (context.clone(), context.get_receipt_time());
-    let verify = move || {
-        let mut verdicts = verify_segments(&job_context, &candidates, received_at);
-        if class == UploadClass::Live {
-            let records = verdicts.iter_mut().flatten().map(|verified| &mut verified.record);
-            StoredRecord::pack_all(&mut Vec::from_iter(records));
-        }
-        verdicts
-    };
-    let verdicts = context.platform.run_blocking(work_class, verify).await;
+    let verdicts = context
+        .platform
+        .run_blocking(work_class, move || verify_segments(&job_context, &candidates, received_at))
+        .await;
 
     let (mut accepted, mut records) = (Vec::with_capacity(uploads.len()), Vec::with_capacity(uploads.len()));
     for (upload, verdict) in uploads.into_iter().zip(verdicts) {
@@ -214,7 +207,6 @@ async fn save_uploads(context: &Arc<Context>, class: UploadClass, uploads: Vec<U
         records.iter().map(|record| (record.get_summary().stream.chain, record.get_summary().range)).collect();
     let answer_upload = |index: usize, outcome: Result<(), WriteError>| {
         let (upload, (chain, range)) = (&uploads[index], ranges[index]);
-        uploads.get(index + SESSION_PREFETCH_DISTANCE).inspect(|later| prefetch_value(&*later.session));
         match outcome {
             Ok(()) => {
                 lane_stats.count_segment(range.sequences.get_count(), upload.bytes.len(), upload.arrived_at.elapsed());
