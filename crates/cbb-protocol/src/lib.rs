@@ -2,6 +2,7 @@
 
 mod frame;
 mod mesh;
+mod read_ahead;
 pub mod robot;
 mod tls;
 

@@ -1,11 +1,5 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250). No certificate and no clock is involved.
 
-mod handshake;
-mod record;
-mod stream;
-#[cfg(test)]
-mod tests;
-
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, LazyLock};
@@ -14,23 +8,25 @@ use cbb_format::{PublicKey, Signature, SigningKey};
 use cbb_platform::BoxedStream;
 use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ClientHello, ResolvesServerCert, UnbufferedServerConnection};
+use rustls::server::{ClientHello, ResolvesServerCert};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
+use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use self::handshake::run_handshake;
-pub use self::stream::TlsStream;
+use crate::read_ahead::ReadAheadStream;
 
 /// The DER that precedes an Ed25519 seed in a PKCS#8 document (RFC 8410).
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
+/// Ciphertext that one connection may buffer, and so the size of one socket write.
+const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
@@ -39,6 +35,9 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         ..aws_lc_rs::default_provider()
     })
 });
+
+/// An authenticated, encrypted connection.
+pub type TlsStream = tokio_rustls::TlsStream<ReadAheadStream>;
 
 fn parse_public_key(der: &CertificateDer<'_>) -> Result<PublicKey, Error> {
     let key = der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
@@ -139,7 +138,7 @@ impl TlsIdentity {
     /// Performs the client handshake for `protocol` with a server that holds one of `pinned_keys`.
     pub(crate) async fn connect(
         &self,
-        mut socket: BoxedStream,
+        stream: BoxedStream,
         protocol: &[u8],
         pinned_keys: &[PublicKey],
     ) -> io::Result<TlsStream> {
@@ -150,14 +149,13 @@ impl TlsIdentity {
             .with_custom_certificate_verifier(Arc::new(KeyVerifier { pinned_keys: pinned_keys.to_vec() }))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.0.clone())));
         config.alpn_protocols = vec![protocol.to_vec()];
-        config.enable_secret_extraction = true;
         config.resumption = Resumption::disabled();
         let name = pinned_keys.first().map(format_server_name).unwrap_or_default();
         let name = ServerName::try_from(name).map_err(|_| io::Error::other("no key of the node is pinned"))?;
-        let mut connection = UnbufferedClientConnection::new(Arc::new(config), name).map_err(io::Error::other)?;
-        let handshake = run_handshake(&mut socket, &mut connection, |client, input| client.process_tls_records(input));
-        handshake.await.map_err(|error| explain_version_refusal(error, protocol))?;
-        Ok(TlsStream::new(socket, connection.dangerous_into_kernel_connection().map_err(io::Error::other)?))
+        let connecting = TlsConnector::from(Arc::new(config)).connect(name, ReadAheadStream::new(stream));
+        let mut stream = connecting.await.map_err(|error| explain_version_refusal(error, protocol))?;
+        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+        Ok(stream.into())
     }
 }
 
@@ -230,8 +228,7 @@ impl KeyRing {
             .with_cert_resolver(self.clone());
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.send_tls13_tickets = 0;
-        config.enable_secret_extraction = true;
-        Acceptor(Arc::new(config))
+        Acceptor(Arc::new(config).into())
     }
 }
 
@@ -247,17 +244,17 @@ fn explain_version_refusal(error: io::Error, protocol: &[u8]) -> io::Error {
 
 /// The server side of the handshake.
 #[derive(Clone)]
-pub(crate) struct Acceptor(Arc<ServerConfig>);
+pub(crate) struct Acceptor(TlsAcceptor);
 
 impl Acceptor {
     /// Returns the connection, the negotiated protocol and the key that the client proved to hold.
-    pub async fn accept(&self, mut socket: BoxedStream) -> io::Result<(TlsStream, Vec<u8>, PublicKey)> {
-        let mut connection = UnbufferedServerConnection::new(self.0.clone()).map_err(io::Error::other)?;
-        run_handshake(&mut socket, &mut connection, |server, input| server.process_tls_records(input)).await?;
+    pub async fn accept(&self, stream: BoxedStream) -> io::Result<(TlsStream, Vec<u8>, PublicKey)> {
+        let mut stream = self.0.accept(ReadAheadStream::new(stream)).await?;
+        let connection = stream.get_mut().1;
+        connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
         let protocol = connection.alpn_protocol().unwrap_or_default().to_vec();
         let key = connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented);
         let public_key = key.and_then(parse_public_key).map_err(io::Error::other)?;
-        let keys = connection.dangerous_into_kernel_connection().map_err(io::Error::other)?;
-        Ok((TlsStream::new(socket, keys), protocol, public_key))
+        Ok((stream.into(), protocol, public_key))
     }
 }
