@@ -178,12 +178,14 @@ pub async fn audit_all_events(world: &Arc<World>, group: Option<&mut PartitionGr
         }
     }
     let core_count = std::thread::available_parallelism().map_or(1, usize::from);
+    // With many nodes an audit mostly waits for the network, and their query memory is no limit.
+    let concurrent_count = (core_count / CORES_PER_WINDOW).max(core_count.min(world.client.endpoint_count() / 6));
     let exports = Arc::<RwLock<()>>::default();
     let audits = stream::iter(selections.into_iter().enumerate())
         .map(|(index, selection)| {
             tokio::spawn(audit_selection(world.clone(), selection, world.partition.index + index, exports.clone()))
         })
-        .buffer_unordered((core_count / CORES_PER_WINDOW).max(2));
+        .buffer_unordered(concurrent_count.max(2));
     let merge_result = async |mut total: AuditResult, result: Result<_, _>| {
         total.merge(result.expect("an audit task panicked"));
         total
