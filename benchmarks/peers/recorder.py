@@ -2,14 +2,19 @@
 
 import json
 import os
+import ssl
 import subprocess
+import tomllib
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 from dataclasses import dataclass
 from datetime import UTC, datetime
+from functools import cached_property
+from http.client import HTTPSConnection
 from pathlib import Path
 from typing import Any
+from urllib.parse import urlsplit
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -28,10 +33,15 @@ class Selection:
     end_s: int
     robots: tuple[str, ...] = ()
 
+    def to_request(self) -> dict[str, Any]:
+        start, end = (
+            datetime.fromtimestamp(time, UTC).isoformat() for time in (self.start_s, self.end_s)
+        )
+        return {"site": self.site, "from": start, "to": end, "robots": self.robots}
+
     def to_arguments(self) -> list[str]:
-        start, end = (datetime.fromtimestamp(time, UTC) for time in (self.start_s, self.end_s))
-        window = [f"--from={start.isoformat()}", f"--to={end.isoformat()}"]
-        return [f"--site={self.site}", *window, *(f"--robot={robot}" for robot in self.robots)]
+        options = [f"--{name}={self.to_request()[name]}" for name in ("site", "from", "to")]
+        return options + [f"--robot={robot}" for robot in self.robots]
 
 
 class Recorder:
@@ -68,10 +78,29 @@ class Recorder:
         finally:
             self.run_command("cluster", "stop", "--data-dir", cluster_directory)
 
+    @cached_property
+    def client_config(self) -> dict[str, Any]:
+        return tomllib.loads(Path(self.environment["CBB_CONFIG"]).read_text())
+
+    @cached_property
+    def connection(self) -> HTTPSConnection:
+        context = ssl.create_default_context(cadata=self.client_config["ca_certificate"])
+        return HTTPSConnection(urlsplit(self.client_config["endpoints"][0]).netloc, context=context)
+
     def export_bundle(self, selection: Selection) -> None:
-        """Downloads the selected events with their proof."""
-        output = f"--output={os.devnull}"
-        self.run_command("export", *selection.to_arguments(), "--require-complete", output)
+        """Downloads the selected events with their proof, over a connection that stays open."""
+        headers = {
+            "authorization": f"Bearer {self.client_config['token']}",
+            "content-type": "application/json",
+        }
+        request = json.dumps({"selection": selection.to_request()})
+        self.connection.request("POST", "/v1/export", request, headers)
+        response = self.connection.getresponse()
+        body = response.read()
+        if response.getheader("cbb-incomplete-count") != "0" or response.getheader(
+            "cbb-log-warning"
+        ):
+            raise RuntimeError(f"incomplete export: {response.getheaders()}, {body[:200]!r}")
 
     def query_events(self, selection: Selection) -> pa.Table:
         """Returns the selected events. `time` is the middle of an event's interval, in ns."""
