@@ -1,0 +1,76 @@
+# Pacing backlog on a shared link
+
+## The problem
+
+After an outage, hundreds of robots upload through the same access points and site uplink. TCP alone
+fills the deepest queue on the way, which is a second in `scenarios/uplink.toml`, and live events
+wait behind it. The robots cannot see each other, and the node cannot see the link. Three targets pull
+against each other: drain within 1.15 times the link's floor, live p99 under 500 ms, and an
+investigation's window within 1.5 times the time that it alone needs.
+
+Both designs measure the queue with the live lane's time requests, pace below TLS so that a 90 KB
+segment is not one burst, and give a robot under investigation a higher delay target, so that the
+others yield to it without any message between them.
+
+## First design: a rate controller (the parent of a3c7b57)
+
+Every 100 ms it inferred the link's load from the delay's slope and corrected a rate. It passed its own
+tests, in which 12 equal robots start together and one of them is investigated for its whole backlog.
+The first run of `uplink.toml` showed what those tests hid: the incident took 6.9 s, against a floor of 0.51 s.
+
+- A rate integrates into a queue, and the controller integrates the queue's error into the rate. Two
+  integrators with a delay are stable only at low gain, so an investigated robot gained on the others
+  by just 11% per sample.
+- A robot that connects into a standing queue takes that queue for the link's own delay, and adds its
+  target on top. Late robots therefore behaved as if they were investigated.
+
+## Second design: a window that time requests acknowledge (a3c7b57)
+
+A window sets the queue directly, so it is stable at a high gain. Segment acknowledgements are too coarse
+to clock one: a single segment from each of 200 robots is 290 ms of this uplink. But the queue is first in,
+first out, so the answer to a time request proves that all earlier bytes have left it. Each answer starts a
+round of one window, and multiplies the window by the square root of target over measured round trip. An
+investigated robot gains about 60% per round. Slow start and the special case for a late probe disappear.
+
+`uplink.toml`, on a shared machine (the simulator's lag shows how loaded it was):
+
+| Controller | Lag p99 | Drain / floor | Live p99 | Incident |
+|---|---|---|---|---|
+| Rate | 37 ms (void) | 1.68 | 328 ms | 10.7 s |
+| Rate | 5 ms | 1.11 | 199 ms | 6.9 s |
+| Window | 4 ms | 1.08 | 260 ms | 2.8 s |
+| Window, final | 3 ms | 1.12 | 266 ms | 2.6 s |
+
+Each part by itself, in `uploads_an_incident_ahead_of_a_staggered_storm` (the real library on a virtual clock;
+12 uneven robots behind 8 Mbit/s). The ratio is to the window's own bytes; its whole segments are 1.22 of that.
+
+| Variant | Incident ratio | Live p99 |
+|---|---|---|
+| Rate controller | 3.07 | 316 ms |
+| Window, adding 100 bytes per round | 1.58 | 412 ms |
+| without the limit on a new robot's base round trip | 3.01 | 512 ms |
+| without tripling the window when an investigation starts | 1.91 | 447 ms |
+| with the full correction instead of its square root | 1.51 | 493 ms |
+| adding 30 bytes per round | 1.54 | 425 ms |
+| the same, and five times the window at the start | 1.52 | 438 ms |
+| adding twice the window's square root (chosen) | 1.58 | 444 ms |
+
+The limit on the base round trip matters most. It assumes 20 ms and lets the estimate rise by 20 ms per second. Its
+cost: on a link whose round trip really is 300 ms, a boot's backlog barely moves for its first 10 s or so.
+
+## What failed
+
+- **A question in mid-storm took 13.0 s** with the window controller. A constant increase is too weak to equalize
+  windows on a fast link, and priority began only with the next segment, so we suspected starved robots that were
+  still sending an ordinary one. The square-root increase and priority from the node's message on, together, gave 4.6 s.
+- **Narrowing the margin** around a prioritized window from 3 s to 0.75 s changed nothing in the test, whose
+  segments span 13 s. It was kept because segments of 400-byte events span 4 s; it was not measured alone there.
+
+## What remains
+
+- The incident target is missed in `uplink.toml`, and no pacer can meet it there: 1.5 times the floor is 0.77 s, but the
+  robots reconnect over a whole second, and the time includes exporting the 170,000 events.
+- Live latency is about 65 ms higher than with the rate controller, and the varying delay triggers hedges
+  (83 in 35 s of 12 robots, against none).
+- Like any delay-based sender, backlog yields to a greedy TCP flow, down to 2 KB/s per robot.
+- All links were simulated queues with jitter. No real radio was measured.
