@@ -23,6 +23,7 @@ None of the alternatives was built; the requirement above decided each.
 | A site's investigator got other sites' payloads as cited context | The promise check | Those payloads are redacted in queries, bundles and reports. Refusing the query would let one citation block an investigation, and dropping the event would break its order |
 | `explain` showed what a robot had recorded at its previous site | Review: the scope was checked per robot | It is checked per event, by its interval |
 | A misspelled `--redact-type` disclosed the payloads | Review: only robot names were checked | A type that matches no event is refused. A standing list of types must therefore be trimmed to the bundle |
+| Three freshly joined nodes were `up` while the first was still the only Raft voter, and losing its disk then stopped the control plane | The bootstrap test, once joining had become fast enough | Three live nodes are ready only when no single one holds every vote |
 | After a power loss on all nodes, `cbb audit` reported tampering for ever | The promise check, once | See below |
 
 An audit head was committed as soon as one node had its entry, and after a restart even if that file was never synced. Losing that

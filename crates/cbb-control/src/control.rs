@@ -56,6 +56,8 @@ pub struct ControlStatus {
     pub leader: Option<NodeId>,
     /// The nodes that vote in Raft.
     pub voters: Vec<NodeId>,
+    /// Whether every quorum needs one particular node, as in a cluster that has just been created.
+    pub has_sole_voter: bool,
     /// Whether the node has recovered after its start and can write its log.
     pub can_vote: bool,
     /// The voters whose answer the node's recovery is waiting for.

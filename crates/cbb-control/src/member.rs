@@ -100,6 +100,7 @@ impl Member {
             term,
             leader: self.get_leader().filter(|_| self.has_leader()),
             voters: self.get_membership().voter_ids().collect(),
+            has_sole_voter: self.get_membership().get_joint_config().iter().any(|voters| voters.len() == 1),
             can_vote: self.gate.check_open().is_ok(),
             awaited_peers: self.gate.list_awaited_peers(),
             pending_finding_count: self.outbox.lock().count_findings(),

@@ -177,7 +177,15 @@ impl Node {
     /// Returns whether the node has caught up with its peers.
     pub fn is_ready(&self) -> bool {
         let status = self.control.get_status();
-        status.can_vote && status.leader.is_some() && self.replica.get_status().recovering_shards.is_empty()
+        // Three nodes that are up must survive the loss of one disk, so they must have shared out the votes.
+        let state = self.control.get_state();
+        let active_nodes = state.nodes.iter_members().filter(|node| node.status == cbb_registry::NodeStatus::Active);
+        let live_nodes = active_nodes.filter(|node| self.control.is_node_live(node.id));
+        let awaits_voters = status.has_sole_voter && live_nodes.count() >= 3;
+        status.can_vote
+            && !awaits_voters
+            && status.leader.is_some()
+            && self.replica.get_status().recovering_shards.is_empty()
     }
 
     /// Stops every component, those that accept work first.
