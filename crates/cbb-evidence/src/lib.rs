@@ -9,6 +9,7 @@ mod bundle;
 mod chain;
 mod citation;
 mod coverage;
+mod edge_order;
 mod error;
 mod event;
 mod evidence;
@@ -37,6 +38,7 @@ pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind, TimeBasis, Window,
 };
 pub use citation::{CitationStatus, EventCitation, OmittedTargets};
+pub use edge_order::IndexedEdge;
 pub use error::{EvidenceError, VerifyError};
 pub use event::Event;
 pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence};

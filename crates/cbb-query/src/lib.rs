@@ -6,6 +6,7 @@
 
 mod context;
 mod early_proofs;
+mod edge_order;
 mod engine;
 mod error;
 mod event_list;
