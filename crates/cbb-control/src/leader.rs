@@ -1,6 +1,6 @@
 //! The leader's periodic work: marking nodes down, placing shards and choosing the voters.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -65,11 +65,13 @@ impl Member {
         let mut tenure = Tenure { since: Instant::now() };
         // The inputs for which the planner last found nothing to do.
         let mut settled: Option<(Arc<ControlState>, ClusterHealth)> = None;
+        let mut lost_since = BTreeMap::new();
         loop {
             tenure.wait_for_round(&self).await;
             let state = self.get_state();
             let health = tenure.assess_health(&self, &state);
             let mut commands = self.list_node_changes(&tenure, &state, &health);
+            commands.extend(self.list_reactivations(&tenure, &state, &mut lost_since));
             let is_settled = settled.as_ref().is_some_and(|(old_state, old_health)| {
                 old_state.shards.ptr_eq(&state.shards)
                     && old_state.registry_version == state.registry_version
@@ -104,8 +106,26 @@ impl Member {
                 let down_since = Some(time.saturating_sub(DOWN_TIMEOUT.as_nanos() as i64));
                 commands.push(Command::SetNodeDown { node: node.id, down_since });
             }
-            if is_live && node.status == NodeStatus::Lost {
-                let actor = LEADER_ACTOR.to_owned();
+        }
+        commands
+    }
+
+    /// Reactivates each lost node that has made contact since `lost_since`, the time at which this
+    /// leader first saw its status. Earlier contact can precede the declaration.
+    fn list_reactivations(
+        &self,
+        tenure: &Tenure,
+        state: &ControlState,
+        lost_since: &mut BTreeMap<NodeId, Instant>,
+    ) -> Vec<Command> {
+        let mut commands = Vec::new();
+        let previous = std::mem::take(lost_since);
+        for node in state.nodes.iter_members().filter(|node| node.status == NodeStatus::Lost) {
+            let since =
+                previous.get(&node.id).copied().filter(|&since| since > tenure.since).unwrap_or_else(Instant::now);
+            lost_since.insert(node.id, since);
+            if node.id == self.id || self.liveness.get_last_contact(node.id) > Some(since) {
+                let (time, actor) = (self.platform.clock.get_wall_time(), LEADER_ACTOR.to_owned());
                 commands.push(Command::SetNodeStatus { node: node.id, status: NodeStatus::Active, time, actor });
             }
         }

@@ -87,6 +87,18 @@ async fn dead_node_is_replaced_after_the_grace_period_and_refilled_on_return() {
     cluster.assert_convergence().await;
 }
 
+#[tokio::test(start_paused = true)]
+async fn node_declared_lost_just_after_its_crash_stays_lost() {
+    let mut cluster = start_with_robots(4, 6).await;
+    sleep_seconds(10).await;
+    let leader = cluster.get_leader();
+    let node = leader % 4 + 1;
+    cluster.crash_node(node);
+    cluster.get_control(leader).propose(build_status_change(node, NodeStatus::Lost)).await.unwrap();
+    sleep_seconds(10).await;
+    assert_eq!(cluster.get_control(leader).get_state().nodes.get(NodeId(node)).unwrap().status, NodeStatus::Lost);
+}
+
 /// Node 3's disk lists only a removed node and a retired key, and no leader can be elected without it.
 #[tokio::test(start_paused = true)]
 async fn voter_whose_disk_knows_no_present_member_recovers_through_a_seed() {
