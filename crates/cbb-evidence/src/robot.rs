@@ -185,6 +185,12 @@ impl DecodedRobot {
         self.branches.iter().map(|branch| branch.entries.len()).sum()
     }
 
+    /// Returns the number of entries in the window and of a selected type, or 0 unless the robot is selected.
+    pub fn count_selected_entries(&self) -> usize {
+        let indexes = self.indexes.iter().filter(|_| self.is_selected());
+        indexes.map(|index| index.is_matching.iter().filter(|&&is_matching| is_matching).count()).sum()
+    }
+
     /// Returns whether the clocks of a loaded boot contradict each other. Its intervals are then
     /// the proven bounds, which can be wider than the summaries suggested.
     pub fn has_clock_anomaly(&self) -> bool {

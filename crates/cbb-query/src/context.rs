@@ -32,18 +32,39 @@ const CHAINS_PER_BATCH: usize = 48;
 /// The memory of one decoded excerpt, beside its encoding.
 const EXCERPT_BYTES: u64 = 1500;
 
+/// The tokens that earlier rounds have handled. Both lists are sorted.
+#[derive(Default)]
+pub(crate) struct HandledTokens {
+    looked_up: Vec<Token>,
+    /// A token that was only confirmed is still loaded if an unmerged citation has it.
+    loaded: Vec<Token>,
+}
+
+/// Returns the missing targets that no earlier round has handled, and marks them as looked up.
+async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, QueryError> {
+    let mut targets = loader.inspect_robots(list_missing_targets).await?;
+    let HandledTokens { looked_up, loaded } = &mut loader.handled_tokens;
+    targets.cited.retain(|token| looked_up.binary_search(token).is_err());
+    targets.cited_by_urgent.retain(|token| looked_up.binary_search(token).is_err());
+    targets.required.retain(|token| loaded.binary_search(token).is_err());
+    insert_sorted(looked_up, &targets.cited);
+    Ok(targets)
+}
+
+/// Looks up the citations of entries that were loaded after [`load_context`]. It loads only the
+/// targets that a status or the order needs, and returns whether there were any.
+pub(crate) async fn confirm_new_targets(loader: &mut Loader<'_>) -> Result<bool, QueryError> {
+    let MissingTargets { cited, required: mut tokens, .. } = take_new_targets(loader).await?;
+    tokens.extend(omit_confirmed_targets(loader, cited).await?);
+    insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
+    loader.load_entries(list_entries(&tokens)).await?;
+    Ok(!tokens.is_empty())
+}
+
 /// Looks up the targets of the result's citations, and sets the depth to which they were followed.
 pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryError> {
-    // Both are sorted. A token that was only confirmed is still loaded if an unmerged citation has it.
-    let (mut loaded, mut looked_up): (Vec<Token>, Vec<Token>) = Default::default();
     for _ in 0..MAX_CONTEXT_ROUNDS {
-        let MissingTargets { mut cited, mut cited_by_urgent, mut required } =
-            loader.inspect_robots(list_missing_targets).await?;
-        cited.retain(|token| looked_up.binary_search(token).is_err());
-        cited_by_urgent.retain(|token| looked_up.binary_search(token).is_err());
-        required.retain(|token| loaded.binary_search(token).is_err());
-        insert_sorted(&mut looked_up, &cited);
-
+        let MissingTargets { mut cited, mut cited_by_urgent, required } = take_new_targets(loader).await?;
         let entry_count = loader.count_entries();
         let budget = get_context_budget(&loader.scope, entry_count);
         let is_affordable = |tokens: &[Token]| {
@@ -60,7 +81,7 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
                 loader.load_entries(list_entries(&cited_by_urgent)).await?;
             }
         }
-        insert_sorted(&mut loaded, &tokens);
+        insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
         let entry_count = loader.count_entries();
         loader.load_entries(list_entries(&tokens)).await?;
         if loader.count_entries() > entry_count {

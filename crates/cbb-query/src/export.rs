@@ -18,6 +18,7 @@ use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::context::confirm_new_targets;
 use crate::early_proofs::{EarlyProofs, list_planned_ranges};
 use crate::hedge::collect_replies;
 use crate::loader::Loader;
@@ -33,6 +34,7 @@ const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
 const SEAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_READS: usize = 32;
 const MAX_EXPORT_RETRIES: usize = 5;
+const MAX_ALIGNMENT_ROUNDS: usize = 32;
 
 /// Asks for the seals at the given sequences.
 #[derive(Serialize, Deserialize)]
@@ -173,36 +175,7 @@ async fn finish_export(
     let (session, started_at) = (loader.session, Instant::now());
     let policy = session.state.transparency.settings.build_policy();
     let timeout = if policy.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT };
-    let ranges = list_loaded_ranges(&mut loader).await;
-    let mut proofs = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
-        Some(proofs) => proofs,
-        None => request_proofs(&loader, ranges, log, timeout).await,
-    };
-    session.timer.end_phase("proofs");
-    let mut logged_bound = start_reading_clock_bound(session, &proofs);
-    let unaligned = align_presence_seals(&mut loader, &proofs).await;
-    session.timer.end_phase("seals");
-    if !unaligned.is_empty() && !policy.witnesses.is_empty() {
-        // No logged seal proves what these robots' seals do, so their entries must.
-        let mut needs = Vec::new();
-        for (id, robot) in loader.robots.iter_mut().filter(|(id, _)| unaligned.contains(id)) {
-            robot.discard_presence_seals(&loader.header)?;
-            needs.extend(
-                session.state.robots.get(*id).map(|robot| (robot.clone(), Need::Window { accepts_seals: false })),
-            );
-        }
-        loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await?;
-        let ranges = list_loaded_ranges(&mut loader).await;
-        proofs = request_proofs(&loader, ranges, log, timeout).await;
-        logged_bound = start_reading_clock_bound(session, &proofs);
-    }
-    // A bound that was lowered after the window must not narrow the window's intervals.
-    if let Some(bound) = logged_bound.await.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
-        Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
-    }
-    align_runs(&mut loader, &proofs).await?;
-    session.timer.end_phase("align");
-
+    let mut proofs = prove_evidence(&mut loader, log, early_proofs, timeout).await?;
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout);
@@ -225,6 +198,71 @@ async fn finish_export(
     let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
     session.timer.end_phase("check");
     Ok(checked)
+}
+
+/// Returns the proofs of the loaded evidence, once every citation of its result has been looked up.
+///
+/// Alignment can add entries to the result, such as those saved since the survey. Their citations
+/// can need more entries, which need proofs in turn.
+async fn prove_evidence(
+    loader: &mut Loader<'_>,
+    log: ProofSource<'_>,
+    mut early_proofs: Option<EarlyProofs>,
+    timeout: Duration,
+) -> Result<LogProofs, QueryError> {
+    let count_entries = |loader: &Loader<'_>| {
+        (loader.count_entries(), loader.robots.values().map(DecodedRobot::count_selected_entries).sum::<usize>())
+    };
+    let (initial_counts, deadline) = (count_entries(loader), Instant::now() + timeout);
+    for _ in 0..MAX_ALIGNMENT_ROUNDS {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let proofs = align_evidence(loader, log, early_proofs.take(), timeout).await?;
+        let has_same_result = !loader.header.path.is_empty() || count_entries(loader) == initial_counts;
+        if has_same_result || !confirm_new_targets(loader).await? {
+            return Ok(proofs);
+        }
+    }
+    Err(QueryError::Interrupted(format!("new citations needed more entries in each of {MAX_ALIGNMENT_ROUNDS} rounds")))
+}
+
+/// Requests the proofs of the loaded ranges, and makes the evidence end where their leaves do.
+async fn align_evidence(
+    loader: &mut Loader<'_>,
+    log: ProofSource<'_>,
+    early_proofs: Option<EarlyProofs>,
+    timeout: Duration,
+) -> Result<LogProofs, QueryError> {
+    let session = loader.session;
+    let ranges = list_loaded_ranges(loader).await;
+    let mut proofs = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
+        Some(proofs) => proofs,
+        None => request_proofs(&loader, ranges, log, timeout).await,
+    };
+    session.timer.end_phase("proofs");
+    let mut logged_bound = start_reading_clock_bound(session, &proofs);
+    let unaligned = align_presence_seals(loader, &proofs).await;
+    session.timer.end_phase("seals");
+    if !unaligned.is_empty() && !session.state.transparency.settings.witnesses.is_empty() {
+        // No logged seal proves what these robots' seals do, so their entries must.
+        let mut needs = Vec::new();
+        for (id, robot) in loader.robots.iter_mut().filter(|(id, _)| unaligned.contains(id)) {
+            robot.discard_presence_seals(&loader.header)?;
+            needs.extend(
+                session.state.robots.get(*id).map(|robot| (robot.clone(), Need::Window { accepts_seals: false })),
+            );
+        }
+        loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await?;
+        let ranges = list_loaded_ranges(loader).await;
+        proofs = request_proofs(&loader, ranges, log, timeout).await;
+        logged_bound = start_reading_clock_bound(session, &proofs);
+    }
+    // A bound that was lowered after the window must not narrow the window's intervals.
+    if let Some(bound) = logged_bound.await.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
+        Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
+    }
+    align_runs(loader, &proofs).await?;
+    session.timer.end_phase("align");
+    Ok(proofs)
 }
 
 impl Session {

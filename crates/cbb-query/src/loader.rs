@@ -14,6 +14,7 @@ use futures::channel::mpsc::{UnboundedSender, unbounded};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::QueryError;
+use crate::context::HandledTokens;
 use crate::context::get_context_budget;
 use crate::expiry::list_expiry_defects;
 use crate::fetch::DECODED_ENTRY_BYTES;
@@ -62,6 +63,7 @@ pub(crate) struct Loader<'a> {
     pub(crate) robots: BTreeMap<RobotId, DecodedRobot>,
     /// What the replicas said of some cited entries while the window was decoded, in ascending order.
     pub(crate) target_statuses: Vec<(CitedEntry, TargetStatus)>,
+    pub(crate) handled_tokens: HandledTokens,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
 }
@@ -88,6 +90,7 @@ impl<'a> Loader<'a> {
             header: Arc::new(header),
             scope,
             robots: BTreeMap::new(),
+            handled_tokens: HandledTokens::default(),
             target_statuses: Vec::new(),
             pending_findings,
         }

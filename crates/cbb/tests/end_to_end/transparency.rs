@@ -18,7 +18,9 @@ use tokio::process::Child;
 use crate::harness::{Output, TestCluster, list_field, wait_until};
 use crate::http::start_mock_server;
 use crate::monitoring::find_leader_index;
-use crate::robot_session::{RunningAgent, enroll_robot, list_finding_kinds, run_agent, select_since};
+use crate::robot_session::{
+    RunningAgent, enroll_robot, list_events, list_finding_kinds, run_agent, run_query, select_since,
+};
 use openssl_authority::OpensslAuthority;
 
 async fn save_trust_root(cluster: &TestCluster, path: &str) {
@@ -227,6 +229,33 @@ async fn bundles_verify_while_the_registry_changes() {
     change_and_export("witnessed").await;
     let document = export_until(&cluster, selection, "open.cbb", "witnessed_before").await;
     assert!(list_field(&document["unwitnessed"], "code").contains(&"early_roster"), "{document}");
+}
+
+/// An export extends each run to the end of a leaf, which adds the events saved since its survey.
+#[tokio::test]
+async fn bundle_resolves_the_citations_of_events_saved_during_the_export() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    tokio::join!(enroll_robot(&cluster, "door"), enroll_robot(&cluster, "cart"));
+    let [mut door, mut cart] = ["door", "cart"].map(|robot| RunningAgent::start(&cluster, robot, ""));
+    let mut record_reaction = async || {
+        let receipt = door.save_event(json!({"type": "open", "urgent": true})).await;
+        cart.save_event(json!({"type": "react", "citations": [receipt["token"]], "urgent": true})).await;
+    };
+    record_reaction().await;
+    let export_repeatedly = async {
+        let selection = "--site plant --robot cart --from 2020-01-01T00:00:00Z --to 2200-01-01T00:00:00Z";
+        for _ in 0..8 {
+            export_until(&cluster, selection, "open.cbb", "witnessed_before").await;
+            let answer = run_query(&cluster, "--bundle open.cbb --trust-root root.json").await;
+            let statuses = list_events(&answer).into_iter().flat_map(|event| list_field(&event["citations"], "status"));
+            assert_eq!(BTreeSet::from_iter(statuses), ["resolved"].into());
+        }
+    };
+    tokio::select! {
+        () = export_repeatedly => {}
+        () = async { loop { record_reaction().await } } => {}
+    }
 }
 
 /// The operator puts back a copy of every node's disk, to erase what was recorded since.
