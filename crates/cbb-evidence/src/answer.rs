@@ -8,8 +8,8 @@ use crate::citation::LaneTable;
 use crate::listing::{Listing, Listings};
 use crate::payload::LanePayloads;
 use crate::{
-    AnswerSummary, CitationStatus, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError,
-    EvidenceHeader, Executor, PayloadReader, Relation, Selection,
+    AnswerSummary, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError, EvidenceHeader, Executor,
+    PayloadReader, Relation, Selection,
 };
 
 /// The causally ordered events of a selection, with everything that was loaded to order them.
@@ -118,15 +118,14 @@ fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> V
         });
     }
     for citation in &robot.indexes[branch_index].citations {
-        let resolved = table.resolve(robots, &citation.token);
-        let source = match (resolved.target, resolved.status) {
-            (Some(target), _) => DependencySource::Citation(target),
-            (None, CitationStatus::Pending) => {
+        let source = match table.resolve(robots, &citation.token).target {
+            Some(target) => DependencySource::Citation(target),
+            // Even if loaded entries contradict the token, its target can be on an omitted branch.
+            None => {
                 // A forged `hlc` must not make the entry wait for its own descendants.
                 let hlc = citation.token.hlc.min(branch.entries[citation.index as usize].hlc.saturating_sub(1));
                 DependencySource::Omitted { hlc, trusts_wall_clock: false }
             }
-            (None, _) => continue,
         };
         dependencies.push(Dependency { index: citation.index, source });
     }

@@ -216,7 +216,8 @@ impl<'a> Event<'a> {
         };
         self.get_entry().citations.iter().map(move |citation| {
             let mut resolved = answer.table.resolve(&answer.robots, &citation.token);
-            if resolved.status == CitationStatus::Pending && !were_targets_looked_up {
+            // A token that loaded entries contradict can still match an entry of another branch.
+            if resolved.target.is_none() && !were_targets_looked_up {
                 resolved.status = CitationStatus::Unchecked;
             }
             if resolved.status == CitationStatus::Pending && answer.header.omitted_targets.contains(&citation.token) {

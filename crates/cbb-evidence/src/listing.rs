@@ -55,7 +55,7 @@ pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) ->
             let is_needed = |citation: &&IndexedCitation| {
                 citation.is_unmerged
                     && branch.timeline.times[citation.index as usize].interval.overlaps(header.selection.window())
-                    && table.resolve(robots, &citation.token).status == CitationStatus::Pending
+                    && table.resolve(robots, &citation.token).target.is_none()
             };
             tokens.extend(index.citations.iter().filter(is_needed).map(|citation| citation.token));
         }

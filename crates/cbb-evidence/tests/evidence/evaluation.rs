@@ -219,6 +219,30 @@ fn distinguishes_pending_lost_and_mismatched_citations() {
 }
 
 #[test]
+fn orders_events_through_an_omitted_branch_and_claims_no_mismatch() {
+    let mut door = Robot::start("door");
+    door.anchor(at(100));
+    let cause = door.record(at(3000), Input::new("cause"));
+    door.anchor(at(9000));
+    let mut forked = Robot::start("forked");
+    forked.anchor(at(100));
+    let omitted = forked.clone().record(at(3010), Input::citing("relay", &[cause]));
+    forked.record(at(200), Input::new("other_branch"));
+    forked.anchor(at(9000));
+    // Without an anchor, the effect's interval starts before the cause's.
+    let mut cart = Robot::start("cart");
+    cart.offline_until = at(60_000);
+    cart.record(at(3020), Input::citing("receive", &[omitted]));
+    cart.record(at(3030), Input::new("effect"));
+    cart.shut_down(at(3040));
+    let selection = Selection { types: to_strings(&["cause", "effect"]), ..select(0, 5000) };
+    let answer = evaluate_all(&[door, forked, cart], selection);
+    assert_eq!(list_types(&answer), ["cause", "effect"]);
+    let statuses = answer.loaded_events().flat_map(|event| event.citations()).map(|citation| citation.status);
+    assert_eq!(Vec::from_iter(statuses), [CitationStatus::Unchecked]);
+}
+
+#[test]
 fn lists_only_the_retained_entry_in_force() {
     let mut robot = Robot::start("cart");
     for (time, payload) in [(100, b"v1"), (200, b"v2"), (8000, b"v3")] {
