@@ -155,6 +155,14 @@ impl SpoolIndex {
         }
     }
 
+    /// As [`Self::expire_live_segments`], while no node accepts live segments. Those that wait become
+    /// backlog together, so that they are rebatched and share one connection.
+    pub fn expire_refused_segments(&mut self, now: Instant) {
+        if self.live_queue.iter().any(|segment| !segment.is_in_flight && now > segment.sealed_at + MAX_LIVE_AGE) {
+            self.expire_live_segments(now + 2 * MAX_LIVE_AGE);
+        }
+    }
+
     /// Returns the oldest live segment that is not in flight, and marks it as in flight.
     pub fn take_live_upload(&mut self) -> Option<Upload> {
         let segment = self.live_queue.iter_mut().find(|segment| !segment.is_in_flight)?;

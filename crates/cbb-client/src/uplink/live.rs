@@ -246,6 +246,9 @@ impl LiveLane {
             return;
         };
         let mut uplink = self.shared.uplink.lock();
+        if primary.retry_at > deadline.now {
+            uplink.index.expire_refused_segments(deadline.now);
+        }
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
         let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cbb_format::{RobotId, SiteId};
@@ -19,6 +19,12 @@ pub(super) const MAX_UNRESERVED_FRAME_BYTES: usize = 16 << 10;
 const MIN_SEGMENT_COST_BYTES: usize = 2 << 10;
 /// This many sites can each use their whole share of the memory for backlog frames at once.
 const SITE_SHARE_COUNT: usize = 8;
+/// Beyond this time from arrival to acknowledgement, the node sheds robots from the live lane.
+const MAX_LIVE_LATENCY: Duration = Duration::from_millis(200);
+/// The share of live segments that is refused for each further second, and its limit. A refusal
+/// removes all of a robot's segments for seconds, so a larger share would remove every robot at once.
+const SHED_SHARE_PER_SECOND: f64 = 0.5;
+const MAX_SHED_SHARE: f64 = 0.3;
 const MIN_WINDOW_BYTES: usize = 256 << 10;
 const MAX_WINDOW_BYTES: usize = 4 << 20;
 /// The sustained rate of a robot whose chain is forked or whose key is revoked: ten times a typical robot's.
@@ -87,6 +93,7 @@ pub(super) struct Admission {
     pub large_live: Budget,
     live_budget_bytes: usize,
     live_bytes: AtomicUsize,
+    live_latency_us: AtomicU64,
     site_pacers: Mutex<BTreeMap<SiteId, Pacer>>,
     suspect_pacers: Mutex<BTreeMap<RobotId, Pacer>>,
 }
@@ -101,6 +108,7 @@ impl Admission {
             large_live: Budget::new(options.live_budget_bytes * 2),
             live_budget_bytes: options.live_budget_bytes,
             live_bytes: AtomicUsize::new(0),
+            live_latency_us: AtomicU64::new(0),
             site_pacers: Mutex::default(),
             suspect_pacers: Mutex::default(),
         }
@@ -116,6 +124,21 @@ impl Admission {
             self.live_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
         }
         is_admitted
+    }
+
+    /// Notes the time that a live segment took from arrival to acknowledgement.
+    pub fn set_live_latency(&self, latency: Duration) {
+        self.live_latency_us.store(latency.as_micros() as u64, Ordering::Relaxed);
+    }
+
+    /// Returns the share of live segments to refuse because the node cannot keep up. Without a
+    /// queue, a high latency comes from a slow disk or network, which refusals would not help.
+    pub fn compute_shed_share(&self) -> f64 {
+        if self.live_bytes.load(Ordering::Relaxed) < self.live_budget_bytes / 32 {
+            return 0.0;
+        }
+        let latency = Duration::from_micros(self.live_latency_us.load(Ordering::Relaxed));
+        (latency.saturating_sub(MAX_LIVE_LATENCY).as_secs_f64() * SHED_SHARE_PER_SECOND).min(MAX_SHED_SHARE)
     }
 
     pub fn release_live(&self, length: usize) {
@@ -183,6 +206,18 @@ mod tests {
         assert!(!admission.admit_live(3000, 0, 10));
         admission.release_live(100_000);
         assert!(admission.admit_live(3000, 0, 10));
+    }
+
+    #[test]
+    fn sheds_live_segments_only_behind_a_late_queue() {
+        let admission = Admission::new(&ReplicaOptions::new("".into()));
+        let compute_share = |latency_ms| {
+            admission.set_live_latency(Duration::from_millis(latency_ms));
+            admission.compute_shed_share()
+        };
+        assert_eq!(compute_share(2000), 0.0);
+        assert!(admission.admit_live(2 << 20, 0, 1));
+        assert_eq!([100, 450, 9000].map(compute_share), [0.0, 0.125, MAX_SHED_SHARE]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -220,6 +220,10 @@ async fn save_uploads(context: &Arc<Context>, class: UploadClass, uploads: Vec<U
         }
     };
     let stragglers = context.write_records(records, priority).await.wait_for_quorums(answer_upload).await;
+    // A single upload may have waited for the control plane, which says nothing about load.
+    if let (UploadClass::Live, [oldest, _, ..]) = (class, &uploads[..]) {
+        context.ingest.admission.set_live_latency(oldest.arrived_at.elapsed());
+    }
     let mut stragglers = std::pin::pin!(stragglers);
     let is_complete =
         class == UploadClass::Backlog && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers).await.is_ok();

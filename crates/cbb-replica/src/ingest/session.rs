@@ -26,6 +26,8 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection is not read while this many of its bytes are unanswered.
 const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+/// A robot that was shed uses another replica or the cheaper backlog lane for one to two times this long.
+const SHED_RETRY_MS: u32 = 8000;
 
 pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
     let RobotConnection { stream, public_key, remote_address } = connection;
@@ -114,6 +116,8 @@ struct Connection {
     has_received: AtomicBool,
     /// Whether the node, and not the robot, is the reason that no frame is being read.
     is_throttled: AtomicBool,
+    /// Whether the latest live segment was refused to shed load.
+    is_shed: AtomicBool,
 }
 
 impl Connection {
@@ -125,6 +129,7 @@ impl Connection {
             has_answered: Notify::new(),
             has_received: false.into(),
             is_throttled: false.into(),
+            is_shed: false.into(),
         }
     }
 
@@ -229,22 +234,34 @@ impl Connection {
         }
     }
 
+    fn admit_live_segment(&self, length: usize, unanswered_bytes: usize, is_expedited: bool) -> Result<(), Refusal> {
+        let Context { ingest, platform, .. } = &*self.context;
+        let shed_share = ingest.admission.compute_shed_share();
+        // Segments that follow a refused one are already being sent elsewhere.
+        let is_shed = shed_share > 0.0
+            && !is_expedited
+            && (self.is_shed.load(Ordering::Relaxed) || platform.generate_random::<f64>() < shed_share);
+        self.is_shed.store(is_shed, Ordering::Relaxed);
+        if !is_shed && ingest.admission.admit_live(length, unanswered_bytes, ingest.sessions.get_count(Lane::Live)) {
+            return Ok(());
+        }
+        let cause = "the node is overloaded".to_owned();
+        if shed_share == 0.0 {
+            return Err(self.context.create_unavailable_refusal(cause));
+        }
+        let retry_after_ms = SHED_RETRY_MS + platform.generate_random::<u32>() % SHED_RETRY_MS;
+        Err(Refusal::Unavailable { cause, retry_after_ms })
+    }
+
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
         let ingest = &self.context.ingest;
         let length = upload.bytes.len();
         let unanswered_bytes = self.unanswered_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
         let class = match self.session.lane {
-            Lane::Live
-                if ingest.admission.admit_live(length, unanswered_bytes, ingest.sessions.get_count(Lane::Live)) =>
-            {
-                UploadClass::Live
-            }
-            Lane::Live => {
-                return upload.refuse(
-                    &self.context,
-                    self.context.create_unavailable_refusal("the node is overloaded".to_owned()),
-                );
-            }
+            Lane::Live => match self.admit_live_segment(length, unanswered_bytes, is_expedited) {
+                Ok(()) => UploadClass::Live,
+                Err(refusal) => return upload.refuse(&self.context, refusal),
+            },
             Lane::Backlog if is_expedited => UploadClass::Prioritized,
             Lane::Backlog => UploadClass::Backlog,
         };
