@@ -45,7 +45,7 @@ impl StoreConfig {
             memtable_bytes: 192 << 20,
             bulk_file_bytes: 256 << 20,
             max_log_age: Duration::from_secs(30),
-            commit_interval: Duration::from_millis(10),
+            commit_interval: Duration::from_millis(5),
             tolerated_commit_delay: Duration::from_millis(40),
             max_pending_live_bytes: 96 << 20,
             max_pending_bulk_bytes: 256 << 20,

@@ -22,7 +22,7 @@ use crate::{Priority, StoreError};
 pub(crate) const LANE_COUNT: usize = 3;
 const LIVE_LANE: usize = 0;
 /// Bulk records wait this many commit intervals for a full frame.
-const BULK_INTERVAL_FACTOR: u32 = 3;
+const BULK_INTERVAL_FACTOR: u32 = 6;
 /// A live commit that takes this long is logged.
 const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(150);
 

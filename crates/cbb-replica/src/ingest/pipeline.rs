@@ -20,7 +20,7 @@ use crate::{WriteError, stats};
 
 /// A batch costs about a millisecond of CPU in wake-ups and messages, whatever its size. So it
 /// starts only at this size, after its interval, or for an urgent segment; it ends at twice the size.
-const LIVE_BATCH_BYTES: usize = 512 << 10;
+const LIVE_BATCH_BYTES: usize = 320 << 10;
 const BACKLOG_BATCH_BYTES: usize = 2 << 20;
 const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(25);
 /// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
