@@ -130,7 +130,7 @@ impl Network for Link {
         if let Some(path) = path {
             socket = path.shape_connection(socket);
         }
-        Ok(Box::new(Connection { socket, link: self.clone(), generation, wakers }))
+        Ok(Box::new(Connection { socket, link: self.clone(), generation, wakers, should_yield: false }))
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
@@ -138,11 +138,15 @@ impl Network for Link {
     }
 }
 
+/// After a write of this size, a connection lets the other robots of its thread emit their events.
+const YIELD_WRITE_BYTES: usize = 32 << 10;
+
 struct Connection {
     socket: BoxedStream,
     link: Link,
     generation: u64,
     wakers: Arc<Wakers>,
+    should_yield: bool,
 }
 
 impl Connection {
@@ -183,9 +187,12 @@ impl AsyncWrite for Connection {
         buffers: &[io::IoSlice],
     ) -> Poll<io::Result<usize>> {
         ready!(self.poll_writable(context))?;
-        Pin::new(&mut self.socket)
-            .poll_write_vectored(context, buffers)
-            .map_ok(|byte_count| self.count_sent_bytes(byte_count))
+        if std::mem::take(&mut self.should_yield) {
+            ready!(std::pin::pin!(tokio::task::yield_now()).poll(context));
+        }
+        let byte_count = ready!(Pin::new(&mut self.socket).poll_write_vectored(context, buffers))?;
+        self.should_yield = byte_count >= YIELD_WRITE_BYTES;
+        Poll::Ready(Ok(self.count_sent_bytes(byte_count)))
     }
 
     fn is_write_vectored(&self) -> bool {
