@@ -155,12 +155,16 @@ impl SpoolIndex {
         }
     }
 
-    /// As [`Self::expire_live_segments`], while no node accepts live segments. Those that wait become
-    /// backlog together, so that they are rebatched and share one connection.
-    pub fn expire_refused_segments(&mut self, now: Instant) {
-        if self.live_queue.iter().any(|segment| !segment.is_in_flight && now > segment.sealed_at + MAX_LIVE_AGE) {
-            self.expire_live_segments(now + 2 * MAX_LIVE_AGE);
+    /// While no node accepts live segments, makes backlog of a whole journal of them before they
+    /// expire one by one, so that they are rebatched. Returns whether the journal must be closed first.
+    pub fn expire_refused_segments(&mut self, now: Instant) -> bool {
+        while let Some(segment) = self.live_queue.iter().find(|segment| !segment.is_in_flight) {
+            if Some(segment.upload.key.file) == self.head_file {
+                return now > segment.sealed_at + MAX_LIVE_AGE * 3 / 4;
+            }
+            self.set_state(segment.upload.key, UploadState::Backlog);
         }
+        false
     }
 
     /// Returns the oldest live segment that is not in flight, and marks it as in flight.

@@ -122,10 +122,10 @@ impl BacklogLane {
             () = self.wait_until_suspected(&node) => return Err(io::ErrorKind::TimedOut.into()),
         };
         let mut session = Session { link, credit_bytes: 0, last_progress, saved_at: Instant::now() };
-        shared.pacer.lock().set_backlog_active(true);
+        shared.pacer.lock().set_backlog_active(true, Instant::now());
         shared.wake_live_lane.notify_one();
         let result = self.run_session(&mut session).await;
-        shared.pacer.lock().set_backlog_active(false);
+        shared.pacer.lock().set_backlog_active(false, Instant::now());
         let mut uplink = shared.uplink.lock();
         for segment in &session.link.unanswered {
             uplink.index.defer_segment(segment.key, Instant::now());

@@ -35,6 +35,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_TRANSFER_RATE: f64 = 32e3;
 /// The rate, in bytes per second, below which a large segment counts as late.
 const HEDGE_TRANSFER_RATE: f64 = 500e3;
+/// Segments wait on the live lane for a retry time up to this long.
+const MIN_SHED_DURATION: Duration = Duration::from_secs(1);
 const MAX_UNANSWERED_BYTES: usize = 2 << 20;
 /// A link that is this far behind gets no more segments. They become backlog instead.
 const MAX_UNANSWERED_AGE: Duration = Duration::from_secs(5);
@@ -245,10 +247,11 @@ impl LiveLane {
         let Some(primary) = &mut self.links[0] else {
             return;
         };
-        let mut uplink = self.shared.uplink.lock();
-        if primary.retry_at > deadline.now {
-            uplink.index.expire_refused_segments(deadline.now);
+        let is_shed = primary.retry_at > deadline.now + MIN_SHED_DURATION;
+        if is_shed && self.shared.uplink.lock().index.expire_refused_segments(deadline.now) {
+            self.shared.recording.lock().should_close_journal = true;
         }
+        let mut uplink = self.shared.uplink.lock();
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
         let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));
