@@ -44,4 +44,4 @@ answer into parts of 1 to 4 MiB, encode eight at a time and append them in order
 | The robot library did not compile for aarch64: a type was inferred only from an x86 match arm | The first cross build. Afterwards the tests of four crates passed under QEMU |
 | A retained event never replaced that of an earlier process, so old software versions stayed in force. Its source held the process id | Reading the agent beside the query's rule for retained entries |
 | The agent rejected `"citations": null`, and its type errors named a column but no field | 45 saved forms of one input file, and requests typed by hand |
-| The integration check linked Mosquitto from the wrong directory, and one test's robot name collided with another's | Running it on a clean machine |
+| The integration check linked Mosquitto from the wrong directory, and one test's robot name collided with another's | Running it in a fresh checkout |

@@ -131,7 +131,7 @@ impl OfflineRobot {
         let closed_segments = self.chain.take_closed_segments();
         self.unwritten_segments.extend(closed_segments.into_iter().map(|segment| segment.encode().0));
         let (file, length, frames) = self.spool_writer.append_segments(&self.unwritten_segments, None)?;
-        self.index.add_frames(file, length, &frames);
+        self.index.add_frames(file, length, frames);
         for segment in self.unwritten_segments.drain(..) {
             self.chain.mark_durable(&segment.descriptor);
         }

@@ -171,7 +171,7 @@ fn write_segments(
 
     let mut uplink = shared.uplink.lock();
     if let Ok(Some((file, length, frames))) = &result {
-        uplink.index.add_frames(*file, *length, frames);
+        uplink.index.add_frames(*file, *length, frames.clone());
         for (frame, segment) in frames.iter().zip(&disk.unwritten) {
             uplink.index.queue_live(*file, frame, segment.bytes.clone(), is_expedited, now);
         }

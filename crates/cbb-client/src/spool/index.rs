@@ -1,6 +1,7 @@
 //! The spool's unsaved segments, and which lane sends each. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -67,8 +68,17 @@ enum UploadState {
 }
 
 struct IndexedSegment {
-    frame: Frame,
+    /// The frames that were indexed together, and this segment's position among them. Storing the
+    /// frame itself would double its memory, because the map's nodes are half empty.
+    frames: Arc<Vec<Frame>>,
+    frame_index: usize,
     state: UploadState,
+}
+
+impl IndexedSegment {
+    fn get_frame(&self) -> &Frame {
+        &self.frames[self.frame_index]
+    }
 }
 
 /// A segment as a lane sends it.
@@ -112,16 +122,17 @@ impl SpoolIndex {
     pub fn new(contents: SpoolContents) -> Self {
         let mut index = Self { saved_ranges: contents.saved_ranges, ..Self::default() };
         for (name, file) in contents.files {
-            index.add_frames(name, file.length, &file.frames);
+            index.add_frames(name, file.length, file.frames);
         }
         index.head_file = contents.head.map(|(name, _)| name);
         index
     }
 
     /// Adds the durable `frames` of `file`, whose length is now `file_length`, as backlog.
-    pub fn add_frames(&mut self, file: FileName, file_length: u64, frames: &[Frame]) {
+    pub fn add_frames(&mut self, file: FileName, file_length: u64, frames: Vec<Frame>) {
+        let frames = Arc::new(frames);
         self.file_bytes += file_length - self.file_lengths.insert(file, file_length).unwrap_or(0);
-        for frame in frames {
+        for (frame_index, frame) in frames.iter().enumerate() {
             let sequences = frame.descriptor.range.sequences;
             let (held, sealed_count) = self.chains.entry(frame.descriptor.chain).or_default();
             *sealed_count = (sequences.last + 1).max(*sealed_count);
@@ -129,7 +140,7 @@ impl SpoolIndex {
             if !self.saved_ranges.covers(&frame.descriptor) {
                 held.insert(sequences);
                 self.unsaved_bytes += u64::from(frame.body_bytes);
-                let segment = IndexedSegment { frame: *frame, state: UploadState::Backlog };
+                let segment = IndexedSegment { frames: frames.clone(), frame_index, state: UploadState::Backlog };
                 self.segments.insert(SegmentKey { file, offset: frame.offset }, segment);
             }
         }
@@ -199,7 +210,7 @@ impl SpoolIndex {
     /// Forgets a segment. Unless it is saved, the robot's holdings then declare it missing.
     pub fn remove_segment(&mut self, key: SegmentKey) -> Option<SegmentDescriptor> {
         self.set_state(key, UploadState::Backlog);
-        let frame = self.segments.remove(&key)?.frame;
+        let frame = *self.segments.remove(&key)?.get_frame();
         self.update_saved_files(key.file);
         self.unsaved_bytes -= u64::from(frame.body_bytes);
         let (held, _) = self.chains.get_mut(&frame.descriptor.chain)?;
@@ -219,7 +230,7 @@ impl SpoolIndex {
             descriptor.chain == chain && descriptor.range.sequences.intersect(&range).is_some()
         };
         let keys: Vec<_> = (self.segments.iter())
-            .filter(|(_, segment)| overlaps(&segment.frame.descriptor))
+            .filter(|(_, segment)| overlaps(&segment.get_frame().descriptor))
             .map(|(key, _)| *key)
             .collect();
         keys.into_iter().filter_map(|key| self.remove_segment(key)).map(|removed| removed.range.sequences).collect()
@@ -248,18 +259,18 @@ impl SpoolIndex {
             });
             let Some(window) = self.windows.front() else {
                 let (key, segment) = candidates.next()?;
-                break (*key, segment.frame, false);
+                break (*key, *segment.get_frame(), false);
             };
             let find_within = |margin_ns: i64| {
                 let (key, segment) = candidates.clone().find(|(_, segment)| {
-                    let descriptor = &segment.frame.descriptor;
+                    let descriptor = &segment.get_frame().descriptor;
                     let convert_time = |time| get_clock_offset(descriptor).wrapping_add_unsigned(time);
                     window.overlaps(&TimeInterval {
                         earliest: convert_time(descriptor.first_monotonic_time).saturating_sub(margin_ns),
                         latest: convert_time(descriptor.last_monotonic_time).saturating_add(margin_ns),
                     })
                 })?;
-                Some((*key, segment.frame, margin_ns == PRIORITIZED_MARGIN_NS))
+                Some((*key, *segment.get_frame(), margin_ns == PRIORITIZED_MARGIN_NS))
             };
             match find_within(PRIORITIZED_MARGIN_NS).or_else(|| find_within(BRACKET_MARGIN_NS)) {
                 Some(found) => break found,
@@ -289,7 +300,7 @@ impl SpoolIndex {
 
     fn is_worth_rebatching(&self, file: FileName) -> bool {
         let is_small = |segment: &IndexedSegment| {
-            (segment.frame.descriptor.uncompressed_bytes as usize) < SEGMENT_TARGET_BYTES / 4
+            (segment.get_frame().descriptor.uncompressed_bytes as usize) < SEGMENT_TARGET_BYTES / 4
         };
         let mut small_segments =
             self.iter_file(file).filter(|(_, segment)| segment.state != UploadState::Live && is_small(segment));
@@ -315,7 +326,7 @@ impl SpoolIndex {
             self.next_rebatch_number = file.number + 1;
             if self.is_worth_rebatching(file) {
                 self.rebatching_file = Some(file);
-                return Some((file, self.iter_file(file).map(|(_, segment)| segment.frame).collect()));
+                return Some((file, self.iter_file(file).map(|(_, segment)| *segment.get_frame()).collect()));
             }
         }
     }
@@ -329,7 +340,7 @@ impl SpoolIndex {
             self.remove_segment(key);
         }
         self.remove_file(journal);
-        self.add_frames(FileName { is_rebatched: true, ..journal }, length, &frames);
+        self.add_frames(FileName { is_rebatched: true, ..journal }, length, frames);
     }
 
     /// Returns the files before the head's that hold no unsaved segment.

@@ -85,6 +85,7 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
         Command::Node(arguments) if arguments.operation.is_none() => node::build_runtime(context)?,
         // A robot has few cores and little memory to spare.
         Command::Agent(_) | Command::Bridge(_) => {
+            crate::allocator::disable_page_retention();
             initialize_logging("warn", false);
             // The allocator would round each thread's heap up to huge pages. A refusal only costs memory.
             let _ = rustix::thread::disable_transparent_huge_pages(true);
