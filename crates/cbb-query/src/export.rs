@@ -12,7 +12,7 @@ use cbb_format::{ChainId, RobotId, Seal, SequenceSet, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{MeshLane, Rpc};
 use cbb_tlog::{LogProofs, RangeLeaf};
-use cbb_transparency::{ProofRequest, RangeRequest, Transparency};
+use cbb_transparency::{COSIGNATURE_TIMEOUT, ProofRequest, RangeRequest, Transparency};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
@@ -26,8 +26,9 @@ use crate::messages::{ChainNeed, Need};
 use crate::plan::Session;
 use crate::{QueryEngine, QueryError, QueryResult};
 
-/// How long an export waits for the log and its witnesses, if the cluster has witnesses.
-const WITNESS_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers
+/// an election, and another replica's takeover of a shard's trees.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long the proofs of what is already logged may take to assemble.
 const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long seals are awaited from one replica before another is asked too.
@@ -178,7 +179,7 @@ async fn finish_export(
     let mut proofs = prove_evidence(&mut loader, log, early_proofs, timeout).await?;
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
-    let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout);
+    let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout.min(COSIGNATURE_TIMEOUT));
     let check = move || {
         if policy.witnesses.is_empty() {
             // The registry may have changed since the roster, which proves nothing without a witness.

@@ -27,6 +27,6 @@ pub use attestation::{HttpClient, HttpResponse};
 pub use context::Stats;
 pub use error::LogError;
 pub use log_reader::sign_head;
-pub use prover::{ProofRequest, RangeRequest};
+pub use prover::{COSIGNATURE_TIMEOUT, ProofRequest, RangeRequest};
 pub use sequencer::{Inbox, Round, Sequencer, Submission};
 pub use transparency::Transparency;

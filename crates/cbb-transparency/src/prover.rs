@@ -23,6 +23,8 @@ use crate::rosters::RosterSource;
 use crate::sequencer::{RequestRosters, Round};
 use crate::shard_tree::ShardTree;
 
+/// The most of [`ProofRequest::timeout`] that is spent on witnesses, once everything is logged.
+pub const COSIGNATURE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_CONCURRENT_SHARDS: usize = 16;
 const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Rosters are logged at least every 20 rounds. A site that has none after this many did not exist yet.
@@ -122,6 +124,7 @@ impl Context {
             log.settings.witnesses.is_empty()
                 || last_index < Some(log.get_attestations(AttestationKind::Cosignatures).get_log_position())
         };
+        let deadline = deadline.min(Instant::now() + COSIGNATURE_TIMEOUT);
         let _ = timeout_at(deadline, self.control.subscribe().wait_for(is_witnessed)).await;
 
         let mut assembler = Assembler {

@@ -22,6 +22,9 @@ use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge
 
 /// With the sequencer's interval, this bounds the time from saving data to its checkpoint.
 const TREE_INTERVAL: Duration = Duration::from_secs(2);
+/// If a shard has no new tree for this long, every replica logs what it holds. A steward whose disk is
+/// full or has failed stays live, but holds nothing new.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
 const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
 const STEWARD_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of a record. A shard with more work builds the next tree without a pause.
@@ -31,13 +34,23 @@ const MAX_METADATA_BYTES_PER_STREAM: usize = 1 << 20;
 const MAX_STAYS_PER_LEAF: usize = 16;
 const MAX_CONCURRENT_READS: usize = 8;
 
-/// Keeps one task running for each shard of which this node is the steward.
+/// Keeps one task running for each shard of which this node is the steward, or whose log has stalled.
 pub(crate) async fn supervise_shards(context: Arc<Context>) {
     let mut timer = create_timer(STEWARD_CHECK_INTERVAL);
+    // For each shard: its latest tree, and when this node first saw that tree or last took over.
+    let mut latest_trees = BTreeMap::new();
     loop {
-        timer.tick().await;
-        for shard in context.control.get_state().shards.iter_node(context.mesh.get_node_id()) {
-            if context.replica.is_steward(shard.id)
+        let now = timer.tick().await;
+        let (state, previous_trees) = (context.control.get_state(), std::mem::take(&mut latest_trees));
+        for shard in state.shards.iter_node(context.mesh.get_node_id()) {
+            let latest = state.transparency.get_trees(shard.id).get_latest();
+            let since = match previous_trees.get(&shard.id) {
+                Some(&(tree, since)) if tree == latest => since,
+                _ => now,
+            };
+            let is_stalled = now >= since + TAKEOVER_DELAY;
+            latest_trees.insert(shard.id, (latest, if is_stalled { now } else { since }));
+            if (is_stalled || context.replica.is_steward(shard.id))
                 && let Entry::Vacant(entry) = context.unlogged_counts.lock().entry(shard.id)
             {
                 entry.insert(0);
@@ -64,16 +77,23 @@ struct StreamProgress {
 }
 
 impl TreeBuilder {
+    /// Logs what is saved, and repeats that while this node is the steward.
     async fn run(self) {
         let mut timer = create_timer(TREE_INTERVAL);
-        while self.context.replica.is_steward(self.shard) {
+        loop {
             timer.tick().await;
             match self.log_saved_ranges().await {
-                Ok(true) => timer.reset_immediately(),
+                Ok(true) => {
+                    timer.reset_immediately();
+                    continue;
+                }
                 Ok(false) => {}
                 Err(error) => {
                     tracing::warn!(shard = %self.shard, %error, "cannot build a shard tree")
                 }
+            }
+            if !self.context.replica.is_steward(self.shard) {
+                break;
             }
         }
         self.context.unlogged_counts.lock().remove(&self.shard);

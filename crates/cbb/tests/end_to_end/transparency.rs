@@ -231,6 +231,27 @@ async fn bundles_verify_while_the_registry_changes() {
     assert!(list_field(&document["unwitnessed"], "code").contains(&"early_roster"), "{document}");
 }
 
+#[tokio::test]
+async fn export_is_witnessed_whichever_replica_has_a_full_disk() {
+    let cluster = TestCluster::start().await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    enroll_robot(&cluster, "cart").await;
+    for index in 0..3 {
+        let path = cluster.get_path(format!("cluster/node-{}/node.toml", index + 1));
+        let config = std::fs::read_to_string(&path).unwrap();
+        let restart_node = async |settings: &str| {
+            cluster.nodes.kill_node(index).await.unwrap();
+            std::fs::write(&path, format!("{config}\n{settings}")).unwrap();
+            cluster.nodes.start_node(index).await.unwrap();
+        };
+        restart_node("[storage]\nreserved_disk_mib = 4000000000").await;
+        let selection = record_event(&cluster, "cart").await;
+        export_until(&cluster, &selection, "full.cbb", "witnessed_before").await;
+        restart_node("").await;
+        cluster.nodes.wait_until_ready().await.unwrap();
+    }
+}
+
 /// An export extends each run to the end of a leaf, which adds the events saved since its survey.
 #[tokio::test]
 async fn bundle_resolves_the_citations_of_events_saved_during_the_export() {
