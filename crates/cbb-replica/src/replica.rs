@@ -81,7 +81,9 @@ impl Replica {
     /// Whether this node holds everything of `shard` that it ever confirmed, so that what it lacks is
     /// *absent* and not *unknown*. Check it both before and after reading the store.
     pub fn is_up_to_date(&self, shard: ShardId) -> bool {
+        // The recovery task can be waiting for a dead peer when this node joins `shard`.
         self.0.is_up_to_date(&self.0.control.get_state(), shard)
+            || self.0.is_up_to_date(&self.0.mark_joined_shards(), shard)
     }
 
     /// Whether this node is the first live replica of `shard`, which does its deferred work. Two

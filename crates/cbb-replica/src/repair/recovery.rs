@@ -93,8 +93,7 @@ async fn recover_shards(context: Arc<Context>) {
     let mut states = context.control.subscribe();
     let mut retry_interval = MIN_RETRY_INTERVAL;
     loop {
-        let state = context.control.get_state();
-        context.mark_joined_shards(&state);
+        let state = context.mark_joined_shards();
         let peers: BTreeSet<_> =
             context.list_unrecovered_shards(&state).iter().flat_map(|shard| shard.list_nodes()).collect();
         if peers.is_empty() {
@@ -121,14 +120,18 @@ impl Context {
 
     /// Marks the shards that this node has joined since its start as up to date: it has forgotten no
     /// write of their epoch, and every read quorum includes a node that holds the earlier epochs.
-    fn mark_joined_shards(&self, state: &ControlState) {
+    /// Returns the state that it used.
+    pub(crate) fn mark_joined_shards(&self) -> Arc<ControlState> {
         let mut recovery = self.repair.recovery.write();
+        // Under the lock, the state is not older than that of any `forget_shard`.
+        let state = self.control.get_state();
         for shard in state.shards.iter_node(self.node_id) {
             let is_new = !shard.previous.iter().flatten().chain(&shard.copied_by).any(|node| *node == self.node_id);
             if is_new && recovery.confirmed_version.is_some_and(|version| version < shard.epoch) {
                 recovery.shards.entry(shard.id).or_default().get_or_insert(state.version);
             }
         }
+        state
     }
 
     /// Makes `shard` unknown here before its data is removed. Shards that were split from it keep
