@@ -1,5 +1,6 @@
 //! The query engine of one node: its limits, and the attempts of each query.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
@@ -7,12 +8,13 @@ use std::time::Duration;
 
 use cbb_causality::Window;
 use cbb_control::Control;
-use cbb_evidence::{Answer, Selection};
-use cbb_format::{RobotId, TimeInterval};
+use cbb_evidence::{Answer, EvidenceError, Selection};
+use cbb_format::{ChainId, RobotId, TimeInterval};
 use cbb_platform::Platform;
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
+use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::memory::{MemoryBudget, Reservation};
@@ -27,6 +29,8 @@ use crate::{EventList, QueryError, QueryResult, Question, Search};
 const MAX_ATTEMPTS: usize = 3;
 /// How long a query waits for the Raft leader before it uses the cached state and says so.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+/// How long a query waits for the registration of a saved chain. It covers an election.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a query waits for its turn to gather evidence.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -91,9 +95,29 @@ pub(crate) struct Engine {
     pub(crate) responder: Arc<Responder>,
     running_slots: Semaphore,
     open_slots: Arc<Semaphore>,
+    /// For each robot name, the last chain that was not registered in time. While it is still
+    /// unregistered, no query waits for that robot.
+    overdue_chains: Mutex<BTreeMap<String, ChainId>>,
 }
 
 impl Engine {
+    /// Returns whether the registry has `chain` within [`REGISTRATION_TIMEOUT`]. A new chain's segments
+    /// can be saved before its genesis entry, or during an election.
+    async fn wait_for_registration(&self, robot: &str, chain: ChainId) -> bool {
+        let is_unregistered = |chain: &ChainId| self.control.get_state().robots.get_by_chain(chain).is_none();
+        if self.overdue_chains.lock().get(robot).is_some_and(is_unregistered) {
+            return false;
+        }
+        let mut states = self.control.subscribe();
+        let registration =
+            states.wait_for(|state| state.robots.get_by_chain(&chain).is_some_and(|it| it.name == robot));
+        let is_registered = tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.is_ok_and(|it| it.is_ok());
+        if !is_registered {
+            self.overdue_chains.lock().insert(robot.to_owned(), chain);
+        }
+        is_registered
+    }
+
     pub(crate) fn prioritize(&self, robots: Vec<RobotId>, window: Window) {
         self.replica.prioritize(&robots, TimeInterval { earliest: window.from, latest: window.to });
     }
@@ -130,6 +154,7 @@ impl QueryEngine {
             responder,
             running_slots: Semaphore::new(options.max_running_queries),
             open_slots: Arc::new(Semaphore::new(options.max_open_queries)),
+            overdue_chains: Mutex::default(),
             options,
         }))
     }
@@ -223,9 +248,16 @@ impl QueryEngine {
     {
         let (mut remaining_attempts, mut reservation) =
             (MAX_ATTEMPTS, Reservation::new(self.0.responder.budget.clone()));
+        let start = tokio::time::Instant::now();
         loop {
             remaining_attempts -= 1;
             let (result, session) = attempt(self.start_session(reservation, remaining_attempts == 0).await).await;
+            if let Err(QueryError::Evidence(EvidenceError::UnregisteredChain { robot, chain })) = &result
+                && self.0.wait_for_registration(robot, *chain).await
+                && start.elapsed() < REGISTRATION_TIMEOUT
+            {
+                remaining_attempts += 1;
+            }
             let mut result = result.map_err(|error| error.account_for_registry(session.is_state_confirmed));
             if let Ok(encoding_bytes) = result.as_ref().map(|(answer, _)| estimate_encoding_bytes(answer)) {
                 result = session.reservation.reserve(0, encoding_bytes).await.and(result);

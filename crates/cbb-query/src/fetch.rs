@@ -53,7 +53,9 @@ impl Session {
         let (mut expired, mut citations) = (Vec::new(), Vec::new());
         for (stream, portion) in &plan.portions {
             // A new chain cannot be registered without a Raft majority.
-            if self.is_last_attempt && !plan.robot.chains.iter().any(|chain| chain.id == stream.chain) {
+            if (self.is_last_attempt || !plan.is_available)
+                && !plan.robot.chains.iter().any(|chain| chain.id == stream.chain)
+            {
                 is_available = false;
                 continue;
             }

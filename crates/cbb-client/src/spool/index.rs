@@ -257,6 +257,14 @@ impl SpoolIndex {
                 UploadState::Deferred(retry_at) => retry_at <= now,
                 UploadState::Live | UploadState::InFlight => false,
             });
+            // The cluster returns no entry of a new chain until its genesis entry has registered it.
+            let has_genesis = |sequences: &SequenceRange| sequences.first == 0;
+            if self.chains.values().any(|(held, _)| held.get_ranges().first().is_some_and(has_genesis))
+                && let Some((key, segment)) =
+                    candidates.clone().find(|(_, segment)| has_genesis(&segment.frame.descriptor.range.sequences))
+            {
+                break (*key, segment.frame, false);
+            }
             let Some(window) = self.windows.front() else {
                 let (key, segment) = candidates.next()?;
                 break (*key, *segment.get_frame(), false);

@@ -184,6 +184,7 @@ async fn uploads_a_prioritized_window_first_whatever_the_wall_clock() {
     let get_saved_time = |second: usize| entries[second * 1000 / 7].saved_at;
     assert!(get_saved_time(200).max(get_saved_time(210)) < get_saved_time(30));
     assert_eq!(entries[1000].lane, Lane::Backlog);
+    assert!(entries[0].saved_at <= get_saved_time(200), "the genesis entry registers the chain, so it comes first");
 }
 
 #[tokio::test(start_paused = true)]

@@ -5,7 +5,8 @@ use serde_json::json;
 
 use super::*;
 use crate::harness::wait_until;
-use crate::robot_session::run_query;
+use crate::monitoring::find_leader_index;
+use crate::robot_session::{RunningAgent, run_query};
 
 #[tokio::test]
 async fn returns_every_saved_event_whichever_replica_missed_it() {
@@ -57,4 +58,16 @@ async fn says_what_it_cannot_confirm_without_a_quorum() {
     cluster.nodes.wait_until_ready().await.unwrap();
     let answer = run_query(&cluster, &selection).await;
     assert_eq!((list_reasons(&answer), &answer["events"][0]["saved"]), (vec!["cart not_sealed".into()], &json!(true)));
+}
+
+#[tokio::test]
+async fn returns_a_new_chain_that_was_saved_during_an_election() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let start = Timestamp::now();
+    std::fs::remove_dir_all(cluster.get_path("cart/spool")).unwrap();
+    cluster.nodes.kill_node(find_leader_index(&cluster).await).await.unwrap();
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.save_event(json!({"type": "brake", "urgent": true})).await;
+    let answer = run_query(&cluster, &crate::robot_session::select_since(start)).await;
+    assert_eq!(list_types(&answer["events"]), ["brake"]);
 }
