@@ -81,6 +81,8 @@ async fn reports_a_cited_entry_that_a_crash_lost_as_lost_tail() {
         set_option(&cluster, name, value);
     }
     let mut agent = RunningAgent::start(&cluster, "cart", "--offline");
+    // The flush then waits for the writer's first pass, which seals whatever has been recorded.
+    agent.send_request(json!({"type": "durable"})).await;
     agent.send_request(json!({"command": "flush"})).await;
     let token = agent.send_request(json!({"type": "lost"})).await["token"].take();
     agent.kill().await;
@@ -89,8 +91,8 @@ async fn reports_a_cited_entry_that_a_crash_lost_as_lost_tail() {
         .assert_success();
 
     let answer = query_sealed_window(&cluster, start).await;
-    assert_eq!(list_field(&answer["events"], "type"), ["brake"]);
-    assert_eq!(answer["events"][0]["citations"][0]["status"], "lost_tail");
+    assert_eq!(list_field(&answer["events"], "type"), ["durable", "brake"]);
+    assert_eq!(answer["events"][1]["citations"][0]["status"], "lost_tail");
     assert!(list_field(&answer["incomplete"], "reason").contains(&"unclean_restart"));
     assert!(!list_finding_kinds(&cluster).await.contains(&"fork".into()));
 }
