@@ -54,6 +54,12 @@ right order. That is why the model exists.
 | 12 | Promise check | A forged token with the largest `hlc` made its entry wait for its own descendants, and breaking that cycle misordered honest robots | The bound is at most the citing entry's own `hlc` |
 | 13 | Promise check | False `clock_anomaly` findings after a slow enrolment, and on forked chains | Neither is compared |
 | 14 | Real machines, power loss on all nodes | A citation of a saved event was `pending` while no quorum answered | It is `unchecked` |
+| 15 | Promise check | An export extends each run to the end of a log leaf after it has loaded the context. Events saved meanwhile joined the result, and their citations were `pending` | Their targets are confirmed by digest. Loading them would need new leaves, and so on without end in an open window |
+| 16 | Promise check | The leader took a contact from just before a node's death for its return, and undid `declare-lost` | Only a contact after the leader has seen the status counts |
+| 17 | Promise check | A citation of a fork's omitted branch was `mismatch`, because the other branch was loaded, and order through it was lost | Every unresolved token orders by `hlc`, and is `unchecked` unless it was looked up |
+| 18 | Promise check | A new chain's live segments can be saved before its genesis entry, or during an election. A query used its three attempts at once and said `replicas_unavailable` | It waits up to 8 s for the registration, once per chain. Robots upload a genesis entry before other backlog |
+| 19 | Promise check | Only a shard's first live replica built its log trees. With a full disk it held nothing new, so exports exited 3 | Any replica logs a shard that has had no tree for 6 s, and an export waits up to 20 s |
+| 20 | Reading the code, after one `replicas_unavailable` in a drain | The fix for 8 ran in the recovery task, which can be waiting for a dead peer | A read applies it too |
 
 [promise-check.md](promise-check.md) has that check's other findings, and [fuzzing.md](fuzzing.md) the
 decoders' bugs.
