@@ -5,7 +5,7 @@
 //! which one heavy robot stands for the robots of each shard.
 //! The log's rounds come from the real sequencer, with generated shard roots; saving them is skipped.
 //!
-//! Run it with `cargo bench -p cbb-control --bench scale`.
+//! Run it with `cargo bench -p cbb-control --bench scale`. It needs 30 GB of memory and 15 minutes.
 
 #[allow(dead_code)]
 #[path = "../tests/control/cluster.rs"]

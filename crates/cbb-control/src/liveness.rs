@@ -32,6 +32,8 @@ struct Contacts {
     /// The highest vote that a ping has carried.
     highest_vote: Option<Vote>,
     last_append: Option<Instant>,
+    /// The last known leader, if it answered its latest ping that it leads no majority.
+    deposed_leader: Option<NodeId>,
 }
 
 /// The times of the last contacts with other nodes.
@@ -66,6 +68,10 @@ impl Liveness {
 
     pub fn has_recent_append(&self) -> bool {
         self.0.lock().last_append.is_some_and(|time| time.elapsed() < APPEND_TIMEOUT)
+    }
+
+    pub fn is_deposed(&self, leader: NodeId) -> bool {
+        self.0.lock().deposed_leader == Some(leader)
     }
 
     pub fn get_highest_vote(&self) -> Option<Vote> {
@@ -107,7 +113,10 @@ impl Member {
         loop {
             tokio::select! {
                 biased;
-                Some(node) = pings.next() => {
+                Some((node, response)) = pings.next() => {
+                    if self.get_leader() == Some(node) {
+                        self.liveness.0.lock().deposed_leader = matches!(response, Ok(false)).then_some(node);
+                    }
                     awaited.remove(&node);
                     continue;
                 }
@@ -133,11 +142,8 @@ impl Member {
                 let can_vote = self.gate.check_open().is_ok() && self.has_caught_up();
                 let ping = Ping { can_vote, vote: self.log.lock().vote };
                 let ping = self.call(node, ping, LIVENESS_TIMEOUT);
-                pings.push(async move {
-                    // `call` records the contact if the ping succeeds.
-                    let _ = ping.await;
-                    node
-                });
+                // `call` records the contact if the ping succeeds.
+                pings.push(async move { (node, ping.await) });
             }
         }
     }

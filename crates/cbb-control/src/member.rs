@@ -65,11 +65,11 @@ impl Member {
         metrics.state == ServerState::Leader && (is_sole_voter || is_acknowledged)
     }
 
-    /// Whether a leader is known and answers. It may still lack a majority.
+    /// Whether a leader is known, answers, and has not reported the loss of its majority.
     pub fn has_leader(&self) -> bool {
         match self.get_leader() {
             Some(leader) if leader == self.id => self.is_leader(),
-            Some(leader) => self.liveness.has_heard_recently(leader),
+            Some(leader) => self.liveness.has_heard_recently(leader) && !self.liveness.is_deposed(leader),
             None => false,
         }
     }
@@ -173,7 +173,7 @@ impl Member {
                 }
                 Request::Ping(ping) => {
                     self.liveness.record_ping(sender, ping);
-                    respond::<Ping>(Ok(()))
+                    respond::<Ping>(Ok(self.is_leader()))
                 }
                 Request::ReadOutbox(ReadOutbox { robot }) => {
                     // A finding leaves the outbox only after the state has it, so read in this order.

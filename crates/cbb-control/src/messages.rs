@@ -81,7 +81,7 @@ define_requests! {
     Probe => RaftPosition,
     Propose => (u64, CommandResults),
     ConfirmVersion => u64,
-    Ping => (),
+    Ping => bool,
     ReadOutbox => (u64, Vec<Finding>),
     LossDeclaration => (),
 
@@ -161,7 +161,7 @@ pub(crate) struct Propose(pub Proposal);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmVersion;
 
-/// Tells the receiver that the sender is alive.
+/// Tells the receiver that the sender is alive. The response is whether the receiver leads a majority.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping {
     pub can_vote: bool,

@@ -153,8 +153,10 @@ impl Member {
         // The floor may be an uncommitted entry that its only holder loses later, which no candidate
         // could then reach. Any later probe that covers every quorum is as valid as the first.
         while self.log.lock().get_last_id() < floor.last_log_id {
-            tokio::time::sleep(PROBE_TIMEOUT).await;
-            if let Some(later) = self.probe_voters(&mut peers).await {
+            let next_version = floor.last_log_id.map_or(0, |id| id.index).max(self.get_state().version + 1);
+            if tokio::time::timeout(PROBE_TIMEOUT, self.store.wait_for_version(next_version)).await.is_err()
+                && let Some(later) = self.probe_voters(&mut peers).await
+            {
                 floor.last_log_id = floor.last_log_id.min(later.last_log_id);
                 *self.gate.floor.lock() = Some(floor);
             }

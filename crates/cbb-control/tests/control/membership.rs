@@ -127,3 +127,12 @@ async fn voter_whose_disk_knows_no_present_member_recovers_through_a_seed() {
     cluster.assert_convergence().await;
     cluster.create_site(3, "dock").await.unwrap();
 }
+
+#[tokio::test(start_paused = true)]
+async fn follower_reports_no_leader_once_its_leader_has_lost_the_majority() {
+    let mut cluster = Cluster::start(5, 6).await;
+    let leader = cluster.get_leader();
+    (1..=5).filter(|id| *id != leader).take(3).for_each(|id| cluster.crash_node(id));
+    sleep_seconds(5).await;
+    assert_eq!(Vec::from_iter(cluster.iter_controls().map(|control| control.get_status().leader)), [None, None]);
+}

@@ -66,6 +66,12 @@ async fn builds_a_cluster_from_init_and_one_use_join_tokens() {
     let count_seeds =
         || cbb_server::NodeIdentity::load(&workspace.get_path("cluster/identity.json")).unwrap().membership.seeds.len();
     wait_until("the first node has saved its seeds", async || (count_seeds() == 3).then_some(())).await;
+    // Until the others vote, the first node's disk is the only copy of the Raft log.
+    let do_all_nodes_vote = async || {
+        let list = workspace.run("node list --format json").await.parse_json();
+        list_field(&list["nodes"], "role").iter().all(|role| ["leader", "voter"].contains(role)).then_some(())
+    };
+    wait_until("all nodes vote", do_all_nodes_vote).await;
     first_node.kill().await.unwrap();
     std::fs::remove_dir_all(workspace.get_path("cluster-data")).unwrap();
     let _first_node = start_node(&workspace, "cluster");
