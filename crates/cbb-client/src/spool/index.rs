@@ -261,9 +261,9 @@ impl SpoolIndex {
             let has_genesis = |sequences: &SequenceRange| sequences.first == 0;
             if self.chains.values().any(|(held, _)| held.get_ranges().first().is_some_and(has_genesis))
                 && let Some((key, segment)) =
-                    candidates.clone().find(|(_, segment)| has_genesis(&segment.frame.descriptor.range.sequences))
+                    candidates.clone().find(|(_, segment)| has_genesis(&segment.get_frame().descriptor.range.sequences))
             {
-                break (*key, segment.frame, false);
+                break (*key, *segment.get_frame(), false);
             }
             let Some(window) = self.windows.front() else {
                 let (key, segment) = candidates.next()?;
