@@ -237,7 +237,7 @@ async fn align_evidence(
     let ranges = list_loaded_ranges(loader).await;
     let mut proofs = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
         Some(proofs) => proofs,
-        None => request_proofs(&loader, ranges, log, timeout).await,
+        None => request_proofs(loader, ranges, log, timeout).await,
     };
     session.timer.end_phase("proofs");
     let mut logged_bound = start_reading_clock_bound(session, &proofs);
@@ -254,7 +254,7 @@ async fn align_evidence(
         }
         loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await?;
         let ranges = list_loaded_ranges(loader).await;
-        proofs = request_proofs(&loader, ranges, log, timeout).await;
+        proofs = request_proofs(loader, ranges, log, timeout).await;
         logged_bound = start_reading_clock_bound(session, &proofs);
     }
     // A bound that was lowered after the window must not narrow the window's intervals.
