@@ -20,8 +20,6 @@ use crate::messages::{Command, Response, append_line};
 const SEND_BUFFER_BYTES: usize = 16 << 20;
 /// The interval at which buffered requests are retried and commands are polled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
-/// How long a caller polls for its response before it sleeps. Being woken takes as long as the response.
-const POLLING_TIME: Duration = Duration::from_micros(100);
 
 struct Request {
     id: u64,
@@ -83,12 +81,6 @@ impl AgentClient {
         connection.awaited.push((id, None));
         let deadline = Instant::now() + if can_wait { self.response_timeout } else { Duration::ZERO };
         connection.write_or_disconnect();
-        let polling_deadline = deadline.min(Instant::now() + POLLING_TIME);
-        while !connection.is_idle() && Instant::now() < polling_deadline {
-            // The agent may have been woken on this core.
-            std::thread::yield_now();
-            connection.exchange_messages();
-        }
         while !connection.is_idle() && connection.wait_for_socket(deadline) {
             connection.exchange_messages();
         }
