@@ -97,7 +97,7 @@ impl Cursor {
 pub(crate) struct Position {
     /// Whether the imported extents are in a shared archive, once there is one.
     pub is_shared: Option<bool>,
-    /// Keyed by a shard of this node, and by that shard or an ancestor.
+    /// Keyed by a shard of this node, and by a catalogue that it reads.
     cursors: BTreeMap<(ShardId, ShardId), Cursor>,
 }
 
@@ -117,6 +117,16 @@ impl Context {
     pub async fn list_entries(&self, shard: ShardId, first_number: u64) -> Result<Vec<EntryName>, ArchiveError> {
         let paths = self.objects.list(&format!("catalog/{shard}"), &format!("{first_number:012}")).await?;
         Ok(paths.iter().filter_map(|path| EntryName::parse(path)).collect())
+    }
+
+    /// Returns the shards that were created after the backup from which the cluster was restored.
+    /// Their catalogues can have the history of any robot.
+    pub async fn list_forgotten_shards(&self) -> Result<Vec<ShardId>, ArchiveError> {
+        let Some(known) = self.cluster.list_restored_shards() else {
+            return Ok(Vec::new());
+        };
+        let names = self.objects.list_directories("catalog").await?;
+        Ok(names.iter().filter_map(|name| name.parse().ok().map(ShardId)).filter(|id| !known.contains(id)).collect())
     }
 
     pub fn read_entries(
@@ -178,9 +188,9 @@ impl Context {
                 |shard: &ShardView| restarted_robots.iter().any(|robot| shard.robots.binary_search(robot).is_ok());
             shards.iter().any(|shard| shard.id == *id && !is_restarted(shard))
         });
-        let mut listings = Vec::new();
+        let (mut listings, forgotten) = (Vec::new(), self.list_forgotten_shards().await?);
         for shard in &shards {
-            for &source in shard.ancestors.iter().chain([&shard.id]) {
+            for &source in shard.ancestors.iter().chain([&shard.id]).chain(&forgotten) {
                 let cursor = position.cursors.get(&(shard.id, source)).cloned().unwrap_or_default();
                 listings.push(async move {
                     let mut names = self.list_entries(source, cursor.get_listing_start()).await?;

@@ -37,6 +37,11 @@ pub trait Cluster: Send + Sync {
     /// Returns the shards of which this node is a replica.
     fn list_shards(&self) -> Vec<ShardView>;
 
+    /// Returns every shard that the cluster knows, if it has ever been restored from a backup.
+    fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
+        None
+    }
+
     /// Returns the confirmed rules and what the holds protect, or nothing if there is no rule.
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String>;
 

@@ -32,7 +32,7 @@ impl Context {
     /// Reads the whole catalogues of `relatives`.
     pub async fn read_object_usage(&self, relatives: &[ShardId]) -> Result<ObjectUsage, ArchiveError> {
         let (mut extents, mut replaced) = (Vec::new(), BTreeSet::new());
-        for &shard in relatives {
+        for shard in [relatives, &self.list_forgotten_shards().await?].concat() {
             let mut entries = self.read_entries(shard, self.list_entries(shard, 0).await?);
             while let Some((_, entry)) = entries.next().await {
                 let entry = self.skip_damage(entry)?;
@@ -51,7 +51,7 @@ impl Context {
     pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
         let ObjectUsage { replaced, needed } = self.read_object_usage(relatives).await?;
         let mut deleted_count = 0;
-        for &shard in relatives {
+        for shard in [relatives, &self.list_forgotten_shards().await?].concat() {
             let is_garbage = |id| replaced.contains(&id) && !needed.contains(&id);
             deleted_count += self.delete_objects(&get_shard_prefix(shard), is_garbage).await?;
         }

@@ -142,6 +142,13 @@ impl Objects {
         Ok(paths)
     }
 
+    /// Returns the names of the directories directly below `prefix`.
+    pub async fn list_directories(&self, prefix: &str) -> Result<Vec<String>, ArchiveError> {
+        let listing = async { self.backend.get_store()?.list_with_delimiter(Some(&Path::from(prefix))).await }.await;
+        let directories = listing.map_err(|error| describe_failure("list", prefix, error))?.common_prefixes;
+        Ok(directories.iter().filter_map(Path::filename).map(str::to_owned).collect())
+    }
+
     /// Deletes an object. A versioned bucket keeps it until its lifecycle rule removes the version.
     pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
         match async { self.backend.get_store()?.delete(&Path::from(path)).await }.await {

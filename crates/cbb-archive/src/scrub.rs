@@ -25,8 +25,8 @@ impl Context {
         shard: &ShardView,
         mut extents: Vec<Extent>,
     ) -> Result<Option<DamageReport>, ArchiveError> {
-        let mut named = BTreeSet::new();
-        for &source in shard.ancestors.iter().chain([&shard.id]) {
+        let (mut named, forgotten) = (BTreeSet::new(), self.list_forgotten_shards().await?);
+        for &source in shard.ancestors.iter().chain([&shard.id]).chain(&forgotten) {
             let mut entries = self.read_entries(source, self.list_entries(source, 0).await?);
             while let Some((_, entry)) = entries.next().await {
                 named.extend(self.skip_damage(entry)?.extents.iter().map(get_extent_id));

@@ -19,6 +19,9 @@ pub(crate) use holds::convert_hold;
 use crate::Node;
 use crate::config::NodeConfig;
 
+/// Scheduled retention waits this long after a restore, which has lost the holds since its backup.
+const RESTORE_GRACE_NS: i64 = 7 * 86_400 * NANOSECONDS_PER_SECOND;
+
 /// A node's cold tier, and its jobs.
 pub struct History {
     /// The cold tier.
@@ -92,11 +95,21 @@ impl Cluster for NodeCluster {
         state.shards.iter_node(node_id).map(create_view).collect()
     }
 
+    fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
+        let state = self.control.get_state();
+        (!state.restorations.is_empty()).then(|| state.shards.iter().map(|shard| shard.id).collect())
+    }
+
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
-        if self.control.get_state().retention.rules.is_empty() {
+        let state = self.control.get_state();
+        if state.retention.rules.is_empty() {
             return Ok(None);
         }
-        plan_retention(&*self.get_node()?, None).await
+        let node = self.get_node()?;
+        if state.restorations.last().is_some_and(|last| node.get_wall_time() < last.time + RESTORE_GRACE_NS) {
+            return Ok(None);
+        }
+        plan_retention(&node, None).await
     }
 
     async fn list_leaf_sequences(

@@ -6,11 +6,18 @@ use crate::transparency::{start_witness, wait_for_attestation};
 
 #[tokio::test]
 async fn restored_cluster_serves_the_archive_names_the_loss_and_does_not_fork_the_log() {
-    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await;
     let mut witness = start_witness(&cluster, "insurer").await;
     let before_backup = Incident::record(&cluster, &create_events("before_backup")).await;
     wait_for_attestation(&cluster, "witnessed_size").await;
     cluster.run("backup --output backup").await.assert_success();
+    // The backup does not know the shard that one of the robots moves to.
+    cluster.run("placement --min-shard-load 100 --max-shard-load 100").await.assert_success();
+    let is_split = async || cluster.run("placement --format json").await.parse_json()["shards"].get(1).map(drop);
+    wait_until("the shard is split", is_split).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "door", "", &[json!({"type": "open"})]).await;
+    let door_selection = format!("{} --robot door", close_window(&cluster, start, &["door"]).await);
     let archived = Incident::record(&cluster, &create_events("archived")).await;
     archive_everything(&cluster).await;
     let lost = Incident::record(&cluster, &create_events("lost")).await;
@@ -30,6 +37,7 @@ async fn restored_cluster_serves_the_archive_names_the_loss_and_does_not_fork_th
     for incident in [before_backup, archived, after_restore] {
         incident.assert_unchanged(&cluster).await;
     }
+    assert_eq!(list_types(&run_query(&cluster, &door_selection).await["events"]), ["open"]);
     cluster.run("verify lost.cbb --trust-root root.json").await.assert_success();
     cluster.run("witness reports --data-dir insurer").await.assert_success();
 
