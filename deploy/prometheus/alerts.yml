@@ -113,6 +113,14 @@ groups:
           summary: "The webhook does not accept findings."
           runbook: there-is-a-new-finding
 
+      - alert: CbbArchiveFailing
+        expr: cbb_archive_healthy == 0
+        for: 30m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.instance }} cannot archive or apply retention, so its disk is not freed."
+          runbook: archiving-fails
+
       - alert: CbbPanic
         expr: cbb_panics_total > 0
         labels: { severity: warning }

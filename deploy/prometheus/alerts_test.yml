@@ -60,3 +60,17 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="CbbCheckpointStale", alertstate="firing", severity="critical"}'
             value: 1
+
+  - name: a failing archive alerts only after its retries
+    interval: 1m
+    input_series:
+      - { series: 'cbb_archive_healthy{instance="node-1"}', values: 0x40 }
+    promql_expr_test:
+      - expr: 'ALERTS{alertstate="firing"}'
+        eval_time: 20m
+        exp_samples: []
+      - expr: ALERTS
+        eval_time: 35m
+        exp_samples:
+          - labels: 'ALERTS{alertname="CbbArchiveFailing", alertstate="firing", instance="node-1", severity="warning"}'
+            value: 1
