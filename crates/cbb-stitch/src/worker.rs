@@ -381,7 +381,11 @@ impl Shared {
                 let mut records;
                 (records, next_sequence) =
                     self.read_digests(&status.key, SequenceRange::new(first, range.last)).await?;
-                records.retain(|record| !crate::target::is_tombstone(record));
+                for tombstone in records.extract_if(.., |record| crate::target::is_tombstone(record)) {
+                    let mut progress = self.progress.lock();
+                    let source_index = progress.get_index(status.key) as usize;
+                    progress.sources[source_index].examined.insert(tombstone.summary.range.sequences);
+                }
                 let sequences = SequenceRange::new(first, next_sequence.map_or(range.last, |next| next - 1));
                 entry_count += sequences.get_count();
                 if sequences.get_count() >= records.len().max(1) as u64 * MIN_BACKLOG_RECORD_ENTRIES {
