@@ -21,9 +21,6 @@ pub struct ReplicaOptions {
     /// How long a connected robot may declare backlog without sending any of it, while its live
     /// segments are saved, before that backlog is reported as a gap.
     pub unserved_backlog_timeout: Duration,
-    /// Whether replicas repeat the coordinator's verification, which would catch a fault of its
-    /// processor. Off, because it triples that work; on only to measure `journal/verify-once.md`.
-    pub verify_on_every_replica: bool,
 }
 
 impl ReplicaOptions {
@@ -37,7 +34,6 @@ impl ReplicaOptions {
             backlog_budget_bytes: 64 << 20,
             anti_entropy_interval: Duration::from_secs(2),
             unserved_backlog_timeout: Duration::from_secs(600),
-            verify_on_every_replica: false,
         }
     }
 }

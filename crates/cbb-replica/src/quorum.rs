@@ -95,9 +95,6 @@ fn register_replicate<const IS_LIVE: bool>(context: &Arc<Context>, priority: Pri
             if state.version < request.coordinator_version && !records.iter().all(is_replica) {
                 context.wait_for_version(request.coordinator_version).await;
             }
-            if context.options.verify_on_every_replica {
-                context.verify_records(&records, priority).await?;
-            }
             context.confirm_records(request.coordinator_version, records, priority).await
         }
         .map(|result| (result, Vec::new()))

@@ -234,22 +234,6 @@ async fn save_uploads(context: &Arc<Context>, class: UploadClass, uploads: Vec<U
 }
 
 impl Context {
-    /// Repeats the coordinator's verification of `records`.
-    pub async fn verify_records(self: &Arc<Self>, records: &[StoredRecord], priority: Priority) -> Result<(), String> {
-        let create_candidate = |record: &StoredRecord| Candidate {
-            robot: record.get_summary().stream.robot,
-            bytes: record.segment.clone(),
-            may_be_unsealed: true,
-        };
-        let (context, candidates) = (self.clone(), Vec::from_iter(records.iter().map(create_candidate)));
-        let class = if priority == Priority::Live { WorkClass::Live } else { WorkClass::Backlog };
-        let verdicts = self.platform.run_blocking(class, move || verify_segments(&context, &candidates, 0)).await;
-        verdicts.into_iter().try_for_each(|verdict| match verdict {
-            Err(super::verification::Defect::Invalid { cause, .. }) => Err(cause),
-            _ => Ok(()),
-        })
-    }
-
     /// Verifies and saves a segment that a user, not the robot, delivers.
     pub async fn submit_segment(
         self: &Arc<Self>,

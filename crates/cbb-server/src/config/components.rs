@@ -37,7 +37,6 @@ pub struct IngestConfig {
     backlog_budget_mib: Option<NonZeroU32>,
     anti_entropy_interval_ms: Option<NonZeroU32>,
     unserved_backlog_timeout_ms: Option<NonZeroU32>,
-    verify_on_every_replica: Option<bool>,
 }
 
 impl IngestConfig {
@@ -49,7 +48,6 @@ impl IngestConfig {
         override_with(&mut options.backlog_budget_bytes, self.backlog_budget_mib, convert_mib_to_usize);
         override_with(&mut options.anti_entropy_interval, self.anti_entropy_interval_ms, convert_milliseconds);
         override_with(&mut options.unserved_backlog_timeout, self.unserved_backlog_timeout_ms, convert_milliseconds);
-        options.verify_on_every_replica = self.verify_on_every_replica.unwrap_or_default();
         options
     }
 }
