@@ -63,6 +63,7 @@ impl Robot {
                 is_paused: robot.is_upload_paused,
                 should_reconnect: false,
                 should_send_holdings: false,
+                shed_until: None,
                 live_node: None,
                 replicas: robot.directory.read_replicas(),
                 anchor_needed_after: None,

@@ -34,6 +34,8 @@ pub(crate) struct Uplink {
     pub is_paused: bool,
     pub should_reconnect: bool,
     pub should_send_holdings: bool,
+    /// Until then, overloaded nodes refuse live segments, so more backlog will follow.
+    pub shed_until: Option<tokio::time::Instant>,
     /// The node of the live lane.
     pub live_node: Option<NodeContact>,
     /// The replicas of the robot's shard, in order of preference.

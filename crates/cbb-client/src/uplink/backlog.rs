@@ -122,10 +122,10 @@ impl BacklogLane {
             () = self.wait_until_suspected(&node) => return Err(io::ErrorKind::TimedOut.into()),
         };
         let mut session = Session { link, credit_bytes: 0, last_progress, saved_at: Instant::now() };
-        shared.pacer.lock().set_backlog_active(true, Instant::now());
+        shared.pacer.lock().set_backlog_active(true);
         shared.wake_live_lane.notify_one();
         let result = self.run_session(&mut session).await;
-        shared.pacer.lock().set_backlog_active(false, Instant::now());
+        shared.pacer.lock().set_backlog_active(false);
         let mut uplink = shared.uplink.lock();
         for segment in &session.link.unanswered {
             uplink.index.defer_segment(segment.key, Instant::now());
@@ -166,7 +166,7 @@ impl BacklogLane {
                 if let Some(upload) = self.read_next_segment().await {
                     shared.pacer.lock().start_segment(upload.bytes.len(), upload.is_expedited);
                     session.link.send_segment(shared, upload, Instant::now());
-                } else if session.link.unanswered.is_empty() {
+                } else if session.link.unanswered.is_empty() && shared.uplink.lock().shed_until < Some(now) {
                     return Ok(());
                 }
             }

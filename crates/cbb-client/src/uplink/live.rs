@@ -252,6 +252,9 @@ impl LiveLane {
             self.shared.recording.lock().should_close_journal = true;
         }
         let mut uplink = self.shared.uplink.lock();
+        if is_shed {
+            uplink.shed_until = Some(primary.retry_at + 2 * MIN_SHED_DURATION);
+        }
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
         let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));

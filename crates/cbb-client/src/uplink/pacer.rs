@@ -24,9 +24,6 @@ const SHORT_QUEUE_GAIN: f64 = 1.25;
 const MIN_GAIN: f64 = 0.5;
 const MAX_GAIN: f64 = 1.5;
 const INITIAL_WINDOW_BYTES: f64 = 8e3;
-/// A connection that starts this soon after the last write keeps the window, up to the size below.
-const WINDOW_LIFETIME: Duration = Duration::from_secs(3);
-const MAX_RETAINED_WINDOW_BYTES: f64 = 128e3;
 const MAX_WINDOW_BYTES: f64 = 1e9;
 /// Each round adds this many times the square root of the window. Small windows gain relatively
 /// more, so competing robots converge to equal shares on slow and fast links alike.
@@ -134,14 +131,10 @@ impl Pacer {
         (self.limit, self.live_limit_bucket, self.total_limit_bucket) = (limit, Bucket(now), Bucket(now));
     }
 
-    /// Starts or ends a backlog connection. Each starts slowly, because the link may have changed,
-    /// unless the previous one has only just ended.
-    pub fn set_backlog_active(&mut self, is_active: bool, now: Instant) {
-        self.set_prioritized(false);
-        (self.is_backlog_active, self.was_window_limited, self.written_bytes) = (is_active, true, 0.0);
-        let is_recent = now < self.backlog_bucket.0 + WINDOW_LIFETIME;
-        let max_bytes = if is_recent { MAX_RETAINED_WINDOW_BYTES } else { INITIAL_WINDOW_BYTES };
-        self.window_bytes = self.window_bytes.clamp(INITIAL_WINDOW_BYTES, max_bytes);
+    /// Starts or ends a backlog connection. Each starts slowly, because the link may have changed.
+    pub fn set_backlog_active(&mut self, is_active: bool) {
+        (self.is_backlog_active, self.was_window_limited, self.is_prioritized) = (is_active, true, false);
+        (self.window_bytes, self.written_bytes) = (INITIAL_WINDOW_BYTES, 0.0);
     }
 
     /// Announces the backlog segment that is written next.
