@@ -95,7 +95,7 @@ impl BacklogLane {
         };
         let spool = self.spool.clone();
         let job = move || rebatch_file(&spool, journal, &frames, &saved_ranges);
-        let result = self.shared.platform.run_blocking(WorkClass::Disk, job).await;
+        let result = self.shared.platform.run_blocking(WorkClass::Background, job).await;
         let replacement =
             result.inspect_err(|error| tracing::warn!(%error, "cannot rebatch a journal; it is sent as it is"));
         self.shared.uplink.lock().index.finish_rebatch(replacement.ok());
