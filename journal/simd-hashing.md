@@ -1,0 +1,26 @@
+# Hashes and signatures in SIMD lanes
+
+## Problem
+
+Every event needs about eleven SHA-256 blocks: one for its salt, seven for its payload and three for
+its header. Every live segment of about 15 events needs an Ed25519 check. One at a time, a payload
+takes 358 ns and a signature 45 µs, which is 3 µs an event.
+
+## Design
+
+- **Payloads** have uneven lengths, so a counting sort by block count puts 16 similar ones in the
+  AVX-512 lanes. When fewer than five lanes remain active, the rest run on the SHA extensions.
+- **The SHA extensions** hash two messages at once, because one alone waits for each instruction's latency.
+- **Chains** are serial only in the last block of each entry. Different segments advance side by side.
+- **Signatures** run eight at a time in AVX-512 IFMA lanes, each with a cached 4 KiB table of its key.
+  There is no random linear combination, so a bad signature costs only its own second check.
+  Without IFMA, `ed25519-zebra` combines 32 at a time.
+
+The backend is chosen at run time. Tests compare each with `sha2` and `ed25519-zebra`.
+
+## Measurements
+
+`cargo run --release -p cbb-sim --example verification -- SUBJECT` prints the median of 41 runs, in ns.
+The first column is from an idle 32-core AMD EPYC virtual machine without AVX-512. The second is from
+one with AVX-512 (family 26) that was shared and loaded, so its figures are upper bounds.
+
