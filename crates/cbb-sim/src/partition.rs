@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufStream};
 
-use cbb_platform::{BoxedStream, Network, TcpNetwork};
+use cbb_platform::{BoxedStream, Clock, Network, SystemClock, TcpNetwork};
 
 use crate::SimError;
 
@@ -21,6 +21,7 @@ const JOIN_TIMEOUT: Duration = Duration::from_secs(300);
 /// Time for a new connection to identify itself.
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
+const CLOCK_SAMPLE_COUNT: usize = 32;
 /// Limit on the message that identifies a partition.
 const MAX_HELLO_BYTES: u64 = 1 << 10;
 /// Limit on later messages. The largest carry the truth of whole sites.
@@ -136,6 +137,23 @@ impl PartitionGroup {
         matches!(&self.0, Role::Leader(members) if members.is_empty())
     }
 
+    /// Returns how far the leader's wall clock is ahead of this machine's, from the fastest of several round trips.
+    pub async fn measure_clock_offset(&mut self) -> Result<i64, SimError> {
+        let leader = match &mut self.0 {
+            Role::Member(leader) => leader,
+            Role::Leader(members) => return try_join_all(members.iter_mut().map(serve_clock)).await.map(|_| 0),
+        };
+        let mut best = (i64::MAX, 0);
+        for _ in 0..CLOCK_SAMPLE_COUNT {
+            let start_ns = SystemClock.get_wall_time();
+            leader.send_message(&()).await?;
+            let leader_time_ns: i64 = leader.receive_message(MAX_HELLO_BYTES).await?;
+            let end_ns = SystemClock.get_wall_time();
+            best = best.min(((end_ns - start_ns).abs(), leader_time_ns - start_ns.midpoint(end_ns)));
+        }
+        Ok(best.1)
+    }
+
     /// Runs one round. On the leader, `compute_replies` maps all messages, in partition order, to
     /// one reply each.
     pub async fn exchange<Message, Reply>(
@@ -175,6 +193,14 @@ impl PartitionGroup {
     {
         self.exchange((), async |messages: Vec<()>| Ok(vec![compute_value().await?; messages.len()])).await
     }
+}
+
+async fn serve_clock(member: &mut Connection) -> Result<(), SimError> {
+    for _ in 0..CLOCK_SAMPLE_COUNT {
+        member.receive_message::<()>(MAX_HELLO_BYTES).await?;
+        member.send_message(&SystemClock.get_wall_time()).await?;
+    }
+    Ok(())
 }
 
 type Hello = (usize, usize, [u8; 32]);

@@ -13,16 +13,26 @@ const BOOT_DURATION_NS: i64 = 20_000_000_000;
 pub struct TrueClock {
     origin: Instant,
     origin_time_ns: i64,
+    exposes_machine_error: bool,
 }
 
 impl TrueClock {
+    /// Like [`Self::new`], but this machine's wall clock is wrong, and robots share its error and its jumps.
+    pub fn from_remote(offset_ns: i64) -> Self {
+        Self { exposes_machine_error: true, ..Self::new(offset_ns) }
+    }
+
+    fn get_machine_error_ns(&self) -> i64 {
+        if self.exposes_machine_error { SystemClock.get_wall_time() - self.get_time_ns() } else { 0 }
+    }
+
     /// Creates a clock that runs `offset_ns` ahead of this machine's wall clock.
     pub fn new(offset_ns: i64) -> Self {
         // A preemption between the two readings would become an error of every true time.
         let read_clocks = |_| {
             let origin = Instant::now();
             let origin_time_ns = SystemClock.get_wall_time() + offset_ns;
-            (origin.elapsed(), Self { origin, origin_time_ns })
+            (origin.elapsed(), Self { origin, origin_time_ns, exposes_machine_error: false })
         };
         (0..5).map(read_clocks).min_by_key(|(uncertainty, _)| *uncertainty).expect("five readings were taken").1
     }
@@ -125,7 +135,7 @@ impl Clock for RobotClock {
     }
 
     fn get_wall_time(&self) -> i64 {
-        self.read_oscillator(|state| state.wall)
+        self.read_oscillator(|state| state.wall) + self.true_clock.get_machine_error_ns()
     }
 }
 

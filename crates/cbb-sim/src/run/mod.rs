@@ -99,7 +99,11 @@ pub async fn run_scenario(
         None => PartitionGroup::alone(),
     };
     let audited_partition = if group.is_alone() { *partition } else { Partition::WHOLE };
-    let clock = TrueClock::new(options.clock_offset_ns);
+    let clock = if group.is_alone() {
+        TrueClock::new(options.clock_offset_ns)
+    } else {
+        TrueClock::from_remote(group.measure_clock_offset().await?)
+    };
     let history_end_ns = group.agree(async || create_sites(&plan, client).await.map(|()| clock.get_time_ns())).await?;
     let world = Arc::new(World::new(plan, &options.sim, clock, fetch_trust_root(client).await?, history_end_ns));
 
