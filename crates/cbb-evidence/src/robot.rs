@@ -170,6 +170,11 @@ impl DecodedRobot {
         self.coverage.as_ref().is_some_and(|coverage| coverage.missing.is_empty())
     }
 
+    /// Returns whether the selection must account for the robot, and something of it is missing.
+    pub fn is_incomplete(&self) -> bool {
+        self.coverage.as_ref().is_some_and(|coverage| !coverage.missing.is_empty())
+    }
+
     /// Returns the site's clock error bound with which the intervals were computed.
     pub fn get_clock_error_bound(&self) -> i64 {
         self.clock_error_bound_ns

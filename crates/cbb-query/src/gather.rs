@@ -98,10 +98,16 @@ impl Session {
         mut loader: Loader<'a>,
         plans: Vec<RobotPlan>,
     ) -> Result<Loader<'a>, QueryError> {
+        let spanning_robots: BTreeSet<_> =
+            plans.iter().filter(|plan| plan.spans_window).map(|plan| plan.robot.id).collect();
         loader.load_window(plans).await?;
 
-        // Summaries show only some clock readings, so decoding can widen the intervals.
-        let widened = loader.robots.iter().filter(|(_, robot)| robot.has_clock_anomaly() && !robot.is_covered());
+        // Summaries show only some clock readings, and the replica that was read can have later receipts
+        // than the one that was surveyed. So decoding can widen the intervals past the chosen brackets.
+        let widened = loader.robots.iter().filter(|(id, robot)| {
+            (robot.has_clock_anomaly() && !robot.is_covered())
+                || (robot.is_incomplete() && spanning_robots.contains(id))
+        });
         let widened = widened.filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
         let plans = self.plan_reads(&loader.scope, widened.collect()).await?;
         loader.load_plans(plans).await?;

@@ -109,6 +109,8 @@ pub(crate) struct Survey {
 /// One replica's view of one stream.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StreamSurvey {
+    /// Whether the replica holds one unbroken run from before the window to after it.
+    pub(crate) spans_window: bool,
     pub(crate) stream: StreamKey,
     pub(crate) ranges: Vec<ChainRange>,
     pub(crate) needed: SequenceSet,

@@ -64,6 +64,8 @@ pub(crate) struct RobotPlan {
     pub(crate) payload_bytes: u64,
     /// For each stream, the entries that all holders of its portions have, if they are on one branch.
     pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
+    /// Whether a replica holds one unbroken run from before the window to after it.
+    pub(crate) spans_window: bool,
 }
 
 impl RobotPlan {
@@ -76,6 +78,7 @@ impl RobotPlan {
             is_available,
             payload_bytes: 0,
             common_sequences: Vec::new(),
+            spans_window: false,
         }
     }
 
@@ -258,6 +261,7 @@ impl Session {
                     plan.common_sequences
                         .extend(held.reduce(|left, right| left.intersect(&right)).map(|it| (*stream, it)));
                 }
+                plan.spans_window |= surveys().any(|view| view.spans_window);
                 plan.payload_bytes += surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
             }
         }

@@ -160,7 +160,14 @@ fn survey_entries(
         extra_ranges.extend(head.map(|head| SequenceRange::new(head.range.sequences.last, head.range.sequences.last)));
     }
     extra_ranges.into_iter().for_each(|range| needed.insert(range));
-    Ok(StreamSurvey { stream: status.key, ranges: status.ranges.clone(), needed, payload_bytes: 0, presence: None })
+    Ok(StreamSurvey {
+        stream: status.key,
+        ranges: status.ranges.clone(),
+        needed,
+        payload_bytes: 0,
+        presence: None,
+        spans_window: false,
+    })
 }
 
 /// Returns anchor entries that date the ascending `ranges`, with one of each of their boots that has
@@ -231,7 +238,14 @@ fn survey_window(
         summary.payload_bytes / sequences.get_count() * needed_parts.map(|part| part.get_count()).sum::<u64>()
     };
     let payload_bytes = summaries.iter().map(estimate_payload_bytes).sum();
-    let survey = StreamSurvey { stream: status.key, ranges: status.ranges.clone(), payload_bytes, presence, needed };
+    let survey = StreamSurvey {
+        stream: status.key,
+        ranges: status.ranges.clone(),
+        payload_bytes,
+        presence,
+        needed,
+        spans_window: narrowed.is_regular,
+    };
     let needs_window = matches!(subject.need, Need::Window { .. });
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
     // A robot that was elsewhere is not selected, so its retained entries are not listed.
