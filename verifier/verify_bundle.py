@@ -1196,11 +1196,17 @@ def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[M
         elif entry.type == "cbb.overflow":
             add_span(linked, entry.time.latest, "overflow")
         previous, next_sequence = entry, entry.sequence + 1
+    for defect in (d for d in robot.record.defects if d.chain == chain and d.reason == "expired"):
+        expired = [e for e in trunk if defect.first_sequence <= e.sequence <= defect.last_sequence]
+        if expired:
+            add_span(expired[0], expired[-1].time.latest, "expired")
     add_span(previous, end, find_cause(robot, chain, next_sequence, MAX_U64, "not_sealed"))
 
     fork_sequence = find_fork_sequence(robot, chain)
     if fork_sequence is not None:
         common = [entry for entry in trunk if entry.sequence < fork_sequence]
+        if not robot.state.is_available:
+            add_span(common[-1] if common else None, end, "replicas_unavailable")
         add_span(common[-1] if common else None, end, "fork")
     if spans and spans[-1].reason == "fork":
         fork_time = spans[-1].interval.earliest

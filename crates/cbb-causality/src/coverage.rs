@@ -151,6 +151,10 @@ pub fn find_missing_spans(
     if let Some(fork_sequence) = forks.map(|defect| *defect.sequences.start()).min() {
         let common_count = entries.partition_point(|entry| entry.sequence < fork_sequence);
         add_span(Reason::Fork, common_count.checked_sub(1), end);
+        if !status.is_available {
+            // This branch can be complete while only the unavailable replicas hold another.
+            add_span(Reason::ReplicasUnavailable, common_count.checked_sub(1), end);
+        }
     }
 
     // The open end of a forked chain is a consequence of the fork, not a second cause.

@@ -107,6 +107,12 @@ fn explains_a_hole_by_its_known_cause() {
 }
 
 #[test]
+fn names_unavailable_replicas_of_a_fork_whose_trunk_is_complete() {
+    let status = ChainStatus { is_available: false, ..with_defects(&[Reason::Fork], 1) };
+    assert_eq!(list_spans(&status, 1, 9), [(Reason::Fork, 1, 9), (Reason::ReplicasUnavailable, 1, 9)]);
+}
+
+#[test]
 fn fork_affects_only_windows_from_the_last_common_entry() {
     assert_eq!(list_spans(&with_defects(&[Reason::Fork], 2), 1, 9), []);
     assert_eq!(list_spans(&with_defects(&[Reason::Fork], 2), 60, 70), [(Reason::Fork, 60, 70)]);
