@@ -178,6 +178,7 @@ async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<U
                     match context
                         .resolve_verdict(upload.session.robot, &upload.bytes, *verdict, &upload.session.description)
                         .await
+                        .and_then(|record| context.defer_unregistered_chain(record))
                     {
                         Ok(record) => save_uploads(&context, class, vec![upload], vec![record]).await,
                         Err(refusal) => {

@@ -1,6 +1,6 @@
 //! Acts on a verdict that concerns the control plane: a defect, a new chain, a new key or a quota.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -14,12 +14,17 @@ use cbb_registry::{Command, ControlState, MAX_CHAINS_PER_ROBOT, Robot};
 use cbb_storage::StreamStatus;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use super::verification::{Defect, Verdict, VerifiedSegment};
 use crate::context::Context;
 
 const DEFERRAL_MS: u32 = 1000;
 const CONTROL_TIMEOUT: Duration = Duration::from_secs(2);
+/// How long the segments of an unregistered chain are deferred. It covers an election; after it,
+/// recording continues without the control plane.
+const MAX_CHAIN_DEFERRAL: Duration = Duration::from_secs(8);
+const CHAIN_RETRY_MS: u32 = 100;
 const PROPOSAL_INTERVAL: Duration = Duration::from_millis(250);
 const MAX_PENDING_REGISTRATIONS: usize = 16_384;
 
@@ -34,9 +39,25 @@ enum Registration {
 pub(super) struct Registrations {
     pending: Mutex<BTreeSet<Registration>>,
     has_pending: Notify,
+    /// For each robot, the unregistered chain whose segments were deferred first, and since when.
+    deferred_chains: Mutex<BTreeMap<RobotId, (ChainId, Instant)>>,
 }
 
 impl Registrations {
+    /// Whether a segment of `stream` should wait for its chain's registration. No query finds an
+    /// acknowledged entry of an unregistered chain, and a live segment can precede the genesis entry.
+    fn should_defer(&self, state: &ControlState, stream: StreamKey) -> bool {
+        if state.robots.get_by_chain(&stream.chain).is_some() {
+            return false;
+        }
+        let mut deferred_chains = self.deferred_chains.lock();
+        let (chain, since) = deferred_chains.entry(stream.robot).or_insert((stream.chain, Instant::now()));
+        if state.robots.get_by_chain(chain).is_some() {
+            (*chain, *since) = (stream.chain, Instant::now());
+        }
+        since.elapsed() < MAX_CHAIN_DEFERRAL
+    }
+
     fn add(&self, registration: Registration) {
         let mut pending = self.pending.lock();
         if pending.len() < MAX_PENDING_REGISTRATIONS && pending.insert(registration) {
@@ -131,6 +152,16 @@ impl Context {
                 Err(defer(format!("key_id={key_id} is not registered for this robot")))
             }
         }
+    }
+
+    /// Refuses a robot's `record` for now if its chain awaits registration.
+    pub(super) fn defer_unregistered_chain(&self, record: StoredRecord) -> Result<StoredRecord, Refusal> {
+        let stream = record.get_summary().stream;
+        if self.ingest.registrations.should_defer(&self.control.get_state(), stream) {
+            let cause = format!("chain {} is not registered yet", stream.chain);
+            return Err(Refusal::Deferred { cause, retry_after_ms: CHAIN_RETRY_MS });
+        }
+        Ok(record)
     }
 
     async fn register_segment(&self, segment: VerifiedSegment, submitted_by: &str) -> Result<StoredRecord, Refusal> {
