@@ -53,6 +53,8 @@ pub struct LogEvidence {
     pub proofs: LogProofs,
     /// Why the bundle will not verify with the cluster's present trust root.
     pub warning: Option<String>,
+    /// Whether the cause of `warning` can be that this node is cut off from the log.
+    pub is_degraded: bool,
     /// Whether the cause of `warning` can be a change of the registry or the log during the export.
     is_retryable: bool,
 }
@@ -180,13 +182,16 @@ async fn finish_export(
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
     let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout.min(COSIGNATURE_TIMEOUT));
+    let is_log_unavailable = proofs.checkpoints.is_empty()
+        || started_at.elapsed() >= timeout
+        || session.engine.control.get_status().leader.is_none();
     let check = move || {
         if policy.witnesses.is_empty() {
             // The registry may have changed since the roster, which proves nothing without a witness.
             for checkpoint in &mut proofs.checkpoints {
                 checkpoint.rosters.retain(|roster| answer.check_roster(roster).is_ok());
             }
-            return (answer, LogEvidence { proofs, warning: None, is_retryable: false });
+            return (answer, LogEvidence { proofs, warning: None, is_degraded: false, is_retryable: false });
         }
         let error = answer.check_log(&proofs, &policy, now).err();
         let is_retryable = match error {
@@ -194,7 +199,8 @@ async fn finish_export(
             Some(VerifyError::LogMismatch(_)) => true,
             _ => false,
         };
-        (answer, LogEvidence { proofs, warning: error.map(|error| error.to_string()), is_retryable })
+        let is_degraded = error.is_some() && is_log_unavailable;
+        (answer, LogEvidence { proofs, warning: error.map(|error| error.to_string()), is_degraded, is_retryable })
     };
     let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
     session.timer.end_phase("check");

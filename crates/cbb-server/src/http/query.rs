@@ -73,11 +73,14 @@ pub(super) fn describe_result(result: &QueryResult) -> impl IntoResponseParts + 
     (describe_summary(result.get_answer().get_summary()), [("server-timing", result.get_server_timing().to_owned())])
 }
 
+fn describe_degradation(summary: &AnswerSummary) -> [(&'static str, String); 2] {
+    Degradation { has_quorum: summary.is_fork_absence_confirmed, registry_version: summary.registry_version }
+        .to_headers()
+}
+
 fn describe_summary(summary: &AnswerSummary) -> impl IntoResponseParts + use<> {
-    let degradation =
-        Degradation { has_quorum: summary.is_fork_absence_confirmed, registry_version: summary.registry_version };
     let is_degraded = !summary.is_registry_confirmed || !summary.is_fork_absence_confirmed;
-    (count_summary(summary).to_headers(), is_degraded.then(|| degradation.to_headers()))
+    (count_summary(summary).to_headers(), is_degraded.then(|| describe_degradation(summary)))
 }
 
 /// Requires `permission` at the site of `request`, and reads its times in that site's time zone.
@@ -185,7 +188,8 @@ fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<()
 
 /// Streams the bundle of `result`, with its counts and any warning in the headers.
 pub(super) fn respond_with_bundle(result: QueryResult, log: LogEvidence, export: ExportInfo) -> Response {
-    let headers = describe_result(&result);
+    let degradation = log.is_degraded.then(|| describe_degradation(result.get_answer().get_summary()));
+    let headers = (describe_result(&result), degradation);
     let warning =
         log.warning.map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
     let body = Body::from_stream(result.into_bundle(export, log.proofs));
