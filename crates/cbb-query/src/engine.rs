@@ -27,8 +27,12 @@ use crate::{EventList, QueryError, QueryResult, Question, Search};
 
 /// A query starts again when a replica set changes or a replica fails under it.
 const MAX_ATTEMPTS: usize = 3;
-/// How long a query waits for the Raft leader before it uses the cached state and says so.
+/// How long a query waits for the Raft leader before it uses the cached state and says so, if no
+/// majority of the voters is live.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same with a live majority, which soon elects a leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a query waits for the registration of a saved chain. It covers an election.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
 /// How long a query waits for its turn to gather evidence.
@@ -101,8 +105,25 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// Returns whether the registry has `chain` within [`REGISTRATION_TIMEOUT`]. A new chain's segments
-    /// can be saved before its genesis entry, or during an election.
+    /// Returns whether the leader confirms that this node's state is the latest.
+    async fn confirm_state(&self) -> bool {
+        let start = tokio::time::Instant::now();
+        loop {
+            let timeout = CONFIRMATION_TIMEOUT + start.elapsed() / 2;
+            if matches!(tokio::time::timeout(timeout, self.control.confirm_version()).await, Ok(Ok(_))) {
+                return true;
+            }
+            let status = self.control.get_status();
+            let live_count = status.voters.iter().filter(|&&node| self.control.is_node_live(node)).count();
+            if !status.can_vote || live_count <= status.voters.len() / 2 || start.elapsed() >= ELECTION_TIMEOUT {
+                return false;
+            }
+            tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns whether the registry has `chain` within [`REGISTRATION_TIMEOUT`]. This node's state can
+    /// lag, and a chain that was saved during an outage is registered after it.
     async fn wait_for_registration(&self, robot: &str, chain: ChainId) -> bool {
         let is_unregistered = |chain: &ChainId| self.control.get_state().robots.get_by_chain(chain).is_none();
         if self.overdue_chains.lock().get(robot).is_some_and(is_unregistered) {
@@ -282,15 +303,8 @@ impl QueryEngine {
 
     async fn start_session(&self, reservation: Reservation, is_last_attempt: bool) -> Session {
         let (engine, timer) = (self.0.clone(), PhaseTimer::new());
-        let confirmation = tokio::time::timeout(CONFIRMATION_TIMEOUT, engine.control.confirm_version()).await;
+        let is_state_confirmed = engine.confirm_state().await;
         timer.end_phase("registry");
-        Session {
-            timer,
-            is_state_confirmed: matches!(confirmation, Ok(Ok(_))),
-            state: engine.control.get_state(),
-            reservation,
-            is_last_attempt,
-            engine,
-        }
+        Session { timer, is_state_confirmed, state: engine.control.get_state(), reservation, is_last_attempt, engine }
     }
 }

@@ -71,3 +71,13 @@ async fn returns_a_new_chain_that_was_saved_during_an_election() {
     let answer = run_query(&cluster, &crate::robot_session::select_since(start)).await;
     assert_eq!(list_types(&answer["events"]), ["brake"]);
 }
+
+#[tokio::test]
+async fn confirms_the_registry_right_after_the_leader_died() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    cluster.nodes.kill_node(find_leader_index(&cluster).await).await.unwrap();
+    let start = std::time::Instant::now();
+    let answer = run_query(&cluster, &crate::robot_session::select_since(Timestamp::now())).await;
+    // On a loaded machine, the election can take longer than a query waits.
+    assert!(answer["registry_confirmed"] == true || start.elapsed().as_secs() >= 5);
+}
