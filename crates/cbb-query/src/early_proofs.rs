@@ -4,8 +4,10 @@
 //! a second read and a second evaluation of every robot.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
-use cbb_format::{ChainId, SequenceRange, SequenceSet};
+use cbb_format::{ChainId, RobotId, Seal, SequenceRange, SequenceSet};
+use cbb_registry::Robot;
 use cbb_tlog::{LogProofs, RangeLeaf};
 use cbb_transparency::RangeRequest;
 
@@ -16,6 +18,8 @@ use crate::reconcile::overlaps;
 pub(crate) struct EarlyProofs {
     pub(crate) ranges: Vec<RangeRequest>,
     pub(crate) proofs: LogProofs,
+    /// The seals that end the leaves of presence seals.
+    pub(crate) leaf_end_seals: BTreeMap<RobotId, Vec<Seal>>,
 }
 
 /// Returns the ranges and the seals that `plans` read.
@@ -44,28 +48,35 @@ fn group_by_chain(ranges: impl Iterator<Item = (ChainId, SequenceRange)>) -> BTr
 }
 
 impl EarlyProofs {
-    /// Extends each range of `plans` to the end of its last leaf, if its holders have that.
-    pub(crate) fn extend_plans(&self, plans: &mut [RobotPlan]) {
-        let chains = plans.iter().flat_map(|plan| &plan.portions).map(|(stream, _)| (stream.chain, Vec::new()));
-        let mut leaves = BTreeMap::from_iter(chains);
-        for (chain, range) in self.proofs.iter_leaves().map(get_leaf_range) {
-            leaves.entry(chain).and_modify(|ranges| ranges.push(range));
-        }
+    /// Extends each range of `plans` to the end of its last leaf, if its holders have that. Returns
+    /// the ends of the leaves that have a presence seal inside them.
+    pub(crate) fn align_plans(&self, plans: &mut [RobotPlan]) -> Vec<(Arc<Robot>, u64)> {
+        let mut leaves: BTreeMap<ChainId, Vec<SequenceRange>> = BTreeMap::new();
+        self.proofs
+            .iter_leaves()
+            .map(get_leaf_range)
+            .for_each(|(chain, range)| leaves.entry(chain).or_default().push(range));
+        let find_leaf_end = |chain: &ChainId, sequence: u64| {
+            let covering = leaves.get(chain).into_iter().flatten().filter(|leaf| leaf.contains(sequence));
+            covering.map(|leaf| leaf.last).min().filter(|&end| end > sequence)
+        };
+        let mut seal_requests = Vec::new();
         for plan in plans {
+            let seals = plan.presence.iter().flat_map(|proof| proof.iter_seals());
+            let leaf_ends = seals.filter_map(|seal| find_leaf_end(&seal.body.chain, seal.body.sequence));
+            seal_requests.extend(leaf_ends.map(|end| (plan.robot.clone(), end)));
             for (stream, portion) in &mut plan.portions {
-                let Some((_, common)) = plan.common_sequences.iter().find(|(key, _)| key == stream) else {
-                    continue;
-                };
+                let common = plan.common_sequences.iter().find(|(key, _)| key == stream).map(|(_, common)| common);
                 for SequenceRange { last, .. } in portion.sequences.get_ranges().to_vec() {
-                    let leaf_ends =
-                        leaves[&stream.chain].iter().filter(|leaf| leaf.contains(last)).map(|leaf| leaf.last);
-                    let extension = SequenceRange::new(last, leaf_ends.min().unwrap_or(last));
-                    if common.covers(extension) {
+                    if let Some(extension) = find_leaf_end(&stream.chain, last).map(|end| SequenceRange::new(last, end))
+                        && common.is_some_and(|common| common.covers(extension))
+                    {
                         portion.sequences.insert(extension);
                     }
                 }
             }
         }
+        seal_requests
     }
 
     /// Returns the proofs of `ranges`, unless the log may have leaves of them that were not requested.

@@ -11,6 +11,7 @@ use cbb_evidence::{
 use cbb_format::{ChainId, RobotId, Seal, SequenceSet, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
 use cbb_protocol::{MeshLane, Rpc};
+use cbb_registry::Robot;
 use cbb_tlog::{LogProofs, RangeLeaf};
 use cbb_transparency::{COSIGNATURE_TIMEOUT, ProofRequest, RangeRequest, Transparency};
 use futures::future::join_all;
@@ -144,15 +145,18 @@ async fn export_selection(
     log: ProofSource<'_>,
 ) -> Result<(Answer, LogEvidence), QueryError> {
     let (loader, mut plans) = session.survey_selection(selection).await?;
-    let mut early_proofs = None;
     // With witnesses the proofs are awaited, and that must follow the saving of what only one replica has.
-    if session.state.transparency.settings.witnesses.is_empty() {
-        let ranges = list_planned_ranges(&plans);
-        let proofs = request_proofs(&loader, ranges.clone(), log, Duration::ZERO).await;
-        early_proofs.insert(EarlyProofs { ranges, proofs }).extend_plans(&mut plans);
-        session.timer.end_phase("proofs");
+    if !session.state.transparency.settings.witnesses.is_empty() {
+        return finish_export(session.load_evidence(loader, plans).await?, log, None).await;
     }
-    finish_export(session.load_evidence(loader, plans).await?, log, early_proofs).await
+    let ranges = list_planned_ranges(&plans);
+    let proofs = request_proofs(&loader, ranges.clone(), log, Duration::ZERO).await;
+    let mut early_proofs = EarlyProofs { ranges, proofs, leaf_end_seals: BTreeMap::new() };
+    let seal_requests = early_proofs.align_plans(&mut plans);
+    session.timer.end_phase("proofs");
+    let (loader, seals) = futures::join!(session.load_evidence(loader, plans), read_seals(session, seal_requests));
+    early_proofs.leaf_end_seals = seals;
+    finish_export(loader?, log, Some(early_proofs)).await
 }
 
 async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
@@ -214,7 +218,7 @@ async fn finish_export(
 async fn prove_evidence(
     loader: &mut Loader<'_>,
     log: ProofSource<'_>,
-    mut early_proofs: Option<EarlyProofs>,
+    mut mut early_proofs: Option<EarlyProofs>,
     timeout: Duration,
 ) -> Result<LogProofs, QueryError> {
     let count_entries = |loader: &Loader<'_>| {
@@ -241,13 +245,14 @@ async fn align_evidence(
 ) -> Result<LogProofs, QueryError> {
     let session = loader.session;
     let ranges = list_loaded_ranges(loader).await;
+    let seals = early_proofs.as_mut().map(|it| std::mem::take(&mut it.leaf_end_seals)).unwrap_or_default();
     let mut proofs = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
         Some(proofs) => proofs,
         None => request_proofs(loader, ranges, log, timeout).await,
     };
     session.timer.end_phase("proofs");
     let mut logged_bound = start_reading_clock_bound(session, &proofs);
-    let unaligned = align_presence_seals(loader, &proofs).await;
+    let unaligned = align_presence_seals(loader, &proofs, seals).await;
     session.timer.end_phase("seals");
     if !unaligned.is_empty() && !session.state.transparency.settings.witnesses.is_empty() {
         // No logged seal proves what these robots' seals do, so their entries must.
@@ -330,16 +335,42 @@ fn start_reading_clock_bound(session: &Session, proofs: &LogProofs) -> impl Futu
     session.engine.platform.run_blocking(WorkClass::Query, find_bound)
 }
 
-/// Replaces presence seals with those that end their leaves. Returns the robots for which that failed.
-async fn align_presence_seals(loader: &mut Loader<'_>, proofs: &LogProofs) -> Vec<RobotId> {
+/// Replaces presence seals with those that end their leaves, of which `seals` may have some.
+/// Returns the robots for which that failed.
+async fn align_presence_seals(
+    loader: &mut Loader<'_>,
+    proofs: &LogProofs,
+    mut seals: BTreeMap<RobotId, Vec<Seal>>,
+) -> Vec<RobotId> {
     let session = loader.session;
-    let leaves = group_leaves(session, proofs);
-    let requests = leaves.iter().filter_map(|(id, leaves)| {
-        let (robot, sequences) = (session.state.robots.get(*id)?, loader.robots.get(id)?.list_leaf_end_seals(leaves));
-        let stream = StreamKey { robot: *id, chain: robot.chains.first()?.id, class: StreamClass::Sealed };
-        Some(sequences.into_iter().map(move |sequence| (robot.clone(), (stream, sequence))))
+    let (mut leaves, mut requests) = (group_leaves(session, proofs), Vec::new());
+    leaves.retain(|id, leaves| {
+        let sequences = loader.robots.get(id).map(|robot| robot.list_leaf_end_seals(leaves)).unwrap_or_default();
+        let is_missing =
+            |sequence: &&u64| !seals.get(id).into_iter().flatten().any(|seal| seal.body.sequence == **sequence);
+        let create_request = |&sequence| Some((session.state.robots.get(*id)?.clone(), sequence));
+        requests.extend(sequences.iter().filter(is_missing).filter_map(create_request));
+        !sequences.is_empty()
     });
-    let reads = session.group_by_shard(requests.flatten()).into_iter().map(|(shard, requests)| async move {
+    read_seals(session, requests).await.into_iter().for_each(|(id, read)| seals.entry(id).or_default().extend(read));
+    let mut unaligned = Vec::new();
+    for (id, leaves) in leaves {
+        if let Some(robot) = loader.robots.get_mut(&id)
+            && !robot.replace_presence_seals(&loader.header, &leaves, &seals.remove(&id).unwrap_or_default())
+        {
+            unaligned.push(id);
+        }
+    }
+    unaligned
+}
+
+/// Returns the seals that some replica has at the given sequences of the robots' first chains.
+async fn read_seals(session: &Session, requests: Vec<(Arc<Robot>, u64)>) -> BTreeMap<RobotId, Vec<Seal>> {
+    let requests = requests.into_iter().filter_map(|(robot, sequence)| {
+        let stream = StreamKey { robot: robot.id, chain: robot.chains.first()?.id, class: StreamClass::Sealed };
+        Some((robot, (stream, sequence)))
+    });
+    let reads = session.group_by_shard(requests).into_iter().map(|(shard, requests)| async move {
         let request = &ReadSeals(requests.into_iter().map(|(_, request)| request).collect());
         let mut nodes = Vec::from_iter(shard.list_nodes());
         session.sort_by_preference(&mut nodes);
@@ -350,20 +381,11 @@ async fn align_presence_seals(loader: &mut Loader<'_>, proofs: &LogProofs) -> Ve
             |replies: &[(_, Vec<Option<Seal>>)]| replies.iter().any(|(_, seals)| seals.iter().all(Option::is_some));
         let replies = collect_replies(&nodes, 1, SEAL_HEDGE_DELAY, call, has_all).await;
         let answered = replies.into_iter().flat_map(|(_, seals)| seals.into_iter().zip(&request.0));
-        let mut seals: BTreeMap<RobotId, Vec<Seal>> =
-            request.0.iter().map(|(stream, _)| (stream.robot, Vec::new())).collect();
+        let mut seals: BTreeMap<RobotId, Vec<Seal>> = BTreeMap::new();
         answered.for_each(|(seal, (stream, _))| seals.entry(stream.robot).or_default().extend(seal));
         seals
     });
-    let mut unaligned = Vec::new();
-    for (id, seals) in join_all(reads).await.into_iter().flatten() {
-        if let Some(robot) = loader.robots.get_mut(&id)
-            && !robot.replace_presence_seals(&loader.header, &leaves[&id], &seals)
-        {
-            unaligned.push(id);
-        }
-    }
-    unaligned
+    join_all(reads).await.into_iter().flatten().collect()
 }
 
 /// Extends each run to the end of its last leaf.

@@ -3,13 +3,13 @@
 use std::collections::{HashMap, VecDeque};
 use std::hash::Hash;
 
-use parking_lot::Mutex;
+use parking_lot::RwLock;
 
 /// Holds values up to a total weight. Stored data is read mostly while it is recent, so insertion
 /// order predicts use as well as recency would, and a hit changes nothing.
 pub(crate) struct FifoCache<K, V> {
     capacity: usize,
-    contents: Mutex<Contents<K, V>>,
+    contents: RwLock<Contents<K, V>>,
 }
 
 struct Contents<K, V> {
@@ -20,15 +20,15 @@ struct Contents<K, V> {
 
 impl<K: Copy + Eq + Hash, V: Clone> FifoCache<K, V> {
     pub fn new(capacity: usize) -> Self {
-        Self { capacity, contents: Mutex::new(Contents { values: HashMap::new(), order: VecDeque::new(), weight: 0 }) }
+        Self { capacity, contents: RwLock::new(Contents { values: HashMap::new(), order: VecDeque::new(), weight: 0 }) }
     }
 
     pub fn get(&self, key: &K) -> Option<V> {
-        self.contents.lock().values.get(key).cloned()
+        self.contents.read().values.get(key).cloned()
     }
 
     pub fn insert(&self, key: K, value: V, weight: usize) {
-        let mut contents = self.contents.lock();
+        let mut contents = self.contents.write();
         if contents.values.insert(key, value).is_none() {
             contents.order.push_back((key, weight));
             contents.weight += weight;
@@ -42,6 +42,6 @@ impl<K: Copy + Eq + Hash, V: Clone> FifoCache<K, V> {
     }
 
     pub fn remove(&self, key: &K) {
-        self.contents.lock().values.remove(key);
+        self.contents.write().values.remove(key);
     }
 }
