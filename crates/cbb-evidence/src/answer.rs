@@ -23,10 +23,10 @@ pub struct Answer {
     /// One element per lane.
     dependencies: Vec<Vec<Dependency>>,
     /// Every loaded entry, in causal order.
-    pub(crate) loaded: Vec<EventId>,
+    loaded: Vec<EventId>,
     /// The listed entries, in causal order.
-    pub(crate) listed: Vec<EventId>,
-    pub(crate) summary: AnswerSummary,
+    listed: Vec<EventId>,
+    summary: AnswerSummary,
     /// For each robot: whether a bundle holds it as excerpts. Computed at the first export.
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
     /// One element per lane.

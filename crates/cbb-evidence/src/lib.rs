@@ -9,7 +9,6 @@ mod bundle;
 mod chain;
 mod citation;
 mod coverage;
-mod edge_order;
 mod error;
 mod event;
 mod evidence;
@@ -38,7 +37,6 @@ pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind, TimeBasis, Window,
 };
 pub use citation::{CitationStatus, EventCitation, OmittedTargets};
-pub use edge_order::IndexedEdge;
 pub use error::{EvidenceError, VerifyError};
 pub use event::Event;
 pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence};

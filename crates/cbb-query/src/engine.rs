@@ -51,10 +51,6 @@ pub struct QueryOptions {
     pub max_running_queries: usize,
     /// The most queries that wait, run or send their response.
     pub max_open_queries: usize,
-    /// Orders answers along the site's citation index in place of `hlc`, which needs no trust in the
-    /// robots' clocks. Off, because it reads the whole site's metadata; it exists for the comparison in
-    /// `journal/time-and-order.md`.
-    pub orders_by_edge_index: bool,
 }
 
 impl QueryOptions {
@@ -69,7 +65,6 @@ impl QueryOptions {
             spill_bytes: 16 << 30,
             max_running_queries: 8,
             max_open_queries: 128,
-            orders_by_edge_index: false,
         }
     }
 }

@@ -56,20 +56,7 @@ impl Session {
     /// Answers `selection`.
     pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
         let (loader, plans) = self.survey_selection(selection).await?;
-        let loader = self.load_evidence(loader, plans).await?;
-        let answer = if self.engine.options.orders_by_edge_index {
-            let mut answer = loader.finish(cbb_evidence::assemble_unordered).await?;
-            let edges = self.read_site_edges(selection).await?;
-            let sort = move || {
-                answer.sort_along_edges(&edges);
-                answer
-            };
-            let answer = self.engine.platform.run_blocking(cbb_platform::WorkClass::Query, sort).await;
-            self.timer.end_phase("order");
-            answer
-        } else {
-            loader.finish(cbb_evidence::assemble).await?
-        };
+        let answer = self.load_evidence(loader, plans).await?.finish(cbb_evidence::assemble).await?;
         self.prioritize_backlog(&answer);
         Ok(answer)
     }

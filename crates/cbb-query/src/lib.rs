@@ -6,7 +6,6 @@
 
 mod context;
 mod early_proofs;
-mod edge_order;
 mod engine;
 mod error;
 mod event_list;

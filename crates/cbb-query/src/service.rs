@@ -75,9 +75,6 @@ impl Service {
         service.register_read(mesh, |service, read: ReadPresence| async move { service.read_presence(read).await });
         service
             .register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
-        service.register_read(mesh, |service, read: crate::edge_order::ReadAllEdges| async move {
-            service.read_all_edges(read).await
-        });
         mesh.register_with_attachment(move |_, request: ReadRecords, _| {
             let this = service.clone();
             async move {
