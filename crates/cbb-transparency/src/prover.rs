@@ -6,12 +6,14 @@ use std::time::Duration;
 
 use cbb_format::{ChainId, RobotId, SequenceRange, SequenceSet, ShardId, SiteId};
 use cbb_platform::WorkClass;
-use cbb_registry::{AttestationKind, ControlState, RecordLink};
+use cbb_protocol::{MeshLane, Rpc};
+use cbb_registry::{AttestationKind, ControlState, History, RecordLink};
 use cbb_tlog::{
     CheckpointProofs, LeafProof, LogEntry, LogProofs, Note, RosterProof, ShardProof, TimestampLink,
     TimestampedCheckpoint,
 };
 use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::LogError;
@@ -25,7 +27,10 @@ use crate::shard_tree::ShardTree;
 
 /// The most of [`ProofRequest::timeout`] that is spent on witnesses, once everything is logged.
 pub const COSIGNATURE_TIMEOUT: Duration = Duration::from_secs(8);
-const MAX_CONCURRENT_SHARDS: usize = 16;
+const MAX_CONCURRENT_SHARDS: usize = 64;
+const MAX_CONCURRENT_ROUNDS: usize = 8;
+/// Past this, the trees are read from any replica.
+const STEWARD_TIMEOUT: Duration = Duration::from_secs(1);
 const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Rosters are logged at least every 20 rounds. A site that has none after this many did not exist yet.
 const MAX_ROSTER_SEARCH_ROUNDS: usize = 64;
@@ -56,8 +61,28 @@ pub struct ProofRequest {
 }
 
 /// The requested entries of one shard.
-#[derive(Default)]
+#[derive(Default, Serialize, Deserialize)]
 struct ShardRanges(BTreeMap<(RobotId, ChainId), SequenceSet>);
+
+/// Asks a replica, which has the shard's trees, for the proofs of `ranges`.
+#[derive(Serialize, Deserialize)]
+struct ProveShard {
+    history: Arc<History>,
+    ranges: ShardRanges,
+    window_end_ns: i64,
+}
+
+impl Rpc for ProveShard {
+    const METHOD: &'static str = "log.prove_shard";
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = Result<Vec<ShardProof>, String>;
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, request: ProveShard| async move {
+        context.search_trees(request).await.map_err(|error| error.to_string())
+    });
+}
 
 impl ShardRanges {
     /// Returns how many of the entries `tree` and its predecessors hold. An entry that is saved in
@@ -113,9 +138,11 @@ impl Context {
         let searches = group_by_shard(&state, &request.ranges)
             .into_iter()
             .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges, request.window_end_ns));
-        let shards: Vec<ShardProof> =
-            stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_concat().await?;
-        let roster = skip_lost(find_roster(&mut LogReader::new(self, state), request).await)?.flatten();
+        let searches = stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_concat();
+        let mut roster_reader = LogReader::new(self, state.clone());
+        let (shards, roster) = futures::join!(searches, find_roster(&mut roster_reader, request));
+        let (shards, roster): (Vec<ShardProof>, _) = (shards?, skip_lost(roster)?.flatten());
+        self.prefetch_rounds(&state, shards.iter().map(|proof| proof.log_index).collect()).await;
 
         let last_index =
             shards.iter().map(|proof| proof.log_index).chain(roster.iter().map(|proof| proof.log_index)).max();
@@ -145,18 +172,35 @@ impl Context {
         assembler.finish().await
     }
 
+    /// Caches the rounds that hold the entries at `indexes`. One by one, each would cost a round trip.
+    async fn prefetch_rounds(&self, state: &Arc<ControlState>, mut indexes: Vec<u64>) {
+        indexes.sort_unstable();
+        let reads = indexes.chunks(indexes.len() / MAX_CONCURRENT_ROUNDS + 1).map(|indexes| async move {
+            let mut reader = LogReader::new(self, state.clone());
+            for &index in indexes {
+                // The read that needs the round reports its failure.
+                if reader.read_round(index).await.is_err() {
+                    break;
+                }
+            }
+        });
+        futures::future::join_all(Vec::from_iter(reads)).await;
+    }
+
     /// Returns the first state whose log has the requested ranges and roster, or that at `deadline`.
     pub async fn wait_until_logged(
         &self,
         request: &ProofRequest,
         deadline: Instant,
     ) -> Result<Arc<ControlState>, LogError> {
+        if request.timeout.is_zero() {
+            return Ok(self.control.get_state());
+        }
         let mut states = self.control.subscribe();
         loop {
             let state = states.borrow_and_update().clone();
             let log = &state.transparency;
-            let lacks_roster = !request.timeout.is_zero()
-                && state.shards.iter().len() > 0
+            let lacks_roster = state.shards.iter().len() > 0
                 && log.roster_round.is_none_or(|round| round.time_ns < request.window_end_ns);
             if lacks_roster && let Some(leader) = self.control.get_status().leader {
                 let _ = timeout_at(deadline, self.mesh.call(leader, &RequestRosters, ROSTER_REQUEST_TIMEOUT)).await;
@@ -198,7 +242,20 @@ impl Context {
         ranges: ShardRanges,
         window_end_ns: i64,
     ) -> Result<Vec<ShardProof>, LogError> {
-        let history = state.transparency.get_trees(shard);
+        let request = ProveShard { history: state.transparency.get_trees(shard), ranges, window_end_ns };
+        let replicas = state.shards.get(shard).map_or(&[][..], |shard| &shard.replicas);
+        // The first live replica built the trees. From here, each step of the search would transfer one.
+        if !replicas.contains(&self.mesh.get_node_id())
+            && let Some(&steward) = replicas.iter().find(|&&node| self.control.is_node_live(node))
+            && let Ok(Ok(proofs)) = self.mesh.call(steward, &request, STEWARD_TIMEOUT).await
+        {
+            return Ok(proofs);
+        }
+        self.search_trees(request).await
+    }
+
+    async fn search_trees(&self, request: ProveShard) -> Result<Vec<ShardProof>, LogError> {
+        let ProveShard { history, ranges, window_end_ns } = request;
         let trees = self.find_count_increases(&history, window_end_ns, |tree| ranges.count_logged(tree)).await?;
         let prove_trees = move || {
             let mut proofs = Vec::new();

@@ -46,6 +46,7 @@ impl Transparency {
             tasks: Default::default(),
         });
         records::start(&context);
+        crate::prover::start(&context);
         sequencer::start(&context);
         attestation::start(&context);
         context.tasks.spawn(tree_builder::supervise_shards(context.clone()));
