@@ -688,6 +688,14 @@ class PathStep(JsonObject):
     hash: Bytes32
 
 
+class Hole(JsonObject):
+    first_sequence: U64
+    last_sequence: U64
+    start: I64 = Field(alias="from")
+    end: I64 = Field(alias="to")
+    last_zone: str
+
+
 class Header(JsonObject):
     fleet: Bytes16
     selection: Selection
@@ -698,6 +706,7 @@ class Header(JsonObject):
     is_fork_absence_confirmed: bool
     context_depth: int = Field(ge=0, le=255)
     omitted_targets: dict[Bytes32, list[U64]] = {}
+    attested_holes: dict[str, list[Hole]] = {}
     path: list[PathStep]
 
 
@@ -1326,7 +1335,14 @@ def assess_robot(robot: Robot, header: Header) -> None:
     if robot.is_candidate:
         assess_candidate = assess_presence_seals if robot.presence_seals else assess_entries
         spans, robot.is_selected = assess_candidate(robot, header.selection)
-        robot.missing_spans = clip_spans(spans, get_site_windows(robot.record, header.selection))
+        site_windows = get_site_windows(robot.record, header.selection)
+        silences = [span for span in spans if robot.presence_seals and span.reason != "fork"]
+        holes = [
+            MissingSpan(Interval(hole.start, hole.end), silence.reason)
+            for silence in silences
+            for hole in header.attested_holes.get(robot.record.name, [])
+        ]
+        robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
 
 
 # ---- Bundle format, 5: events --------------------------------------------------------------------

@@ -20,7 +20,7 @@ pub use entry::{ChainEntry, EntryKind};
 pub use graph::{Dependency, DependencySource, Lane, NodeId};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
 pub use narrowing::{
-    Narrowed, PresencePlan, estimate_summary_times, find_clock_anomalies, narrow_window, plan_presence,
+    Hole, Narrowed, PresencePlan, estimate_summary_times, find_clock_anomalies, narrow_window, plan_presence,
 };
 pub use order::{CausalOrder, sort_causally};
 pub use presence::{Area, Circle, SealClock, find_presence_range};

@@ -13,6 +13,9 @@ use crate::{Anchor, Area, ChainEntry, ClockPolicy, Interval, Window, estimate_ti
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
 const MAX_SEAL_CANDIDATES: usize = 8;
 
+/// A run with fewer entries is cheap to read, and then proves its own holes.
+const MIN_ATTESTED_ENTRIES: u64 = 500;
+
 /// The result of [`narrow_window`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Narrowed {
@@ -112,8 +115,27 @@ pub struct PresencePlan {
     pub sequences: Vec<u64>,
     /// The seal that dates them, if they have no time estimate.
     pub reference: Option<u64>,
-    /// True if the robot is covered and was elsewhere; false if nothing is stored in the window.
+    /// True if the robot is covered and was elsewhere; false if it is incomplete.
     pub is_continuous: bool,
+    /// For an incomplete robot that was elsewhere in the stored part of the window: the other parts.
+    /// Empty if nothing is stored in the window.
+    pub holes: Vec<Hole>,
+}
+
+/// Entries that the recorder lacks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Hole {
+    /// The first missing entry.
+    pub first_sequence: u64,
+    /// The last missing entry, or `u64::MAX` after the head of the chain.
+    pub last_sequence: u64,
+    /// No missing entry is earlier.
+    pub from: i64,
+    /// No missing entry is later.
+    pub to: i64,
+    /// The zone of the entry before the hole, or the empty name.
+    pub last_zone: String,
 }
 
 /// Returns the seals that stand for the entries of `narrowed`, if the answer needs none of those.
@@ -143,12 +165,32 @@ pub fn plan_presence(
         let candidates = (narrowed.bracketed.end - 1..summaries.len()).take(MAX_SEAL_CANDIDATES);
         let mut dated = candidates.filter_map(|index| Some((index, date_seal(index)?)));
         let (index, (_, reference)) = dated.find(|(_, (time, _))| time.is_after(window))?;
-        return Some(PresencePlan { sequences: vec![get_sequence(index)], reference, is_continuous: true });
+        return Some(PresencePlan {
+            sequences: vec![get_sequence(index)],
+            reference,
+            is_continuous: true,
+            holes: Vec::new(),
+        });
     }
+    let mut plan = PresencePlan { sequences: Vec::new(), reference: None, is_continuous: false, holes: Vec::new() };
     if summaries.is_empty() || !narrowed.overlapping.is_empty() {
-        return None;
+        // A zone query during a storm, or up to the present, would otherwise read most of the site.
+        let run_start = narrowed.bracketed.start;
+        let is_before = |&index: &usize| date_seal(index).is_some_and(|(time, _)| time.is_before(window));
+        let is_after = |&index: &usize| date_seal(index).is_some_and(|(time, _)| time.is_after(window));
+        let before = (run_start.saturating_sub(1)..narrowed.overlapping.start).rfind(is_before);
+        let run = &summaries[before.map_or(run_start, |index| index.min(run_start))..narrowed.bracketed.end];
+        plan.holes = list_holes_elsewhere(run, summaries, window, policy, area)?;
+        let after = match plan.holes[..] {
+            [Hole { last_sequence: u64::MAX, .. }] => None,
+            _ => Some((narrowed.bracketed.end - 1..summaries.len()).take(MAX_SEAL_CANDIDATES).find(is_after)?),
+        };
+        for index in before.into_iter().chain(after) {
+            plan.sequences.push(get_sequence(index));
+            plan.reference = plan.reference.or(date_seal(index)?.1);
+        }
+        return (!plan.sequences.is_empty()).then_some(plan);
     }
-    let mut plan = PresencePlan { sequences: Vec::new(), reference: None, is_continuous: false };
     let after_index = narrowed.overlapping.start;
     let next_sequence = after_index.checked_sub(1).map_or(0, |index| get_sequence(index) + 1);
     if summaries.get(after_index).is_some_and(|after| after.range.sequences.first == next_sequence) {
@@ -165,21 +207,59 @@ pub fn plan_presence(
     Some(plan)
 }
 
+/// Returns the holes of `window` in `run`, which is a part of `summaries`, if there are any, and the
+/// run is large, outside the zones of `area`, and has nothing else that an answer can need.
+fn list_holes_elsewhere(
+    run: &[&Summary],
+    summaries: &[&Summary],
+    window: Window,
+    policy: &ClockPolicy,
+    area: &Area<'_>,
+) -> Option<Vec<Hole>> {
+    let (first, last) = (run.first()?, run.last()?);
+    let irregular = [SummaryFlags::UNMERGED, SummaryFlags::OVERFLOW, SummaryFlags::REDACTED, SummaryFlags::EXPIRED];
+    let is_irrelevant = |summary: &&Summary| {
+        summary.subjects.is_empty() && !irregular.iter().any(|&flag| summary.flags.intersects(flag))
+    };
+    let entry_count: u64 = run.iter().map(|summary| summary.range.sequences.get_count()).sum();
+    if entry_count < MIN_ATTESTED_ENTRIES
+        || first.first.boot != last.last.boot
+        || !is_outside_zones(run, area)
+        || !run.iter().all(is_irrelevant)
+        || has_branches(summaries)
+    {
+        return None;
+    }
+    let open_end =
+        Hole { first_sequence: 0, last_sequence: u64::MAX, from: i64::MIN, to: i64::MAX, last_zone: String::new() };
+    let (mut holes, mut next) = (Vec::new(), open_end.clone());
+    for (summary, [start, end]) in summaries.iter().zip(estimate_summary_times(summaries.iter().copied(), policy)) {
+        let sequences = summary.range.sequences;
+        if sequences.first > next.first_sequence {
+            holes.push(Hole { last_sequence: sequences.first - 1, to: start.latest, ..next });
+        }
+        let last_zone = summary.last_zone.to_string();
+        next = Hole { first_sequence: sequences.last + 1, from: end.earliest, last_zone, ..open_end };
+    }
+    holes.push(next);
+    holes.retain(|hole| Interval::new(hole.from, hole.to).overlaps(window));
+    (!holes.is_empty()).then_some(holes)
+}
+
+fn is_outside_zones(run: &[&Summary], area: &Area<'_>) -> bool {
+    let is_outside = |hash: NameHash| run.iter().all(|summary| !summary.zones.contains(&hash));
+    !area.zones.is_empty() && area.zones.iter().map(|zone| NameHash::new(zone)).all(is_outside)
+}
+
 /// Returns whether the robot is covered and outside `area`, with no entry that a result can need.
 fn is_absent(summaries: &[&Summary], narrowed: &Narrowed, area: &Area<'_>) -> bool {
     let run = &summaries[narrowed.bracketed.clone()];
-    let is_outside_zones = !area.zones.is_empty()
-        && area
-            .zones
-            .iter()
-            .map(|zone| NameHash::new(zone))
-            .all(|hash| run.iter().all(|summary| !summary.zones.contains(&hash)));
     let is_outside_circle = area
         .circle
         .is_some_and(|circle| !run.iter().filter_map(|summary| summary.bounds).any(|bounds| circle.intersects(bounds)));
     let is_needed =
         run.iter().any(|summary| !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED));
-    narrowed.is_regular && !is_needed && (is_outside_zones || is_outside_circle)
+    narrowed.is_regular && !is_needed && (is_outside_zones(run, area) || is_outside_circle)
 }
 
 /// Returns the summary whose receipt, carried back along the monotonic clock, best bounds the first

@@ -146,7 +146,15 @@ impl Assessor<'_> {
         let reason =
             status.explain_absence(missing, if after.is_some() { Reason::BacklogPending } else { Reason::NotSealed });
         let last_zone = before.map_or("", |seal| &seal.zone);
-        self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, last_zone);
+        let header = self.header;
+        for hole in header.attested_holes.get(&self.robot.record.name).into_iter().flatten() {
+            let span = Window { from: hole.from, to: hole.to };
+            self.add_missing_span(MissingSpan { reason, span, previous_index: None }, &hole.last_zone);
+        }
+        // An attestation can narrow what is missing, but never makes a robot covered.
+        if self.coverage.missing.is_empty() {
+            self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, last_zone);
+        }
         let is_in_zone = self.area.zones.is_empty() || before.is_some_and(|seal| self.area.lists_zone(&seal.zone));
         let is_in_circle = self
             .area

@@ -1,6 +1,9 @@
 //! The input of an evaluation. A bundle file holds the same structure.
 
+use std::collections::BTreeMap;
+
 use bytes::Bytes;
+use cbb_causality::Hole;
 use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +41,10 @@ pub struct EvidenceHeader {
     /// The targets that the recorder looked up and found to match, but left out.
     #[serde(default, skip_serializing_if = "OmittedTargets::is_empty")]
     pub omitted_targets: OmittedTargets,
+    /// By robot whose seals show a silence: the parts of it that are missing. The recorder attests
+    /// that it holds the rest, in which the robot was outside the selected zones.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub attested_holes: BTreeMap<String, Vec<Hole>>,
     /// For a proof of order in place of a selection: the steps of the hash path, the earliest first.
     pub path: Vec<EntryReference>,
 }

@@ -31,6 +31,7 @@ impl EvidenceHeader {
             is_fork_absence_confirmed: false,
             context_depth: 1,
             omitted_targets: Default::default(),
+            attested_holes: Default::default(),
             path: Vec::new(),
         }
     }

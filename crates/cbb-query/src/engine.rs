@@ -300,6 +300,14 @@ impl QueryEngine {
         let (engine, timer) = (self.0.clone(), PhaseTimer::new());
         let is_state_confirmed = engine.confirm_state().await;
         timer.end_phase("registry");
-        Session { timer, is_state_confirmed, state: engine.control.get_state(), reservation, is_last_attempt, engine }
+        Session {
+            timer,
+            page_times: Default::default(),
+            is_state_confirmed,
+            state: engine.control.get_state(),
+            reservation,
+            is_last_attempt,
+            engine,
+        }
     }
 }

@@ -218,7 +218,7 @@ async fn finish_export(
 async fn prove_evidence(
     loader: &mut Loader<'_>,
     log: ProofSource<'_>,
-    mut mut early_proofs: Option<EarlyProofs>,
+    mut early_proofs: Option<EarlyProofs>,
     timeout: Duration,
 ) -> Result<LogProofs, QueryError> {
     let count_entries = |loader: &Loader<'_>| {
@@ -240,7 +240,7 @@ async fn prove_evidence(
 async fn align_evidence(
     loader: &mut Loader<'_>,
     log: ProofSource<'_>,
-    early_proofs: Option<EarlyProofs>,
+    mut early_proofs: Option<EarlyProofs>,
     timeout: Duration,
 ) -> Result<LogProofs, QueryError> {
     let session = loader.session;

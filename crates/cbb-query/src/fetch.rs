@@ -7,6 +7,9 @@ use std::time::Duration;
 use cbb_evidence::EvidenceSegment;
 use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
+use futures::FutureExt;
+use tokio::sync::Notify;
+use tokio::time::Instant;
 
 use crate::QueryError;
 use crate::expiry::has_expiry;
@@ -60,6 +63,9 @@ impl Session {
                 continue;
             }
             let mut holders = portion.holders.clone();
+            // Unless this node is a holder, the robots of a shard are spread over all that are.
+            holders.sort_unstable();
+            holders.rotate_left(usize::from(stream.chain.0[0]) % portion.holders.len());
             self.sort_by_preference(&mut holders);
             let mut sequences = portion.sequences.clone();
             while !sequences.is_empty() {
@@ -92,13 +98,36 @@ impl Session {
     /// Reads the first page of `sequences`, and moves the holder that served it to the front.
     async fn read_page(&self, holders: &mut [NodeId], stream: StreamKey, sequences: SequenceSet) -> Option<Page> {
         let request = &ReadRecords { stream, sequences };
+        let (preferred, failure) = (*holders.first()?, &Notify::new());
+        let failed = &failure.notified().shared();
         let call = |node: NodeId| async move {
+            if node != preferred {
+                tokio::select! {
+                    biased;
+                    () = failed.clone() => {}
+                    () = self.wait_until_silent(preferred) => {}
+                }
+            }
             let result = self.read_page_from(node, request).await;
+            if result.is_ok() {
+                self.page_times.lock().insert(node, Instant::now());
+            } else {
+                failure.notify_one();
+            }
             result.inspect_err(|cause| tracing::debug!(%node, robot = %stream.robot, cause, "page read failed")).ok()
         };
         let (node, page) = collect_replies(holders, 1, PAGE_HEDGE_DELAY, call, |_| true).await.pop()?;
         holders.sort_by_key(|holder| *holder != node);
         Some(page)
+    }
+
+    /// Returns once `node` has served no page for the hedge delay. While its pages arrive, a late one
+    /// only waits for a full link, which a second copy would fill further.
+    async fn wait_until_silent(&self, node: NodeId) {
+        let get_deadline = || self.page_times.lock().get(&node).map(|time| *time + PAGE_HEDGE_DELAY);
+        while let Some(deadline) = get_deadline().filter(|deadline| *deadline > Instant::now()) {
+            tokio::time::sleep_until(deadline).await;
+        }
     }
 
     async fn read_page_from(&self, node: NodeId, request: &ReadRecords) -> Result<Page, String> {

@@ -158,6 +158,9 @@ impl<'a> Loader<'a> {
         let mut jobs: Vec<Vec<_>> = Vec::new();
         let mut empty_job = Vec::new();
         for plan in plans {
+            if let Some(proof) = plan.presence.as_ref().filter(|proof| !proof.holes.is_empty()) {
+                Arc::make_mut(&mut self.header).attested_holes.insert(plan.robot.name.clone(), proof.holes.clone());
+            }
             let (is_empty, loaded) = (plan.portions.is_empty(), self.robots.remove(&plan.robot.id));
             if !is_empty {
                 jobs.push(vec![(plan, loaded)]);

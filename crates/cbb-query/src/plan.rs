@@ -19,7 +19,7 @@ use crate::messages::{
     ContainsEntries, Need, QuorumRead, ReadPresence, RobotNeed, Scope, ShardRequest, ShardResponse, StreamSurvey,
     Survey,
 };
-use crate::presence::{PresenceProof, is_equivalent};
+use crate::presence::{PresenceProof, has_no_other_holes, is_equivalent};
 use crate::reconcile::{Holding, Portion, has_quorum, list_branch_checks, split_by_holders};
 use crate::timing::PhaseTimer;
 
@@ -43,6 +43,8 @@ pub(crate) struct Session {
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
     pub(crate) timer: PhaseTimer,
+    /// When each node last served a page of records.
+    pub(crate) page_times: parking_lot::Mutex<BTreeMap<NodeId, tokio::time::Instant>>,
 }
 
 /// A shard, and an item for each of some of its robots.
@@ -106,7 +108,8 @@ impl StreamViews<'_> {
     /// Returns the seals that can stand for the stream, if all replicas agree and they are saved.
     fn find_presence(&self, replica_sets: &[ReplicaSet]) -> Option<&PresencePlan> {
         // Replicas choose different seals when their blocks differ, and either choice is a proof.
-        let presence = self.views[0].1.presence.as_ref()?;
+        let plans = || self.views.iter().filter_map(|(_, view)| view.presence.as_ref());
+        let presence = plans().find(|plan| plans().all(|other| has_no_other_holes(plan, other)))?;
         let agrees = |view: &StreamSurvey| {
             let holds = |sequence: &u64| view.ranges.iter().any(|range| range.sequences.contains(*sequence));
             view.presence.as_ref().is_some_and(|other| is_equivalent(other, presence))

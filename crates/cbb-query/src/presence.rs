@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use cbb_causality::{PresencePlan, SealClock};
+use cbb_causality::{Hole, PresencePlan, SealClock};
 use cbb_evidence::RobotEvidence;
 use cbb_format::Seal;
 use cbb_storage::{SearchInterrupt, StreamIndex};
@@ -20,12 +20,21 @@ pub(crate) fn is_equivalent(left: &PresencePlan, right: &PresencePlan) -> bool {
     left.is_continuous == right.is_continuous && left.sequences.len() == right.sequences.len()
 }
 
+/// Whether the replica that made `other` also lacks everything that `plan` reports as missing.
+pub(crate) fn has_no_other_holes(plan: &PresencePlan, other: &PresencePlan) -> bool {
+    let is_shared = |hole: &Hole| {
+        other.holes.iter().any(|it| it.first_sequence <= hole.first_sequence && hole.last_sequence <= it.last_sequence)
+    };
+    other.holes.is_empty() || (!plan.holes.is_empty() && plan.holes.iter().all(is_shared))
+}
+
 /// The seals of a [`PresencePlan`].
 #[derive(Serialize, Deserialize)]
 pub(crate) struct PresenceProof {
     seals: Vec<Seal>,
     reference: Option<Seal>,
     is_continuous: bool,
+    pub(crate) holes: Vec<Hole>,
 }
 
 impl PresenceProof {
@@ -76,7 +85,9 @@ impl SealSearch {
         } else {
             clock.split_silence(&seals, scope.window).is_some()
         };
-        Ok(SearchStep::Finished(is_proven.then(|| Box::new(PresenceProof { seals, reference, is_continuous }))))
+        Ok(SearchStep::Finished(
+            is_proven.then(|| Box::new(PresenceProof { seals, reference, is_continuous, holes: self.plan.holes })),
+        ))
     }
 
     fn get_next_sequence(&self, scope: &Scope) -> Option<u64> {

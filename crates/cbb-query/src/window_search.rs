@@ -69,7 +69,7 @@ pub(crate) fn list_summaries(blocks: &[BlockSummary]) -> Vec<&Summary> {
     blocks.iter().map(|block| &**block).collect()
 }
 
-/// Returns the part of `range` from a block that `anchor` dates before `window` to one that it dates after.
+/// Returns the part of `range` from a seal that `anchor` dates before `window` to one that it dates after.
 fn find_near_range(
     index: &StreamIndex<'_>,
     range: &ProvenRange,
@@ -90,7 +90,7 @@ fn find_near_range(
     let before = before.filter(|block| block.first.boot == anchor.boot);
     let after = after.filter(|block| block.last.boot == anchor.boot);
     Ok(SequenceRange::new(
-        before.map_or(range.sequences.first, |block| block.range.sequences.first),
+        before.map_or(range.sequences.first, |block| block.range.sequences.first.saturating_sub(1)),
         after.map_or(range.sequences.last, |block| block.range.sequences.last),
     ))
 }

@@ -172,6 +172,12 @@ impl Report {
             "Citations that the recorder found to match events which the bundle leaves out",
             counts.omitted_targets,
         );
+        add_count(
+            attested,
+            "holes",
+            "Incomplete robots whose stored entries are not in the bundle, because the recorder states that those are elsewhere",
+            answer.header.attested_holes.len(),
+        );
         add_count(attested, "unsealed", "Events that were salvaged without the robot's signature", counts.unsealed);
         add_count(attested, "after_revocation", "Events that were signed with a revoked key", counts.after_revocation);
         add_count(attested, "unsaved", "Events that only one replica held at export", counts.unsaved);

@@ -48,6 +48,7 @@ fn create_header(selection: Selection) -> EvidenceHeader {
         is_fork_absence_confirmed: true,
         context_depth: 1,
         omitted_targets: Default::default(),
+        attested_holes: Default::default(),
         path: Vec::new(),
     }
 }

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use super::stitching::change_hash;
 use super::*;
-use crate::robot_session::{list_events, run_query};
+use crate::robot_session::{RunningAgent, list_events, run_query, select_since};
 
 const EVENT_COUNT: usize = 20_000;
 
@@ -119,5 +119,42 @@ async fn resolves_citations_whose_targets_are_too_many_to_list() {
         assert_eq!(listed_count + omitted_count, 441, "{options}");
         assert_eq!(omitted_count == 0, options.ends_with("--all-context"), "{options}");
         assert!(answer["events"].as_array().unwrap().iter().any(|event| event["hash"] == receipts[50_001]["hash"]));
+    }
+}
+
+#[tokio::test]
+async fn names_the_missing_span_of_a_robot_elsewhere_without_exporting_its_entries() {
+    let cluster = start_with_robots("", &["cart", "door"]).await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    let event = json!({"type": "move", "zone": "aisle"});
+    let first_time = Timestamp::now();
+    agent.save_event(event.clone()).await;
+    // The window starts after a seal that has a time estimate, and a block holds 32 seals.
+    let is_anchored = async || {
+        let answer = run_query(&cluster, &format!("{} --type cbb.anchor", select_since(first_time))).await;
+        (answer["event_count"] != 0).then_some(())
+    };
+    crate::harness::wait_until("the robot has an anchor", is_anchored).await;
+    for _ in 0..40 {
+        agent.save_event(json!({"type": "move", "urgent": true})).await;
+    }
+    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    let start = Timestamp::now();
+    record_event(&cluster, "door", json!({"type": "open", "zone": "dock"})).await;
+    for _ in 0..2000 {
+        agent.send_request(event.clone()).await;
+    }
+    agent.finish().await;
+
+    let selection = format!("--site plant --from {start} --to 2120-01-01T00:00:00Z --zone dock");
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    assert!(std::fs::metadata(cluster.get_path("incident.cbb")).unwrap().len() < 2000 * 32);
+    for options in [&selection, OFFLINE] {
+        let answer = run_query(&cluster, options).await;
+        assert_eq!(list_types(&answer["events"]), ["open"]);
+        assert_eq!(list_reasons(&answer), ["cart not_sealed", "door not_sealed"]);
+        let span = &answer["incomplete"][0];
+        let from: Timestamp = span["from"].as_str().unwrap().parse().unwrap();
+        assert!(span["last_zone"] == "aisle" && start < from && from < Timestamp::now(), "{span}");
     }
 }
