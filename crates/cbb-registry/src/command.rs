@@ -8,6 +8,9 @@ use crate::placement::PlacementSettings;
 use crate::*;
 
 /// A change of the control state. Variants are encoded by position, so add new ones at the end.
+///
+/// A variant is also the version of its rule. Nodes replay stored commands, so the effect of a released
+/// variant must never change; a new rule needs a new variant. `tests/registry/replay.rs` pins placement.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Command {
     /// Applies all commands in order, or none of them.

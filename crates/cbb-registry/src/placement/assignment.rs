@@ -1,4 +1,6 @@
 //! The choice of a shard for a new robot, and of nodes for a new shard.
+//!
+//! Replaying the Raft log runs this code, so its results are part of the stored format: see [`crate::Command`].
 
 use std::collections::BTreeSet;
 

@@ -3,3 +3,4 @@
 mod commands;
 mod fixtures;
 mod placement;
+mod replay;
