@@ -7,7 +7,7 @@ use cms::content_info::ContentInfo;
 use cms::signed_data::{SignedData, SignerInfo};
 use der::asn1::{Int, ObjectIdentifier, OctetString};
 use der::oid::db::{rfc5911, rfc5912};
-use der::{Any, Decode, DecodePem, Encode, Reader, SliceReader, Tag, Tagged};
+use der::{Any, Decode, Encode, Reader, SliceReader, Tag, Tagged};
 use serde::{Deserialize, Serialize};
 use x509_cert::Certificate;
 use x509_cert::spki::AlgorithmIdentifier;
@@ -83,7 +83,9 @@ impl TimestampAuthority {
             .find("-----BEGIN CERTIFICATE-----")
             .and_then(|start| Some(&text[start..start + text[start..].find(END)? + END.len()]));
         let pem = pem.ok_or(TimestampError::Invalid("the file has no PEM certificate"))?;
-        Ok(Self(Box::new(Certificate::from_pem(pem)?)))
+        // `Certificate::from_pem` loops for ever on content that ends inside a DER length.
+        let (_, der) = der::pem::decode_vec(pem.as_bytes()).map_err(der::Error::from)?;
+        Ok(Self(Box::new(Certificate::from_der(&der)?)))
     }
 
     /// Returns the certificate's subject.

@@ -39,3 +39,8 @@ fn verifies_openssl_tokens_only_for_their_message_and_authority() {
         }
     }
 }
+
+#[test]
+fn refuses_a_certificate_that_ends_inside_its_length() {
+    assert!(TimestampAuthority::from_pem("-----BEGIN CERTIFICATE-----\nMIIB\n-----END CERTIFICATE-----").is_err());
+}
