@@ -36,7 +36,7 @@ pub struct RobotOptions {
     pub tail_interval_ms: u64,
     /// Syncs each write of the tail, so that a power cut loses `tail_interval_ms` of events instead
     /// of `seal_interval_ms`. It is off because it multiplies flash wear; turn it on for storage
-    /// with power-loss protection. See journal/seal-interval.md.
+    /// with power-loss protection. See journal/robot-spool.md.
     pub sync_tail: bool,
     /// Keeps an idle connection to a second replica, so that failover needs no handshake.
     pub standby_connection: bool,
