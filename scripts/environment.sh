@@ -36,3 +36,35 @@ unpack_debian_program() {
   dpkg-deb --extract "$directory"/*.deb "$directory"
   cp --remove-destination "$directory/usr/bin/$program" "$CBB_TOOLS_DIRECTORY/bin/"
 }
+
+# Builds the binary and the C library, and puts their directory, $binary_directory, on PATH.
+# With `--examples`, Cargo resolves features as for the tests, so it reuses what they have compiled.
+build_workspace() {
+  cargo build --locked --workspace --lib --bins --examples
+  binary_directory=$(realpath "${CARGO_TARGET_DIR:-target}/debug")
+  PATH="$binary_directory:$PATH"
+}
+
+# Usage: create_python_environment ARGUMENT_OF_PIP_INSTALL...
+# Activates a new virtual environment in $work_directory, which is removed when the script exits.
+# Without Python 3.11 or later, it returns $SKIPPED_STATUS.
+create_python_environment() {
+  if ! python3 -c 'import ensurepip, sys; sys.exit(sys.version_info < (3, 11))'; then
+    echo "python3 must be version 3.11 or later, with the modules venv and ensurepip" >&2
+    return "$SKIPPED_STATUS"
+  fi
+  work_directory=$(mktemp -d)
+  trap 'rm -rf "$work_directory"' EXIT
+  python3 -m venv "$work_directory/venv"
+  PATH="$work_directory/venv/bin:$PATH"
+  export PYTHONDONTWRITEBYTECODE=1
+  pip install --quiet --disable-pip-version-check "$@"
+}
+
+# Usage: lint_python ARGUMENT_OF_MYPY...
+# Checks the lints and the formatting of the current directory, and then the types.
+lint_python() {
+  ruff check --no-cache .
+  ruff format --no-cache --check .
+  mypy --cache-dir "$work_directory/mypy" "$@"
+}
