@@ -19,7 +19,7 @@ UNSHARE_COMMAND = [
 
 
 def get_address(host: int) -> str:
-    return f"10.77.{host}.2"
+    return f"198.18.{host}.2"
 
 
 def get_command_prefix(host: int) -> list[str]:
@@ -56,7 +56,7 @@ def drop_packets(links: Iterable[tuple[int, int]]) -> Iterator[None]:
 
 
 def _attach_host(host: int, prefix: list[str]) -> None:
-    gateway = f"10.77.{host}.1"
+    gateway = f"198.18.{host}.1"
     _run_ip(
         prefix,
         [
