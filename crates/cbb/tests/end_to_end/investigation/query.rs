@@ -62,7 +62,15 @@ async fn selects_robots_by_area_with_their_context_online_and_offline() {
         assert_eq!((&answer["selected"], &answer["incomplete"]), (&json!(["cart"]), &json!([])), "{filter}");
 
         cluster.run(&format!("export {selection} {filter} --output incident.cbb")).await.assert_success();
-        assert_eq!(run_query(&cluster, OFFLINE).await["events"], answer["events"], "{filter}");
+        let mut events = run_query(&cluster, OFFLINE).await["events"].take();
+        // A bundle extends each run to the end of a log leaf, whose anchors can tighten the context's intervals.
+        let pairs = events.as_array_mut().unwrap().iter_mut().zip(answer["events"].as_array().unwrap());
+        for (event, expected) in pairs.filter(|(_, expected)| expected["context"] == true) {
+            assert!(event["earliest"].as_str() >= expected["earliest"].as_str(), "{event} {expected}");
+            assert!(event["latest"].as_str() <= expected["latest"].as_str(), "{event} {expected}");
+            (event["earliest"], event["latest"]) = (expected["earliest"].clone(), expected["latest"].clone());
+        }
+        assert_eq!(events, answer["events"], "{filter}");
     }
     let narrowed = run_query(&cluster, &format!("{OFFLINE} --type leave")).await;
     assert_eq!(list_types(&narrowed["events"]), ["version*", "leave"]);
