@@ -4,7 +4,7 @@ import json
 import signal
 import sys
 from concurrent.futures import ThreadPoolExecutor
-from datetime import UTC, datetime
+from datetime import UTC, datetime, timedelta
 from typing import Any
 
 import pytest
@@ -104,7 +104,8 @@ def test_retained_event_replaces_that_of_an_earlier_process(fleet: Fleet) -> Non
         run_command(sys.executable, "-c", program, socket_path, version)
 
     def has_only_the_latest_version() -> bool:
-        fleet.start = datetime.now(UTC)
+        # A heartbeat has been sealed after this window.
+        fleet.start = fleet.end = datetime.now(UTC) - timedelta(seconds=2)
         return [row["payload"] for row in fleet.list_events()] == [b"2.0"]
 
     wait_until("both events are certainly before the window", has_only_the_latest_version)
