@@ -62,7 +62,7 @@ async function measureRun(browser, url) {
   const page = await browser.newPage({ viewport: VIEWPORT });
   await page.addInitScript(markFirstPicture);
   await page.goto(url);
-  await waitForText(page, "Proof verified").catch(async () => {
+  await waitForText(page, /Proof (verified|not checked)/).catch(async () => {
     throw new Error(`no proof: ${(await page.locator("main").innerText()).slice(0, 500)}`);
   });
   const eventCount = /([\d,]+) events/.exec(await getRegion(page, "Coverage").innerText())?.[1].replaceAll(",", "");
@@ -80,12 +80,13 @@ async function measureRun(browser, url) {
   const timings = await page.evaluate(() => {
     const resources = /** @type {PerformanceResourceTiming[]} */ (performance.getEntriesByType("resource"));
     const listRequests = (/** @type {string} */ route) => resources.filter(({ name }) => name.endsWith(`/v1/${route}`));
+    const [verification] = listRequests("verify");
     const [details, ancestors, relation] = listRequests("explain");
     return {
       "first picture (ms)": [performance.getEntriesByName("first-picture")[0].startTime],
       "timeline request (ms)": [listRequests("timeline")[0].duration],
       "timeline size (MB)": [listRequests("timeline")[0].encodedBodySize / 1e6],
-      "proof check (ms)": [listRequests("verify")[0].duration],
+      [verification.responseStatus === 200 ? "proof check (ms)" : "proof check refused (ms)"]: [verification.duration],
       "event (ms)": [details.duration],
       "ancestors (ms)": [ancestors.duration],
       "relation (ms)": [relation.duration],
@@ -112,6 +113,11 @@ try {
     console.log(`Window of ${durationMs / 1000} s`);
     for (const name of Object.keys(runs[0]))
       console.log(`  ${name}: ${summarizeValues(runs.flatMap((run) => run[name]))}`);
+    /** @type {{nodes: {details: {peak_rss_bytes: number}}[]}} */
+    const { nodes } = JSON.parse(workspace.runCommand(["status", "--format", "json"]));
+    console.log(
+      `  node peak memory (MB): ${summarizeValues(nodes.map(({ details }) => details.peak_rss_bytes / 1e6))}`,
+    );
   }
 } finally {
   await Promise.all([browser.close(), workspace.cleanUp()]);

@@ -55,7 +55,7 @@ pub struct QueryOptions {
 
 impl QueryOptions {
     /// The default of `memory_bytes`.
-    pub const DEFAULT_MEMORY_BYTES: u64 = 768 << 20;
+    pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
 
     /// Returns the default limits.
     pub fn new(spill_directory: impl Into<PathBuf>) -> Self {

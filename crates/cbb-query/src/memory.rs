@@ -13,8 +13,9 @@ const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a running query waits for more memory. Two of them can wait for each other, so it then
 /// releases what it has, and starts again with one reservation of the larger size.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(1);
-/// Admission leaves one part in this many of the limit for the growth of running queries.
-const GROWTH_SHARE: u64 = 8;
+/// Admission leaves one part in this many of the limit for the growth of running queries. A query
+/// that runs alone can use all of it.
+const GROWTH_SHARE: u64 = 3;
 
 /// Admits queries in arrival order, serves the growth of running ones first, and tells holders
 /// when another query waits.
@@ -222,7 +223,8 @@ mod tests {
         let budget = MemoryBudget::new(16 * MIB);
         let (first, second) = (Reservation::new(budget.clone()), Reservation::new(budget.clone()));
         first.reserve(2 * MIB, 0).await.unwrap();
-        second.reserve(12 * MIB, 0).await.unwrap();
+        second.reserve(8 * MIB, 0).await.unwrap();
+        second.consume(12 * MIB).await.unwrap();
         assert!(matches!(first.consume(6 * MIB).await, Err(QueryError::Interrupted(_))));
         let first = first.restart();
         drop(second);

@@ -108,6 +108,18 @@ impl QueryResult {
         Self { engine: session.engine, charged, slot, server_timing: session.timer.format_server_timing() }
     }
 
+    /// Returns a future that reserves memory for verifying this answer's bundle, until its output is
+    /// dropped, or `None` if that exceeds the limit. Await it after this result's body has ended.
+    pub fn reserve_verification_memory(
+        &self,
+    ) -> Option<impl Future<Output = Result<impl Send + use<>, crate::QueryError>> + use<>> {
+        // The verifier's own answer, and as much again for the bundle and the report's archive.
+        let required_bytes = 2 * self.charged.contents.as_ref()?.1.get_used_bytes();
+        let reservation = Reservation::new(self.engine.responder.budget.clone());
+        let reserve = async move { reservation.consume(required_bytes).await.map(|()| reservation) };
+        (required_bytes <= self.engine.options.memory_bytes).then_some(reserve)
+    }
+
     /// Returns how long each phase of the query took, as the value of a `Server-Timing` header.
     pub fn get_server_timing(&self) -> &str {
         &self.server_timing

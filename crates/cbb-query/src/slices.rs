@@ -77,7 +77,7 @@ impl QueryEngine {
         }
         let (mut slicer, mut next_start, mut duration) = (Slicer::default(), Some(selection.from), MIN_SLICE_NS);
         // In a large site, the blocks at the two ends of a slice alone take half of the memory.
-        let mut target_bytes = self.0.options.memory_bytes / 8 * 7;
+        let mut target_bytes = self.0.options.memory_bytes / 3 * 2;
         while let Some(from) = next_start {
             let rest = Selection { from, ..selection.clone() };
             duration = self.start_survey_session().await.find_slice_duration(&rest, duration, target_bytes).await?;

@@ -26,7 +26,7 @@ pub struct AppState {
     pub(super) rate_limiter: Arc<DefaultKeyedRateLimiter<String>>,
     pub(super) request_metrics: Arc<RequestMetrics>,
     pub(super) oidc: Option<Arc<OidcVerifier>>,
-    /// A verification holds a bundle and its answer outside the memory budget of queries, so one runs at a time.
+    /// A verification collects its bundle before it can reserve query memory, so one runs at a time.
     pub(super) verification_slots: Arc<Semaphore>,
 }
 
