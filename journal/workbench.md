@@ -43,6 +43,14 @@ selection, and scanning two contiguous arrays per frame, takes 1.1 to 1.6 ms.
 A 10 s view has about 8,000 citations, far more than anyone can read. Above 150, only the arrows of key and
 selected events are drawn, and the page says how many it omits.
 
+## Memory
+
+An answer of 1.8 million events takes between 768 and 1,024 MiB on the node, so it was refused while the default
+of `query.memory_mib` was 768. The default is now 1,024, of which concurrent queries are admitted to two thirds.
+The node's check of that answer's proof then took it to 2.4 GB, above its 2 GiB target, because the bundle and the
+verifier's own answer came on top. A check now reserves twice the answer's memory, and is refused if that does not
+fit. Dropping the compressed payloads of a timeline's answer was not tried.
+
 ## Where an event is drawn
 
 The middle of each interval can put a reaction left of its cause. Raising it above its causes fixes that, but
