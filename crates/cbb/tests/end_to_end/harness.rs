@@ -123,15 +123,19 @@ impl TestCluster {
 
     /// Starts `node_count` nodes with the TOML text `node_settings` merged into their configuration.
     pub async fn start_with(node_count: usize, node_settings: &str) -> Self {
+        let cluster = Self::start_in(Workspace::new(), node_count, node_settings).await;
+        cluster.run("site create plant").await.assert_success();
+        cluster
+    }
+
+    /// Like [`Self::start_with`], with any cluster files that `workspace` already has, and creates no site.
+    pub async fn start_in(workspace: Workspace, node_count: usize, node_settings: &str) -> Self {
         let permit = acquire_cluster_permit().await;
-        let workspace = Workspace::new();
         let mut options = ClusterOptions::new(EXECUTABLE, workspace.get_path("cluster"));
         options.node_count = Some(node_count);
         options.node_settings = format!("worker_threads = 2\n{node_settings}").parse().unwrap();
         let nodes = LocalCluster::start(options).await.unwrap_or_else(|error| panic!("{error}"));
-        let cluster = Self { nodes, workspace, _permit: permit };
-        cluster.run("site create plant").await.assert_success();
-        cluster
+        Self { nodes, workspace, _permit: permit }
     }
 }
 

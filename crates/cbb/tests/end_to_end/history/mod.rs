@@ -3,6 +3,7 @@
 mod bucket;
 mod damage;
 mod faulty_proxy;
+mod formats;
 mod restore;
 mod retention;
 mod seaweed;
@@ -24,6 +25,7 @@ use crate::transparency::export_until;
 const NO_ARCHIVE: &str = "fault_injection_file = '../faults.json'\n";
 /// The same with an archive in the workspace.
 const DIRECTORY_ARCHIVE: &str = "fault_injection_file = '../faults.json'\n[archive]\ndirectory = '../..'\n";
+const DAY_NS: i64 = 86_400_000_000_000;
 const PAYLOAD_BYTES: u64 = 8192;
 const EVENT_COUNT: u64 = 100;
 
@@ -121,7 +123,7 @@ async fn erase_stores(cluster: &TestCluster) {
 
 /// Restarts all nodes with clocks that are `day_count` days ahead of the machine's.
 async fn advance_clocks(cluster: &TestCluster, day_count: i64) {
-    let faults = NodeFaults { clock_offset_ns: day_count * 86_400_000_000_000, ..NodeFaults::default() };
+    let faults = NodeFaults { clock_offset_ns: day_count * DAY_NS, ..NodeFaults::default() };
     restart_nodes(cluster, |_| faults.write_file(&cluster.get_path("cluster/faults.json")).unwrap()).await;
 }
 

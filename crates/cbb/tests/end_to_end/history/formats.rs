@@ -1,0 +1,137 @@
+//! Opens the files that earlier releases wrote. `tests/fixtures/README.md` says how to add a set.
+
+use std::os::unix::fs::PermissionsExt;
+
+use super::*;
+use crate::harness::Workspace;
+use crate::investigation::stitching::wait_for_pending;
+use crate::robot_session::enroll_robot;
+
+const FIXTURES_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/fixtures");
+const OFFLINE_OPTIONS: &str = "--bundle incident.cbb --trust-root cluster/trust-root.json";
+
+/// The control state names the nodes' addresses, so only one test on a machine can use them at a time.
+fn lock_addresses() -> std::fs::File {
+    let file = std::fs::File::create(std::env::temp_dir().join("cbb-fixture-addresses.lock")).unwrap();
+    file.lock().unwrap();
+    file
+}
+
+/// Copies the files below `source`, except those of a running process.
+fn copy_files(source: &Path, target: &Path) {
+    for entry in walkdir::WalkDir::new(source).into_iter().map(Result::unwrap) {
+        let is_transient =
+            ["node.log", "node.pid", "faults.json", "root.json"].iter().any(|name| entry.file_name() == *name);
+        if entry.file_type().is_file() && !is_transient {
+            let path = target.join(entry.path().strip_prefix(source).unwrap());
+            std::fs::create_dir_all(path.parent().unwrap()).unwrap();
+            std::fs::copy(entry.path(), &path).unwrap();
+            // Git does not keep the mode that key files must have.
+            std::fs::set_permissions(path, std::fs::Permissions::from_mode(0o600)).unwrap();
+        }
+    }
+}
+
+/// Returns the recorded fields of each event, which no later release may change.
+fn list_recorded_fields(answer: &Value) -> Value {
+    let fields = ["robot", "sequence", "hash", "type", "zone", "wall_time", "payload_base64"];
+    let mut events = answer["events"].as_array().unwrap().clone();
+    events.sort_by_key(|event| (event["robot"].to_string(), event["sequence"].as_u64()));
+    events.iter().map(|event| Value::from(fields.map(|field| event[field].clone()))).collect()
+}
+
+#[tokio::test]
+#[ignore = "writes the set that CBB_FIXTURE_NAME names"]
+async fn write_fixture() {
+    let target = Path::new(FIXTURES_DIRECTORY).join(std::env::var("CBB_FIXTURE_NAME").unwrap());
+    assert!(!target.exists(), "{} exists, and a committed set never changes", target.display());
+    let (_lock, workspace) = (lock_addresses(), Workspace::new());
+    for id in 1..=3 {
+        let directory = workspace.get_path(format!("cluster/node-{id}"));
+        let config = format!(
+            "identity_file = 'identity.json'\ndata_directory = 'data'\npid_file = 'node.pid'\nworker_threads = 2\n\
+             listen_address = '127.0.74.{id}:10740'\n{DIRECTORY_ARCHIVE}[http]\nlisten_address = '127.0.74.{id}:10743'\n"
+        );
+        std::fs::create_dir_all(&directory).unwrap();
+        std::fs::write(directory.join("node.toml"), config).unwrap();
+    }
+    let cluster = TestCluster::start_in(workspace, 3, "").await;
+    cluster.run("site create plant").await.assert_success();
+    for robot in ["cart", "door"] {
+        enroll_robot(&cluster, robot).await;
+    }
+    let start = Timestamp::now();
+    let create_event = |event_type: &str, index: u32| json!({"type": event_type, "zone": "dock-7", "payload": format!("{:064}", index * 7919)});
+    // Tombstones, records without their expired payloads, and whole cold blocks.
+    for (event_type, class) in [("deleted", "--other-types"), ("redacted", "--type redacted")] {
+        Incident::record(&cluster, &[create_event(event_type, 0)]).await;
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        for command in [format!("set {class} --max-age 1s"), "apply".into(), format!("remove {class}")] {
+            cluster.run(&format!("retention {command}")).await.assert_success();
+        }
+        record_with(&cluster, "cart", "", &[]).await;
+    }
+    let cold = Incident::record(&cluster, &Vec::from_iter((0..64).map(|index| create_event("cold", index)))).await;
+    cluster.run(&format!("hold create claim {}", cold.selection)).await.assert_success();
+    archive_everything(&cluster).await;
+    // A spool, a pending citation in a data file, and a write-ahead log.
+    let spooled = record_with(&cluster, "door", "--offline", &[create_event("spooled", 0)]).await.remove(0);
+    record_with(&cluster, "cart", "", &[json!({"type": "flushed", "citations": [spooled["token"]]})]).await;
+    wait_for_pending(&cluster, 1).await;
+    cluster.nodes.stop().await.unwrap();
+    restart_nodes(&cluster, |_| ()).await;
+    record_with(&cluster, "cart", "", &[create_event("unflushed", 0)]).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    wait_until_logged(&cluster, &selection).await;
+    cluster.run("backup --output backup").await.assert_success();
+    let events = list_recorded_fields(&run_query(&cluster, &selection).await);
+    let expected =
+        json!({"time": Timestamp::now(), "selection": selection, "events": events, "spooled": spooled["hash"]});
+    std::fs::write(cluster.get_path("expected.json"), format!("{expected}\n")).unwrap();
+    for index in 0..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+    }
+    copy_files(&cluster.get_path(""), &target);
+}
+
+async fn check_fixture(directory: &Path) {
+    let workspace = Workspace::new();
+    copy_files(directory, &workspace.get_path(""));
+    let expected: Value = serde_json::from_slice(&std::fs::read(directory.join("expected.json")).unwrap()).unwrap();
+    let selection = expected["selection"].as_str().unwrap();
+    workspace.run("verify incident.cbb --trust-root cluster/trust-root.json").await.assert_success();
+    let offline_answer = run_query(&workspace, &format!("{selection} {OFFLINE_OPTIONS}")).await;
+    assert_eq!(list_recorded_fields(&offline_answer), expected["events"]);
+    workspace.run("restore backup --config cluster/node-1/node.toml --node node-1").await.assert_success();
+
+    // The nodes run one day after the set was written, so that its token never expires.
+    let age = Timestamp::now().duration_since(expected["time"].as_str().unwrap().parse().unwrap());
+    let faults = NodeFaults { clock_offset_ns: DAY_NS - age.as_nanos() as i64, ..NodeFaults::default() };
+    faults.write_file(&workspace.get_path("cluster/faults.json")).unwrap();
+    let cluster = TestCluster::start_in(workspace, 3, "").await;
+    let answer = run_query(&cluster, selection).await;
+    assert_eq!(list_recorded_fields(&answer), expected["events"]);
+    assert!(list_reasons(&answer).contains(&"cart expired".into()));
+    assert!(is_logged(&export_and_verify(&cluster, selection).await));
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));
+    assert!(cluster.run("hold list").await.assert_success().stdout.contains("claim"));
+    assert!(cluster.run("audit").await.assert_success().stdout.contains("hold.create"));
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
+
+    wait_for_pending(&cluster, 1).await;
+    record_with(&cluster, "door", "", &[]).await;
+    wait_for_pending(&cluster, 0).await;
+    let answer = run_query(&cluster, &format!("{selection} --robot door")).await;
+    assert_eq!(answer["events"][0]["hash"], expected["spooled"]);
+}
+
+#[tokio::test]
+async fn opens_every_committed_format_version() {
+    let _lock = lock_addresses();
+    let paths = std::fs::read_dir(FIXTURES_DIRECTORY).unwrap().map(|entry| entry.unwrap().path());
+    let directories: Vec<_> = paths.filter(|path| path.is_dir()).collect();
+    assert!(!directories.is_empty());
+    for directory in directories {
+        check_fixture(&directory).await;
+    }
+}
