@@ -31,6 +31,10 @@ share its cores; a saturated broker might be more efficient still.
 ClickHouse has the query's sort key, granules of 1,024 rows, one merged part, warm caches and its native output format.
 That took it from the earlier figure to 235 ms with LZ4 and 276 ms with zstd.
 
+The figures above are from the first of two full runs, in which the recorder had 347,000 events per core-second and
+201 ms. `docs/performance.md` has the second. Kafka's last repetitions were faster than its first ones in both runs, so
+its medians may understate a long-running broker. Both targets are missed.
+
 ## What distorted the recorder's side
 
 - Timing `cbb export` charged each query about 60 ms of process start, of which a profile showed the TLS library's jitter
