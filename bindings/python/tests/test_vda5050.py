@@ -4,6 +4,7 @@ import json
 import os
 import socket
 import subprocess
+from datetime import UTC, datetime, timedelta
 from pathlib import Path
 from typing import Any
 
@@ -11,6 +12,8 @@ import jsonschema
 import paho.mqtt.publish
 import pytest
 from conftest import Fleet, stop_process, wait_until
+
+import cbb
 
 Message = dict[str, Any]
 
@@ -83,6 +86,19 @@ def wait_for_events(fleet: Fleet, event_type: str, expected_count: int) -> None:
     )
 
 
+def list_present_reasons(fleet: Fleet) -> set[str]:
+    """Return why the robots are incomplete at this instant, once they have sealed past it."""
+    now = datetime.now(UTC)
+    selection = cbb.Selection("plant", now, now + timedelta(milliseconds=1), robots=fleet.robots)
+
+    def list_reasons() -> set[str]:
+        return {span["reason"] for span in cbb.Client().run_query(selection).incomplete}
+
+    transient_reasons = {"not_sealed", "backlog_pending"}
+    wait_until("the window is saved", lambda: list_reasons().isdisjoint(transient_reasons))
+    return list_reasons()
+
+
 @pytest.mark.parametrize("version", ["2.1.0", "3.0.1"])
 def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) -> None:
     vehicle = Vehicle(version)
@@ -107,8 +123,10 @@ def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) 
     wait_for_events(fleet, "vda5050.order", 3)
     stop_process(broker)
     wait_for_events(fleet, "vda5050.broker", 2)
+    assert list_present_reasons(fleet) == {"overflow"}
     start_broker(fleet, port)
     wait_for_events(fleet, "vda5050.broker", 3)
+    wait_until("the bridge is covered again", lambda: not list_present_reasons(fleet))
     topic, payload = vehicle.create_state(4, "b", is_stopped=True)
     publish_messages([(topic, b"\xef\xbb\xbf" + payload)])
     wait_for_events(fleet, "vda5050.safety", 2)

@@ -93,6 +93,15 @@ impl Recorder {
         Ok(())
     }
 
+    /// Returns the robot library, unless it runs in an agent.
+    #[cfg(feature = "vda5050")]
+    pub(crate) fn get_embedded_robot(&self) -> Option<&Robot> {
+        match &self.backend {
+            Backend::Embedded { robot, .. } => Some(robot),
+            Backend::Agent(_) => None,
+        }
+    }
+
     /// Executes `command`, waiting at most `timeout`, and returns the resulting status.
     pub fn execute_command(&self, command: Command, timeout: Duration) -> Result<RobotStatus, AgentError> {
         match &self.backend {

@@ -18,7 +18,7 @@ pub enum Reason {
     Gap,
     /// The robot's key signed conflicting entries.
     Fork,
-    /// The spool was full and refused events.
+    /// Events were dropped before they were recorded: a buffer was full, or their source was unreachable.
     Overflow,
     /// A boot did not end with a shutdown entry, so its last events may be lost.
     UncleanRestart,
@@ -53,7 +53,7 @@ impl Reason {
             Self::BacklogPending => "the robot has not uploaded these entries yet",
             Self::Gap => "the robot did not deliver these entries",
             Self::Fork => "the robot's key signed two conflicting histories",
-            Self::Overflow => "the robot's spool was full and refused events",
+            Self::Overflow => "the robot dropped events, because its spool was full or it lost its input",
             Self::UncleanRestart => "the robot restarted without a shutdown, so events may be lost",
             Self::ReplicasUnavailable => "too few replicas answered",
             Self::RecorderLoss => "the recorder lost these entries",

@@ -78,6 +78,8 @@ pub(crate) struct ChainWriter {
     spool_limit_bytes: u64,
     refusals: Option<Refusals>,
     refused_event_count: u64,
+    /// While set, a `cbb.overflow` entry precedes every other entry.
+    is_input_lost: bool,
     is_shut_down: bool,
 }
 
@@ -105,6 +107,7 @@ impl ChainWriter {
             spool_limit_bytes,
             refusals: None,
             refused_event_count: 0,
+            is_input_lost: false,
             is_shut_down: false,
         }
     }
@@ -219,6 +222,10 @@ impl ChainWriter {
         self.refused_event_count = self.refused_event_count.saturating_add(count);
     }
 
+    pub fn set_input_lost(&mut self, is_input_lost: bool) {
+        self.is_input_lost = is_input_lost;
+    }
+
     /// Returns the bytes that the spool can still take from events that are not urgent.
     pub fn get_free_bytes(&self, spool_bytes: u64) -> u64 {
         (self.spool_limit_bytes - self.get_reserve_bytes()).saturating_sub(spool_bytes + self.get_unwritten_bytes())
@@ -252,6 +259,11 @@ impl ChainWriter {
     }
 
     fn append_overflow(&mut self) {
+        if self.is_input_lost {
+            let (first_monotonic_time, last_monotonic_time) =
+                (self.head.monotonic_time, self.clock.get_monotonic_time());
+            self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time, last_monotonic_time });
+        }
         if let Some(Refusals { count, first_monotonic_time, last_monotonic_time }) = self.refusals.take() {
             self.append_system_event(&SystemEvent::Overflow {
                 refused_count: count,

@@ -124,6 +124,12 @@ impl Robot {
         self.shared.recording.lock().chain.count_refusals(event_count, age_ns);
     }
 
+    /// Declares whether the source of the events is unreachable, so that an unknown number is lost.
+    /// The span before each entry that is recorded meanwhile, heartbeats included, is incomplete.
+    pub fn set_input_lost(&self, is_input_lost: bool) {
+        self.shared.recording.lock().chain.set_input_lost(is_input_lost);
+    }
+
     /// Returns `token` with the robot's signature, which proves a fork if the entry is later changed.
     pub fn sign_token(&self, token: &Token) -> Citation {
         let key = self.shared.recording.lock().chain.get_key().clone();

@@ -72,7 +72,7 @@ pub enum SystemEvent {
     Anchor(Anchor),
     Heartbeat,
     Shutdown,
-    /// Events were refused between the two monotonic times because the spool was full.
+    /// Events were refused or lost between the two monotonic times. A count of 0 is an unknown number.
     Overflow {
         refused_count: u64,
         first_monotonic_time: u64,

@@ -14,7 +14,7 @@ export const MISSING_REASONS = {
   },
   gap: { title: "Gap", explanation: "The robot did not deliver these entries." },
   fork: { title: "Fork", explanation: "The robot's key signed two conflicting histories." },
-  overflow: { title: "Spool overflow", explanation: "The robot's spool was full and refused events." },
+  overflow: { title: "Dropped events", explanation: "The robot's spool was full, or it lost its input." },
   unclean_restart: {
     title: "Unclean restart",
     explanation: "The robot restarted without a shutdown; events may be lost.",

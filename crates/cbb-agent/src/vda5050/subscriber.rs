@@ -32,8 +32,12 @@ pub struct BridgeOptions {
 
 /// Records the broker's traffic until the future is dropped or the broker refuses the bridge.
 ///
-/// Each connection and disconnection is recorded as `vda5050.broker`.
+/// Each connection and disconnection is recorded as `vda5050.broker`. The bridge is incomplete
+/// from each failure until its next subscription.
 pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentError {
+    let Some(robot) = recorder.get_embedded_robot() else {
+        return AgentError::Refused("the bridge needs its own robot directory, not an agent's socket".into());
+    };
     let mut mqtt_options = MqttOptions::new(&options.client_id, &options.host, options.port);
     mqtt_options.set_keep_alive(KEEP_ALIVE_INTERVAL).set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
     if let Some((user_name, password)) = options.credentials {
@@ -87,6 +91,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             }
             Err(error) => {
                 tracing::warn!(host = options.host, port = options.port, %error, "no connection to the broker");
+                robot.set_input_lost(true);
                 if !std::mem::take(&mut is_subscribed) {
                     tokio::time::sleep(RECONNECT_DELAY).await;
                     continue;
@@ -101,5 +106,6 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             observed: true,
             ..Event::default()
         });
+        robot.set_input_lost(!is_subscribed);
     }
 }
