@@ -47,7 +47,7 @@ impl Context {
     }
 
     /// Deletes the objects of `relatives` of which their catalogues declare every extent replaced.
-    /// An object that no entry names is kept, because its entry may be the thing that is lost.
+    /// An object that no entry names is kept, because its entry may have been lost.
     pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
         let ObjectUsage { replaced, needed } = self.read_object_usage(relatives).await?;
         let mut deleted_count = 0;

@@ -4,7 +4,7 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use cbb_format::system::{Genesis, SystemEvent};
+use cbb_format::system::Genesis;
 use cbb_format::{ChainId, Citation, SigningKey, Token};
 use cbb_platform::Platform;
 
@@ -104,12 +104,6 @@ impl OfflineRobot {
         let receipt = self.chain.record_event(event, self.index.get_file_bytes())?;
         self.write_closed_segments()?;
         Ok(receipt)
-    }
-
-    /// Records the heartbeat that a started robot records when it is idle.
-    pub fn record_heartbeat(&mut self) -> Result<(), ClientError> {
-        self.chain.record_system_event(&SystemEvent::Heartbeat, self.index.get_file_bytes())?;
-        self.write_closed_segments()
     }
 
     /// Seals the chain and makes it durable.

@@ -206,7 +206,7 @@ impl Simulation {
         selection
     }
 
-    /// Fails with the first thing that is not yet as it must be in a healthy cluster.
+    /// Fails with the first condition of a healthy cluster that does not hold yet.
     async fn check_recovery(&self, end_time: i64) -> Result<(), String> {
         for (index, robot) in self.world.robots.iter().enumerate() {
             let status = robot.running.as_ref().map(|robot| robot.get_status());

@@ -110,11 +110,6 @@ impl<W: AsyncWrite + Unpin> FrameWriter<W> {
         }
     }
 
-    /// Returns the number of queued bytes that the stream has not accepted.
-    pub fn get_queued_length(&self) -> usize {
-        self.tail.len() + self.queue.iter().map(Bytes::len).sum::<usize>()
-    }
-
     fn enqueue_tail(&mut self) {
         if !self.tail.is_empty() {
             self.queue.push_back(self.tail.split().freeze());

@@ -8,13 +8,10 @@ use super::envelope::{ALGORITHM_SUITE, SEGMENT_VERSION};
 use super::row_flags;
 use super::section::{Compression, Section};
 use crate::codec::{WriteExt, write_option};
-use crate::limits::{MAX_HEADER_SECTION_BYTES, MAX_PAYLOAD_SECTION_BYTES, MAX_SEGMENT_ENTRIES, MAX_SEGMENT_SEALS};
 use crate::{ChainId, Entry, Hash, Header, Name, Payload, Pose, SaltSeed, Seal, TokenSignature};
 
 /// Header sections shorter than this are mostly hashes and are not worth a decompression call.
 const MIN_COMPRESSED_HEADER_BYTES: usize = 2048;
-/// An upper bound on the encoded size of one valid entry's header.
-const MAX_ROW_BYTES: usize = 512 << 10;
 
 /// Assigns indexes to values in order of first use.
 #[derive(Debug, Clone, Default)]
@@ -87,15 +84,6 @@ impl SegmentBuilder {
     /// Returns the allocated size of both sections.
     pub fn get_capacity(&self) -> usize {
         self.headers.capacity() + self.payloads.capacity()
-    }
-
-    /// Whether one more entry with `payload_length` bytes, and a seal, stay within the limits.
-    /// An empty builder has capacity for every valid entry.
-    pub fn has_capacity(&self, payload_length: usize) -> bool {
-        self.entry_count < MAX_SEGMENT_ENTRIES
-            && self.seal_count < MAX_SEGMENT_SEALS
-            && self.headers.len() + MAX_ROW_BYTES <= MAX_HEADER_SECTION_BYTES
-            && self.payloads.len() + payload_length <= MAX_PAYLOAD_SECTION_BYTES
     }
 
     /// Appends a valid entry. Its sequence number is implied by its position.

@@ -292,7 +292,7 @@ impl SimulatedRobot {
         self.get_plan().actions.get(self.next_action_index).map_or(i64::MAX, |planned| planned.time_ns)
     }
 
-    /// Returns the run time of the next thing that the robot does.
+    /// Returns the run time of the robot's next step.
     pub fn get_due_time_ns(&self) -> i64 {
         match self.is_enrolled {
             true => self.arrivals.get_next_time_ns().min(self.next_clock_step_ns).min(self.get_next_action_time_ns()),
@@ -300,7 +300,7 @@ impl SimulatedRobot {
         }
     }
 
-    /// Does the next thing, which is due at `run_time_ns`, at the true time `time_ns`. Returns an
+    /// Performs the next step, which is due at `run_time_ns`, at the true time `time_ns`. Returns an
     /// action that has to wait for something.
     fn perform_step(&mut self, run_time_ns: i64, time_ns: i64) -> Option<Action> {
         if run_time_ns == self.get_next_action_time_ns() {
