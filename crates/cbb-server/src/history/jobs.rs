@@ -132,9 +132,12 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
 }
 
 fn is_repaired(node: &Node, report: &DamageReport) -> bool {
+    let (state, node_id) = (node.control.get_state(), node.control.get_node_id());
     let is_held = |(stream, sequences): &_| {
         let ranges = node.store.get_ranges(stream).into_iter();
+        // A node never fetches the data of a shard that it has left, which its replicas hold.
         ranges.map(|range| range.sequences).collect::<SequenceSet>().covers(*sequences)
+            || state.get_robot_shard(stream.robot).is_some_and(|shard| !shard.list_nodes().contains(&node_id))
     };
     report.kind != DamageKind::Archive
         && report.ranges.iter().all(is_held)
