@@ -1167,6 +1167,14 @@ def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) 
     return next((r for r in ("recorder_loss", "expired", "gap") if r in reasons), default)
 
 
+def is_revoked_hole(robot: Robot, chain: bytes, first: int, last: int) -> bool:
+    return any(
+        sum(first <= entry.sequence <= last for entry in branch.entries) == last - first + 1
+        for branch in robot.branches
+        if branch.chain == chain and branch.entry_class == AFTER_REVOCATION
+    )
+
+
 def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
     defects = [d for d in robot.record.defects if d.chain == chain and d.reason == "fork"]
     starts = [branch.entries[0] for branch in get_sealed_branches(robot, chain)[1:]]
@@ -1196,7 +1204,9 @@ def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[M
         if linked is None:
             if entry.sequence != 0:
                 last_missing = entry.sequence - 1
-                cause = find_cause(robot, chain, next_sequence, last_missing, "backlog_pending")
+                is_revoked = is_revoked_hole(robot, chain, next_sequence, last_missing)
+                default = "not_sealed" if is_revoked else "backlog_pending"
+                cause = find_cause(robot, chain, next_sequence, last_missing, default)
                 add_span(previous, entry.time.latest, cause)
         elif entry.boot != linked.boot and (
             (linked.type != "cbb.shutdown" and linked.sequence != 0) or entry.boot > linked.boot + 1

@@ -4,7 +4,7 @@ use cbb_causality::{
     Area, ChainEntry, ChainStatus, Defect, EntryTime, MissingSpan, Reason, SealClock, TimeBasis, Window,
     find_missing_spans, find_presence_range,
 };
-use cbb_format::{BoundingBox, Seal};
+use cbb_format::{BoundingBox, Seal, StreamClass};
 
 use crate::chain::Branch;
 use crate::{DecodedRobot, EvidenceError, EvidenceHeader, Incomplete};
@@ -60,7 +60,10 @@ impl Assessor<'_> {
             let trunk =
                 robot.record.chains.get(chain_index).and_then(|chain| robot.list_sealed_branches(chain.id).next());
             let (entries, times) = trunk.map_or((&[][..], &[][..]), |trunk| (&trunk.entries, &trunk.timeline.times));
-            for span in find_missing_spans(entries, times, &self.get_chain_status(chain_index), self.window) {
+            for mut span in find_missing_spans(entries, times, &self.get_chain_status(chain_index), self.window) {
+                if span.reason == Reason::BacklogPending && trunk.is_some_and(|it| self.is_revoked_hole(it, span)) {
+                    span.reason = Reason::NotSealed;
+                }
                 let location = trunk.zip(span.previous_index).map(|(trunk, index)| trunk.locations[index]);
                 self.add_missing_span(span, location.map_or("", |location| robot.get_entry(location).zone));
             }
@@ -72,6 +75,17 @@ impl Assessor<'_> {
         let is_in_zone = self.area.zones.is_empty() || is_any_branch(&|branch| self.was_in_zone(branch));
         let is_in_circle = self.area.circle.is_none() || is_any_branch(&|branch| self.was_in_circle(branch));
         self.coverage.is_selected = is_in_zone && is_in_circle;
+    }
+
+    /// Returns whether every entry of the hole in `trunk` at `span` was uploaded after a revocation.
+    fn is_revoked_hole(&self, trunk: &Branch, span: MissingSpan) -> bool {
+        let first = span.previous_index.map_or(0, |index| trunk.entries[index].sequence + 1);
+        let end = trunk.entries[span.previous_index.map_or(0, |index| index + 1)].sequence;
+        self.robot.branches.iter().any(|branch| {
+            let count_before = |sequence| branch.entries.partition_point(|entry| entry.sequence < sequence) as u64;
+            (branch.chain, branch.class) == (trunk.chain, StreamClass::AfterRevocation)
+                && count_before(end) - count_before(first) == end - first
+        })
     }
 
     /// Returns false for a branch that ended before the window and whose chain was replaced before it.

@@ -199,6 +199,18 @@ fn shows_unsealed_and_revoked_entries_without_coverage() {
     assert_eq!(list_reasons(&answer), [("revoked", Reason::NotSealed), ("wreck", Reason::NotSealed)]);
 }
 
+/// A node that has not seen a revocation yet saves a live segment as sealed, ahead of the backlog.
+#[test]
+fn claims_no_pending_backlog_for_entries_uploaded_after_a_revocation() {
+    let mut robot = Robot::start("cart");
+    robot.anchor(at(1000));
+    robot.record(at(3000), Input::new("suspect"));
+    robot.anchor(at(4000));
+    robot.segments.last_mut().unwrap().class = StreamClass::AfterRevocation;
+    robot.anchor(at(9000));
+    assert_eq!(list_reasons(&evaluate_all(&[robot], select(1500, 5000))), [("cart", Reason::NotSealed)]);
+}
+
 #[test]
 fn distinguishes_pending_lost_and_mismatched_citations() {
     let mut sender = Robot::start("sender");
