@@ -60,6 +60,11 @@ right order. That is why the model exists.
 | 18 | Promise check | A new chain's live segments can be saved before its genesis entry, or during an election. A query used its three attempts at once and said `replicas_unavailable` | It waits up to 8 s for the registration, once per chain. Robots upload a genesis entry before other backlog |
 | 19 | Promise check | Only a shard's first live replica built its log trees. With a full disk it held nothing new, so exports exited 3 | Any replica logs a shard that has had no tree for 6 s, and an export waits up to 20 s |
 | 20 | Reading the code, after one `replicas_unavailable` in a drain | The fix for 8 ran in the recovery task, which can be waiting for a dead peer | A read applies it too |
+| 21 | Promise check | Without a quorum, one branch of a fork was absent and the only reason was `fork` | It is also `replicas_unavailable` |
+| 22 | Promise check | The fix for 18 did not help a citation of the new chain from another site | Ingest defers an unregistered chain for up to 8 s, and a query waits up to 5 s for an election |
+| 23 | Promise check | A node was cut off while its export waited for the log, and the client took the unwitnessed bundle | That response is marked as degraded |
+| 24 | Promise check | A live segment was saved as sealed just after a revocation, and the backlog before it as after-revocation. The hole was `backlog_pending` for ever | It is `not_sealed` |
+| 25 | Promise check | A robot booted while a node was catching up from an empty disk, and stored an old placement of three removed nodes. It never uploaded again | `placement.toml` keeps the later epoch, and the replicas known at the boot stay candidates |
 
 [promise-check.md](promise-check.md) has that check's other findings, and [fuzzing.md](fuzzing.md) the
 decoders' bugs.

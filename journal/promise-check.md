@@ -52,19 +52,35 @@ checkpoint that the witness refused. Three runs ended without a final answer, so
 
 Several needed no node fault at all, only robots that fork, boot offline or cite across sites.
 
-The fix of the unreported gap came after the last run. That defect and the lost leader were each seen once, so their
-absence from later runs is weak evidence.
+The unreported gap and the lost leader were each seen once, so their absence from later runs is weak evidence.
 
-### Open after the last run
+### The second series
 
-| Defect | Trigger |
-|---|---|
-| A bundle gives `pending` for a citation whose target was acknowledged before the export | A window that reaches the present |
-| A citation of a fork's branch is `mismatch`, and order through that entry is lost | A cloned robot outside the result; mostly wide windows |
-| The leader undid `declare-lost`, so the node could not be removed | A declaration 1.2 s after the node died |
-| A few answers had `replicas_unavailable`, and one export exited 3, with one faulty node | Restarts during recovery; an old disk; a drain; a partition |
-| `cbb findings` printed a robot's number in place of its name | A node whose registry was behind |
-| `cbb audit` reported a missing entry | Power loss on all nodes; seen once |
+The check did not change. Runs took 45 to 300 s, with a debug binary and without `--time-limits`.
+
+| Build | Clean seeds | Failed seeds |
+|---|---|---|
+| With 71c4ae2 | 1, 5, 21 | 7 |
+| With fe5f1e7 | 1 (on two cores) | 7, 11, 22 |
+| With b872586 | 1 (on two cores), 7, 9, 11, 16, 22, 32 | 15, 31, 33 |
+
+| Defect | Trigger | Fix |
+|---|---|---|
+| A bundle gave `pending` for a citation whose target was acknowledged before the export | A window that reaches the present | 88189c6 |
+| A citation of a fork's branch was `mismatch`, and order through that entry was lost | A cloned robot outside the result | 71c4ae2 |
+| The leader undid `declare-lost`, so the node could not be removed | A declaration 1.2 s after the node died | f38891b |
+| `replicas_unavailable` or `unchecked` with one faulty node | A new chain during an election; a drain | fe5f1e7, aa85326, b872586, ae21054 |
+| Exports exited 3 with one faulty node | Restarts; a full disk; a partition during the export | f860482, 9351fb4 |
+| A fork's saved events were absent without `replicas_unavailable` | An outage | df52a5a |
+| `backlog_pending` after everything was uploaded (seed 15) | An upload just after a revocation | Bug 24 of [fault-testing.md](fault-testing.md), after the last run |
+| Two robots stopped uploading for good; their events stayed in the spool (seed 33) | An erased disk, after every original node was replaced | Bug 25, after the last run |
+| `cbb findings` printed a robot's number in place of its name | A node whose registry was behind | 0b8f158 |
+| `cbb audit` reported a missing entry | Power loss on all nodes; seen once | 5e804fb |
+
+**Unconfirmed:** in seed 31 (`--nodes 5 --duration 300`), `cbb scrub` found a truncated block and did not finish within
+120 s, which is also how long it waits for a repair. No event was lost. The node had left a shard 13 s
+earlier, and never fetches such data, so a scrub no longer waits for it. That change has no regression test, and
+the seed was not run again.
 
 ## Wrong guesses of the check
 

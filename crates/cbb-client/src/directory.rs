@@ -20,6 +20,8 @@ const LOCK_FILE_NAME: &str = "lock";
 
 #[derive(Serialize, Deserialize)]
 struct PlacementFile {
+    #[serde(default)]
+    epoch: u64,
     replicas: Vec<NodeContact>,
 }
 
@@ -95,8 +97,13 @@ impl RobotDirectory {
         placement.map_or_else(Vec::new, |placement| placement.replicas)
     }
 
-    pub(crate) fn write_replicas(&self, replicas: Vec<NodeContact>) -> Result<(), ClientError> {
-        self.write_toml(PLACEMENT_FILE_NAME, &PlacementFile { replicas })
+    /// Keeps the replicas of a later epoch: a node with an old disk can name only removed nodes.
+    pub(crate) fn write_replicas(&self, epoch: u64, replicas: Vec<NodeContact>) -> Result<(), ClientError> {
+        let placement: Option<PlacementFile> = self.read_toml(PLACEMENT_FILE_NAME).unwrap_or_default();
+        if placement.is_some_and(|placement| placement.epoch > epoch) {
+            return Ok(());
+        }
+        self.write_toml(PLACEMENT_FILE_NAME, &PlacementFile { epoch, replicas })
     }
 
     /// Locks the directory, because two writers would fork the chain, and returns its spool.

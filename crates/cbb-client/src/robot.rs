@@ -72,6 +72,7 @@ impl Robot {
                 upload_error: None,
             }),
             pacer: Mutex::new(Pacer::new(robot.config.options.upload_limit_bytes_per_second, Instant::now())),
+            boot_replicas: robot.directory.read_replicas(),
             sent_bytes: 0.into(),
             wake_writer: Notify::new(),
             wake_live_lane: Notify::new(),

@@ -61,6 +61,8 @@ pub(crate) struct Shared {
     pub sent_bytes: AtomicU64,
     pub wake_writer: Notify,
     pub wake_live_lane: Notify,
+    /// The replicas that were known at the boot. They stay candidates if a node names older ones.
+    pub boot_replicas: Vec<NodeContact>,
     pub wake_backlog_lane: Notify,
     /// Notifies all waiters of a write, an acknowledgement or an anchor.
     pub progress: Notify,

@@ -138,7 +138,8 @@ impl Connector {
             Demand::Preferred | Demand::None => (1, 0),
         };
         let seeds = shared.config.nodes.iter().cycle().skip(self.seed_offset % seed_count.max(1)).take(seed_count);
-        (uplink.replicas.iter().take(replica_count).chain(seeds))
+        let boot_replicas = shared.boot_replicas.iter().filter(|_| matches!(self.demand, Demand::Primary));
+        (uplink.replicas.iter().take(replica_count).chain(seeds).chain(boot_replicas))
             .filter(|node| !linked_nodes.contains(&Some(node.id)) && !self.attempted_nodes.contains(&node.id))
             .min_by_key(|node| self.failed_nodes.iter().position(|failed| failed == *node))
             .cloned()

@@ -418,7 +418,11 @@ impl LiveLane {
             if std::mem::replace(&mut self.shared.uplink.lock().replicas, replicas.clone()) != replicas {
                 let directory = self.shared.directory.clone();
                 // The file is a cache, and `robot.toml` names nodes that know the placement.
-                drop(self.shared.platform.run_blocking(WorkClass::Disk, move || directory.write_replicas(replicas)));
+                drop(
+                    self.shared
+                        .platform
+                        .run_blocking(WorkClass::Disk, move || directory.write_replicas(epoch, replicas)),
+                );
                 self.connector.reset_backoff(now);
             }
         }

@@ -126,6 +126,29 @@ async fn finds_its_replicas_through_any_node_that_answers() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn returns_to_its_replicas_after_a_node_named_only_removed_ones() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let set_placement = |epoch, index: usize| {
+        let mut store = cluster.lock_store();
+        (store.epoch, store.replicas) = (epoch, vec![cluster.nodes[index].clone()]);
+    };
+    set_placement(9, 4);
+    machine.drain().await;
+    let directory = cbb_client::RobotDirectory::new(&machine.platform, get_robot_directory());
+    let mut config = directory.read_config().unwrap();
+    config.nodes = vec![cluster.nodes[0].clone()];
+    directory.write_config(&config).unwrap();
+    cluster.set_node_state(NodeId(0), HostState::Killed);
+    set_placement(1, 0);
+    let robot = machine.start();
+    sleep(SECOND).await;
+    set_placement(9, 4);
+    robot.record(&create_event(b"brake")).unwrap();
+    tokio::time::timeout(60 * SECOND, robot.wait_until_saved()).await.unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn backs_off_while_no_node_answers() {
     let cluster = FakeCluster::start().await;
     cluster.set_all_node_states(HostState::Killed);
