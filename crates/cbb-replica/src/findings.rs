@@ -3,9 +3,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, Finding, FindingId, FindingKind, RobotId, Segment, SequenceRange, StreamClass, StreamKey};
+use cbb_format::{
+    ChainId, Finding, FindingId, FindingKind, PublicKey, RobotId, Segment, SequenceRange, StreamClass, StreamKey,
+};
 use cbb_platform::{OpenMode, WorkClass};
 use cbb_storage::{Fork, InsertOutcome};
 use parking_lot::{Mutex, RwLock};
@@ -13,6 +16,8 @@ use parking_lot::{Mutex, RwLock};
 use crate::context::Context;
 
 const MAX_REMEMBERED_FINDINGS: usize = 65_536;
+const MAX_UNCONFIRMED_FINDINGS: usize = 1024;
+const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_QUARANTINE_BYTES: u64 = 1 << 30;
 const MAX_QUARANTINE_FILES_PER_ROBOT: usize = 16;
 
@@ -22,6 +27,8 @@ pub(crate) struct Reporter {
     reported: Mutex<BTreeSet<FindingId>>,
     /// The lowest sequence number at which each forked chain has been reported.
     forks: RwLock<BTreeMap<ChainId, u64>>,
+    /// The findings that wait for a leader.
+    unconfirmed: Mutex<BTreeSet<FindingId>>,
     quarantine_lock: tokio::sync::Mutex<()>,
 }
 
@@ -75,6 +82,25 @@ impl Context {
         }
         reported.insert(id);
         true
+    }
+
+    /// Reports `finding` once a leader confirms that the registry lacks `public_key`. A node with a
+    /// stale registry would otherwise report every newly enrolled robot.
+    pub fn report_unless_enrolled(self: &Arc<Self>, public_key: PublicKey, finding: Finding) {
+        let (id, context) = (finding.get_id(), self.clone());
+        let mut unconfirmed = self.reporter.unconfirmed.lock();
+        if unconfirmed.len() == MAX_UNCONFIRMED_FINDINGS || !unconfirmed.insert(id) {
+            return;
+        }
+        self.tasks.spawn(async move {
+            while context.control.confirm_version().await.is_err() {
+                tokio::time::sleep(CONFIRMATION_INTERVAL).await;
+            }
+            if context.control.get_state().robots.get_by_public_key(&public_key).is_none() {
+                context.report_finding(finding).await;
+            }
+            context.reporter.unconfirmed.lock().remove(&id);
+        });
     }
 
     /// Reports the forks among `outcomes`.

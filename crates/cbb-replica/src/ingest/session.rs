@@ -82,18 +82,13 @@ async fn authenticate(
     let Some(robot) = state.robots.get_by_public_key(&public_key) else {
         stats::add(&context.stats.unknown_key_connections, 1);
         let detail = format!("a connection used public_key={public_key}, which is not enrolled");
-        // A node with a stale registry would report every newly enrolled robot.
-        if context.control.confirm_version().await.is_ok()
-            && context.control.get_state().robots.get_by_public_key(&public_key).is_none()
-        {
-            let finding = Finding {
-                discriminator: u64::from_le_bytes(public_key.get_id().0),
-                submitted_by: remote_address.to_owned(),
-                evidence: public_key.0.to_vec().into(),
-                ..context.create_finding(FindingKind::UnknownKey, detail.clone())
-            };
-            context.report_finding(finding).await;
-        }
+        let finding = Finding {
+            discriminator: u64::from_le_bytes(public_key.get_id().0),
+            submitted_by: remote_address.to_owned(),
+            evidence: public_key.0.to_vec().into(),
+            ..context.create_finding(FindingKind::UnknownKey, detail.clone())
+        };
+        context.report_unless_enrolled(public_key, finding);
         return Err(create_error(io::ErrorKind::PermissionDenied, detail));
     };
     match tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame()).await??.decode()? {
