@@ -67,7 +67,7 @@ fn create_error(kind: io::ErrorKind, message: String) -> io::Error {
 }
 
 async fn authenticate(
-    context: &Context,
+    context: &Arc<Context>,
     reader: &mut Reader,
     public_key: PublicKey,
     remote_address: &str,
