@@ -27,7 +27,7 @@ pub(crate) fn read_cpu_seconds() -> f64 {
 }
 
 /// Returns a field of `/proc/self/status` in bytes, or 0 if it cannot be read.
-pub(crate) fn read_memory_bytes(field: &str) -> u64 {
+pub fn read_memory_bytes(field: &str) -> u64 {
     let text = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let value = text.lines().find_map(|line| line.strip_prefix(field)?.strip_prefix(':')?.strip_suffix("kB"));
     value.and_then(|value| value.trim().parse::<u64>().ok()).unwrap_or(0) * 1024

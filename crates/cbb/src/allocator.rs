@@ -1,5 +1,12 @@
 //! The memory allocator. `journal/ingest-speed.md` compares it with the alternatives.
 
+use std::ptr::null_mut;
+use std::time::Duration;
+
+/// Above this resident size, a node returns its freed pages to the kernel.
+const PURGE_THRESHOLD_BYTES: u64 = 1536 << 20;
+const PURGE_INTERVAL: Duration = Duration::from_millis(50);
+
 #[global_allocator]
 static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
@@ -16,6 +23,23 @@ pub fn disable_page_retention() {
         let mut decay_ms = 0isize;
         let (value, size) = ((&raw mut decay_ms).cast(), size_of::<isize>());
         // SAFETY: both settings take an `ssize_t`, and the old value is not requested. A refusal only costs memory.
-        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), std::ptr::null_mut(), std::ptr::null_mut(), value, size) };
+        unsafe { tikv_jemalloc_sys::mallctl(name.as_ptr(), null_mut(), null_mut(), value, size) };
     }
+}
+
+/// Starts a thread that bounds the retained pages. After a few large queries, each arena would
+/// otherwise keep as much as one of them used.
+pub fn limit_page_retention() -> std::io::Result<()> {
+    let purge_when_large = || {
+        loop {
+            std::thread::sleep(PURGE_INTERVAL);
+            if cbb_server::process::read_memory_bytes("VmRSS") > PURGE_THRESHOLD_BYTES {
+                // SAFETY: this command takes and returns no value. Index 4096 means all arenas.
+                unsafe {
+                    tikv_jemalloc_sys::mallctl(c"arena.4096.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0)
+                };
+            }
+        }
+    };
+    std::thread::Builder::new().name("cbb-allocator".into()).spawn(purge_when_large).map(drop)
 }

@@ -57,6 +57,7 @@ pub(super) fn load_config(context: &Context) -> anyhow::Result<NodeConfig> {
 pub fn build_runtime(context: &Context) -> anyhow::Result<Runtime> {
     let config = load_config(context)?;
     initialize_logging("info,openraft=off", config.log.format == LogFormat::Json);
+    crate::allocator::limit_page_retention()?;
     let mut builder = tokio::runtime::Builder::new_multi_thread();
     if let Some(thread_count) = config.worker_threads {
         builder.worker_threads(thread_count.get());
