@@ -5,12 +5,13 @@
 ## Problem
 
 In a profile of the baseline's storm, verification was only 23% of the nodes' CPU. The async workers
-took 47%, and zeroing fresh pages alone 10 to 16%. A node's resident memory reached 4.3 GB. With 45 robots,
-three nodes still used 0.68 cores, which showed that the cost was per wake-up and per batch.
+took 47%, and zeroing fresh pages alone 10 to 16%. A node's resident memory reached 4.3 GB. After the first two
+changes below, 45 robots still took 0.68 cores, which showed that the cost was per wake-up and per batch.
 
 ## Method and its limits
 
-Timings are from 32-core virtual machines that ran nothing else, in the `fast` profile, without the
+The final comparison ran on a busy host whose disk bounded the storm, and shows less gain at the peak than
+the steps below suggest. Their timings are from 32-core virtual machines that ran nothing else, in the `fast` profile, without the
 final audit, one run each. Their hosts differed in processor and load, and equal runs differed by 20%.
 So small gains are given as shares of a `perf` profile, taken on a shared, loaded machine. *Peak* is
 events per core-second of `peak.toml` at scale 0.1; *steady* is server cores for `steady.toml`.
@@ -51,7 +52,8 @@ writes now pause in proportion to how late live commits are (`8196587`).
   other programs delayed, it cut the storm from 2.2 to 0.2 million events/s. Now it tolerates 40 ms and
   pauses at most three times.
 - With and without it: p99 160 and 223 ms, with equal drain times, in one run each.
-- It cannot help when the disk itself stalls. On another host the p99 was 2.4 s with it.
+- It cannot help when the disk itself stalls. On such hosts the p99 was 0.9 to 2.4 s with it, and two of
+  three drains took 35 s against the baseline's 28 s, so there it may only cost time. That was not isolated.
 
 ## Fair shares
 
@@ -70,7 +72,7 @@ Even at its capacity the cluster collapsed, to 63,000 events/s.
 |---|---|---|
 | Refuse a share of live segments that grows with the latency beyond 200 ms, for 8 to 16 s | `040a958` | No collapse: 315,000 events/s at capacity. At about twice that, goodput decayed by half, because refused segments reached the backlog lane one by one |
 | The robot turns a whole journal of them into backlog, and rebatches it | `c9fdf80` | 60,000 to 230,000 events/s at three times the capacity. Each journal opened a new connection |
-| The robot keeps that connection while it is refused | | See `docs/performance.md` |
+| The robot keeps that connection while it is refused | | 110,000 to 360,000 events/s, still decaying. The cause was not found |
 
 ## What remains
 

@@ -25,7 +25,7 @@ pub enum Compression {
     },
     /// zstd level -1 for a segment below 32 KiB, and level 1 for a larger one. Level -1 does not
     /// Huffman-code literals: on live segments it costs up to 7% more bytes and saves up to a third
-    /// of the time on both ends (`journal/compression.md`).
+    /// of the time on both ends (`journal/codec-and-dictionary.md`).
     #[default]
     BySize,
 }
