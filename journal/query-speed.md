@@ -4,6 +4,10 @@ The target is a bundle of 40 robots and 30 s, about 180,000 events and 30 MB, in
 median on `peak.toml` at scale 0.1 was 4.3 s on a loaded machine, and a node's RSS reached 4.3 GB. The current figures are in
 [docs/performance.md](../docs/performance.md#investigations).
 
+Three alternating runs of release builds on `peak.toml --scale 0.1`, on a busy host, compare the baseline with b8bd10a, which
+also has the ingest changes. The medians were 877, 455 and 688 ms against 266, 287 and 266 ms, and the p99 values 3.2, 1.8 and 2.0 s against
+0.6, 1.6 and 1.4 s. Sites have at most 100 robots at that scale, so it understates the largest change below.
+
 Unless it says otherwise, a figure here is from what `scenarios/investigation.toml` records (one site of 1,000 robots),
 kept on tmpfs, on a shared and loaded machine. One change at a time was switched back to the baseline's method in an
 otherwise current build, for three alternating rounds of five queries. End-to-end latency varied by a factor of two between rounds,
@@ -16,7 +20,7 @@ every segment of the site, and the baseline read and hashed all of those segment
 
 | Option | Server CPU | Outcome |
 |---|---|---|
-| Load every cited segment (baseline) | 4.0 s until it failed | Refused: over the 768 MiB of query memory |
+| Load every cited segment (baseline) | 4.0 s until it failed | Refused: over the query memory, then 768 MiB |
 | Load them 48 chains at a time, and keep only the cited entries (`--all-context`, 1248940) | 5.1 s | 1.9 s, peak RSS 389 MB; two queries |
 | Past a budget, compare the tokens with stored digests, and list only the targets of urgent events (be636b7) | 0.8 s | 0.25 s, peak RSS 352 MB |
 
@@ -53,6 +57,8 @@ ran at about 300 MB/s, which matches two thread wake-ups per 16 KiB TLS record.
 - A result beyond the budget was refused. JSON results are now streamed in slices of the window. Cutting at a fixed time is
   wrong, because an ancestor with a wide interval can fall into the later slice; a slice ends in its causal order instead.
   Slices of half the budget failed in a site of 1,000 robots, where the blocks at the two ends alone are that large.
+- Consecutive slices of 670 MiB took a node to 2.03 GiB. The suspected cause is the allocator, which keeps freed pages for 10 s in
+  each arena, so a node now purges them above 1.5 GiB.
 - On real machines a zone export in the storm was refused. Every robot with a partly uploaded window was read in full,
   wherever it was, because seals could prove only a whole absence or a whole silence. Such a robot is now named from two seals,
   and the recorder attests its exact holes (f37b98d).
