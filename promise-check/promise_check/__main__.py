@@ -9,7 +9,7 @@ import tempfile
 from pathlib import Path
 
 from promise_check.checkers import find_violations
-from promise_check.faults.schedule import FAULTS
+from promise_check.faults.schedule import FAULTS, list_fault_kinds
 from promise_check.history.file import read_history
 from promise_check.model.history import History
 from promise_check.report import print_report
@@ -27,7 +27,8 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--robots", type=int, default=12, help="robots that run at once")
     run.add_argument("--rate", type=float, default=25, help="events per second of each robot")
     run.add_argument("--duration", type=float, default=60, help="seconds in which faults start")
-    run.add_argument("--faults", nargs="+", choices=FAULTS, default=list(FAULTS))
+    run.add_argument("--faults", nargs="+", choices=FAULTS, help="default: all")
+    run.add_argument("--archive", action="store_true", help="archive to a directory every 3 s")
     run.add_argument(
         "--small-limits",
         action="store_true",
@@ -72,7 +73,8 @@ def main() -> int:
             robot_count=arguments.robots,
             events_per_second=arguments.rate,
             duration_seconds=arguments.duration,
-            faults=arguments.faults,
+            faults=arguments.faults or list_fault_kinds(has_archive=arguments.archive),
+            has_archive=arguments.archive,
             has_small_limits=arguments.small_limits,
         )
     )

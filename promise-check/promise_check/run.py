@@ -8,10 +8,11 @@ from io import BytesIO
 from pathlib import Path
 
 from promise_check.faults.schedule import inject_faults
-from promise_check.faults.total_loss import destroy_every_copy
+from promise_check.faults.total_loss import destroy_every_copy, read_from_archive
 from promise_check.history.file import HistoryWriter
 from promise_check.history.records import Record, Selection
 from promise_check.system import network
+from promise_check.system.archive import Archive
 from promise_check.system.cluster import SMALL_LIMITS, Cluster
 from promise_check.system.context import Context, ProcedureError
 from promise_check.system.shim import build_shim
@@ -39,6 +40,7 @@ class RunSettings:
     events_per_second: float
     duration_seconds: float
     faults: Sequence[str]
+    has_archive: bool
     has_small_limits: bool
 
 
@@ -49,7 +51,8 @@ def record_history(settings: RunSettings) -> None:
     with (directory / HISTORY_FILE_NAME).open("wb") as file:
         history = HistoryWriter(file)
         context = Context(settings.binary, build_shim(directory), directory, settings.seed, history)
-        cluster = Cluster(context, SMALL_LIMITS if settings.has_small_limits else "")
+        archive = Archive(directory) if settings.has_archive else None
+        cluster = Cluster(context, SMALL_LIMITS if settings.has_small_limits else "", archive)
         _run_client(context, lambda: _run_workload(context, cluster, settings))
         for node in cluster.nodes + cluster.removed_nodes:
             node.stop()
@@ -101,14 +104,18 @@ def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> 
     time.sleep(FINAL_READ_DELAY_SECONDS)
     cluster.wait_until_recovered()
     records: list[Record] = []
-    for site in SITES:
-        selection = Selection(site, started, time.time_ns())
+    selections = [Selection(site, started, time.time_ns()) for site in SITES]
+    for selection in selections:
         records.append(run_query(final_user, selection, is_final=True))
         records += exporter.export_selection(selection, witness.trust_root)
     records += [*read_findings(final_user, is_final=True), read_audit_log(final_user)]
     for record in records:
         context.history.append(record)
     witness.stop_and_report()
+    if settings.has_archive:
+        for read in read_from_archive(cluster, final_user, selections):
+            context.history.append(read)
+        return
     # The other checkers must not expect this robot's events, so they stay out of the history.
     robot_context = replace(context, history=HistoryWriter(BytesIO()))
     robot = Robot(robot_context, cluster, Fleet(settings.events_per_second), "lost", SITES[0])

@@ -20,7 +20,9 @@ from tests.valid_history import (
     AUDIT,
     EXITS,
     QUERY,
+    RELAY,
     create_call,
+    create_listing,
 )
 
 SUCCESS = create_call(40)
@@ -43,7 +45,9 @@ FAILURE = create_call(40, status=1)
         (AccessAttempt(FAILURE, "bob", "auditor", None, "audit", None), "check_access_rules"),
         (replace(QUERY, call=FAILURE, answer=None), "check_one_fault_is_masked"),
         (
-            AccessAttempt(SUCCESS, "bob", "investigator", "north", "query", "north", ("relay",)),
+            AccessAttempt(
+                SUCCESS, "bob", "investigator", "north", "query", "north", (create_listing(RELAY),)
+            ),
             "check_scope_hides_other_sites",
         ),
         (TotalLoss(SUCCESS, "tug", QUERY.answer, ()), "check_total_loss_is_reported"),

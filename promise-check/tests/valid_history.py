@@ -23,6 +23,7 @@ from promise_check.history.records import (
     Event,
     Explanation,
     FindingsRead,
+    KeyRotated,
     Query,
     Record,
     Recorded,
@@ -85,6 +86,7 @@ ACKNOWLEDGEMENTS = {robot: Saved(robot, 30 * SECOND, 0, 3) for robot in SITES}
 EXITS = {robot: AgentExited(robot, 80 * SECOND, 0) for robot in SITES}
 QUERY = create_query(40, "north", (19, 23), [CART_CAUSE, TUG_EFFECT])
 FINAL_QUERY = create_query(90, "north", (0, 90), NORTH_EVENTS, is_final=True)
+FINAL_SOUTH_QUERY = create_query(90, "south", (0, 90), [RELAY], is_final=True)
 FINAL_FINDINGS = FindingsRead(create_call(90), (), is_final=True)
 PATH = tuple(map(create_listing, [CART_CAUSE, RELAY, TUG_EFFECT]))
 EXPLANATION = Explanation(
@@ -105,8 +107,9 @@ RECORDS: list[Record] = [
     AccessAttempt(create_call(43), "alice", "investigator", "north", "query", "north"),
     AccessAttempt(create_call(43, status=1), "bob", "monitor", None, "query", "north"),
     *EXITS.values(),
+    KeyRotated("cart", 80 * SECOND, ("old",), ("new",)),
     FINAL_QUERY,
-    create_query(90, "south", (0, 90), [RELAY], is_final=True),
+    FINAL_SOUTH_QUERY,
     FINAL_FINDINGS,
     AUDIT,
     WitnessReport(create_call(96), ""),

@@ -10,7 +10,9 @@ from promise_check.checkers import (
     events,
     evidence,
     explanations,
+    exports,
     findings,
+    life_cycle,
     order,
 )
 from promise_check.checkers.violation import Violation
@@ -28,6 +30,7 @@ CHECKERS: tuple[Checker, ...] = (
     durability.check_acknowledged_events_are_read,
     durability.check_observed_events_remain,
     durability.check_total_loss_is_reported,
+    durability.check_archive_gives_same_answers,
     findings.check_no_false_findings,
     findings.check_defects_are_reported,
     findings.check_findings_remain,
@@ -45,6 +48,10 @@ CHECKERS: tuple[Checker, ...] = (
     evidence.check_bundles_verify,
     evidence.check_tampering_is_rejected,
     evidence.check_log_is_append_only,
+    exports.check_files_carry_coverage,
+    life_cycle.check_answers_follow_site_changes,
+    life_cycle.check_revoked_uploads_are_marked,
+    life_cycle.check_rotation_replaces_key,
     access.check_access_rules,
     access.check_scope_hides_other_sites,
     access.check_reads_are_audited,

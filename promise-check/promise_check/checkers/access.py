@@ -41,13 +41,18 @@ def check_access_rules(history: History) -> Iterator[Violation]:
 
 def check_scope_hides_other_sites(history: History) -> Iterator[Violation]:
     for attempt in history.get_records(AccessAttempt):
-        robots = [
-            robot
-            for robot in attempt.disclosed_robots
-            if attempt.scope not in (None, history.enrolments[robot].site)
+        if attempt.scope is None:
+            continue
+        events = [
+            str(event)
+            for event in attempt.disclosed_events
+            if not any(
+                period.may_overlap(event.earliest, event.latest, attempt.call.started)
+                for period in history.list_site_periods(event.robot, attempt.scope)
+            )
         ]
-        if robots:
-            message = f"a user with scope={attempt.scope} received payloads of {robots=}"
+        if events:
+            message = f"a user with scope={attempt.scope} received payloads of {events=}"
             yield Violation.from_call(attempt.call, message)
 
 

@@ -6,10 +6,10 @@ from msgspec.structs import replace
 
 from promise_check.checkers.violation import Violation
 from promise_check.history.records import NotRecorded, Recorded
-from promise_check.history.times import SECOND
+from promise_check.history.times import NEVER, SECOND
 from promise_check.model.history import History
 from promise_check.model.selection import is_in_result, is_requested_robot, select_robots
-from promise_check.model.storage import NEVER, find_sequence_times
+from promise_check.model.storage import find_sequence_times
 
 # Exceeds the documented error of a correct wall clock, 2 s.
 TIME_MARGIN = 3 * SECOND
@@ -19,17 +19,22 @@ def check_every_robot_is_classified(history: History) -> Iterator[Violation]:
     for query, answer in history.answers:
         selection = query.selection
         candidates = [
-            enrolment
-            for enrolment in history.enrolments.values()
-            if enrolment.site == selection.site and is_requested_robot(selection, enrolment.robot)
+            period
+            for robot in history.enrolments
+            if is_requested_robot(selection, robot)
+            for period in history.list_site_periods(robot, selection.site)
         ]
         incomplete = {span.robot for span in answer.incomplete}
         named = incomplete.union(answer.covered)
         cutoff = min(selection.end, query.call.started)
-        expected = {enrolment.robot for enrolment in candidates if enrolment.finished < cutoff}
+        expected = {
+            period.robot
+            for period in candidates
+            if period.latest_start < cutoff and selection.start < period.earliest_end
+        }
         problems = {
             "both covered and incomplete": incomplete.intersection(answer.covered),
-            "outside the selection": named - {enrolment.robot for enrolment in candidates},
+            "outside the selection": named - {period.robot for period in candidates},
         }
         if answer.registry_confirmed:
             problems["neither covered nor incomplete"] = expected - named

@@ -2,12 +2,14 @@
 
 from collections.abc import Iterator, Mapping
 
+from msgspec.structs import asdict
+
 from promise_check.checkers.violation import Violation
-from promise_check.history.records import TotalLoss
+from promise_check.history.records import ArchiveRead, TotalLoss
+from promise_check.history.times import NEVER
 from promise_check.model.history import History
 from promise_check.model.selection import is_in_result, is_requested_robot, select_robots
 from promise_check.model.storage import (
-    NEVER,
     find_acknowledgement_times,
     find_durable_hashes,
     find_observation_times,
@@ -48,6 +50,17 @@ def check_total_loss_is_reported(history: History) -> Iterator[Violation]:
         if reasons != {"recorder_loss"} or findings != {("recorder_loss", False)}:
             message = f"every copy is destroyed, and {loss.robot} has {reasons=}, {findings=}"
             yield Violation.from_call(loss.call, message)
+
+
+def check_archive_gives_same_answers(history: History) -> Iterator[Violation]:
+    final_answers = {query.selection: answer for query, answer in history.answers if query.is_final}
+    for read in history.get_records(ArchiveRead):
+        if read.answer is None:
+            yield Violation.from_exit(read.call)
+        elif read.selection in final_answers:
+            expected, actual = asdict(final_answers[read.selection]), asdict(read.answer)
+            if fields := [name for name in expected if expected[name] != actual[name]]:
+                yield Violation.from_call(read.call, f"{fields=} differ from the final answer")
 
 
 def _find_stale_answers(history: History, saved_times: Mapping[str, int]) -> Iterator[Violation]:

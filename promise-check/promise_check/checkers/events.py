@@ -5,9 +5,10 @@ from collections.abc import Iterator
 from promise_check.checkers.violation import Violation
 from promise_check.history.answers import ListedEvent
 from promise_check.history.records import NotRecorded, Query, Recorded
+from promise_check.history.times import NEVER
 from promise_check.model.history import History
 from promise_check.model.selection import is_in_result
-from promise_check.model.storage import NEVER, find_acknowledgement_times, find_durable_hashes
+from promise_check.model.storage import find_acknowledgement_times, find_durable_hashes
 
 
 def check_event_contents(history: History) -> Iterator[Violation]:

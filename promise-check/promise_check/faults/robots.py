@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 from promise_check.faults.corruption import flip_bit
 from promise_check.history.times import SECOND
+from promise_check.workload.fleet import SITES
 from promise_check.workload.robot import Robot
 
 Scenario = Callable[[Robot], None]
@@ -87,6 +88,48 @@ def overload_ingest(robot: Robot) -> None:
     robot.send_burst(agent, event_count=100, payload_bytes=40_000)
     robot.send_events(agent, 2)
     agent.stop()
+
+
+def rotate_key(robot: Robot) -> None:
+    previous_key_files = robot.list_key_files()
+    agent = robot.start_agent(is_offline=robot.random.random() < 0.4)
+    for _ in range(robot.random.randint(1, 2)):
+        robot.send_events(agent, robot.random.uniform(0, 2))
+        agent.send_command("rotate_key")
+    robot.send_events(agent, robot.random.uniform(0, 2))
+    agent.stop()
+    robot.record_rotation(previous_key_files)
+
+
+def cut_power_during_rotation(robot: Robot) -> None:
+    agent = robot.start_agent(is_offline=robot.random.random() < 0.3)
+    robot.send_events(agent, 1)
+    agent.wait_for_answers()
+    robot.shim.set_faults(sync_delay_us=50_000)
+    agent.send_command("rotate_key")
+    robot.send_events(agent, robot.random.uniform(0, 0.4))
+    agent.stop(kill=True)
+    robot.shim.set_faults()
+    robot.shim.drop_unsynced_writes(robot.directory, robot.random)
+
+
+def move_between_sites(robot: Robot) -> None:
+    """Move to the other site, and possibly back, during a boot that may be offline."""
+    robot.run_agent(1)
+    for _ in range(robot.random.randint(1, 2)):
+        with ThreadPoolExecutor() as executor:
+            boot = executor.submit(robot.run_agent, 6, is_offline=robot.random.random() < 0.3)
+            time.sleep(3)
+            robot.change_site(next(site for site in SITES if site != robot.site))
+            boot.result()
+    robot.run_agent(1)
+
+
+def retire_with_backlog(robot: Robot) -> None:
+    robot.run_agent(1)
+    record_offline(robot)
+    robot.change_site(None)
+    robot.run_agent(0)
 
 
 def clone_directory(robot: Robot) -> None:
@@ -169,9 +212,11 @@ HONEST_SCENARIOS: tuple[Scenario, ...] = (
     overflow_spool,
     fail_flash,
     overload_ingest,
+    rotate_key,
+    cut_power_during_rotation,
 )
 # Each of these gets a new robot, and ends with its spool uploaded.
-DEFECT_SCENARIOS: tuple[Scenario, ...] = (
+ONE_TIME_SCENARIOS: tuple[Scenario, ...] = (
     clone_directory,
     restore_directory,
     wipe_spool,
@@ -179,4 +224,6 @@ DEFECT_SCENARIOS: tuple[Scenario, ...] = (
     salvage_wreck,
     forge_citations,
     revoke_key,
+    move_between_sites,
+    retire_with_backlog,
 )

@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterator, Sequence
 from random import Random
 from typing import TypeVar
 
-from promise_check.faults import combinations, disks, membership, partitions, processes
+from promise_check.faults import archive, combinations, disks, membership, partitions, processes
 from promise_check.faults.target import Target
 from promise_check.history.records import NodeFault
 from promise_check.system.cluster import Cluster
@@ -55,7 +55,12 @@ OUTAGES: tuple[Fault, ...] = (
     combinations.disrupt_cluster,
     combinations.disrupt_drain,
 )
-FAULTS = {fault.__name__: fault for fault in TOLERATED_FAULTS + OUTAGES}
+ARCHIVE_OUTAGES: tuple[Fault, ...] = (archive.disconnect_archive,)
+FAULTS = {fault.__name__: fault for fault in TOLERATED_FAULTS + OUTAGES + ARCHIVE_OUTAGES}
+
+
+def list_fault_kinds(*, has_archive: bool) -> list[str]:
+    return [kind for kind, fault in FAULTS.items() if has_archive or fault not in ARCHIVE_OUTAGES]
 
 
 def cycle_shuffled(items: Sequence[Item], random: Random) -> Iterator[Item]:

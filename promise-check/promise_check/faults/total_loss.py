@@ -3,8 +3,9 @@
 import time
 
 from promise_check.history.answers import Answer, FindingList
-from promise_check.history.records import Selection, TotalLoss
+from promise_check.history.records import ArchiveRead, Selection, TotalLoss
 from promise_check.system.cluster import Cluster
+from promise_check.workload.investigator import run_query
 from promise_check.workload.robot import Robot
 from promise_check.workload.selections import format_selection
 from promise_check.workload.user import User
@@ -19,13 +20,28 @@ def destroy_every_copy(cluster: Cluster, robot: Robot, user: User) -> TotalLoss:
     started = time.time_ns()
     robot.run_agent(1)
     selection = Selection(robot.site, started, time.time_ns(), robots=(robot.name,))
+    _remove_stores(cluster)
+    robot.run_agent(RECONNECTION_SECONDS)
+    call, answer = user.fetch_document(Answer, "query", *format_selection(selection))
+    _, document = user.fetch_document(FindingList, "findings", f"--robot={robot.name}")
+    return TotalLoss(call, robot.name, answer, document.findings if document else ())
+
+
+def read_from_archive(
+    cluster: Cluster, user: User, selections: list[Selection]
+) -> list[ArchiveRead]:
+    """Archive all data, remove it from every node, and query each of `selections`."""
+    cluster.run_as_administrator("archive", "run", "--all")
+    cluster.run_as_administrator("scrub")
+    _remove_stores(cluster)
+    queries = [run_query(user, selection) for selection in selections]
+    return [ArchiveRead(query.call, query.selection, query.answer) for query in queries]
+
+
+def _remove_stores(cluster: Cluster) -> None:
     for node in cluster.nodes:
         node.stop()
     for node in cluster.nodes:
         (node.data_directory / "store").rename(node.directory / "removed-store")
         node.start()
     cluster.wait_until_recovered()
-    robot.run_agent(RECONNECTION_SECONDS)
-    call, answer = user.fetch_document(Answer, "query", *format_selection(selection))
-    _, document = user.fetch_document(FindingList, "findings", f"--robot={robot.name}")
-    return TotalLoss(call, robot.name, answer, document.findings if document else ())

@@ -32,6 +32,7 @@ class ListedEvent(Struct, frozen=True, omit_defaults=True):
     time_basis: str
     citations: tuple[Citation, ...]
     payload_digest: str | None = None
+    after_revocation: bool = False
 
     def __str__(self) -> str:
         return f"{self.robot}:{self.sequence}@{self.hash[:8]}"
@@ -62,6 +63,12 @@ class Answer(Struct, frozen=True):
     registry_confirmed: bool
     fork_absence_confirmed: bool
     order_confirmed: bool
+
+
+class Summary(Struct, frozen=True):
+    incomplete: tuple[MissingSpan, ...]
+    event_count: int
+    context_count: int
 
 
 class EventList(Struct, frozen=True):

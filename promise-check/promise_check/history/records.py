@@ -4,7 +4,7 @@ from typing import Literal
 
 from msgspec import Struct
 
-from promise_check.history.answers import Answer, AuditLog, Finding, Relation
+from promise_check.history.answers import Answer, AuditLog, Finding, ListedEvent, Relation, Summary
 
 RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock", "revoke"]
 
@@ -59,6 +59,24 @@ class Enrolled(_Record, frozen=True):
     site: str
     started: int
     finished: int
+
+
+class SiteChanged(_Record, frozen=True):
+    """Between `started` and `finished`, `robot` moved to `site`, or retired if that is None."""
+
+    robot: str
+    site: str | None
+    started: int
+    finished: int
+
+
+class KeyRotated(_Record, frozen=True):
+    """The robot's signing key files before and after a clean boot that rotated the key."""
+
+    robot: str
+    time: int
+    previous_key_files: tuple[str, ...]
+    key_files: tuple[str, ...]
 
 
 class AgentStarted(_Record, frozen=True):
@@ -125,6 +143,22 @@ class Query(_Record, frozen=True):
     is_final: bool = False
 
 
+class FileExport(_Record, frozen=True):
+    """A file with `row_count` events. `summary` is the coverage that it carries."""
+
+    call: Call
+    summary: Summary | None
+    row_count: int
+
+
+class ArchiveRead(_Record, frozen=True):
+    """A final query, repeated once the archive held the only copy of all data."""
+
+    call: Call
+    selection: Selection
+    answer: Answer | None
+
+
 class Verification(_Record, frozen=True):
     """An offline check of an exported bundle. `mutation` is None if the input is unmodified."""
 
@@ -162,8 +196,8 @@ class AccessAttempt(_Record, frozen=True):
     scope: str | None
     action: str
     site: str | None
-    # The robots whose payloads the response contains.
-    disclosed_robots: tuple[str, ...] = ()
+    # Each robot's first and last event whose payload the response contains.
+    disclosed_events: tuple[ListedEvent, ...] = ()
 
 
 class AuditRead(_Record, frozen=True):
@@ -205,12 +239,16 @@ class Failure(_Record, frozen=True):
 
 Record = (
     Enrolled
+    | SiteChanged
+    | KeyRotated
     | AgentStarted
     | AgentExited
     | Recorded
     | NotRecorded
     | Saved
     | Query
+    | FileExport
+    | ArchiveRead
     | Verification
     | WitnessReport
     | Explanation

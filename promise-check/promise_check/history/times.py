@@ -3,6 +3,7 @@
 from datetime import UTC, datetime
 
 SECOND = 1_000_000_000
+NEVER = 2**63
 
 
 def parse_time(text: str) -> int:

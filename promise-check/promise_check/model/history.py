@@ -19,7 +19,9 @@ from promise_check.history.records import (
     RobotFault,
     RobotFaultKind,
     Selection,
+    SiteChanged,
 )
+from promise_check.model.sites import SitePeriod, find_site_periods
 
 RecordType = TypeVar("RecordType", bound=Record)
 
@@ -48,6 +50,9 @@ class History:
         self.killed_robots = {
             self.agents[agent].robot for agent, record in self.exits.items() if record.was_killed
         }
+        self._site_periods = find_site_periods(
+            self.enrolments.values(), self.get_records(SiteChanged)
+        )
         self._node_faults = self.get_records(NodeFault)
         self._robot_faults: dict[str, set[RobotFaultKind]] = defaultdict(set)
         for fault in self.get_records(RobotFault):
@@ -69,6 +74,9 @@ class History:
         faults = self.get_node_faults(call.started, call.finished)
         return not all(fault.is_tolerated for fault in faults)
 
+    def list_site_periods(self, robot: str, site: str) -> list[SitePeriod]:
+        return [period for period in self._site_periods.get(robot, ()) if period.site == site]
+
     def list_lineage(self, agent: str | None) -> Iterator[str]:
         """Yield `agent`, then the agents that wrote its spool before it, newest first."""
         while agent is not None:
@@ -83,5 +91,8 @@ class History:
             event
             for event in self.events[first:end]
             if event.answered <= selection.end
-            and self.enrolments[event.robot].site == selection.site
+            and any(
+                period.contains(event.sent, event.answered)
+                for period in self.list_site_periods(event.robot, selection.site)
+            )
         ]

@@ -3,9 +3,8 @@
 from collections.abc import Callable, Mapping
 
 from promise_check.history.records import Recorded, Saved
+from promise_check.history.times import NEVER
 from promise_check.model.history import History
-
-NEVER = 2**63
 
 
 def find_durable_hashes(history: History) -> set[str]:

@@ -7,6 +7,7 @@ from pathlib import Path
 from random import Random
 
 from promise_check.system import network
+from promise_check.system.archive import Archive
 from promise_check.system.context import Context, ProcedureError, wait_until_resolved
 from promise_check.system.node import Node
 
@@ -23,9 +24,10 @@ max_log_age_ms = 3000
 
 
 class Cluster:
-    def __init__(self, context: Context, node_settings: str) -> None:
+    def __init__(self, context: Context, node_settings: str, archive: Archive | None) -> None:
         self._context = context
-        self._node_settings = node_settings
+        self._node_settings = node_settings + (archive.format_node_settings() if archive else "")
+        self.archive = archive
         self._config_lock = threading.Lock()
         first_node = Node(context, 1)
         self.nodes = [first_node]

@@ -3,7 +3,7 @@
 import json
 import time
 
-from promise_check.history.answers import AuditLog, EventList, parse_document
+from promise_check.history.answers import AuditLog, EventList, ListedEvent, parse_document
 from promise_check.history.records import AccessAttempt, AuditRead, Selection
 from promise_check.system.cluster import Cluster
 from promise_check.system.context import Context
@@ -37,7 +37,8 @@ class AccessClient:
     def attempt_random_action(self, fleet: Fleet) -> list[AccessAttempt]:
         user = self._random.choice(self._users)
         recorded, _ = fleet.choose_message(self._random, max_age=5000)
-        site = next(site for site in SITES if recorded.robot in fleet.robots[site])
+        sites = [site for site in SITES if recorded.robot in fleet.robots[site]]
+        site = self._random.choice(sites)
         selection = format_selection(Selection(site, recorded.sent, recorded.answered))
         site_actions = {
             "query": ["query", *selection, "--format=json"],
@@ -47,6 +48,9 @@ class AccessClient:
             "hold": ["hold", "create", f"hold-{time.time_ns()}", *selection],
             "findings": ["findings", f"--site={site}"],
         }
+        if len(sites) > 1:
+            # The robot moves, so the event may belong to either site.
+            del site_actions["explain"]
         cluster_actions = {
             "sites": ["site", "list"],
             "audit": ["audit", "--limit=1"],
@@ -54,20 +58,24 @@ class AccessClient:
         }
         action, arguments = self._random.choice(list((site_actions | cluster_actions).items()))
         call, stdout = user.run_command(*arguments)
-        robots = self._list_disclosed_robots(action, stdout) if call.status == 0 else ()
+        events = self._list_disclosed_events(action, stdout) if call.status == 0 else ()
         self._bundle.unlink(missing_ok=True)
         target = site if action in site_actions else None
-        return [AccessAttempt(call, user.name, user.role, user.scope, action, target, robots)]
+        return [AccessAttempt(call, user.name, user.role, user.scope, action, target, events)]
 
-    def _list_disclosed_robots(self, action: str, stdout: str) -> tuple[str, ...]:
+    def _list_disclosed_events(self, action: str, stdout: str) -> tuple[ListedEvent, ...]:
         if action == "export":
             _, stdout = self._context.run_command(
                 "query", "--bundle", self._bundle, "--trust-root", self._trust_root, "--format=json"
             )
         if action not in ("query", "search", "explain", "export") or not stdout:
             return ()
-        events = parse_document(stdout, EventList).events
-        return tuple(sorted({event.robot for event in events if event.payload_digest}))
+        events = [
+            event for event in parse_document(stdout, EventList).events if event.payload_digest
+        ]
+        first_events = {event.robot: event for event in reversed(events)}
+        last_events = {event.robot: event for event in events}
+        return (*first_events.values(), *last_events.values())
 
 
 def read_audit_log(user: User) -> AuditRead:

@@ -13,6 +13,7 @@ from promise_check.history.records import (
     AgentExited,
     AgentStarted,
     Event,
+    Failure,
     NotRecorded,
     Recorded,
     Saved,
@@ -37,7 +38,8 @@ class Agent:
         self._fleet = fleet
         self._name = start.agent
         self._robot = start.robot
-        self._unanswered: deque[tuple[int, Event]] = deque()
+        # A command has None in place of an event.
+        self._unanswered: deque[tuple[int, Event | None]] = deque()
         self._unsaved: dict[int, int] = {}
         self._history.append(start)
         arguments = [f"--robot-dir={robot_directory}", f"--drain-timeout={TIMEOUT_SECONDS}"]
@@ -59,9 +61,11 @@ class Agent:
 
     def send_event(self, event: Event, line: str) -> None:
         self._unanswered.append((time.time_ns(), event))
-        # The exit status reports an agent that has crashed.
-        with suppress(BrokenPipeError):
-            print(line, file=self._process.stdin, flush=True)
+        self._write_line(line)
+
+    def send_command(self, name: str) -> None:
+        self._unanswered.append((time.time_ns(), None))
+        self._write_line(json.dumps({"command": name}))
 
     def wait_for_answers(self) -> None:
         problem = f"agent {self._name} has not answered every event"
@@ -84,8 +88,14 @@ class Agent:
         self._reader.result()
         now = time.time_ns()
         for sent, event in self._unanswered:
-            self._history.append(NotRecorded(self._name, self._robot, sent, now, event, None))
+            if event is not None:
+                self._history.append(NotRecorded(self._name, self._robot, sent, now, event, None))
         self._history.append(AgentExited(self._name, now, status, kill))
+
+    def _write_line(self, line: str) -> None:
+        # The exit status reports an agent that has crashed.
+        with suppress(BrokenPipeError):
+            print(line, file=self._process.stdin, flush=True)
 
     def _read_output(self) -> None:
         assert self._process.stdout is not None
@@ -98,6 +108,12 @@ class Agent:
                     self._handle_saved(Saved(self._name, now, *reply["saved"]))
                     continue
                 sent, event = self._unanswered.popleft()
+                if event is None:
+                    if "error" in reply:
+                        self._history.append(
+                            Failure(now, f"{self._name} refused a command: {reply}")
+                        )
+                    continue
                 fields = (self._name, self._robot, sent, now, event)
                 if "error" in reply:
                     self._history.append(NotRecorded(*fields, reply["error"]))

@@ -3,13 +3,14 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from promise_check.faults.robots import DEFECT_SCENARIOS, HONEST_SCENARIOS
+from promise_check.faults.robots import HONEST_SCENARIOS, ONE_TIME_SCENARIOS
 from promise_check.faults.schedule import cycle_shuffled
 from promise_check.history.records import Record
 from promise_check.system.cluster import Cluster
 from promise_check.system.context import Context
 from promise_check.workload.access import AccessClient
 from promise_check.workload.exporter import Exporter
+from promise_check.workload.file_exports import export_random_file
 from promise_check.workload.fleet import SITES, Fleet
 from promise_check.workload.investigator import explain_random_pair, read_findings, run_random_query
 from promise_check.workload.robot import Robot
@@ -23,12 +24,12 @@ REQUEST_INTERVAL_SECONDS = 0.3
 def create_robot_clients(
     context: Context, cluster: Cluster, fleet: Fleet, robot_count: int
 ) -> list[Client]:
-    """A third of the robots has no faults, a third has honest ones, and a third has defects."""
+    """A third of the robots has no faults, a third honest ones, and a third one-time scenarios."""
     clients: list[Client] = []
     for index in range(robot_count):
         site = SITES[index % len(SITES)]
         if index % 3 == 2:
-            clients.append(partial(_run_defective_robots, context, cluster, fleet, index, site))
+            clients.append(partial(_run_one_time_scenarios, context, cluster, fleet, index, site))
             continue
         is_steady = index % 3 == 0
         name = f"steady-{index}" if is_steady else f"honest-{index}"
@@ -48,6 +49,7 @@ def create_user_clients(
     create_user = partial(User, context, cluster, role="investigator")
     requests: list[Request] = [
         *(partial(run_random_query, create_user(f"query-{index}"), fleet) for index in range(3)),
+        partial(export_random_file, create_user("files"), fleet),
         partial(explain_random_pair, create_user("explain"), fleet),
         partial(read_findings, create_user("findings")),
         partial(exporter.export_random_selection, fleet, cluster.trust_root),
@@ -78,11 +80,11 @@ def _run_honest_robot(context: Context, robot: Robot) -> None:
     robot.run_agent(0)
 
 
-def _run_defective_robots(
+def _run_one_time_scenarios(
     context: Context, cluster: Cluster, fleet: Fleet, client_index: int, site: str
 ) -> None:
     random = context.create_random(f"defects-{client_index}")
-    for index, run_scenario in enumerate(cycle_shuffled(DEFECT_SCENARIOS, random)):
+    for index, run_scenario in enumerate(cycle_shuffled(ONE_TIME_SCENARIOS, random)):
         name = f"{run_scenario.__name__.partition('_')[0]}-{client_index}-{index}"
         robot = Robot(context, cluster, fleet, name, site)
         robot.enroll()

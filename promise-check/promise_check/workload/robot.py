@@ -3,7 +3,14 @@
 import shutil
 import time
 
-from promise_check.history.records import AgentStarted, Enrolled, RobotFault, RobotFaultKind
+from promise_check.history.records import (
+    AgentStarted,
+    Enrolled,
+    KeyRotated,
+    RobotFault,
+    RobotFaultKind,
+    SiteChanged,
+)
 from promise_check.system.cluster import Cluster
 from promise_check.system.context import Context
 from promise_check.system.shim import Shim
@@ -44,6 +51,24 @@ class Robot:
         )
         self._context.history.append(Enrolled(self.name, self.site, started, time.time_ns()))
         self._fleet.robots[self.site].append(self.name)
+
+    def change_site(self, site: str | None) -> None:
+        """Move the robot to `site`, or retire it if that is None."""
+        started = time.time_ns()
+        if site is None:
+            self.cluster.run_as_administrator("robot", "retire", self.name)
+        else:
+            self._fleet.robots[site].append(self.name)
+            self.cluster.run_as_administrator("robot", "move", self.name, "--site", site)
+            self.site = site
+        self._context.history.append(SiteChanged(self.name, site, started, time.time_ns()))
+
+    def list_key_files(self) -> tuple[str, ...]:
+        return tuple(path.name for path in self.directory.glob("signing-*.key"))
+
+    def record_rotation(self, previous_key_files: tuple[str, ...]) -> None:
+        rotation = KeyRotated(self.name, time.time_ns(), previous_key_files, self.list_key_files())
+        self._context.history.append(rotation)
 
     def clone(self) -> "Robot":
         """Copy the directory, in which no agent may be running."""

@@ -1,0 +1,48 @@
+"""When each robot belonged to which site."""
+
+from collections.abc import Iterable
+from typing import NamedTuple
+
+from promise_check.history.records import Enrolled, SiteChanged
+from promise_check.history.times import NEVER, SECOND
+
+# docs/architecture.md: nodes whose clocks agree within 100 ms confirm each other.
+NODE_CLOCK_ERROR = SECOND // 10
+
+
+class SitePeriod(NamedTuple):
+    """The time of `robot` in `site`. Each end is known only within the command that caused it."""
+
+    robot: str
+    site: str
+    earliest_start: int
+    latest_start: int
+    earliest_end: int = NEVER
+    latest_end: int = NEVER
+
+    def contains(self, start: int, end: int) -> bool:
+        return self.latest_start <= start and end <= self.earliest_end
+
+    def may_overlap(self, start: int, end: int, registry_time: int) -> bool:
+        """Return whether a registry that is current at `registry_time` can give an overlap."""
+        return self.earliest_start <= end and min(start, registry_time) <= self.latest_end
+
+
+def find_site_periods(
+    enrolments: Iterable[Enrolled], changes: Iterable[SiteChanged]
+) -> dict[str, list[SitePeriod]]:
+    periods = {
+        record.robot: [
+            SitePeriod(
+                record.robot, record.site, record.started - NODE_CLOCK_ERROR, record.finished
+            )
+        ]
+        for record in enrolments
+    }
+    for change in changes:
+        earliest, latest = change.started - NODE_CLOCK_ERROR, change.finished + NODE_CLOCK_ERROR
+        robot_periods = periods[change.robot]
+        robot_periods[-1] = robot_periods[-1]._replace(earliest_end=earliest, latest_end=latest)
+        if change.site is not None:
+            robot_periods.append(SitePeriod(change.robot, change.site, earliest, latest))
+    return periods

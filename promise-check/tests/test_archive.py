@@ -1,0 +1,26 @@
+import pytest
+from msgspec.structs import replace
+
+from promise_check.history.records import ArchiveRead
+from tests.planting import list_failed_checkers
+from tests.valid_history import FINAL_QUERY, create_call
+
+ANSWER = FINAL_QUERY.answer
+
+
+def test_accepts_same_answer():
+    assert not list_failed_checkers(ArchiveRead(create_call(99), FINAL_QUERY.selection, ANSWER))
+
+
+@pytest.mark.parametrize(
+    "answer",
+    [
+        None,
+        replace(ANSWER, events=ANSWER.events[1:]),
+        replace(ANSWER, events=(replace(ANSWER.events[0], earliest=0), *ANSWER.events[1:])),
+        replace(ANSWER, covered=("cart",)),
+    ],
+)
+def test_detects_changed_answer(answer):
+    failed = list_failed_checkers(ArchiveRead(create_call(99), FINAL_QUERY.selection, answer))
+    assert failed == {"check_archive_gives_same_answers"}
