@@ -80,7 +80,7 @@ def test_detects_backdated_revocation():
     assert failed == {"check_revoked_uploads_are_marked"}
 
 
-@pytest.mark.parametrize("key_files", [(), ("old",), ("new", "old")])
+@pytest.mark.parametrize("key_files", [(), ("first",), ("first", "second"), ("second", "third")])
 def test_detects_key_that_was_not_replaced(key_files):
-    failed = list_failed_checkers(KeyRotated("tug", 0, ("old",), key_files))
+    failed = list_failed_checkers(KeyRotated("cart", 85 * SECOND, ("first",), key_files))
     assert failed == {"check_rotation_replaces_key"}

@@ -107,7 +107,7 @@ RECORDS: list[Record] = [
     AccessAttempt(create_call(43), "alice", "investigator", "north", "query", "north"),
     AccessAttempt(create_call(43, status=1), "bob", "monitor", None, "query", "north"),
     *EXITS.values(),
-    KeyRotated("cart", 80 * SECOND, ("old",), ("new",)),
+    KeyRotated("cart", 80 * SECOND, (), ("first",)),
     FINAL_QUERY,
     FINAL_SOUTH_QUERY,
     FINAL_FINDINGS,

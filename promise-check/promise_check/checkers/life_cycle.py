@@ -59,6 +59,14 @@ def check_revoked_uploads_are_marked(history: History) -> Iterator[Violation]:
 
 
 def check_rotation_replaces_key(history: History) -> Iterator[Violation]:
+    """An interrupted rotation may leave a key that never signed, but none that did."""
+    used_key_files: dict[str, set[str]] = {}
     for rotation in history.get_records(KeyRotated):
-        if len(rotation.key_files) != 1 or rotation.key_files[0] in rotation.previous_key_files:
-            yield Violation.from_time(rotation.time, f"{rotation} must leave only one new key")
+        before, after = set(rotation.previous_key_files), set(rotation.key_files)
+        # Until its first rotation, a robot signs with its identity key, which stays.
+        used = used_key_files.setdefault(rotation.robot, set())
+        if len(after - before) != 1:
+            yield Violation.from_time(rotation.time, f"{rotation} must leave exactly one new key")
+        elif used and (used & after or before <= after):
+            yield Violation.from_time(rotation.time, f"{rotation} keeps a previous signing key")
+        used |= after - before
