@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     run.add_argument("--rate", type=float, default=25, help="events per second of each robot")
     run.add_argument("--duration", type=float, default=60, help="seconds in which faults start")
     run.add_argument("--faults", nargs="+", choices=FAULTS, help="default: all")
+    run.add_argument("--key-rotation", action="store_true", help="robots rotate their keys")
     run.add_argument("--archive", action="store_true", help="archive to a directory every 3 s")
     run.add_argument(
         "--small-limits",
@@ -75,6 +76,7 @@ def main() -> int:
             duration_seconds=arguments.duration,
             faults=arguments.faults or list_fault_kinds(has_archive=arguments.archive),
             has_archive=arguments.archive,
+            has_key_rotation=arguments.key_rotation,
             has_small_limits=arguments.small_limits,
         )
     )

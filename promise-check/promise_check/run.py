@@ -7,6 +7,7 @@ from dataclasses import dataclass, replace
 from io import BytesIO
 from pathlib import Path
 
+from promise_check.faults.robots import HONEST_SCENARIOS, KEY_ROTATION_SCENARIOS
 from promise_check.faults.schedule import inject_faults
 from promise_check.faults.total_loss import destroy_every_copy, read_from_archive
 from promise_check.history.file import HistoryWriter
@@ -41,6 +42,7 @@ class RunSettings:
     duration_seconds: float
     faults: Sequence[str]
     has_archive: bool
+    has_key_rotation: bool
     has_small_limits: bool
 
 
@@ -89,7 +91,8 @@ def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> 
     fleet = Fleet(settings.events_per_second)
     final_user = User(context, cluster, "final", "administrator")
     exporter = Exporter(context, User(context, cluster, "export", "investigator"))
-    clients = create_robot_clients(context, cluster, fleet, settings.robot_count)
+    scenarios = HONEST_SCENARIOS + (KEY_ROTATION_SCENARIOS if settings.has_key_rotation else ())
+    clients = create_robot_clients(context, cluster, fleet, settings.robot_count, scenarios)
     clients += create_user_clients(context, cluster, fleet, exporter)
     cluster.wait_until_recovered()
 

@@ -201,7 +201,7 @@ def forge_citations(robot: Robot) -> None:
     robot.run_agent(3)
 
 
-# No finding may blame a robot that runs only these.
+# No finding may blame a robot that runs only these, or `KEY_ROTATION_SCENARIOS`.
 HONEST_SCENARIOS: tuple[Scenario, ...] = (
     reboot_cleanly,
     record_offline,
@@ -212,9 +212,8 @@ HONEST_SCENARIOS: tuple[Scenario, ...] = (
     overflow_spool,
     fail_flash,
     overload_ingest,
-    rotate_key,
-    cut_power_during_rotation,
 )
+KEY_ROTATION_SCENARIOS: tuple[Scenario, ...] = (rotate_key, cut_power_during_rotation)
 # Each of these gets a new robot, and ends with its spool uploaded.
 ONE_TIME_SCENARIOS: tuple[Scenario, ...] = (
     clone_directory,

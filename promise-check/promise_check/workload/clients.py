@@ -3,7 +3,7 @@
 from collections.abc import Callable, Sequence
 from functools import partial
 
-from promise_check.faults.robots import HONEST_SCENARIOS, ONE_TIME_SCENARIOS
+from promise_check.faults.robots import ONE_TIME_SCENARIOS, Scenario
 from promise_check.faults.schedule import cycle_shuffled
 from promise_check.history.records import Record
 from promise_check.system.cluster import Cluster
@@ -22,7 +22,11 @@ REQUEST_INTERVAL_SECONDS = 0.3
 
 
 def create_robot_clients(
-    context: Context, cluster: Cluster, fleet: Fleet, robot_count: int
+    context: Context,
+    cluster: Cluster,
+    fleet: Fleet,
+    robot_count: int,
+    honest_scenarios: Sequence[Scenario],
 ) -> list[Client]:
     """A third of the robots has no faults, a third honest ones, and a third one-time scenarios."""
     clients: list[Client] = []
@@ -39,7 +43,7 @@ def create_robot_clients(
             fleet.saved_until[name] = 0
             clients.append(partial(_run_steady_robot, context, fleet, robot))
         else:
-            clients.append(partial(_run_honest_robot, context, robot))
+            clients.append(partial(_run_honest_robot, context, robot, honest_scenarios))
     return clients
 
 
@@ -73,8 +77,8 @@ def _run_steady_robot(context: Context, fleet: Fleet, robot: Robot) -> None:
     del fleet.saved_until[robot.name]
 
 
-def _run_honest_robot(context: Context, robot: Robot) -> None:
-    scenarios = cycle_shuffled(HONEST_SCENARIOS, context.create_random(f"{robot.name}/scenarios"))
+def _run_honest_robot(context: Context, robot: Robot, honest_scenarios: Sequence[Scenario]) -> None:
+    scenarios = cycle_shuffled(honest_scenarios, context.create_random(f"{robot.name}/scenarios"))
     while not context.stop_requested.is_set():
         next(scenarios)(robot)
     robot.run_agent(0)
