@@ -152,24 +152,32 @@ impl SegmentDecoder<'_> {
 
     /// Checks that the robot's keys signed `seals`, unless the options skip that.
     pub fn verify_seals<'s>(&self, seals: impl Iterator<Item = &'s Seal>) -> Result<(), EvidenceError> {
-        if !self.options.verify_seals {
-            return Ok(());
-        }
         let robot = || self.record.name.clone();
-        let seals: Vec<(&Seal, Vec<u8>)> = seals.map(|seal| (seal, seal.get_signed_message())).collect();
-        let mut items = Vec::with_capacity(seals.len());
-        for (seal, message) in &seals {
+        let mut signed = Vec::new();
+        for seal in seals {
+            // Ingest has checked the signature, but with a registry that can be newer than the evidence's.
             let (sequence, key_id) = (seal.body.sequence, seal.key_id);
             let public_key = find_key(&self.record.keys, key_id).ok_or_else(|| EvidenceError::UnregisteredKey {
                 robot: robot(),
                 sequence,
                 key_id,
             })?;
-            items.push(SignedMessage { public_key, message, signature: seal.signature });
+            signed.extend(self.options.verify_seals.then(|| (seal, public_key, seal.get_signed_message())));
         }
+        if signed.is_empty() {
+            return Ok(());
+        }
+        let items: Vec<_> = signed
+            .iter()
+            .map(|(seal, public_key, message)| SignedMessage {
+                public_key: *public_key,
+                message,
+                signature: seal.signature,
+            })
+            .collect();
         match verify_batch(&items).iter().position(|is_valid| !is_valid) {
             Some(index) => {
-                Err(EvidenceError::InvalidSignature { robot: robot(), sequence: seals[index].0.body.sequence })
+                Err(EvidenceError::InvalidSignature { robot: robot(), sequence: signed[index].0.body.sequence })
             }
             None => Ok(()),
         }

@@ -62,7 +62,9 @@ impl DecodedRobot {
                 *seal = replacement.clone();
             }
         }
-        if !assess_coverage(self, header).is_ok_and(|coverage| coverage == self.coverage) {
+        if self.create_decoder(header).verify_seals(self.list_standalone_seals()).is_err()
+            || !assess_coverage(self, header).is_ok_and(|coverage| coverage == self.coverage)
+        {
             (self.presence_seals, self.reference_seal) = original;
         }
         self.list_leaf_end_seals(leaves).is_empty()
