@@ -91,6 +91,16 @@ impl RobotDirectory {
         }
     }
 
+    /// Removes the files that a crash during a rotation left beside the key in use.
+    pub(crate) fn remove_other_signing_keys(&self, key_id: KeyId) -> Result<(), ClientError> {
+        let names = self.file_system.list_directory(&self.path).map_err(ClientError::from_io(&self.path))?;
+        let mut others =
+            names.iter().filter(|name| name.starts_with("signing-") && **name != get_signing_key_file_name(key_id));
+        others
+            .try_for_each(|name| self.file_system.remove_file(&self.path.join(name)))
+            .map_err(ClientError::from_io(&self.path))
+    }
+
     /// Returns the replicas that a node last named. A damaged file is a cache miss.
     pub(crate) fn read_replicas(&self) -> Vec<NodeContact> {
         let placement: Option<PlacementFile> = self.read_toml(PLACEMENT_FILE_NAME).unwrap_or_default();

@@ -94,7 +94,9 @@ impl OfflineRobot {
         match robot.flush() {
             // Only uploading frees space, so the robot starts, and refuses events until then.
             Err(error) if error.has_io_kind(io::ErrorKind::StorageFull) => Ok(robot),
-            result => result.map(|()| robot),
+            result => result
+                .and_then(|()| robot.directory.remove_other_signing_keys(robot.chain.get_key().get_key_id()))
+                .map(|()| robot),
         }
     }
 

@@ -97,6 +97,14 @@ async fn rotates_its_key_while_offline_and_keeps_it_across_boots() {
     let token = robot.record(&create_event(b"")).unwrap().token;
     let key_id = robot.sign_token(&token).signature.unwrap().key_id;
     robot.shutdown(SECOND).await.unwrap();
+    let (key_path, _) = machine
+        .disk
+        .list_files()
+        .into_iter()
+        .find(|(path, _)| path.extension().is_some_and(|name| name == "key"))
+        .unwrap();
+    cbb_platform::FileSystem::replace_file(&machine.disk, &key_path.with_file_name("signing-interrupted.key"), b"")
+        .unwrap();
     assert_eq!(machine.drain().await, machine.chain);
 
     let store = cluster.lock_store();
