@@ -132,7 +132,7 @@ impl Service {
         status: cbb_storage::StreamStatus,
     ) -> Result<StreamScan, ServiceError> {
         let (stream, policy) = (status.key, context.scope.get_clock_policy(robot.enrolled_at));
-        let proven_range = self.find_proven_range(&stream, context.scope.window).await?;
+        let proven_range = self.find_proven_range(&status, context.scope.window).await?;
         let earlier_remainder = robot.remainders.iter().find(|(key, _)| *key == stream);
         let mut remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
         while let Some(sequences) = remainder.filter(|_| Instant::now() < context.deadline) {

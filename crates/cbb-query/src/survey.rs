@@ -99,7 +99,7 @@ impl Service {
 
     /// Returns about how many entries lie between the proven bounds of `window`, in constant time.
     async fn count_entries(&self, status: &StreamStatus, window: Window) -> Result<u64, ServiceError> {
-        let sequences = self.find_proven_range(&status.key, window).await?;
+        let sequences = self.find_proven_range(status, window).await?;
         let held = status.ranges.iter().filter_map(|range| range.sequences.intersect(&sequences?));
         Ok(held.map(|range| range.get_count()).sum())
     }
@@ -107,15 +107,25 @@ impl Service {
     /// Returns the sequences outside which every entry is proven to be outside `window`.
     pub(crate) async fn find_proven_range(
         &self,
-        stream: &StreamKey,
+        status: &StreamStatus,
         window: Window,
     ) -> Result<Option<SequenceRange>, ServiceError> {
+        let stream = &status.key;
         let is_received_later = move |summary: &Summary| summary.received_at >= window.from;
         let Some(first) = self.store.find_first_block(stream, SequenceRange::ALL, is_received_later).await? else {
             return Ok(None);
         };
-        let last = self.store.find_first_anchor_block(stream, SequenceRange::ALL, window.to).await?;
-        let last = last.map_or(SequenceRange::ALL.last, |block| block.range.sequences.last);
+        let last = if status.is_forked {
+            // An anchor of one branch does not date the entries of another.
+            let find_last = move |index: &StreamIndex<'_>, _: &()| {
+                Ok(index.find_proven_ranges(window.from, window.to)?.iter().map(|range| range.sequences.last).max())
+            };
+            self.store.search_streams(vec![(*stream, ())], find_last).await?.remove(0)
+        } else {
+            let block = self.store.find_first_anchor_block(stream, SequenceRange::ALL, window.to).await?;
+            block.map(|block| block.range.sequences.last)
+        };
+        let last = last.unwrap_or(SequenceRange::ALL.last);
         Ok(SequenceRange::new(first.range.sequences.first, last).intersect(&SequenceRange::ALL))
     }
 

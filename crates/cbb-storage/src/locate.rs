@@ -19,14 +19,17 @@ pub struct ProvenRange {
 
 impl StreamIndex<'_> {
     /// Returns the range of each branch that can hold entries between `from` and `to`.
+    ///
+    /// A branch of a forked stream can hold unlinked ranges of different writers, whose anchors prove
+    /// nothing about each other. So each hash-linked range of such a stream has its own result.
     pub fn find_proven_ranges(&self, from: Timestamp, to: Timestamp) -> Result<Vec<ProvenRange>, SearchInterrupt> {
-        let find_range = |&branch: &Branch| {
+        let find_range = |(branch, held): (Branch, SequenceRange)| {
             let is_before =
                 |node: &Node| node.get_times().earliest_anchor_receipt < from && node.matches_branch(Some(branch));
             let is_after = |node: &Node| node.get_times().latest_beacon > to && node.matches_branch(Some(branch));
-            let before = self.0.find(SequenceRange::ALL, Order::Descending, is_before)?;
-            let after = self.0.find(SequenceRange::ALL, Order::Ascending, is_after)?;
-            let mut sequences = SequenceRange::ALL;
+            let before = self.0.find(held, Order::Descending, is_before)?;
+            let after = self.0.find(held, Order::Ascending, is_after)?;
+            let mut sequences = held;
             if let Some(node) = &before {
                 sequences.first = node.get_sequences().first;
             }
@@ -37,7 +40,11 @@ impl StreamIndex<'_> {
             }
             Ok(ProvenRange { branch, sequences, anchor_block: after.or(before).map(BlockSummary) })
         };
-        self.0.snapshot.branches.iter().map(find_range).collect()
+        let snapshot = self.0.snapshot;
+        match &snapshot.forked_ranges[..] {
+            [] => snapshot.branches.iter().map(|&branch| find_range((branch, SequenceRange::ALL))).collect(),
+            ranges => ranges.iter().copied().map(find_range).collect(),
+        }
     }
 
     /// Returns the blocks of `ranges` that have an anchor or satisfy `predicate`, in ascending order.

@@ -75,11 +75,16 @@ impl State {
         let stream = self.streams.get(key);
         let recent = stream.iter().flat_map(|stream| &stream.recent);
         let layers = stream.iter().flat_map(|stream| stream.durable.get_layers());
+        let forked = stream.iter().map(|stream| &stream.durable).filter(|ranges| ranges.get_layers().len() > 1);
         Snapshot {
             stream: *key,
             catalog: self.catalog.clone(),
             recent: recent.map(|(_, node)| node.clone()).collect(),
             branches: layers.map(|(layer, _)| layer.branch).collect(),
+            forked_ranges: forked
+                .flat_map(|ranges| ranges.iter())
+                .map(|(layer, range)| (layer.branch, range.sequences))
+                .collect(),
         }
     }
 }

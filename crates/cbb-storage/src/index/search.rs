@@ -80,6 +80,8 @@ pub(crate) struct Snapshot {
     pub recent: Vec<Node>,
     /// The branches that hold a record.
     pub branches: smallvec::SmallVec<[u32; 2]>,
+    /// The hash-linked ranges of each branch, if there are several branches.
+    pub forked_ranges: Vec<(u32, SequenceRange)>,
 }
 
 /// Why a search did not finish.

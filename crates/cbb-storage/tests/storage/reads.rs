@@ -45,6 +45,24 @@ async fn locates_a_window_between_proven_brackets() {
     }
 }
 
+/// A record that touches no held range joins the first branch, although it continues the second.
+#[tokio::test(start_paused = true)]
+async fn locates_a_window_when_one_branch_holds_ranges_of_both_clones() {
+    let mut slow = TestChain::generate(1, 40);
+    let mut fast = slow.fork_at(30);
+    fast.extend_to(400);
+    slow.interval *= 100;
+    slow.extend_to(100);
+    let store = open_store(&MemoryFileSystem::default()).await;
+    for record in [slow.build_record(0, 99), fast.build_record(300, 399), fast.build_record(30, 299)] {
+        insert_one(&store, record, Priority::Live).await;
+    }
+    let blocks = store.locate(vec![fast.stream], fast.get_time(320), fast.get_time(330)).await.unwrap().remove(0);
+    assert!(blocks.iter().any(|block| block.range == fast.get_range(300, 399)));
+    let blocks = store.locate(vec![slow.stream], slow.get_time(70), slow.get_time(80)).await.unwrap().remove(0);
+    assert!(blocks.iter().any(|block| block.range == slow.get_range(0, 99)));
+}
+
 #[tokio::test(start_paused = true)]
 async fn finds_a_rare_type_and_starts_without_reading_the_history() {
     let mut chain = TestChain::generate(1, 700);
