@@ -14,6 +14,7 @@ from __future__ import annotations
 
 import argparse
 import base64
+import bisect
 import hashlib
 import json
 import re
@@ -1175,6 +1176,10 @@ def is_revoked_hole(robot: Robot, chain: bytes, first: int, last: int) -> bool:
     )
 
 
+def list_revocation_defects(robot: Robot, chain: bytes) -> list[Defect]:
+    return [d for d in robot.record.defects if d.chain == chain and d.reason == "not_sealed"]
+
+
 def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
     defects = [d for d in robot.record.defects if d.chain == chain and d.reason == "fork"]
     starts = [branch.entries[0] for branch in get_sealed_branches(robot, chain)[1:]]
@@ -1220,6 +1225,12 @@ def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[M
         if expired:
             add_span(expired[0], expired[-1].time.latest, "expired")
     add_span(previous, end, find_cause(robot, chain, next_sequence, MAX_U64, "not_sealed"))
+    for defect in list_revocation_defects(robot, chain):
+        first, last = defect.first_sequence, defect.last_sequence
+        revoked = [e for e in trunk if first <= e.sequence <= last]
+        if revoked:
+            revoked += [e for e in trunk if e.predecessor is revoked[-1]]
+            add_span(revoked[0].predecessor or revoked[0], revoked[-1].time.latest, "not_sealed")
 
     fork_sequence = find_fork_sequence(robot, chain)
     if fork_sequence is not None:
@@ -1767,6 +1778,13 @@ class Report:
     ranges: list[Range]
     roster_witness_time: int | None
 
+    def get_class(self, robot_name: str, entry: Entry) -> int:
+        """Return the class of `entry`, taking the robot's `not_sealed` defects into account."""
+        index = bisect.bisect_left(self.robots, robot_name, key=lambda robot: robot.record.name)
+        defects = list_revocation_defects(self.robots[index], entry.chain)
+        is_revoked = any(d.first_sequence <= entry.sequence <= d.last_sequence for d in defects)
+        return AFTER_REVOCATION if is_revoked and entry.entry_class == SEALED else entry.entry_class
+
     def get_events(self) -> list[tuple[str, Entry]]:
         """Return the result and the context by robot and sequence, which is not a causal order."""
         return [
@@ -1795,15 +1813,15 @@ def verify_bundle(data: bytes, trust_root: TrustRoot) -> Report:
     return Report(manifest, header, robots, result, context, ranges, roster_time)
 
 
-def describe_event(robot_name: str, entry: Entry, is_context: bool) -> dict[str, object]:
-    payload = entry.payload
+def describe_event(report: Report, robot_name: str, entry: Entry) -> dict[str, object]:
+    payload, is_context = entry.payload, entry in report.context
     return {
         "robot": robot_name,
         "sequence": entry.sequence,
         "hash": entry.hash.hex(),
         "type": entry.type,
         "zone": entry.zone,
-        "class": ("sealed", "after_revocation", "unsealed")[entry.entry_class],
+        "class": ("sealed", "after_revocation", "unsealed")[report.get_class(robot_name, entry)],
         "context": is_context,
         "earliest": entry.time.earliest,
         "latest": entry.time.latest,
@@ -1839,7 +1857,7 @@ def build_json_report(report: Report) -> dict[str, Any]:
             for entry_range in report.ranges
         ],
         "findings": [finding for robot in report.robots for finding in robot.state.findings],
-        "events": [describe_event(name, e, e in report.context) for name, e in report.get_events()],
+        "events": [describe_event(report, name, e) for name, e in report.get_events()],
     }
 
 
@@ -1888,7 +1906,9 @@ def build_text_report(report: Report) -> Iterator[str]:
     yield "  The names of the robots" if report.header.path else "  The reasons for missing spans"
     counts = {
         "have no seal": sum(e.entry_class == UNSEALED for _, e in events),
-        "are sealed with a revoked key": sum(e.entry_class == AFTER_REVOCATION for _, e in events),
+        "are sealed with a revoked key": sum(
+            report.get_class(name, e) == AFTER_REVOCATION for name, e in events
+        ),
         "are dated by a robot's wall clock": sum(e.time_basis == "wall_clock" for _, e in events),
         "are dated by the recorder alone": sum(e.time_basis == "attested" for _, e in events),
     }

@@ -65,7 +65,7 @@ impl Reason {
 /// A known cause that affects a range of a chain: a finding, or a deletion by retention.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Defect {
-    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`.
+    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`, or `NotSealed` for entries of a revoked key.
     pub reason: Reason,
     /// The affected entries. A fork affects every entry from the start of the range.
     pub sequences: RangeInclusive<u64>,
@@ -146,6 +146,17 @@ pub fn find_missing_spans(
     let end = status.superseded_at.filter(|&time| time >= last_earliest).unwrap_or(i64::MAX);
     let tail_reason = status.explain_absence(get_next_sequence(last_index)..=u64::MAX, Reason::NotSealed);
     add_span(tail_reason, last_index, end);
+
+    // Entries of a revoked key are missing like a hole, from their predecessor to their successor.
+    for defect in status.defects.iter().filter(|defect| defect.reason == Reason::NotSealed) {
+        let start = entries.partition_point(|entry| entry.sequence < *defect.sequences.start());
+        let end = entries.partition_point(|entry| entry.sequence <= *defect.sequences.end());
+        if start < end {
+            let first = start.saturating_sub(entries[start].is_linked.into());
+            let last = if entries.get(end).is_some_and(|entry| entry.is_linked) { end } else { end - 1 };
+            add_span(Reason::NotSealed, Some(first), times[last].interval.latest);
+        }
+    }
 
     let forks = status.defects.iter().filter(|defect| defect.reason == Reason::Fork);
     if let Some(fork_sequence) = forks.map(|defect| *defect.sequences.start()).min() {

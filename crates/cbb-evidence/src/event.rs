@@ -168,7 +168,14 @@ impl<'a> Event<'a> {
 
     /// Whether the entry was sealed with a revoked key.
     pub fn is_after_revocation(&self) -> bool {
-        self.branch.class == StreamClass::AfterRevocation
+        let is_affected = |defect: &crate::DefectRecord| {
+            (defect.reason, defect.chain) == (crate::Reason::NotSealed, self.branch.chain)
+                && (defect.first_sequence..=defect.last_sequence).contains(&self.sequence())
+        };
+        match self.branch.class {
+            StreamClass::Sealed => self.robot.record.defects.iter().any(is_affected),
+            class => class == StreamClass::AfterRevocation,
+        }
     }
 
     /// Whether the evidence has only the payload's digest, or the answer withholds the payload.

@@ -46,7 +46,7 @@ pub struct ChainRecord {
 pub struct DefectRecord {
     /// The affected chain.
     pub chain: ChainId,
-    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`.
+    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`, or `NotSealed` for entries of a revoked key.
     pub reason: Reason,
     /// The first affected entry.
     pub first_sequence: u64,

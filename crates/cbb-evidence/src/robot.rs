@@ -137,6 +137,11 @@ impl DecodedRobot {
         self.relink(header)
     }
 
+    /// Adds the `defects` of segments that the next [`Self::add_batches`] adds.
+    pub fn add_defects(&mut self, defects: Vec<crate::DefectRecord>) {
+        self.record.defects.extend(defects);
+    }
+
     /// Returns the presence seals and their reference seal.
     pub(crate) fn list_standalone_seals(&self) -> impl Iterator<Item = &Seal> {
         self.presence_seals.iter().chain(&self.reference_seal)

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_evidence::EvidenceSegment;
+use cbb_evidence::{DefectRecord, EvidenceSegment};
 use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
 use futures::FutureExt;
@@ -16,6 +16,7 @@ use crate::expiry::has_expiry;
 use crate::hedge::collect_replies;
 use crate::messages::ReadRecords;
 use crate::plan::{RobotPlan, Session};
+use crate::revocation::Revocations;
 
 /// How long a page is awaited from one replica before another is asked too.
 const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -35,6 +36,8 @@ pub(crate) struct Fetched {
     pub(crate) citations: Vec<CitationDigest>,
     /// The tombstones, and the records with expired payloads.
     pub(crate) expired: Vec<StoredRecord>,
+    /// The records that are saved as sealed, but arrived after their key's revocation.
+    pub(crate) revoked: Vec<DefectRecord>,
     /// Whether a quorum was surveyed and everything that it holds was read.
     pub(crate) is_available: bool,
 }
@@ -54,6 +57,7 @@ impl Session {
         // A record can straddle two portions. It is saved only if both say so.
         let mut segments = BTreeMap::new();
         let (mut expired, mut citations) = (Vec::new(), Vec::new());
+        let (revocations, mut revoked) = (Revocations::new(&plan.robot), Vec::new());
         for (stream, portion) in &plan.portions {
             // A new chain cannot be registered without a Raft majority.
             if (self.is_last_attempt || !plan.is_available)
@@ -85,6 +89,7 @@ impl Session {
                 expired.extend(page.records.iter().filter(|record| has_expiry(record)).cloned());
                 for record in page.records.iter().filter(|record| !record.is_tombstone()) {
                     citations.extend(record.metadata.iter_citation_digests());
+                    revoked.extend(revocations.find_defect(record));
                     (segments.entry((*stream, record.get_summary().range)))
                         .and_modify(|segment: &mut EvidenceSegment| segment.is_saved &= is_saved)
                         .or_insert_with(|| EvidenceSegment::from_record(record, is_saved));
@@ -92,7 +97,14 @@ impl Session {
                 sequences = page.remainder;
             }
         }
-        Ok(Fetched { segments: segments.into_values().collect(), citations, expired, is_available })
+        revoked.dedup_by(|next, run| {
+            let is_adjacent = (next.chain, next.first_sequence) == (run.chain, run.last_sequence + 1);
+            if is_adjacent {
+                run.last_sequence = next.last_sequence;
+            }
+            is_adjacent
+        });
+        Ok(Fetched { segments: segments.into_values().collect(), citations, expired, revoked, is_available })
     }
 
     /// Reads the first page of `sequences`, and moves the holder that served it to the front.

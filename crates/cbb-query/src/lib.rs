@@ -26,6 +26,7 @@ mod presence;
 mod reconcile;
 mod render;
 mod response;
+mod revocation;
 mod scan;
 mod search;
 mod service;

@@ -191,12 +191,16 @@ impl<'a> Loader<'a> {
         citations: UnboundedSender<Vec<CitationDigest>>,
     ) -> Result<Vec<(RobotId, DecodedRobot, bool)>, QueryError> {
         let mut inputs = Vec::with_capacity(job.len());
-        for (plan, loaded) in job {
+        for (plan, mut loaded) in job {
             let fetched = self.session.fetch_segments(&plan).await?;
             // A caller that needs no citations has closed the channel.
             let _ = citations.unbounded_send(fetched.citations);
             let mut evidence = self.create_evidence(&plan.robot);
             (evidence.record.defects).extend(list_expiry_defects(fetched.expired, &self.header.selection));
+            match &mut loaded {
+                Some(robot) => robot.add_defects(fetched.revoked),
+                None => evidence.record.defects.extend(fetched.revoked),
+            }
             (evidence.segments, evidence.is_available) = (fetched.segments, fetched.is_available);
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);

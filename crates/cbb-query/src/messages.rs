@@ -7,6 +7,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use crate::presence::PresenceProof;
+use crate::revocation::Revocations;
 
 /// A read whose answer says what is absent, so that it needs a quorum of each replica set.
 pub(crate) trait QuorumRead: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -156,11 +157,11 @@ impl Rpc for ContainsEntries {
     type Response = Result<Vec<bool>, String>;
 }
 
-/// Asks for the seals that a survey proposed, each with its robot's enrolment time.
+/// Asks for the seals that a survey proposed, each with its robot's enrolment time and revocations.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPresence {
     pub(crate) scope: Scope,
-    pub(crate) streams: Vec<(StreamKey, i64, PresencePlan)>,
+    pub(crate) streams: Vec<(StreamKey, i64, Revocations, PresencePlan)>,
 }
 
 impl Rpc for ReadPresence {

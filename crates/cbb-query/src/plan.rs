@@ -21,6 +21,7 @@ use crate::messages::{
 };
 use crate::presence::{PresenceProof, has_no_other_holes, is_equivalent};
 use crate::reconcile::{Holding, Portion, has_quorum, list_branch_checks, split_by_holders};
+use crate::revocation::Revocations;
 use crate::timing::PhaseTimer;
 
 /// How long metadata from two replicas is awaited before the third is asked too.
@@ -309,7 +310,8 @@ impl Session {
         let (mut robot_indexes, mut holders) = (Vec::new(), BTreeSet::new());
         for (stream, views) in streams.iter().filter(|(_, views)| stream_counts[views.robot_index] == 1) {
             if let Some(presence) = views.find_presence(replica_sets) {
-                request.streams.push((*stream, plans[views.robot_index].robot.enrolled_at, presence.clone()));
+                let robot = &plans[views.robot_index].robot;
+                request.streams.push((*stream, robot.enrolled_at, Revocations::new(robot), presence.clone()));
                 robot_indexes.push(views.robot_index);
                 holders.extend(views.views.iter().map(|(node, _)| *node));
             }

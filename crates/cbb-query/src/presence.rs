@@ -4,11 +4,12 @@ use std::sync::Arc;
 
 use cbb_causality::{Hole, PresencePlan, SealClock};
 use cbb_evidence::RobotEvidence;
-use cbb_format::Seal;
+use cbb_format::{Seal, SequenceRange};
 use cbb_storage::{SearchInterrupt, StreamIndex};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{ReadPresence, Scope};
+use crate::revocation::Revocations;
 use crate::service::{Service, ServiceError};
 
 /// A robot with more stays in the window is read in full.
@@ -54,6 +55,7 @@ impl PresenceProof {
 struct SealSearch {
     request_index: usize,
     enrolled_at: i64,
+    revocations: Revocations,
     plan: PresencePlan,
     /// The reference seal, the seals of `plan.sequences` and the ends of earlier stays, the latest first.
     seals: Vec<Seal>,
@@ -74,6 +76,14 @@ impl SealSearch {
             match index.find_seal(sequence)? {
                 Some(seal) => self.seals.push(seal),
                 None => return Ok(SearchStep::Suspended(self, sequence)),
+            }
+        }
+        for seal in &self.seals {
+            let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
+            if let Some(deadline) = self.revocations.get_deadline(seal.key_id)
+                && index.find_first_block(sequences, |summary| summary.received_at > deadline)?.is_some()
+            {
+                return Ok(SearchStep::Finished(None));
             }
         }
         let (mut seals, is_continuous) = (std::mem::take(&mut self.seals), self.plan.is_continuous);
@@ -112,8 +122,8 @@ impl Service {
         let scope = Arc::new(request.scope);
         let mut proofs: Vec<_> = request.streams.iter().map(|_| None).collect();
         let mut searches: Vec<_> = (request.streams.into_iter().enumerate())
-            .map(|(request_index, (stream, enrolled_at, plan))| {
-                (stream, SealSearch { request_index, enrolled_at, plan, seals: Vec::new() })
+            .map(|(request_index, (stream, enrolled_at, revocations, plan))| {
+                (stream, SealSearch { request_index, enrolled_at, revocations, plan, seals: Vec::new() })
             })
             .collect();
         while !searches.is_empty() {

@@ -212,6 +212,30 @@ fn claims_no_pending_backlog_for_entries_uploaded_after_a_revocation() {
 }
 
 #[test]
+fn marks_entries_of_a_not_sealed_defect_and_takes_no_coverage_from_them() {
+    let mut robot = Robot::start("cart");
+    robot.anchor(at(1000));
+    robot.record(at(3000), Input::new("suspect"));
+    robot.anchor(at(9000));
+    let answer = evaluate_all(std::slice::from_ref(&robot), select(1500, 5000));
+    assert_eq!(list_reasons(&answer), []);
+    let event = answer.events().next().unwrap();
+    assert!(!event.is_after_revocation());
+    robot.record.defects.push(cbb_evidence::DefectRecord {
+        chain: event.chain(),
+        reason: Reason::NotSealed,
+        first_sequence: event.sequence(),
+        last_sequence: event.sequence(),
+    });
+    let answer = evaluate_all(std::slice::from_ref(&robot), select(1500, 5000));
+    assert!(answer.events().next().unwrap().is_after_revocation());
+    for (from, to) in [(1500, 2000), (1500, 5000), (4000, 5000)] {
+        let answer = evaluate_all(std::slice::from_ref(&robot), select(from, to));
+        assert_eq!(list_reasons(&answer), [("cart", Reason::NotSealed)]);
+    }
+}
+
+#[test]
 fn distinguishes_pending_lost_and_mismatched_citations() {
     let mut sender = Robot::start("sender");
     let sealed = sender.record(at(500), Input::new("sealed"));
