@@ -58,10 +58,11 @@ ran at about 300 MB/s, which matches two thread wake-ups per 16 KiB TLS record.
   wrong, because an ancestor with a wide interval can fall into the later slice; a slice ends in its causal order instead.
   Slices of half the budget failed in a site of 1,000 robots, where the blocks at the two ends alone are that large.
 - Consecutive slices of 670 MiB took a node to 2.03 GiB. The suspected cause is the allocator, which keeps freed pages for 10 s in
-  each arena, so a node now purges them above 1.5 GiB.
+  each arena, so a node now purges them above 1.5 GiB. That query has not been measured again.
 - On real machines a zone export in the storm was refused. Every robot with a partly uploaded window was read in full,
   wherever it was, because seals could prove only a whole absence or a whole silence. Such a robot is now named from two seals,
-  and the recorder attests its exact holes (f37b98d).
+  and the recorder attests its exact holes (f37b98d). One zone export was still refused afterwards, on a machine so overloaded
+  that acknowledgements lagged by 16 s. The suspected cause is that a robot is read in full when two replicas' plans differ.
 
 ## More nodes than replicas
 
