@@ -15,10 +15,11 @@ use rayon::prelude::*;
 const PAGE_BYTES: usize = 16 << 10;
 
 /// Pages whose memory is already mapped. The first touch of new memory can stall a virtual machine
-/// for milliseconds, which would show as simulator lag.
+/// for milliseconds, which would show as simulator lag. So would freeing a drained backlog, whose pages
+/// the allocator returns to the kernel one by one on the robots' threads.
 static SPARE_PAGES: Mutex<Vec<Vec<u8>>> = Mutex::new(Vec::new());
 
-/// Maps `byte_count` bytes of spare pages now. Freed pages refill the reserve up to that size.
+/// Maps `byte_count` bytes of spare pages now. The pages of removed files join them.
 pub fn reserve_flash_memory(byte_count: u64) {
     let pages = (0..byte_count / PAGE_BYTES as u64).into_par_iter().map(|_| vec![1; PAGE_BYTES]).collect();
     *SPARE_PAGES.lock() = pages;
@@ -30,7 +31,7 @@ pub fn release_flash_memory() {
 }
 
 /// All pages but the last are full.
-#[derive(Clone, Default)]
+#[derive(Default)]
 struct Contents {
     pages: Vec<Vec<u8>>,
     length: usize,
@@ -73,13 +74,19 @@ impl Contents {
     }
 }
 
+/// A copy takes its pages from `SPARE_PAGES`, which would otherwise grow with every power cut.
+impl Clone for Contents {
+    fn clone(&self) -> Self {
+        let mut copy = Self::default();
+        self.pages.iter().for_each(|page| copy.append(page));
+        copy
+    }
+}
+
 impl Drop for Contents {
     fn drop(&mut self) {
-        let mut spare_pages = SPARE_PAGES.lock();
-        let missing_count = spare_pages.capacity() - spare_pages.len();
-        spare_pages.extend(
-            self.pages.drain(..self.pages.len().min(missing_count)).filter(|page| page.capacity() >= PAGE_BYTES),
-        );
+        // A first page is never taken from `SPARE_PAGES`, so adding it would grow them with every file.
+        SPARE_PAGES.lock().extend(self.pages.drain(..).skip(1).filter(|page| page.capacity() >= PAGE_BYTES));
     }
 }
 
