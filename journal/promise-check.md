@@ -82,6 +82,39 @@ The check did not change. Runs took 45 to 300 s, with a debug binary and without
 earlier, and never fetches such data, so a scrub no longer waits for it. That change has no regression test, and
 the seed was not run again.
 
+### The third series
+
+Another model, which also read none of the recorder's source, added the archive, key rotation, moves, retirement,
+revocation marks and the exported files. The machine was shared, with a load of 50 to 100 on 32 cores.
+Seeds from 101 ran with `--time-limits`; 101 and 102 used the check without the additions. These builds precede b50445d:
+
+| Seed | Nodes | Options | Robots × events/s | Node faults | Events | Defects |
+|---|---|---|---|---|---|---|
+| 101 | 3 | | 18 × 50 | 29 | 102,299 | None |
+| 102 | 5 | Small limits | 18 × 50 | 19 | 100,825 | None |
+| 103 | 3 | Archive, rotation | 12 × 25 | 5 | 10,141 | A, B |
+| 104 | 5 | Archive, rotation, small limits | 18 × 50 | 21 | 98,127 | E, F |
+| 105 | 3 | Archive, rotation | 18 × 50 | 24 | 94,090 | C |
+| 106 | 3 | Rotation | 24 × 50 | 26 | 133,234 | D |
+| 107 | 3 | Archive, rotation, only disk faults | 24 × 25 | 19 | 46,246 | C, F, G |
+| 108 | 3 | Archive, rotation, three faults of 103 | 36 × 15 | 8 | 30,792 | C, F |
+| 109 | 5 | Rotation | 18 × 100 | 10 | 42,144 | None |
+| 110 | 5 | Archive, rotation | 18 × 40 | 11 | 34,053 | C, D |
+| 111 | 3 | Archive, only flipped bits and old disks | 24 × 25 | 8 | 32,758 | None |
+| 1 | 3 | The CI run, once with rotation and once without | 9 × 15 | 17 | 12,960 | None |
+
+The rate is the requested one. The check is one Python process, and reached about 900 events/s at most.
+
+| | Promise | Defect | Trigger | Fix |
+|---|---|---|---|---|
+| A | Saved | One answer lacked three acknowledged events of a fork's longer branch, and said only `fork`. The final answer had them | Seen once, with flipped bits in a data file and an index of the node that was asked | e036bf4 |
+| B | Complete or named | A revoked key gave a second of coverage, and the span before it stayed `backlog_pending` | An upload to an old disk and a stale peer, just after the revocation; seen once | 04532ef, eaf2f2b |
+| C | Provable | `export` exited 0 with a bundle that did not verify: a seal named a key that "is not registered" | A key rotation during the export | b50445d |
+| D | Keys | The previous signing key stayed on the robot permanently | A power loss during a rotation | 22982a2 |
+| E | One faulty node | An export exited 3 after 13 s, without a cosignature | Three successive faults of one node each | Open |
+| F | Same in every tier | From the archive, a few context events had intervals that differed by up to 3 ms, or `unchecked` citations. Every interval was true | None | Open |
+| G | Detected | `cbb findings` lacked a finding that it had listed for 5 s | The node that was asked had just returned with an old disk | Open |
+
 ## Wrong guesses of the check
 
 - It expected every zone name to be accepted. An unknown zone is an error, so the sites now have a map.
@@ -93,3 +126,5 @@ the seed was not run again.
 - Two documented behaviours changed under it, and it followed: a citation whose target's absence cannot be
   confirmed is `unchecked`, and a `--redact-type` that matches nothing is refused.
 - Paused processes died of SIGHUP when their process group was orphaned. Each now has its own session.
+- It expected exactly one signing key file after a rotation. No document rules out a leftover key that never signed,
+  so the checker requires only the deletion of the keys that have signed.
