@@ -67,6 +67,7 @@ right order. That is why the model exists.
 | 25 | Promise check | A robot booted while a node was catching up from an empty disk, and stored an old placement of three removed nodes. It never uploaded again | `placement.toml` keeps the later epoch, and the replicas known at the boot stay candidates |
 | 26 | Promise check | The tail of a fork's longer branch arrived first and joined the other clone's storage branch, whose anchor then excluded it from a window. Acknowledged events were not listed | A window is located in each hash-linked range of a forked stream, in searches too |
 | 27 | Promise check | A node with an old registry saved the segments of a revoked key as sealed, so they gave coverage | A query compares each receipt with the revocation, and adds a `not_sealed` defect |
+| 28 | Promise check | A node with an old disk listed its findings as complete, although it had not reached its peers' state | That response is marked as degraded |
 
 [promise-check.md](promise-check.md) has that check's other findings, and [fuzzing.md](fuzzing.md) the
 decoders' bugs.

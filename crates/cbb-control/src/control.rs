@@ -77,7 +77,7 @@ pub struct FindingList {
     pub recorded: Vec<Arc<FindingRecord>>,
     /// The findings that are so far only in the outboxes of nodes.
     pub pending: Vec<Finding>,
-    /// The nodes whose outboxes could not be read.
+    /// The nodes whose outboxes could not be read, or whose control state this node has not reached.
     pub unreachable_nodes: Vec<NodeId>,
 }
 

@@ -1,7 +1,7 @@
 //! What a node must record even without a majority: findings, and declarations that a peer is lost.
 //! Both are durable on the node at once, and are proposed until the control state has them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
@@ -199,14 +199,14 @@ impl Member {
 
     pub async fn list_findings(&self, robot: Option<RobotId>) -> FindingList {
         let responses = self.call_members(|| ReadOutbox { robot }, |node| self.is_node_live(node)).await;
-        let (mut version, mut pending, mut answered) = (0, BTreeMap::new(), BTreeSet::new());
+        let (mut version, mut pending, mut node_versions) = (0, BTreeMap::new(), BTreeMap::new());
         for (node, response) in responses {
             let Some((node_version, findings)) = response else {
                 continue;
             };
             version = version.max(node_version);
             pending.extend(findings.into_iter().map(|finding| (finding.get_id(), finding)));
-            answered.insert(node);
+            node_versions.insert(node, node_version);
         }
         // A finding that has just left a peer's outbox is in that peer's version of the state.
         let _ = tokio::time::timeout(PEER_TIMEOUT, self.store.wait_for_version(version)).await;
@@ -222,7 +222,7 @@ impl Member {
                 .nodes
                 .iter_members()
                 .map(|node| node.id)
-                .filter(|id| !answered.contains(id))
+                .filter(|id| node_versions.get(id).is_none_or(|version| *version > state.version))
                 .collect(),
         }
     }

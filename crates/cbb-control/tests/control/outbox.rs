@@ -33,6 +33,19 @@ async fn finding_without_a_majority_is_durable_listed_and_recorded_later() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn stale_node_reports_that_its_findings_are_incomplete() {
+    let cluster = Cluster::start(3, 3).await;
+    let [leader, stale, _] = cluster.get_roles();
+    cluster.disks[&stale].lock_faults().fail_sync = true;
+    cluster.get_control(leader).report_finding(build_finding(FindingKind::Gap, 7, 0)).await.unwrap();
+    sleep_seconds(5).await;
+    let list = cluster.get_control(leader).list_findings(None).await;
+    assert_eq!((list.recorded.len(), list.unreachable_nodes.len()), (1, 0));
+    let list = cluster.get_control(stale).list_findings(None).await;
+    assert_eq!((list.recorded.len(), list.pending.len(), list.unreachable_nodes.len()), (0, 0, 2));
+}
+
+#[tokio::test(start_paused = true)]
 async fn flood_of_one_kind_hides_no_other_finding() {
     let cluster = Cluster::start(3, 2).await;
     let control = cluster.get_control(1);
