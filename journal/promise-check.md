@@ -115,6 +115,24 @@ The rate is the requested one. The check is one Python process, and reached abou
 | F | Same in every tier | From the archive, a few context events had intervals that differed by up to 3 ms, or `unchecked` citations. Every interval was true | None | Open |
 | G | Detected | `cbb findings` lacked a finding that it had listed for 5 s | The node that was asked had just returned with an old disk | Open |
 
+### The final build
+
+These ran on eaf2f2b, with `--key-rotation --time-limits`, and include 77 boots with a clean rotation.
+
+| Seed | Nodes | Options | Robots × events/s | Node faults | Events | Defects |
+|---|---|---|---|---|---|---|
+| 103 | 3 | Archive | 12 × 25 | 4 | 7,541 | None |
+| 105 | 3 | Archive | 18 × 50 | 17 | 54,878 | None |
+| 108 | 3 | Archive, three faults of 103 | 36 × 15 | 7 | 28,953 | F, H |
+| 110 | 5 | Archive | 18 × 40 | 14 | 44,595 | None |
+| 112 | 5 | Small limits | 18 × 40 | 10 | 28,859 | None |
+
+A seed does not fix the timing, and A and B were each seen once, so their absence is weak evidence.
+
+**H, open:** a citation on a fork's second branch had no `lost_tail` finding 68 s after both of its ends were saved. The
+finding appeared once the data was archived and the nodes' stores were removed. The query gave the right status.
+No checker requires the stitcher's findings; the comparison with the archive's answer showed it.
+
 ## Wrong guesses of the check
 
 - It expected every zone name to be accepted. An unknown zone is an error, so the sites now have a map.
