@@ -113,7 +113,7 @@ The rate is the requested one. The check is one Python process, and reached abou
 | D | Keys | The previous signing key stayed on the robot permanently | A power loss during a rotation | 22982a2 |
 | E | One faulty node | An export exited 3 after 13 s, without a cosignature | Three successive faults of one node each | Open |
 | F | Same in every tier | From the archive, a few context events had intervals that differed by up to 3 ms, or `unchecked` citations. Every interval was true | None | Open |
-| G | Detected | `cbb findings` lacked a finding that it had listed for 5 s | The node that was asked had just returned with an old disk | Open |
+| G | Detected | `cbb findings` lacked a finding that it had listed for 5 s | The node that was asked had just returned with an old disk | a8903c3, after the last run |
 
 ### The final build
 
