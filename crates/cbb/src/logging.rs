@@ -10,6 +10,8 @@ pub fn initialize_logging(default_filter: &str, use_json: bool) {
     let builder = tracing_subscriber::fmt()
         .with_env_filter(EnvFilter::new(filter))
         .with_writer(std::io::stderr)
+        // Reporting a failed write to the same stderr would panic when its disk is full.
+        .log_internal_errors(false)
         .with_ansi(std::io::stderr().is_terminal());
     if use_json {
         builder.json().flatten_event(true).init();

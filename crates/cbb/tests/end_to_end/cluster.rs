@@ -96,3 +96,18 @@ async fn wrong_usage_exits_with_status_2() {
     workspace.run("site").await.assert_error(2, "Usage");
     assert!(workspace.run("completions bash").await.assert_success().stdout.contains("trust-root"));
 }
+
+#[tokio::test]
+async fn node_runs_while_its_log_cannot_be_written() {
+    let cluster = TestCluster::start().await;
+    let log_path = cluster.nodes.get_node_log_path(1);
+    cluster.nodes.kill_node(1).await.unwrap();
+    std::fs::remove_file(&log_path).unwrap();
+    std::os::unix::fs::symlink("/dev/full", &log_path).unwrap();
+    let started = cluster.nodes.start_node(1).await;
+    // The harness reads the log, and /dev/full has no end.
+    std::fs::remove_file(&log_path).unwrap();
+    started.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    assert_eq!(list_sites_on_node(&cluster, 1).await, ["plant"]);
+}
