@@ -25,6 +25,7 @@ so `scripts/simulate` starts a process per 100 seeds.
 | Before `3d95f15` | 1,000 | 34 liveness failures and 2 panics in the harness; bug 1 |
 | `ca947bb` | Several thousand, until memory ran out | 3 wrong intervals; bug 2 |
 | `ae0b12d` | 10,000: 674,246 answers with 56.8 million events, and about 25 faults a seed | No failure |
+| Three later commits, the last `15b76fd` | 3,000, 5,000 and 5,000 | No failure |
 
 | Planted bug | First failing seed | Violation |
 |---|---|---|
@@ -68,6 +69,11 @@ right order. That is why the model exists.
 | 26 | Promise check | The tail of a fork's longer branch arrived first and joined the other clone's storage branch, whose anchor then excluded it from a window. Acknowledged events were not listed | A window is located in each hash-linked range of a forked stream, in searches too |
 | 27 | Promise check | A node with an old registry saved the segments of a revoked key as sealed, so they gave coverage | A query compares each receipt with the revocation, and adds a `not_sealed` defect |
 | 28 | Promise check | A node with an old disk listed its findings as complete, although it had not reached its peers' state | That response is marked as degraded |
+| 29 | `faults.toml` | A node dropped an `unknown_key` finding while it had no leader to confirm that the key was not enrolled | It asks again until a leader answers |
+| 30 | Promise check | A robot rotated its key during an export. The bundle had a seal by the new key and the registry from before it, and did not verify | The export starts again with the newer registry |
+| 31 | Promise check | A power cut during a key rotation left the previous signing key on the robot for ever | Each boot removes all but the active key |
+| 32 | Real machines, 48 servers | Two answers named a covered robot as incomplete. The inferred cause is that replicas held different receipts for resent segments, so one located the window and another's records did not bracket it | The query reads on past the brackets. It was not seen again |
+| 33 | A benchmark that filled its disk | A node aborted when it could not write a line of its log | The line is dropped |
 
 [promise-check.md](promise-check.md) has that check's other findings, and [fuzzing.md](fuzzing.md) the
 decoders' bugs.
