@@ -10,7 +10,7 @@ changes below, 45 robots still took 0.68 cores, which showed that the cost was p
 
 ## Method and its limits
 
-The final comparison ran on a busy host whose disk bounded the storm, and shows less gain at the peak than
+The comparison at scale 0.1 ran on a busy host whose disk bounded the storm, and shows less gain at the peak than
 the steps below suggest. Their timings are from 32-core virtual machines that ran nothing else, in the `fast` profile, without the
 final audit, one run each. Their hosts differed in processor and load, and equal runs differed by 20%.
 So small gains are given as shares of a `perf` profile, taken on a shared, loaded machine. *Peak* is
@@ -54,6 +54,13 @@ writes now pause in proportion to how late live commits are (`8196587`).
 - With and without it: p99 160 and 223 ms, with equal drain times, in one run each.
 - It cannot help when the disk itself stalls. On such hosts the p99 was 0.9 to 2.4 s with it, and two of
   three drains took 35 s against the baseline's 28 s, so there it may only cost time. That was not isolated.
+
+## Simulator lag in a storm
+
+At scale 0.1 the simulator's lag p99 was 26 ms or more, against the baseline's 4 to 22 ms, which voided those
+runs. The suspected cause, from reading the code, is jemalloc purging the drained backlog's 16 KiB pages on the
+robots' threads. The simulator now keeps them until the load ends (`dcc5204`). Lag was then 6.5, 18 and 162 ms
+at scale 0.05, against the baseline's 4.9 to 11 ms. The change was not timed alone, nor at scale 0.1.
 
 ## Fair shares
 
