@@ -38,6 +38,8 @@ pub(super) enum FrameKind {
     Segment = 1,
     /// The ranges that the cluster has acknowledged. The descriptor is that of the chain's head.
     SavedRanges = 2,
+    /// Follows the last write once that is synced, and only states its `durable_count`.
+    Commit = 3,
 }
 
 /// A frame's header and position.
@@ -122,6 +124,7 @@ impl Frame {
             kind: match reader.read_u8()? {
                 1 => FrameKind::Segment,
                 2 => FrameKind::SavedRanges,
+                3 => FrameKind::Commit,
                 kind => {
                     return Err(FormatError::malformed("spool frame", format!("kind={kind}")));
                 }

@@ -97,6 +97,7 @@ impl SpoolContents {
                         self.saved_ranges.merge(ranges);
                     }
                 }
+                frames.retain(|frame| frame.kind == FrameKind::Segment);
                 frames.shrink_to_fit();
                 Ok(ScannedFile { length, frames, torn_offset: None })
             })?;

@@ -20,6 +20,17 @@ struct Journal {
     uncompressed_bytes: u64,
 }
 
+impl Journal {
+    /// Tells the next boot that the seal of `head` may have left the robot, so that damage to it is
+    /// not taken for a torn write, which would fork the chain. The next append overwrites the frame.
+    fn write_commit_frame(&self, head: &SegmentDescriptor) {
+        let mut buffer = FrameBuffer::new(self.length, head.range.sequences.last + 1);
+        buffer.push_frame(FrameKind::Commit, head, &[]);
+        // The segments are durable without it, and the next append reports a failing disk.
+        let _ = self.file.write_all_at(&buffer.bytes, self.length);
+    }
+}
+
 pub(crate) struct SpoolWriter {
     directory: Arc<SpoolDirectory>,
     journal: Option<Journal>,
@@ -83,6 +94,9 @@ impl SpoolWriter {
         }
         self.head = head;
         journal.length += buffer.bytes.len() as u64;
+        if let Some(segment) = segments.last() {
+            journal.write_commit_frame(&segment.descriptor);
+        }
         journal.uncompressed_bytes +=
             segments.iter().map(|segment| u64::from(segment.descriptor.uncompressed_bytes)).sum::<u64>();
         let result = (journal.name, journal.length, frames);

@@ -177,6 +177,22 @@ async fn starts_a_new_chain_instead_of_forking_when_the_head_is_damaged() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn starts_a_new_chain_instead_of_forking_when_the_last_write_before_a_crash_is_damaged() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start();
+    sleep(SECOND).await;
+    robot.record(&Event { urgent: true, ..create_event(&generate_payload(1, 2000)) }).unwrap();
+    robot.wait_until_saved().await;
+    drop(robot);
+    sleep(SECOND).await;
+    let (path, length) = machine.list_spool_files().pop().unwrap();
+    machine.disk.flip_bit(&path, length - 1000);
+    assert_ne!(machine.drain().await, machine.chain);
+    assert!(!cluster.lock_store().is_forked);
+}
+
+#[tokio::test(start_paused = true)]
 async fn starts_a_new_chain_on_a_wiped_spool() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
