@@ -13,7 +13,7 @@ use cbb_platform::{Clock, Platform};
 
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
-use crate::{Event, Receipt, RecordError};
+use crate::{Event, InputState, Receipt, RecordError};
 
 /// Entries that wait for the disk. A stall that outlasts this buffer is an overflow.
 const WRITE_BUFFER_BYTES: u64 = 16 << 20;
@@ -78,8 +78,10 @@ pub(crate) struct ChainWriter {
     spool_limit_bytes: u64,
     refusals: Option<Refusals>,
     refused_event_count: u64,
-    /// While set, a `cbb.overflow` entry precedes every other entry.
-    is_input_lost: bool,
+    /// `None` if the events originate on the robot.
+    input_state: Option<InputState>,
+    /// The anchor that waits for the next entry of a connected input.
+    deferred_anchor: Option<Anchor>,
     is_shut_down: bool,
 }
 
@@ -107,7 +109,8 @@ impl ChainWriter {
             spool_limit_bytes,
             refusals: None,
             refused_event_count: 0,
-            is_input_lost: false,
+            input_state: None,
+            deferred_anchor: None,
             is_shut_down: false,
         }
     }
@@ -158,7 +161,7 @@ impl ChainWriter {
             self.count_refusals(1, 0);
             return Err(error);
         }
-        self.append_overflow();
+        self.append_deferred_entries();
         let token = self.append_event(event);
         if event.urgent {
             self.seal_head();
@@ -169,12 +172,24 @@ impl ChainWriter {
     /// Records a heartbeat, anchor or key entry. A full spool refuses these without counting them.
     pub fn record_system_event(&mut self, event: &SystemEvent, spool_bytes: u64) -> Result<(), RecordError> {
         self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes)?;
-        self.append_overflow();
+        self.append_deferred_entries();
         self.append_system_event(event);
         Ok(())
     }
 
+    /// Records a heartbeat, unless a lack of events can also mean that their source has failed.
+    pub fn record_idle_heartbeat(&mut self, spool_bytes: u64) {
+        if self.input_state != Some(InputState::Connected) {
+            // A full spool refuses heartbeats, and the overflow entry will account for that span.
+            let _ = self.record_system_event(&SystemEvent::Heartbeat, spool_bytes);
+        }
+    }
+
     pub fn record_anchor(&mut self, anchor: Anchor, spool_bytes: u64) -> Result<(), RecordError> {
+        if self.input_state == Some(InputState::Connected) {
+            self.deferred_anchor = Some(anchor);
+            return Ok(());
+        }
         self.record_system_event(&SystemEvent::Anchor(anchor), spool_bytes)?;
         self.time_bounds.set_anchor(anchor);
         Ok(())
@@ -197,8 +212,11 @@ impl ChainWriter {
     /// Ends the boot. The spool's reserve always has space for this.
     pub fn record_shutdown(&mut self) {
         if !std::mem::replace(&mut self.is_shut_down, true) {
-            self.append_overflow();
-            self.append_system_event(&SystemEvent::Shutdown);
+            // A remote source continues without the recorder, so the span until the next boot is incomplete.
+            if self.input_state.is_none() {
+                self.append_deferred_entries();
+                self.append_system_event(&SystemEvent::Shutdown);
+            }
             self.close_segment();
         }
     }
@@ -222,8 +240,8 @@ impl ChainWriter {
         self.refused_event_count = self.refused_event_count.saturating_add(count);
     }
 
-    pub fn set_input_lost(&mut self, is_input_lost: bool) {
-        self.is_input_lost = is_input_lost;
+    pub fn set_input_state(&mut self, input_state: InputState) {
+        self.input_state = Some(input_state);
     }
 
     /// Returns the bytes that the spool can still take from events that are not urgent.
@@ -258,8 +276,9 @@ impl ChainWriter {
         Ok(())
     }
 
-    fn append_overflow(&mut self) {
-        if self.is_input_lost {
+    /// Appends the overflow and anchor entries that must precede the next entry.
+    fn append_deferred_entries(&mut self) {
+        if self.input_state == Some(InputState::Lost) {
             let (first_monotonic_time, last_monotonic_time) =
                 (self.head.monotonic_time, self.clock.get_monotonic_time());
             self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time, last_monotonic_time });
@@ -271,8 +290,13 @@ impl ChainWriter {
                 last_monotonic_time,
             });
         }
+        if let Some(anchor) = self.deferred_anchor.take() {
+            self.append_system_event(&SystemEvent::Anchor(anchor));
+            self.time_bounds.set_anchor(anchor);
+        }
     }
 
+    #[cold]
     fn append_system_event(&mut self, event: &SystemEvent) {
         self.append_event(&Event { event_type: event.get_type(), payload: &event.encode(), ..Event::default() });
     }

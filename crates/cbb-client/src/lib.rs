@@ -35,7 +35,7 @@ pub use config::{RobotConfig, RobotOptions};
 pub use directory::RobotDirectory;
 pub use enrollment::Enrollment;
 pub use error::{ClientError, RecordError};
-pub use event::{Event, Receipt};
+pub use event::{Event, InputState, Receipt};
 pub use observer::{Observer, RobotStatus};
 pub use offline::OfflineRobot;
 pub use robot::Robot;

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use cbb_format::system::SystemEvent;
 use cbb_format::{ChainId, Citation, SequenceRange, SequenceSet, SigningKey, Token};
 use cbb_platform::{InlineExecutor, TaskGroup, WorkClass};
 use cbb_protocol::TlsIdentity;
@@ -15,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::shared::{Recording, Shared, Uplink};
 use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
 use crate::writer::run_writer;
-use crate::{ClientError, Event, Observer, OfflineRobot, Receipt, RecordError, RobotStatus};
+use crate::{ClientError, Event, InputState, Observer, OfflineRobot, Receipt, RecordError, RobotStatus};
 
 /// Above this many unwritten bytes, a producer that can wait should flush.
 const CONGESTED_WRITE_BUFFER_BYTES: u64 = 2 << 20;
@@ -125,10 +126,20 @@ impl Robot {
         self.shared.recording.lock().chain.count_refusals(event_count, age_ns);
     }
 
-    /// Declares whether the source of the events is unreachable, so that an unknown number is lost.
-    /// The span before each entry that is recorded meanwhile, heartbeats included, is incomplete.
-    pub fn set_input_lost(&self, is_input_lost: bool) {
-        self.shared.recording.lock().chain.set_input_lost(is_input_lost);
+    /// Declares that the events come from a remote source, and its state. A shutdown then records
+    /// no entry, so the span until the next boot is incomplete.
+    pub fn set_input_state(&self, input_state: InputState) {
+        self.shared.recording.lock().chain.set_input_state(input_state);
+    }
+
+    /// Seals a heartbeat, which states that every event up to now is recorded.
+    pub fn record_heartbeat(&self) -> Result<(), RecordError> {
+        let mut recording = self.shared.recording.lock();
+        let spool_bytes = recording.spool_bytes;
+        recording.chain.record_system_event(&SystemEvent::Heartbeat, spool_bytes)?;
+        drop(recording);
+        self.shared.request_seal();
+        Ok(())
     }
 
     /// Returns `token` with the robot's signature, which proves a fork if the entry is later changed.

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_format::system::SystemEvent;
 use cbb_platform::{Platform, WorkClass};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -47,8 +46,7 @@ impl Schedule {
         let is_expedited = chain.is_seal_due() && chain.get_unwritten_bytes() < MAX_EXPEDITED_BYTES;
         let is_period_over = now >= self.seal_at;
         if is_period_over && self.is_idle {
-            // A full spool refuses heartbeats, and the overflow entry will account for that span.
-            let _ = chain.record_system_event(&SystemEvent::Heartbeat, recording.spool_bytes);
+            chain.record_idle_heartbeat(recording.spool_bytes);
             self.seal_at = now + heartbeat_interval;
         } else if is_period_over && !chain.has_unsealed_entry() {
             (self.is_idle, recording.is_writer_idle) = (true, true);

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use cbb_client::Event;
+use cbb_client::{Event, InputState};
 use rumqttc::{AsyncClient, MqttOptions, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport};
 use serde_json::json;
 
@@ -33,11 +33,12 @@ pub struct BridgeOptions {
 /// Records the broker's traffic until the future is dropped or the broker refuses the bridge.
 ///
 /// Each connection and disconnection is recorded as `vda5050.broker`. The bridge is incomplete
-/// from each failure until its next subscription.
+/// from the broker's last packet before each failure until its next subscription.
 pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentError {
     let Some(robot) = recorder.get_embedded_robot() else {
         return AgentError::Refused("the bridge needs its own robot directory, not an agent's socket".into());
     };
+    robot.set_input_state(InputState::Lost);
     let mut mqtt_options = MqttOptions::new(&options.client_id, &options.host, options.port);
     mqtt_options.set_keep_alive(KEEP_ALIVE_INTERVAL).set_max_packet_size(MAX_PACKET_BYTES, MAX_PACKET_BYTES);
     if let Some((user_name, password)) = options.credentials {
@@ -83,6 +84,11 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
                 is_subscribed = true;
                 json!({"connected": true})
             }
+            Ok(rumqttc::Event::Incoming(Packet::PingResp)) => {
+                // A full spool refuses it, and the overflow entry will account for that span.
+                let _ = robot.record_heartbeat();
+                continue;
+            }
             Ok(_) => continue,
             Err(rumqttc::ConnectionError::ConnectionRefused(code))
                 if code != rumqttc::ConnectReturnCode::ServiceUnavailable =>
@@ -91,7 +97,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             }
             Err(error) => {
                 tracing::warn!(host = options.host, port = options.port, %error, "no connection to the broker");
-                robot.set_input_lost(true);
+                robot.set_input_state(InputState::Lost);
                 if !std::mem::take(&mut is_subscribed) {
                     tokio::time::sleep(RECONNECT_DELAY).await;
                     continue;
@@ -106,6 +112,8 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             observed: true,
             ..Event::default()
         });
-        robot.set_input_lost(!is_subscribed);
+        if is_subscribed {
+            robot.set_input_state(InputState::Connected);
+        }
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_client::{Event, RecordError};
+use cbb_client::{Event, InputState, RecordError};
 use cbb_format::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES};
 use cbb_format::{Citation, NANOSECONDS_PER_SECOND, Token};
 use cbb_platform::Clock;
@@ -68,6 +68,25 @@ async fn seals_heartbeats_while_idle() {
     let entries = store.verify_chain(machine.chain);
     assert!(machine.clock.get_monotonic_time() - entries.last().unwrap().header.monotonic_time <= 1_100_000_000);
     assert!(store.segments.len() < 70, "segment_count={}", store.segments.len());
+}
+
+#[tokio::test(start_paused = true)]
+async fn covers_no_span_in_which_a_remote_input_was_silent_or_unobserved() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start();
+    robot.set_input_state(InputState::Connected);
+    let first_sequence = robot.record(&create_event(b"")).unwrap().sequence;
+    sleep(10 * SECOND).await;
+    robot.record_heartbeat().unwrap();
+    sleep(10 * SECOND).await;
+    robot.set_input_state(InputState::Lost);
+    robot.record(&create_event(b"")).unwrap();
+    robot.set_input_state(InputState::Connected);
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let types: Vec<_> = entries[first_sequence as usize..].iter().map(|entry| entry.event_type.as_str()).collect();
+    assert_eq!(types, ["pose", "cbb.anchor", "cbb.heartbeat", "cbb.overflow", "cbb.anchor", "pose"]);
 }
 
 #[tokio::test(start_paused = true)]
