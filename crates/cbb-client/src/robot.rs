@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cbb_format::system::SystemEvent;
 use cbb_format::{ChainId, Citation, SequenceRange, SequenceSet, SigningKey, Token};
-use cbb_platform::{InlineExecutor, TaskGroup, WorkClass};
+use cbb_platform::{TaskGroup, WorkClass};
 use cbb_protocol::TlsIdentity;
 use parking_lot::Mutex;
 use tokio::sync::Notify;
@@ -15,7 +15,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::shared::{Recording, Shared, Uplink};
 use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
-use crate::writer::run_writer;
+use crate::writer::Writer;
 use crate::{ClientError, Event, InputState, Observer, OfflineRobot, Receipt, RecordError, RobotStatus};
 
 /// Above this many unwritten bytes, a producer that can wait should flush.
@@ -86,17 +86,21 @@ impl Robot {
         });
         let (running, ended) = tokio::sync::mpsc::channel(1);
         let tasks = Tasks { writer: TaskGroup::default(), lanes: TaskGroup::default(), ended: ended.into() };
-        let mut platform = shared.platform.clone();
+        let writer = Writer::new(robot.spool.clone(), robot.spool_writer, robot.unwritten_segments);
         if robot.has_writer_thread {
-            platform.executor = Arc::new(InlineExecutor);
-        }
-        let writer =
-            run_writer(shared.clone(), platform, robot.spool.clone(), robot.spool_writer, robot.unwritten_segments);
-        let writer = hold_until_end(running.clone(), writer);
-        if robot.has_writer_thread {
-            spawn_on_new_thread(&tasks.writer, writer);
+            let (abort_guard, aborted) = tokio::sync::oneshot::channel();
+            tasks.writer.spawn(hold_until_end(abort_guard, std::future::pending()));
+            let (shared, running) = (shared.clone(), running.clone());
+            let run_writer = move || {
+                writer.run_on_thread(&shared, aborted);
+                drop(running);
+            };
+            std::thread::Builder::new()
+                .name("cbb-spool".into())
+                .spawn(run_writer)
+                .expect("cannot start the spool's thread");
         } else {
-            tasks.writer.spawn(writer);
+            tasks.writer.spawn(hold_until_end(running.clone(), Box::new(writer).run_as_task(shared.clone())));
         }
         tasks.lanes.spawn(run_live_lane(shared.clone()));
         tasks.lanes.spawn(hold_until_end(running, run_backlog_lane(shared.clone(), robot.spool)));
@@ -319,16 +323,6 @@ impl Robot {
         self.shared.recording.lock().chain.refuse_all_events();
         self.shared.uplink.lock().live_node = None;
     }
-}
-
-/// Runs `task` as a member of `group`, on a thread that ends with it.
-fn spawn_on_new_thread(group: &TaskGroup, task: impl Future<Output = ()> + Send + 'static) {
-    let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build();
-    let runtime = runtime.expect("a runtime without an I/O driver needs no resources");
-    let (running, ended) = tokio::sync::oneshot::channel::<()>();
-    group.spawn_on(runtime.handle(), hold_until_end(running, task));
-    let thread = std::thread::Builder::new().name("cbb-spool".into());
-    thread.spawn(move || runtime.block_on(ended)).expect("cannot start the spool's thread");
 }
 
 /// Drops `guard` after `task` has completed or been dropped.

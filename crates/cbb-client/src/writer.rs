@@ -1,9 +1,13 @@
 //! The task that seals the chain, writes the spool and hands durable segments to the live lane.
 
+use std::pin::{Pin, pin};
 use std::sync::Arc;
+use std::task::{Context, Wake, Waker};
+use std::thread::{self, Thread};
 use std::time::Duration;
 
-use cbb_platform::{Platform, WorkClass};
+use cbb_platform::WorkClass;
+use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::chain_writer::ClosedSegment;
@@ -25,14 +29,12 @@ struct Schedule {
 }
 
 enum Work {
-    /// Whether the segments should be expedited.
-    Segments(Vec<ClosedSegment>, bool),
+    Segments { segments: Vec<ClosedSegment>, is_expedited: bool },
     Tail(EncodedSegment),
-    None,
 }
 
 impl Schedule {
-    fn take_work(&mut self, shared: &Shared, now: Instant) -> Work {
+    fn take_work(&mut self, shared: &Shared, now: Instant) -> Option<Work> {
         let options = &shared.config.options;
         let seal_interval = Duration::from_millis(options.seal_interval_ms);
         let heartbeat_interval = Duration::from_millis(options.heartbeat_interval_ms);
@@ -57,16 +59,16 @@ impl Schedule {
         }
         if is_period_over || chain.is_seal_due() || recording.should_stop_writer {
             chain.close_segment();
-            return Work::Segments(chain.take_closed_segments(), is_expedited);
+            return Some(Work::Segments { segments: chain.take_closed_segments(), is_expedited });
         }
         if self.tail_at.is_some_and(|tail_at| now >= tail_at) {
             self.tail_at = options.get_tail_interval().map(|interval| now + interval);
             let sequence = chain.get_head().sequence;
             if std::mem::replace(&mut self.tail_sequence, sequence) != sequence {
-                return chain.encode_tail().map_or(Work::None, Work::Tail);
+                return chain.encode_tail().map(Work::Tail);
             }
         }
-        Work::None
+        None
     }
 
     fn get_deadline(&self) -> Instant {
@@ -74,64 +76,101 @@ impl Schedule {
     }
 }
 
-/// What moves to a blocking job and back.
-struct DiskState {
+/// Runs until `should_stop_writer` is set, either as a task or on a thread of its own.
+pub(crate) struct Writer {
     spool: Arc<SpoolDirectory>,
     writer: SpoolWriter,
+    schedule: Schedule,
     /// Segments whose write has not succeeded yet.
     unwritten: Vec<EncodedSegment>,
     is_fork_marked: bool,
+    /// Whether the current work is the last.
+    should_stop: bool,
 }
 
-/// Runs until `should_stop_writer` is set. Disk access runs on the executor of `platform`.
-pub(crate) async fn run_writer(
-    shared: Arc<Shared>,
-    platform: Platform,
-    spool: Arc<SpoolDirectory>,
-    writer: SpoolWriter,
-    unwritten: Vec<EncodedSegment>,
-) {
-    let mut disk = Box::new(DiskState { spool, writer, unwritten, is_fork_marked: false });
-    let mut schedule = Schedule { is_idle: false, seal_at: Instant::now(), tail_at: None, tail_sequence: 0 };
-    let mut timer = std::pin::pin!(sleep_until(schedule.seal_at));
-    loop {
-        let should_stop = shared.recording.lock().should_stop_writer;
-        let work = match schedule.take_work(&shared, Instant::now()) {
-            Work::Tail(_) | Work::None if !disk.unwritten.is_empty() => Work::Segments(Vec::new(), false),
+struct ThreadWaker(Thread);
+
+impl Wake for ThreadWaker {
+    fn wake(self: Arc<Self>) {
+        self.0.unpark();
+    }
+}
+
+impl Writer {
+    pub fn new(spool: Arc<SpoolDirectory>, writer: SpoolWriter, unwritten: Vec<EncodedSegment>) -> Self {
+        let schedule = Schedule { is_idle: false, seal_at: Instant::now(), tail_at: None, tail_sequence: 0 };
+        Self { spool, writer, schedule, unwritten, is_fork_marked: false, should_stop: false }
+    }
+
+    /// Follows the runtime's clock, and accesses the disk on the platform's executor.
+    pub async fn run_as_task(mut self: Box<Self>, shared: Arc<Shared>) {
+        let mut timer = pin!(sleep_until(self.schedule.seal_at));
+        loop {
+            let now = Instant::now();
+            if let Some(work) = self.take_work(&shared, now) {
+                let job_shared = shared.clone();
+                let job = move || {
+                    self.perform_work(&job_shared, work, now);
+                    self
+                };
+                self = shared.platform.run_blocking(WorkClass::Disk, job).await;
+            }
+            if self.should_stop {
+                return;
+            }
+            if !self.unwritten.is_empty() {
+                sleep(WRITE_RETRY_DELAY).await;
+                continue;
+            }
+            timer.as_mut().reset(self.schedule.get_deadline());
+            tokio::select! {
+                biased;
+                () = shared.wake_writer.notified() => {}
+                () = &mut timer => {}
+            }
+        }
+    }
+
+    /// Blocks the calling thread, which wakes once per write. Also ends when `aborted` completes.
+    pub fn run_on_thread(mut self, shared: &Shared, mut aborted: oneshot::Receiver<()>) {
+        let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
+        let context = &mut Context::from_waker(&waker);
+        let mut notified = pin!(shared.wake_writer.notified());
+        while Pin::new(&mut aborted).poll(context).is_pending() {
+            let now = Instant::now();
+            if let Some(work) = self.take_work(shared, now) {
+                self.perform_work(shared, work, now);
+            }
+            if self.should_stop {
+                return;
+            }
+            if !self.unwritten.is_empty() {
+                thread::sleep(WRITE_RETRY_DELAY);
+            } else if notified.as_mut().poll(context).is_ready() {
+                notified.set(shared.wake_writer.notified());
+            } else {
+                thread::park_timeout(self.schedule.get_deadline() - Instant::now());
+            }
+        }
+    }
+
+    fn take_work(&mut self, shared: &Shared, now: Instant) -> Option<Work> {
+        self.should_stop = shared.recording.lock().should_stop_writer;
+        match self.schedule.take_work(shared, now) {
+            Some(Work::Tail(_)) | None if !self.unwritten.is_empty() => {
+                Some(Work::Segments { segments: Vec::new(), is_expedited: false })
+            }
             work => work,
-        };
-        let job_shared = shared.clone();
+        }
+    }
+
+    fn perform_work(&mut self, shared: &Shared, work: Work, now: Instant) {
         match work {
-            Work::Segments(segments, is_expedited) => {
-                let now = Instant::now();
-                let job = move || {
-                    write_segments(&job_shared, &mut disk, segments, is_expedited, should_stop, now);
-                    disk
-                };
-                disk = platform.run_blocking(WorkClass::Disk, job).await;
+            Work::Segments { segments, is_expedited } => {
+                write_segments(shared, self, segments, is_expedited, self.should_stop, now)
             }
-            Work::Tail(tail) => {
-                let job = move || {
-                    // The next seal writes the same entries, and reports a failing disk.
-                    let _ = disk.writer.write_tail(&tail, job_shared.config.options.sync_tail);
-                    disk
-                };
-                disk = platform.run_blocking(WorkClass::Disk, job).await;
-            }
-            Work::None => {}
-        }
-        if should_stop {
-            return;
-        }
-        if !disk.unwritten.is_empty() {
-            sleep(WRITE_RETRY_DELAY).await;
-            continue;
-        }
-        timer.as_mut().reset(schedule.get_deadline());
-        tokio::select! {
-            biased;
-            () = shared.wake_writer.notified() => {}
-            () = &mut timer => {}
+            // The next seal writes the same entries, and reports a failing disk.
+            Work::Tail(tail) => drop(self.writer.write_tail(&tail, shared.config.options.sync_tail)),
         }
     }
 }
@@ -139,7 +178,7 @@ pub(crate) async fn run_writer(
 /// Signs, compresses and durably appends `segments`, releases them, and removes saved files.
 fn write_segments(
     shared: &Shared,
-    disk: &mut DiskState,
+    disk: &mut Writer,
     segments: Vec<ClosedSegment>,
     is_expedited: bool,
     is_last_write: bool,
