@@ -42,6 +42,17 @@ impl ClosedSegment {
     }
 }
 
+/// Empties `builder` for another segment, with at least `resident_bytes` of resident buffers.
+pub(crate) fn recycle_builder(mut builder: SegmentBuilder, resident_bytes: usize) -> SegmentBuilder {
+    let length = builder.get_uncompressed_length().max(resident_bytes);
+    if length > 2 * SEGMENT_TARGET_BYTES || builder.get_capacity() > 3 * length + MAX_UNUSED_BUILDER_BYTES {
+        builder = SegmentBuilder::default();
+    }
+    builder.reset(ChainId::ZERO, 0, Hash::ZERO);
+    builder.prefault_buffers(resident_bytes);
+    builder
+}
+
 /// The events refused since the last entry.
 #[derive(Clone, Copy)]
 struct Refusals {
@@ -421,11 +432,11 @@ impl ChainWriter {
         self.durable_count = descriptor.range.sequences.last + 1;
     }
 
-    /// Keeps the buffers of `builder`, so that recording seldom allocates.
-    pub fn reuse_builder(&mut self, mut builder: SegmentBuilder) {
-        let length = builder.get_uncompressed_length();
-        if length <= 2 * SEGMENT_TARGET_BYTES && builder.get_capacity() <= 3 * length + MAX_UNUSED_BUILDER_BYTES {
-            builder.reset(ChainId::ZERO, 0, Hash::ZERO);
+    /// Provides an empty builder with buffers, so that recording need not allocate them.
+    pub fn add_builder(&mut self, builder: SegmentBuilder) {
+        if self.builder.get_entry_count() == 0 && self.builder.get_capacity() < builder.get_capacity() {
+            self.spare_builder = Some(std::mem::replace(&mut self.builder, builder));
+        } else {
             self.spare_builder = Some(builder);
         }
     }

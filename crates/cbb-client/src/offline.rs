@@ -154,8 +154,8 @@ impl OfflineRobot {
         Self { is_upload_paused, ..self }
     }
 
-    /// Writes the spool on a thread of its own instead of the platform's pool, which saves two
-    /// thread wake-ups per write. For a process that runs one robot on the real clock.
+    /// Writes the spool on a thread of its own instead of the platform's pool, and keeps the
+    /// buffers of record calls resident. For a process that runs one robot on the real clock.
     pub fn with_writer_thread(mut self) -> Self {
         self.has_writer_thread = true;
         self

@@ -86,8 +86,9 @@ impl Robot {
         });
         let (running, ended) = tokio::sync::mpsc::channel(1);
         let tasks = Tasks { writer: TaskGroup::default(), lanes: TaskGroup::default(), ended: ended.into() };
-        let writer = Writer::new(robot.spool.clone(), robot.spool_writer, robot.unwritten_segments);
+        let mut writer = Writer::new(robot.spool.clone(), robot.spool_writer, robot.unwritten_segments);
         if robot.has_writer_thread {
+            writer.prefault_builders(&shared);
             let (abort_guard, aborted) = tokio::sync::oneshot::channel();
             tasks.writer.spawn(hold_until_end(abort_guard, std::future::pending()));
             let (shared, running) = (shared.clone(), running.clone());

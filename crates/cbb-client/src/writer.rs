@@ -10,9 +10,9 @@ use cbb_platform::WorkClass;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::chain_writer::ClosedSegment;
+use crate::chain_writer::{ClosedSegment, recycle_builder};
 use crate::shared::Shared;
-use crate::spool::{EncodedSegment, SpoolDirectory, SpoolWriter};
+use crate::spool::{EncodedSegment, SEGMENT_TARGET_BYTES, SpoolDirectory, SpoolWriter};
 
 const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// More than this at once is a burst, which gains nothing from being expedited.
@@ -84,6 +84,8 @@ pub(crate) struct Writer {
     /// Segments whose write has not succeeded yet.
     unwritten: Vec<EncodedSegment>,
     is_fork_marked: bool,
+    /// The part of each segment builder that stays resident.
+    resident_bytes: usize,
     /// Whether the current work is the last.
     should_stop: bool,
 }
@@ -99,7 +101,15 @@ impl Wake for ThreadWaker {
 impl Writer {
     pub fn new(spool: Arc<SpoolDirectory>, writer: SpoolWriter, unwritten: Vec<EncodedSegment>) -> Self {
         let schedule = Schedule { is_idle: false, seal_at: Instant::now(), tail_at: None, tail_sequence: 0 };
-        Self { spool, writer, schedule, unwritten, is_fork_marked: false, should_stop: false }
+        Self { spool, writer, schedule, unwritten, is_fork_marked: false, resident_bytes: 0, should_stop: false }
+    }
+
+    /// Keeps two whole segments of buffers resident, so that no record call takes a page fault.
+    pub fn prefault_builders(&mut self, shared: &Shared) {
+        self.resident_bytes = SEGMENT_TARGET_BYTES + SEGMENT_TARGET_BYTES / 8;
+        for _ in 0..2 {
+            shared.recording.lock().chain.add_builder(recycle_builder(Default::default(), self.resident_bytes));
+        }
     }
 
     /// Follows the runtime's clock, and accesses the disk on the platform's executor.
@@ -188,7 +198,7 @@ fn write_segments(
     for segment in segments {
         let (encoded, builder) = segment.encode();
         disk.unwritten.push(encoded);
-        spare_builder = Some(builder);
+        spare_builder = Some(recycle_builder(builder, disk.resident_bytes));
     }
     if !disk.unwritten.is_empty() && std::mem::take(&mut shared.recording.lock().should_close_journal) {
         disk.writer.close_journal();
@@ -226,7 +236,7 @@ fn write_segments(
         disk.unwritten.iter().for_each(|segment| recording.chain.mark_durable(&segment.descriptor));
     }
     if let Some(builder) = spare_builder {
-        recording.chain.reuse_builder(builder);
+        recording.chain.add_builder(builder);
     }
     let previous_error = std::mem::replace(&mut recording.spool_error, result.as_ref().err().map(ToString::to_string));
     drop(recording);

@@ -71,6 +71,18 @@ impl SegmentBuilder {
         self.previous = RowState::default();
     }
 
+    /// Makes the buffers of an empty builder resident, so that pushing `payload_bytes` of typical
+    /// entries causes no allocation and no page fault.
+    pub fn prefault_buffers(&mut self, payload_bytes: usize) {
+        for (buffer, byte_count) in [(&mut self.payloads, payload_bytes), (&mut self.headers, payload_bytes / 4)] {
+            if buffer.is_empty() && buffer.capacity() < byte_count {
+                // Zeroed memory could be mapped lazily.
+                *buffer = vec![1; byte_count];
+                buffer.clear();
+            }
+        }
+    }
+
     /// Returns the number of entries pushed.
     pub fn get_entry_count(&self) -> usize {
         self.entry_count
