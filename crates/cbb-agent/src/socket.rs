@@ -1,14 +1,19 @@
 //! The agent as a service on a Unix socket.
 
 use std::fs::{self, Permissions};
-use std::io;
+use std::io::{self, Read, Write};
+use std::net::Shutdown;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_client::Robot;
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use rustix::event::{PollFd, PollFlags};
+use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
+use tokio::runtime::Handle;
+use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::AgentError;
@@ -33,9 +38,10 @@ impl SocketServer {
         Ok(Self { listener, path: path.into() })
     }
 
-    /// Serves connections until `stop` completes, and then closes them.
+    /// Serves connections until `stop` completes, then records what they have sent and closes them.
     pub async fn serve(self, robot: &Robot, stop: impl Future<Output = ()>) {
         let mut connections = JoinSet::new();
+        let (stop_connections, is_stopped) = watch::channel(());
         let mut stop = std::pin::pin!(stop);
         loop {
             let accepted = tokio::select! {
@@ -45,7 +51,7 @@ impl SocketServer {
             };
             match accepted {
                 Ok((stream, _)) if connections.len() < MAX_CONNECTION_COUNT => {
-                    connections.spawn(serve_connection(stream, robot.clone()));
+                    connections.spawn(serve_connection(stream, robot.clone(), is_stopped.clone()));
                 }
                 Ok((stream, _)) => refuse_connection(stream).await,
                 Err(error) => {
@@ -54,7 +60,8 @@ impl SocketServer {
                 }
             }
         }
-        connections.shutdown().await;
+        drop(stop_connections);
+        while connections.join_next().await.is_some() {}
     }
 }
 
@@ -86,7 +93,8 @@ async fn refuse_connection(mut stream: UnixStream) {
     let _ = stream.write_all(&line).await;
 }
 
-async fn serve_connection(mut stream: UnixStream, robot: Robot) -> io::Result<()> {
+/// Serves `stream` on a thread of its own, so that a request never waits for the upload's work.
+async fn serve_connection(stream: UnixStream, robot: Robot, mut is_stopped: watch::Receiver<()>) -> io::Result<()> {
     let credentials = stream.peer_cred()?;
     let process_id = credentials.pid().unwrap_or(0);
     let process_name = match fs::read_to_string(format!("/proc/{process_id}/comm")) {
@@ -94,16 +102,42 @@ async fn serve_connection(mut stream: UnixStream, robot: Robot) -> io::Result<()
         Err(_) => "unknown".to_owned(),
     };
     let peer = Peer { process_name, process_id, user_id: credentials.uid() };
-    let mut session = Session::new(robot, Some(peer));
+    let session = Session::new(robot, Some(peer));
+    let stream = Arc::new(stream.into_std()?);
+    stream.set_nonblocking(false)?;
+    let (thread_stream, mut is_thread_stopped) = (stream.clone(), is_stopped.clone());
+    let mut thread = tokio::task::spawn_blocking(move || {
+        Handle::current().block_on(async {
+            // A stop interrupts only a request that waits for the disk.
+            tokio::select! {
+                biased;
+                result = serve_requests(&thread_stream, session) => result,
+                _ = is_thread_stopped.changed() => Ok(()),
+            }
+        })
+    });
+    tokio::select! {
+        result = &mut thread => result?,
+        _ = is_stopped.changed() => {
+            stream.shutdown(Shutdown::Both)?;
+            thread.await?
+        }
+    }
+}
+
+/// Blocks its thread on `stream`.
+async fn serve_requests(mut stream: &std::os::unix::net::UnixStream, mut session: Session) -> io::Result<()> {
     let mut buffer = vec![0; READ_BUFFER_BYTES];
     let mut lines = Vec::new();
     let mut is_client_reading = true;
     loop {
-        let length = stream.read(&mut buffer).await?;
+        // Linux also wakes a thread that waits in `read` whenever the client reads a response.
+        rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(stream, PollFlags::IN)], None))?;
+        let length = stream.read(&mut buffer)?;
         let input = if length == 0 { b"\n" } else { &buffer[..length] };
         session.handle_input(input, &mut lines).await;
         // The requests of a client that has exited are still recorded.
-        is_client_reading = is_client_reading && stream.write_all(&lines).await.is_ok();
+        is_client_reading = is_client_reading && stream.write_all(&lines).is_ok();
         lines.clear();
         if length == 0 {
             return Ok(());

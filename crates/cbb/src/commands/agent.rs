@@ -161,9 +161,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
     let robot = upload.open_robot(&arguments.robot_directory.expect("clap requires it without a subcommand"))?;
     if let Some(server) = server {
         let robot = robot.start(Arc::new(()));
-        // On a worker thread, a request is served without a hand-over between threads.
-        let served_robot = robot.clone();
-        tokio::spawn(async move { server.serve(&served_robot, stop).await }).await?;
+        server.serve(&robot, stop).await;
         return upload.shut_down(&robot).await;
     }
     let saved_ranges = Arc::new(SavedRanges::new(robot.get_chain()));
