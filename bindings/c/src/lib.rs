@@ -136,8 +136,9 @@ fn decode_token(token: &CbbToken, name: &str) -> Result<Citation, Failure> {
 }
 
 fn encode_token(token: Token) -> CbbToken {
-    let bytes = Citation::from(token).to_bytes().try_into();
-    CbbToken { bytes: bytes.expect("an unsigned token has CBB_TOKEN_SIZE bytes") }
+    let mut bytes = [0; CBB_TOKEN_SIZE];
+    Citation::from(token).write_bytes(&mut &mut bytes[..]);
+    CbbToken { bytes }
 }
 
 /// Records `event` without waiting for disk or network. On `CBB_STATUS_OK` it writes the event's

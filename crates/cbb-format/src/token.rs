@@ -109,9 +109,15 @@ impl Citation {
     /// Returns the bytes to attach to a message: 94, or 166 with a signature.
     pub fn to_bytes(&self) -> Vec<u8> {
         let mut bytes = Vec::with_capacity(Token::LENGTH + 74);
-        bytes.push(TOKEN_VERSION);
-        self.write(&mut bytes);
+        self.write_bytes(&mut bytes);
         bytes
+    }
+
+    /// Writes the result of [`Citation::to_bytes`] without allocating.
+    #[inline]
+    pub fn write_bytes(&self, output: &mut impl BufMut) {
+        output.put_u8(TOKEN_VERSION);
+        self.write(output);
     }
 
     /// Parses the result of [`Citation::to_bytes`].
