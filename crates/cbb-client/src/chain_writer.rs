@@ -33,11 +33,11 @@ pub(crate) struct ClosedSegment {
 
 impl ClosedSegment {
     /// Returns the segment, and the builder for reuse.
-    pub fn encode(mut self) -> (EncodedSegment, SegmentBuilder) {
+    pub fn encode(mut self, compression: Compression) -> (EncodedSegment, SegmentBuilder) {
         for seal in self.seals {
             self.builder.push_seal(&seal.sign(&self.key));
         }
-        let bytes = self.builder.finish(Compression::default());
+        let bytes = self.builder.finish(compression);
         (EncodedSegment { descriptor: self.descriptor, bytes }, self.builder)
     }
 }

@@ -5,7 +5,7 @@ use std::path::Path;
 use bytes::Bytes;
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::{Genesis, SystemEvent};
-use cbb_format::{ChainId, DecodedSegment, FleetId, FormatError, PublicKey, Segment};
+use cbb_format::{ChainId, Compression, DecodedSegment, FleetId, FormatError, PublicKey, Segment};
 use cbb_platform::Platform;
 use cbb_protocol::robot::NodeContact;
 
@@ -53,7 +53,7 @@ impl Enrollment {
         }
         let mut writer = ChainWriter::start_chain(platform, key, genesis.clone(), 0);
         writer.record_shutdown();
-        let (segment, _) = writer.take_closed_segments().remove(0).encode();
+        let (segment, _) = writer.take_closed_segments().remove(0).encode(Compression::Fast);
         directory.write_file(GENESIS_FILE_NAME, &segment.bytes)?;
         Ok(Self::new(directory, genesis, segment))
     }

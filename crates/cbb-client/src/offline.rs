@@ -5,7 +5,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use cbb_format::system::Genesis;
-use cbb_format::{ChainId, Citation, SigningKey, Token};
+use cbb_format::{ChainId, Citation, Compression, SigningKey, Token};
 use cbb_platform::Platform;
 
 use crate::chain_writer::ChainWriter;
@@ -15,7 +15,7 @@ use crate::{ClientError, Event, Observer, Receipt, Robot, RobotConfig, RobotDire
 /// An open robot directory without tasks, timers or sockets.
 ///
 /// Applications call [`OfflineRobot::start`] at once. Simulators also record into it under a
-/// virtual clock: that writes full-size backlog segments on the calling thread, so it can block.
+/// virtual clock: that writes the segments that rebatching would make, on the calling thread, so it can block.
 pub struct OfflineRobot {
     pub(crate) platform: Platform,
     pub(crate) directory: RobotDirectory,
@@ -125,7 +125,8 @@ impl OfflineRobot {
             return Ok(());
         }
         let closed_segments = self.chain.take_closed_segments();
-        self.unwritten_segments.extend(closed_segments.into_iter().map(|segment| segment.encode().0));
+        self.unwritten_segments
+            .extend(closed_segments.into_iter().map(|segment| segment.encode(Compression::Thorough).0));
         let (file, length, frames) = self.spool_writer.append_segments(&self.unwritten_segments, None)?;
         self.index.add_frames(file, length, frames);
         for segment in self.unwritten_segments.drain(..) {

@@ -6,6 +6,7 @@ use std::task::{Context, Wake, Waker};
 use std::thread::{self, Thread};
 use std::time::Duration;
 
+use cbb_format::Compression;
 use cbb_platform::WorkClass;
 use tokio::sync::oneshot;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -196,7 +197,7 @@ fn write_segments(
 ) {
     let mut spare_builder = None;
     for segment in segments {
-        let (encoded, builder) = segment.encode();
+        let (encoded, builder) = segment.encode(Compression::Fast);
         disk.unwritten.push(encoded);
         spare_builder = Some(recycle_builder(builder, disk.resident_bytes));
     }

@@ -17,6 +17,7 @@ use cbb_sim::{PayloadGenerator, RecordingCache};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use rustix::time::{ClockId, clock_gettime};
+use zstd::zstd_safe::{CParameter, ParamSwitch};
 
 const EVENT_COUNT: usize = 16_000;
 const LIVE_ENTRY_COUNT: usize = 15;
@@ -122,7 +123,7 @@ fn build_segment(payloads: &[Vec<u8>], key: &SigningKey, rng: &mut SmallRng) -> 
         bounds: cbb_format::BoundingBox::union(Some(Pose::default().into()), Some(pose.into())),
     };
     builder.push_seal(&seal.sign(key));
-    builder.finish(Compression::default())
+    builder.finish(if payloads.len() > LIVE_ENTRY_COUNT { Compression::Thorough } else { Compression::Fast })
 }
 
 fn measure_segments(payloads: &[Vec<u8>], entry_count: usize, batch_size: usize) {
@@ -233,11 +234,16 @@ fn measure_codecs(payloads: &[Vec<u8>], backlog_entry_count: usize) -> anyhow::R
                     .for_each(|(frame, block)| assert_eq!(decompress(frame, &mut output[..block.len()]), block.len()));
             });
         };
-        for (level, dictionary) in [(-3, &[][..]), (-1, &[]), (1, &[]), (3, &[]), (6, &[]), (1, &dictionary)] {
+        let settings = [(-3, &[][..]), (-1, &[]), (1, &[]), (3, &[]), (8, &[]), (1, &dictionary)];
+        let literal_modes = [ParamSwitch::Enable, ParamSwitch::Disable];
+        for ((level, dictionary), literal_mode) in
+            settings.into_iter().flat_map(|setting| literal_modes.map(|mode| (setting, mode)))
+        {
             let mut compressor = zstd::bulk::Compressor::with_dictionary(level, dictionary)?;
+            compressor.set_parameter(CParameter::LiteralCompressionMode(literal_mode))?;
             let mut decompressor = zstd::bulk::Decompressor::with_dictionary(dictionary)?;
             report_codec(
-                &format!("zstd {level}, dictionary {} B", dictionary.len()),
+                &format!("zstd {level}, Huffman {literal_mode:?}, dictionary {} B", dictionary.len()),
                 &mut |block| compressor.compress(block).unwrap(),
                 &mut |frame, output| decompressor.decompress_to_buffer(frame, output).unwrap(),
             );

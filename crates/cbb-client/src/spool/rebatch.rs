@@ -62,7 +62,7 @@ impl MergedSegment {
     fn finish(mut self, buffer: &mut FrameBuffer) -> Frame {
         self.builder.push_seal(&self.last_seal.expect("every appended segment ends with a seal"));
         self.descriptor.uncompressed_bytes = self.builder.get_uncompressed_length() as u32;
-        buffer.push_frame(FrameKind::Segment, &self.descriptor, &self.builder.finish(Compression::Zstd { level: 3 }))
+        buffer.push_frame(FrameKind::Segment, &self.descriptor, &self.builder.finish(Compression::Thorough))
     }
 }
 

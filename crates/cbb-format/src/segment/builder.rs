@@ -10,9 +10,6 @@ use super::section::{Compression, Section};
 use crate::codec::{WriteExt, write_option};
 use crate::{ChainId, Entry, Hash, Header, Name, Payload, Pose, SaltSeed, Seal, TokenSignature};
 
-/// Header sections shorter than this are mostly hashes and are not worth a decompression call.
-const MIN_COMPRESSED_HEADER_BYTES: usize = 2048;
-
 /// Assigns indexes to values in order of first use.
 #[derive(Debug, Clone, Default)]
 struct Dictionary<T>(HashMap<T, u32, xxhash_rust::xxh3::Xxh3DefaultBuilder>);
@@ -205,10 +202,8 @@ impl SegmentBuilder {
         output.put_slice(&self.previous_hash.0);
         output.put_varint(self.seal_count as u64);
         output.put_slice(&self.seals);
-        let zstd_level = compression.get_zstd_level(self.get_uncompressed_length());
-        let header_level = zstd_level.filter(|_| self.headers.len() >= MIN_COMPRESSED_HEADER_BYTES);
-        Section::write(&self.headers, header_level, &mut output);
-        Section::write(&self.payloads, zstd_level, &mut output);
+        Section::write(&self.headers, compression.get_header_parameters(self.headers.len()), &mut output);
+        Section::write(&self.payloads, compression.get_payload_parameters(), &mut output);
         output.into()
     }
 }

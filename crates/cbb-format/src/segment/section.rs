@@ -4,40 +4,54 @@ use std::cell::RefCell;
 use std::ops::Range;
 
 use bytes::BufMut;
-use zstd::zstd_safe;
+use zstd::zstd_safe::{self, CParameter, ParamSwitch, ResetDirective, Strategy};
 
 use crate::FormatError;
 use crate::codec::{Reader, WriteExt};
 
 const CODEC_NONE: u8 = 0;
 const CODEC_ZSTD: u8 = 1;
-/// The size from which [`Compression::BySize`] uses the higher level.
-const LARGE_SEGMENT_BYTES: usize = 32 << 10;
+/// Header sections shorter than this are mostly hashes and are not worth a decompression call.
+const MIN_COMPRESSED_HEADER_BYTES: usize = 2048;
 /// zstd takes its fast copy paths only while this much space remains after the output.
 const OUTPUT_SLACK_BYTES: usize = 64;
 
 /// How a segment is compressed. A section that would not shrink is stored as it is.
+///
+/// Literals of payloads are never Huffman-coded: that would save 1% to 6% of the bytes, and add a
+/// quarter to two thirds to the time of every decompression (`journal/codec-and-dictionary.md`).
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
 pub enum Compression {
     None,
-    Zstd {
-        level: i32,
-    },
-    /// zstd level -1 for a segment below 32 KiB, and level 1 for a larger one. Level -1 does not
-    /// Huffman-code literals: on live segments it costs up to 7% more bytes and saves up to a third
-    /// of the time on both ends (`journal/codec-and-dictionary.md`).
+    /// For segments that someone waits for.
     #[default]
-    BySize,
+    Fast,
+    /// For a robot's backlog. It takes eight times as long to find fewer and longer matches, which
+    /// are 3% to 11% smaller and decompress 15% faster.
+    Thorough,
 }
 
+/// The settings of the zstd encoder, or `None` to store a section as it is.
+type ZstdParameters = Option<&'static [CParameter]>;
+
 impl Compression {
-    /// Returns the level for a segment of `uncompressed_length` bytes, if it is to be compressed.
-    pub(super) fn get_zstd_level(self, uncompressed_length: usize) -> Option<i32> {
+    pub(super) fn get_header_parameters(self, header_length: usize) -> ZstdParameters {
+        let is_compressed = self != Self::None && header_length >= MIN_COMPRESSED_HEADER_BYTES;
+        is_compressed.then_some(&[CParameter::CompressionLevel(1)])
+    }
+
+    pub(super) fn get_payload_parameters(self) -> ZstdParameters {
         match self {
             Self::None => None,
-            Self::Zstd { level } => Some(level),
-            Self::BySize if uncompressed_length < LARGE_SEGMENT_BYTES => Some(-1),
-            Self::BySize => Some(1),
+            // A negative level implies raw literals.
+            Self::Fast => Some(&[CParameter::CompressionLevel(-1)]),
+            Self::Thorough => Some(&[
+                CParameter::Strategy(Strategy::ZSTD_lazy2),
+                CParameter::HashLog(17),
+                CParameter::SearchLog(3),
+                CParameter::MinMatch(6),
+                CParameter::LiteralCompressionMode(ParamSwitch::Disable),
+            ]),
         }
     }
 }
@@ -57,7 +71,7 @@ pub(super) struct Section {
 
 impl Section {
     /// Appends the descriptor and the stored bytes of a section whose content is `raw`.
-    pub fn write(raw: &[u8], zstd_level: Option<i32>, output: &mut Vec<u8>) {
+    pub fn write(raw: &[u8], parameters: ZstdParameters, output: &mut Vec<u8>) {
         let mut write_stored = |codec: u8, stored: &[u8]| {
             output.put_u8(codec);
             output.put_varint(raw.len() as u64);
@@ -65,13 +79,16 @@ impl Section {
             output.reserve_exact(stored.len());
             output.put_slice(stored);
         };
-        let Some(level) = zstd_level else {
+        let Some(parameters) = parameters else {
             return write_stored(CODEC_NONE, raw);
         };
         COMPRESSOR.with_borrow_mut(|(compressor, compressed)| {
             compressed.clear();
             compressed.reserve(zstd_safe::compress_bound(raw.len()));
-            compressor.set_compression_level(level).expect("zstd clamps the level");
+            compressor.context_mut().reset(ResetDirective::SessionAndParameters).expect("a full reset cannot fail");
+            for parameter in parameters {
+                compressor.set_parameter(*parameter).expect("the parameters are within zstd's bounds");
+            }
             compressor.compress_to_buffer(raw, compressed).expect("the buffer has the worst-case capacity");
             if compressed.len() < raw.len() {
                 write_stored(CODEC_ZSTD, compressed);

@@ -67,7 +67,7 @@ fn build_vectors() -> Value {
             describe_segment("starts inside a stay", &chain, 5, 7, &[7], Compression::None),
             describe_segment("redacted", &redacted, 1, 5, &[5], Compression::None),
             describe_segment("unsealed", &chain, 8, 9, &[], Compression::None),
-            describe_segment("zstd", &chain, 1, 5, &[5], Compression::Zstd { level: 1 }),
+            describe_segment("zstd", &chain, 1, 5, &[5], Compression::Fast),
         ],
         "invalid_segments": Vec::from_iter(invalid_segments),
     })
