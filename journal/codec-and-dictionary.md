@@ -48,3 +48,39 @@ The first version transposed only a type's most common length; a test with two l
   cost Laser 13%, so the default follows the real data. `compression_level = 6` saves 5% for half as much CPU again.
 - 2 MiB blocks save up to 6%, but one spans 35 s of a robot, and a cold read decodes whole blocks. Not taken.
 - Laser's problem is not the codec. Each scan has a seal of its own, so 64 of its 76 B of overhead are a signature.
+
+## The robot's encoder
+
+Decompression was the largest single cost of ingest, and only the robot's settings decide it. We tried 64 combinations of
+strategy, minimum match length and literal coding, then window sizes and search depths. Cells give the payload's bytes
+and its decompression time in ns per event, the minimum of 15 interleaved runs on a shared, loaded machine.
+`cargo run --release -p cbb-sim --example verification -- codecs [FILE.mcap]` repeats the main rows.
+
+| 256 KiB of backlog | Reference | Husky | Laser | Compression of the reference |
+|---|---|---|---|---|
+| Level 1 (before: large segments, simulated backlog, bundles) | 137; 370 | 69; 188 | 369; 1,895 | 1.3 µs |
+| Level 3 (before: rebatching) | 141; 294 | 69; 206 | 328; 2,235 | 2.3 µs |
+| **Level -1, raw literals (`Fast`)** | 138; 292 | 71; 123 | 391; 1,671 | 1.1 µs |
+| Level 1, raw, matches of 7 or more | 141; 234 | 71; 112 | 441; 1,331 | 1.1 µs |
+| Level 3, raw, matches of 6 or more | 143; 253 | 71; 128 | 375; 1,499 | 1.9 µs |
+| `lazy2`, Huffman | 132; 309 | 68; 195 | 321; 1,873 | 9.8 µs |
+| `lazy2`, raw | 133; 251 | 69; 134 | 327; 1,633 | 9.8 µs |
+| **`lazy2`, raw, matches of 6 or more (`Thorough`)** | 134; 249 | 70; 117 | 348; 1,372 | 9.5 µs |
+| `btopt`, raw, matches of 6 or more | 134; 246 | 70; 157 | 333; 1,700 | 60 µs |
+
+| 6 KB of live events | Reference | Husky | Laser | Compression of the reference |
+|---|---|---|---|---|
+| **Level -1, raw literals (`Fast`, as before)** | 168; 368 | 84; 157 | 551; 1,600 | 1.0 µs |
+| Level 1, Huffman | 164; 567 | 84; 157 | 520; 2,699 | 1.4 µs |
+| `lazy2`, raw, matches of 6 or more | 167; 337 | 83; 99 | 553; 1,130 | 3.8 µs |
+| `btopt`, Huffman | 159; 523 | 81; 155 | 503; 2,956 | 23 µs |
+
+Backlog now uses `Thorough`: 15% to 43% less decompression than level 3, for 0.14% of a robot's core while it is offline.
+It costs Laser 6% more bytes, and saves the reference 5%. A minimum match of 7 looks best on the reference mix, and costs Laser 20%.
+Windows below 128 KiB were both larger and slower.
+
+The wrong guess was that live segments compress badly because of their settings. No setting gains more than 5% on the
+reference, and that one decompresses 40% slower. Of the 50 B by which a live event exceeds backlog, 30 are the first
+occurrence of each repeated text in its segment, and the rest are the seal, the envelope and uncompressed headers. Only a
+dictionary or a longer seal interval removes them. `lazy2` would save a node 30 to 60 of about 8,000 ns per live event, for four times
+the compression time of a robot that is driving, so live segments stay as they were.

@@ -1,31 +1,26 @@
-// Usage: record_latency open|connect PATH EVENTS_PER_SECOND EVENT_COUNT record|reference
+// Usage: record_latency open|connect PATH EVENTS_PER_SECOND EVENT_COUNT
 // Prints the latency of cbb_record for 400-byte payloads, and the process's resource use, as JSON.
-// `reference` times cbb_format_token instead, which takes a quarter of a microsecond in a loop. It
-// shows what the machine adds to any call that follows a sleep.
 #define _GNU_SOURCE
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
-#include <time.h>
+#include <sys/resource.h>
 
 #include "cbb.h"
+#include "timing.h"
 
 // Above this many events per second, the caller spins between events.
 #define MAX_SLEEPING_RATE 1000
 
-static int64_t read_clock_ns(clockid_t clock) {
-  struct timespec now;
-  clock_gettime(clock, &now);
-  return now.tv_sec * 1000000000LL + now.tv_nsec;
-}
-
-static int compare_latencies(const void *left, const void *right) {
-  const int64_t a = *(const int64_t *)left, b = *(const int64_t *)right;
-  return (a > b) - (a < b);
+static long count_other_threads_wake_ups(void) {
+  struct rusage process, thread;
+  getrusage(RUSAGE_SELF, &process);
+  getrusage(RUSAGE_THREAD, &thread);
+  return process.ru_nvcsw - thread.ru_nvcsw;
 }
 
 int main(int argc, char **argv) {
-  if (argc != 6 || atol(argv[3]) <= 0 || atol(argv[4]) <= 0) return 2;
+  if (argc != 5 || atol(argv[3]) <= 0 || atol(argv[4]) <= 0) return 2;
   CbbRecorder *recorder;
   const CbbStatus status = strcmp(argv[1], "open") == 0
                                ? cbb_open(argv[2], NULL, false, &recorder)
@@ -39,13 +34,12 @@ int main(int argc, char **argv) {
   // A third of each payload is random, so that it compresses about three times.
   unsigned char payload[400] = {0};
   const CbbEvent event = {.event_type = "pose", .payload = payload, .payload_size = sizeof payload};
-  const bool is_reference = strcmp(argv[5], "reference") == 0;
-  CbbToken token = {{1}};
-  char text[CBB_TOKEN_TEXT_SIZE];
+  CbbToken token;
   long missing_token_count = 0;
   int64_t record_total_ns = 0;
   // Connecting is not part of the measurement.
   nanosleep(&(struct timespec){.tv_nsec = 500000000}, NULL);
+  const long start_wake_up_count = count_other_threads_wake_ups();
   const int64_t start_ns = read_clock_ns(CLOCK_MONOTONIC);
   const int64_t other_threads_start_ns =
       read_clock_ns(CLOCK_PROCESS_CPUTIME_ID) - read_clock_ns(CLOCK_THREAD_CPUTIME_ID);
@@ -56,8 +50,7 @@ int main(int argc, char **argv) {
     while (read_clock_ns(CLOCK_MONOTONIC) < due_ns) continue;
     for (size_t offset = 0; offset < sizeof payload / 3; offset++) payload[offset] = rand();
     const int64_t before_ns = read_clock_ns(CLOCK_MONOTONIC);
-    missing_token_count += (is_reference ? cbb_format_token(&token, text, sizeof text)
-                                         : cbb_record(recorder, &event, &token)) != CBB_STATUS_OK;
+    missing_token_count += cbb_record(recorder, &event, &token) != CBB_STATUS_OK;
     latencies_ns[index] = read_clock_ns(CLOCK_MONOTONIC) - before_ns;
     record_total_ns += latencies_ns[index];
   }
@@ -65,14 +58,15 @@ int main(int argc, char **argv) {
                              read_clock_ns(CLOCK_THREAD_CPUTIME_ID) - other_threads_start_ns +
                              record_total_ns;
   const int64_t elapsed_ns = read_clock_ns(CLOCK_MONOTONIC) - start_ns;
+  const double wake_ups_per_second = (count_other_threads_wake_ups() - start_wake_up_count) * 1e9 / elapsed_ns;
   char recorder_status[4096] = "null";
   cbb_get_status(recorder, 1000, recorder_status, sizeof recorder_status);
   qsort(latencies_ns, (size_t)event_count, sizeof *latencies_ns, compare_latencies);
   printf("{\"p50_us\": %.2f, \"p99_us\": %.2f, \"max_us\": %.1f, \"missing_token_count\": %ld, "
-         "\"core_percent\": %.2f, \"status\": %s}\n",
+         "\"core_percent\": %.2f, \"wake_hz\": %.0f, \"status\": %s}\n",
          latencies_ns[event_count / 2] / 1e3, latencies_ns[event_count * 99 / 100] / 1e3,
          latencies_ns[event_count - 1] / 1e3, missing_token_count, 100.0 * library_ns / elapsed_ns,
-         recorder_status);
+         wake_ups_per_second, recorder_status);
   cbb_close(recorder, 0);
   free(latencies_ns);
   return 0;

@@ -1,8 +1,8 @@
 """Measures what recording costs a robot, against a local cluster.
 
-Usage: robot_costs.py RECORD_LATENCY [latency|wear|memory|replay]...
+Usage: robot_costs.py [floor|latency|wear|memory|replay]...
 
-RECORD_LATENCY is the program that bindings/c builds. `cbb` must be on PATH. `memory` writes 2 GB.
+`cbb` and the programs of bindings/c/benchmarks must be on PATH. `memory` writes 2 GB.
 """
 
 import json
@@ -13,7 +13,7 @@ import signal
 import subprocess
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -64,13 +64,9 @@ def read_cpu_seconds(process_id: int) -> float:
 
 
 def measure_from_c(
-    mode: str,
-    path: object,
-    seconds: int = MEASURED_SECONDS,
-    rate: int = EVENTS_PER_SECOND,
-    call: str = "record",
+    mode: str, path: object, seconds: int = MEASURED_SECONDS, rate: int = EVENTS_PER_SECOND
 ) -> dict[str, float]:
-    output = run_command(sys.argv[1], mode, path, rate, rate * seconds, call)
+    output = run_command("record_latency", mode, path, rate, rate * seconds)
     result = json.loads(output)
     status = result.pop("status")
     return dict(result, backlog_bytes=status["backlog_bytes"], sent_bytes=status["sent_bytes"])
@@ -93,13 +89,12 @@ def measure_from_python(directory: Path, seconds: int, rate: int) -> dict[str, f
 
 
 def print_latency(case: str, result: dict[str, float]) -> None:
-    names = ["p50_us", "p99_us", "core_percent", "backlog_bytes"]
+    names = ["p50_us", "p99_us", "core_percent", "wake_hz", "missing_token_count", "backlog_bytes"]
     print(case, *(f"{name}={result[name]:.3g}" for name in names if result.get(name)))
 
 
 def measure_latency() -> None:
     limit = f"upload_limit_bytes_per_second = {LINK_BYTES_PER_SECOND}"
-    print_latency("reference", measure_from_c("open", enroll_robot("idle"), 10, call="reference"))
     for rate, seconds in [(EVENTS_PER_SECOND, 10), (BUSY_EVENTS_PER_SECOND, 2)]:
         for backlog_event_count in [0, 100_000]:
             case = f"{rate}/s{' draining' if backlog_event_count else ''}"
@@ -158,15 +153,15 @@ def measure_replay() -> None:
 
 
 def main() -> None:
-    sys.argv[1] = os.path.abspath(sys.argv[1])
-    measurements = {
+    measurements: dict[str, Callable[[], None]] = {
+        "floor": lambda: print(run_command("machine_floor"), end=""),
         "latency": measure_latency,
         "wear": measure_wear,
         "memory": measure_memory,
         "replay": measure_replay,
     }
     with run_cluster():
-        for name in sys.argv[2:] or measurements:
+        for name in sys.argv[1:] or measurements:
             measurements[name]()
 
 
