@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 
 use bytes::{BufMut, Bytes};
+use smallvec::SmallVec;
 
 use super::envelope::{ALGORITHM_SUITE, SEGMENT_VERSION};
 use super::row_flags;
@@ -10,17 +11,35 @@ use super::section::{Compression, Section};
 use crate::codec::{WriteExt, write_option};
 use crate::{ChainId, Entry, Hash, Header, Name, Payload, Pose, SaltSeed, Seal, TokenSignature};
 
+/// Most segments have no more names than this. Comparing with them is cheaper than hashing.
+const LINEAR_VALUE_COUNT: usize = 12;
+
 /// Assigns indexes to values in order of first use.
 #[derive(Debug, Clone, Default)]
-struct Dictionary<T>(HashMap<T, u32, xxhash_rust::xxh3::Xxh3DefaultBuilder>);
+struct Dictionary<T> {
+    first_values: SmallVec<[T; LINEAR_VALUE_COUNT]>,
+    later_indexes: HashMap<T, usize>,
+}
 
 impl<T: std::hash::Hash + Eq> Dictionary<T> {
     /// Writes the index of `value`. Returns true if it is new, so that its literal must follow.
     fn write_index(&mut self, value: T, output: &mut Vec<u8>) -> bool {
-        let next_index = self.0.len() as u32;
-        let index = *self.0.entry(value).or_insert(next_index);
-        output.put_varint(index.into());
+        let next_index = self.first_values.len() + self.later_indexes.len();
+        let index = match self.first_values.iter().position(|known| *known == value) {
+            Some(index) => index,
+            None if next_index < LINEAR_VALUE_COUNT => {
+                self.first_values.push(value);
+                next_index
+            }
+            None => *self.later_indexes.entry(value).or_insert(next_index),
+        };
+        output.put_varint(index as u64);
         index == next_index
+    }
+
+    fn clear(&mut self) {
+        self.first_values.clear();
+        self.later_indexes.clear();
     }
 }
 
@@ -63,8 +82,8 @@ impl SegmentBuilder {
         self.seals.clear();
         self.headers.clear();
         self.payloads.clear();
-        self.names.0.clear();
-        self.chains.0.clear();
+        self.names.clear();
+        self.chains.clear();
         self.previous = RowState::default();
     }
 
