@@ -94,7 +94,8 @@ pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
     loop {
         let deadline = lane.drive(Instant::now());
         if let Some(deadline) = deadline.filter(|deadline| *deadline != timer.deadline()) {
-            timer.as_mut().reset(deadline);
+            // A timer that `reset` postpones still wakes the thread at its earlier deadline.
+            timer.set(sleep_until(deadline));
         }
         let [primary, standby] = &mut lane.links;
         tokio::select! {
