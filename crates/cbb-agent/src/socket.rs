@@ -40,6 +40,7 @@ impl SocketServer {
 
     /// Serves connections until `stop` completes, then records what they have sent and closes them.
     pub async fn serve(self, robot: &Robot, stop: impl Future<Output = ()>) {
+        robot.enable_stall_detection();
         let mut connections = JoinSet::new();
         let (stop_connections, is_stopped) = watch::channel(());
         let mut stop = std::pin::pin!(stop);

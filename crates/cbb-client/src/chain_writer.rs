@@ -93,6 +93,8 @@ pub(crate) struct ChainWriter {
     input_state: Option<InputState>,
     /// The anchor that waits for the next entry of a connected input.
     deferred_anchor: Option<Anchor>,
+    /// A longer time without an entry is a stall, in which events may have been lost or delayed.
+    stall_threshold_ns: Option<u64>,
     is_shut_down: bool,
 }
 
@@ -122,6 +124,7 @@ impl ChainWriter {
             refused_event_count: 0,
             input_state: None,
             deferred_anchor: None,
+            stall_threshold_ns: None,
             is_shut_down: false,
         }
     }
@@ -251,6 +254,10 @@ impl ChainWriter {
         self.refused_event_count = self.refused_event_count.saturating_add(count);
     }
 
+    pub fn set_stall_threshold(&mut self, threshold: std::time::Duration) {
+        self.stall_threshold_ns = Some(threshold.as_nanos() as u64);
+    }
+
     pub fn set_input_state(&mut self, input_state: InputState) {
         self.input_state = Some(input_state);
     }
@@ -289,7 +296,9 @@ impl ChainWriter {
 
     /// Appends the overflow and anchor entries that must precede the next entry.
     fn append_deferred_entries(&mut self) {
-        if self.input_state == Some(InputState::Lost) {
+        let get_silence_ns = || self.clock.get_monotonic_time().saturating_sub(self.head.monotonic_time);
+        let has_stalled = self.stall_threshold_ns.is_some_and(|threshold_ns| get_silence_ns() > threshold_ns);
+        if has_stalled || self.input_state == Some(InputState::Lost) {
             let (first_monotonic_time, last_monotonic_time) =
                 (self.head.monotonic_time, self.clock.get_monotonic_time());
             self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time, last_monotonic_time });

@@ -26,6 +26,8 @@ const ANCHOR_TIMEOUT: Duration = Duration::from_secs(3);
 const MAX_UNCERTAINTY_DELAY: Duration = Duration::from_secs(1);
 /// How long a shutdown waits for a stalled disk.
 const SHUTDOWN_WRITE_TIMEOUT: Duration = Duration::from_secs(30);
+/// How late a heartbeat may be without counting as a stall.
+const STALL_TOLERANCE: Duration = Duration::from_millis(800);
 /// Keeps deadlines representable.
 const MAX_DRAIN_TIMEOUT: Duration = Duration::from_secs(365 * 86_400);
 
@@ -135,6 +137,14 @@ impl Robot {
     /// no entry, so the span until the next boot is incomplete.
     pub fn set_input_state(&self, input_state: InputState) {
         self.shared.recording.lock().chain.set_input_state(input_state);
+    }
+
+    /// Makes each span incomplete in which this process did not run, as an overdue heartbeat shows.
+    /// That is needed if other processes produce the events, because they continue meanwhile.
+    pub fn enable_stall_detection(&self) {
+        let options = &self.shared.config.options;
+        let interval = Duration::from_millis(options.heartbeat_interval_ms + 2 * options.seal_interval_ms);
+        self.shared.recording.lock().chain.set_stall_threshold(interval + STALL_TOLERANCE);
     }
 
     /// Seals a heartbeat, which states that every event up to now is recorded.

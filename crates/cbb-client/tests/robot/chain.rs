@@ -90,6 +90,27 @@ async fn covers_no_span_in_which_a_remote_input_was_silent_or_unobserved() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn declares_a_stall_before_the_heartbeat_that_would_cover_it() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let stall_ns = 10 * NANOSECONDS_PER_SECOND as u64;
+    machine.clock.lag_ns.store(stall_ns, Ordering::Relaxed);
+    let robot = machine.start_paused();
+    robot.enable_stall_detection();
+    record_for(&robot, SECOND).await;
+    sleep(5 * SECOND).await;
+    machine.clock.lag_ns.store(0, Ordering::Relaxed);
+    sleep(5 * SECOND).await;
+    robot.shutdown(SECOND).await.unwrap();
+    machine.drain().await;
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let overflow_spans_ns: Vec<_> = (entries.windows(2).filter(|pair| pair[1].event_type == "cbb.overflow"))
+        .map(|pair| pair[1].header.monotonic_time - pair[0].header.monotonic_time)
+        .collect();
+    assert!(matches!(overflow_spans_ns[..], [span_ns] if span_ns >= stall_ns), "{overflow_spans_ns:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn ends_each_stay_with_a_seal_and_keeps_the_zone_across_boots() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
