@@ -5,6 +5,7 @@
     python3 verify_bundle.py BUNDLE --trust-root trust-root.json [--format json]
 
 The exit status is 0 if the bundle is authentic, 1 if it is not, and 2 for wrong usage.
+`UNCHECKED` lists what this verifier does not check; every report repeats it.
 
 The parts of this file follow the headings of docs/record-format.md and then of
 docs/bundle-format.md. To read it from the top down, start at `verify_bundle`.
@@ -38,6 +39,11 @@ MIN, MAX = -(2**63), 2**63 - 1
 MAX_U64 = 2**64 - 1
 MIB = 2**20
 SEALED, AFTER_REVOCATION, UNSEALED = 0, 1, 2
+UNCHECKED = {
+    "order": "Order between robots, except along a path proof: events are listed robot by robot",
+    "citations": "Why a citation does not resolve: a pending, a lost and a false one look alike",
+    "timestamps": "RFC 3161 timestamps: they are skipped, and no date in this report rests on one",
+}
 
 
 class VerificationError(Exception):
@@ -1845,7 +1851,9 @@ def build_json_report(report: Report) -> dict[str, Any]:
             for span, reason in sorted(robot.missing_spans)
         ],
         "roster_witnessed_at": report.roster_witness_time,
+        "attested": list(describe_attested(report)),
         "unwitnessed": list(describe_unwitnessed(report)),
+        "unchecked": UNCHECKED,
         "ranges": [
             {
                 "robot": entry_range.robot_name,
@@ -1863,6 +1871,24 @@ def build_json_report(report: Report) -> dict[str, Any]:
 
 def format_time(time: int) -> str:
     return (datetime(1970, 1, 1, tzinfo=UTC) + timedelta(microseconds=time // 1000)).isoformat()
+
+
+def describe_attested(report: Report) -> Iterator[str]:
+    """Yield the statements for which the recorder's signature is the only support."""
+    header, events = report.header, report.get_events()
+    yield "That it holds no other data, such as another branch of a fork"
+    yield "The names of the robots" if header.path else "The reasons for missing spans"
+    for name in sorted(header.attested_holes):
+        yield f"That {name!r} was elsewhere and is stored, except in its missing spans"
+    counts = {
+        "have no seal": sum(e.entry_class == UNSEALED for _, e in events),
+        "are sealed with a revoked key": sum(
+            report.get_class(name, e) == AFTER_REVOCATION for name, e in events
+        ),
+        "are dated by a robot's wall clock": sum(e.time_basis == "wall_clock" for _, e in events),
+        "are dated by the recorder alone": sum(e.time_basis == "attested" for _, e in events),
+    }
+    yield from (f"{count} events {predicate}" for predicate, count in counts.items() if count)
 
 
 def describe_unwitnessed(report: Report) -> Iterator[str]:
@@ -1901,20 +1927,6 @@ def build_text_report(report: Report) -> Iterator[str]:
     if witness_times:
         yield f"  Witnesses saw {len(witness_times)} ranges by {format_time(max(witness_times))}."
 
-    yield "Only attested by the recorder:"
-    yield "  That it holds no other data, such as another branch of a fork"
-    yield "  The names of the robots" if report.header.path else "  The reasons for missing spans"
-    counts = {
-        "have no seal": sum(e.entry_class == UNSEALED for _, e in events),
-        "are sealed with a revoked key": sum(
-            report.get_class(name, e) == AFTER_REVOCATION for name, e in events
-        ),
-        "are dated by a robot's wall clock": sum(e.time_basis == "wall_clock" for _, e in events),
-        "are dated by the recorder alone": sum(e.time_basis == "attested" for _, e in events),
-    }
-    yield from (f"  {count} events {predicate}" for predicate, count in counts.items() if count)
-
-    unwitnessed = list(describe_unwitnessed(report))
     missing = [
         f"{robot.record.name!r} from {format_time(start)} to {format_time(end)}: {reason}"
         for robot in report.robots
@@ -1924,9 +1936,11 @@ def build_text_report(report: Report) -> Iterator[str]:
         missing.append(f"{redacted_count} payloads, redacted by {export.redaction}")
     findings = [str(finding) for robot in report.robots for finding in robot.state.findings]
     for title, lines in (
-        ("Unwitnessed", unwitnessed),
+        ("Only attested by the recorder", list(describe_attested(report))),
+        ("Unwitnessed", list(describe_unwitnessed(report))),
         ("Missing", missing),
         ("Findings", findings),
+        ("Not checked by this verifier", list(UNCHECKED.values())),
     ):
         yield f"{title}:"
         yield from (f"  {line}" for line in lines or ["none"])

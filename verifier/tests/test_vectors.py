@@ -21,6 +21,10 @@ def get_name(vector: Vector) -> str:
     return vector["name"]
 
 
+def get_vector(name: str) -> Vector:
+    return next(vector for vector in BUNDLES if vector["name"] == name)
+
+
 def run_verifier(vector: Vector, *options: str) -> int:
     bundle = BUNDLE_DIRECTORY / f"{vector['name']}.cbb"
     trust_root = BUNDLE_DIRECTORY / vector["trust_root"]
@@ -76,8 +80,26 @@ def test_rejects_forgery(vector: Vector, capsys: Capture) -> None:
     ],
 )
 def test_labels_forgery_that_cannot_be_rejected(name: str, expected: str, capsys: Capture) -> None:
-    assert run_verifier(next(vector for vector in BUNDLES if vector["name"] == name)) == 0
+    assert run_verifier(get_vector(name)) == 0
     assert expected in capsys.readouterr().out.split("Unwitnessed:")[1].split("Missing:")[0]
+
+
+@pytest.mark.parametrize(
+    ("name", "expected"),
+    [("attested-holes", "'picker' was elsewhere"), ("revoked", "sealed with a revoked key")],
+)
+def test_labels_what_is_only_attested(name: str, expected: str, capsys: Capture) -> None:
+    assert run_verifier(get_vector(name)) == 0
+    assert expected in capsys.readouterr().out.split("Only attested")[1].split("Unwitnessed:")[0]
+
+
+def test_names_what_it_does_not_check(capsys: Capture) -> None:
+    assert run_verifier(get_vector("witnessed")) == 0
+    section = capsys.readouterr().out.split("Not checked by this verifier:")[1]
+    assert "RFC 3161" in section
+    assert "Order between robots" in section
+    assert run_verifier(get_vector("witnessed"), "--format", "json") == 0
+    assert {"order", "timestamps"} <= json.loads(capsys.readouterr().out)["unchecked"].keys()
 
 
 @pytest.mark.parametrize("trust_root", ["absent.json", "index.json", "zone.cbb"])

@@ -1,6 +1,7 @@
 //! The tamper suite: authentic bundles, and forgeries with ever more keys.
 
 mod all_keys;
+mod attestations;
 mod authentic;
 mod forgery;
 mod junction;
@@ -52,6 +53,8 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_recorder_forgeries(&robots, &plain);
     suite.add_operator_forgeries(&robots, &witnessed);
     suite.add_junction_forgeries(&robots, &witnessed);
+    suite.add_hole_cases(&robots);
+    suite.add_revocation_cases(&robots);
     suite.0
 }
 
