@@ -33,7 +33,9 @@ impl ColdTier for SingleObjectTier {
         BlockCodec::new(1).decode_block(bytes)
     }
 
-    fn report_damage(&self, _: DamageReport) {}
+    async fn handle_damage(&self, _: &ObjectName, _: String) -> DamageReport {
+        unreachable!("the tier is not shared")
+    }
 
     async fn import_catalog(&self, _: &[RobotId]) -> Result<(), StoreError> {
         Ok(())

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cbb_format::{FormatError, RobotId, StoredRecord, Timestamp};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_storage::cold::{ColdError, ColdTier, ObjectName};
-use cbb_storage::{DamageReport, ScrubProgress, Store, StoreError};
+use cbb_storage::{DamageKind, DamageReport, ScrubProgress, Store, StoreError};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -18,6 +18,7 @@ use tokio::time::Instant;
 
 use crate::objects::Objects;
 use crate::pass::Pass;
+use crate::repair::RecentRepairs;
 use crate::{ArchiveError, Backend, BlockCodec, Cluster, ExpiryCounts, RetentionPlan, ShardView};
 
 /// One shard encodes while the other uploads.
@@ -96,6 +97,7 @@ pub(crate) struct Context {
     pub options: ArchiveOptions,
     pub codec: BlockCodec,
     pub import_lock: tokio::sync::Mutex<()>,
+    pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
     pass_lock: tokio::sync::Mutex<()>,
     stats: Mutex<ArchiveStats>,
 }
@@ -118,8 +120,14 @@ impl ColdTier for Context {
         self.codec.decode_block(bytes)
     }
 
-    fn report_damage(&self, report: DamageReport) {
-        self.cluster.report_damage(report);
+    async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport {
+        let (kind, reason) = match self.repair_object(object).await {
+            Ok(()) => (DamageKind::RepairedArchive, format!("{reason}; the original bytes are restored")),
+            Err(error) => (DamageKind::Archive, format!("{reason}; the repair failed: {error}")),
+        };
+        let report = DamageReport { kind, path: object.path.clone(), reason, ranges: Vec::new() };
+        self.cluster.report_damage(report.clone());
+        report
     }
 
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError> {
@@ -157,8 +165,11 @@ impl Context {
         let results: Vec<_> = stream::iter(writes).buffer_unordered(MAX_CONCURRENT_SHARDS).collect().await;
         self.import_entries(&[]).await?;
         results.into_iter().collect::<Result<(), _>>()?;
-        if pass.retention.is_some() && !pass.is_dry_run {
-            let deleted_objects = self.collect_garbage(&shards).await?;
+        if !pass.is_dry_run {
+            let mut deleted_objects = if pass.retention.is_some() { self.collect_garbage(&shards).await? } else { 0 };
+            for shard in &shards {
+                deleted_objects += self.delete_orphans(shard).await?;
+            }
             add_progress(PassReport { deleted_objects, ..PassReport::default() });
         }
         Ok(*total.lock())
@@ -252,10 +263,11 @@ impl Archive {
             store,
             cluster,
             is_shared: backend.is_shared(),
-            objects: Objects { backend, injected_read_delay: options.injected_read_delay },
+            objects: Objects::new(backend, options.injected_read_delay),
             codec: BlockCodec { level: options.compression_level, ..BlockCodec::new(digest_secret) },
             options,
             import_lock: Default::default(),
+            recent_repairs: Default::default(),
             pass_lock: Default::default(),
             stats: Mutex::default(),
         });

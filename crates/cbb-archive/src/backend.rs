@@ -45,7 +45,8 @@ pub struct Backend(Location);
 
 #[derive(Debug, Clone)]
 enum Location {
-    Shared(Arc<dyn ObjectStore>),
+    /// A store that all nodes reach, and its root if it is a directory.
+    Shared(Arc<dyn ObjectStore>, Option<PathBuf>),
     /// A directory of this node, which is created on first use.
     Private(PathBuf, OnceLock<Arc<dyn ObjectStore>>),
 }
@@ -66,12 +67,13 @@ impl Backend {
 
     /// Uses the objects below `prefix` in `store`, which all nodes reach.
     pub fn new_shared(store: Arc<dyn ObjectStore>, prefix: &str) -> Self {
-        Self(Location::Shared(Arc::new(PrefixStore::new(store, prefix))))
+        Self(Location::Shared(Arc::new(PrefixStore::new(store, prefix)), None))
     }
 
     /// Uses `directory`, which all nodes mount. It must exist, so that a missing mount is noticed.
     pub fn new_directory(directory: &Path, prefix: &str) -> Result<Self, ArchiveError> {
-        Ok(Self::new_shared(open_directory(directory).map_err(describe_error)?, prefix))
+        let store = PrefixStore::new(open_directory(directory).map_err(describe_error)?, prefix);
+        Ok(Self(Location::Shared(Arc::new(store), Some(directory.join(prefix)))))
     }
 
     /// Uses a bucket. No request is sent yet.
@@ -108,12 +110,23 @@ impl Backend {
     }
 
     pub(crate) fn is_shared(&self) -> bool {
-        matches!(self.0, Location::Shared(_))
+        matches!(self.0, Location::Shared(..))
+    }
+
+    /// Deletes the temporary file of an interrupted upload to `path`, which the library neither lists nor deletes.
+    pub(crate) async fn delete_partial_upload(&self, path: &str) -> std::io::Result<()> {
+        let (Location::Shared(_, Some(directory)) | Location::Private(directory, _)) = &self.0 else {
+            return Ok(());
+        };
+        match tokio::fs::remove_file(directory.join(format!("{path}#1"))).await {
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => Ok(()),
+            result => result,
+        }
     }
 
     pub(crate) fn get_store(&self) -> object_store::Result<&Arc<dyn ObjectStore>> {
         let (directory, store) = match &self.0 {
-            Location::Shared(store) => return Ok(store),
+            Location::Shared(store, _) => return Ok(store),
             Location::Private(directory, store) => (directory, store),
         };
         if let Some(store) = store.get() {

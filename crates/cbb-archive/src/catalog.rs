@@ -4,20 +4,20 @@
 //! replaces which, so two stewards need no lock and the store needs no conditional write.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
-use bytes::{Buf, BufMut, Bytes};
-use cbb_format::codec::{compute_checksum, verify_checksum};
+use bytes::Bytes;
 use cbb_format::{RobotId, ShardId};
-use cbb_storage::cold::Extent;
+use cbb_storage::cold::{Extent, ObjectName};
 use cbb_storage::{DamageKind, DamageReport};
-use futures::{Stream, StreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 
 use crate::archive::Context;
+use crate::envelope::decode_envelope;
 use crate::objects::parse_object_id;
 use crate::{ArchiveError, ShardView};
 
-const FORMAT_VERSION: u32 = 1;
 /// A listing starts this many numbers back, to find the entry of a second, slower steward.
 const LISTING_OVERLAP: u64 = 16;
 const MAX_CONCURRENT_READS: usize = 16;
@@ -30,36 +30,12 @@ pub(crate) fn get_extent_id(extent: &Extent) -> ExtentId {
     (parse_object_id(&extent.object.path).unwrap_or_default(), extent.get_offset())
 }
 
-/// One commit. It is stored as a CRC-32C, the format version and its postcard encoding.
+/// One commit.
 #[derive(Debug, Default, Serialize, Deserialize)]
 pub(crate) struct CatalogEntry {
     pub extents: Vec<Extent>,
     /// The extents that this and earlier entries cover with a higher generation.
     pub replaced: Vec<ExtentId>,
-}
-
-impl CatalogEntry {
-    pub fn encode(&self) -> Bytes {
-        let mut bytes = vec![0; 4];
-        bytes.put_u32_le(FORMAT_VERSION);
-        let mut bytes = postcard::to_extend(self, bytes).expect("serialization to a Vec cannot fail");
-        let checksum = compute_checksum(&bytes[4..]);
-        bytes[..4].copy_from_slice(&checksum.to_le_bytes());
-        bytes.into()
-    }
-
-    fn decode(path: &str, mut bytes: &[u8]) -> Result<Self, ArchiveError> {
-        let describe =
-            |reason: &dyn ToString| ArchiveError::Damaged { path: path.to_owned(), reason: reason.to_string() };
-        let checksum = bytes.try_get_u32_le().map_err(|error| describe(&error))?;
-        verify_checksum("catalogue entry", bytes, checksum).map_err(|error| describe(&error))?;
-        match bytes.try_get_u32_le().map_err(|error| describe(&error))? {
-            FORMAT_VERSION => postcard::from_bytes(bytes).map_err(|error| describe(&error)),
-            actual => Err(ArchiveError::Config(format!(
-                "{path} has archive format version {actual}; this release supports only {FORMAT_VERSION}"
-            ))),
-        }
-    }
 }
 
 /// An entry's number, which is one above the highest that its writer saw, and a random suffix.
@@ -97,6 +73,9 @@ impl Cursor {
 pub(crate) struct Position {
     /// Whether the imported extents are in a shared archive, once there is one.
     pub is_shared: Option<bool>,
+    /// The highest generation of an extent that was skipped because its object was missing. New extents
+    /// exceed it, so that they also replace that extent on a node that imports it unchecked.
+    pub skipped_generation: u32,
     /// Keyed by a shard of this node, and by a catalogue that it reads.
     cursors: BTreeMap<(ShardId, ShardId), Cursor>,
 }
@@ -136,8 +115,8 @@ impl Context {
     ) -> impl Stream<Item = (EntryName, Result<CatalogEntry, ArchiveError>)> + Send + Unpin {
         let read = move |name: EntryName| async move {
             let path = name.to_path(shard);
-            let bytes = self.objects.read(&path).await;
-            (name, bytes.and_then(|bytes| CatalogEntry::decode(&path, &bytes)))
+            let bytes = self.objects.read(&ObjectName::new_current(&path)).await;
+            (name, bytes.and_then(|bytes| decode_envelope(&path, &bytes)))
         };
         stream::iter(names).map(read).buffered(MAX_CONCURRENT_READS).boxed()
     }
@@ -161,20 +140,26 @@ impl Context {
         self.objects.write_verified(path, bytes).await.map(drop)
     }
 
-    /// Returns the extents of `entry` that `shard` needs.
-    async fn select_extents(&self, shard: &ShardView, entry: CatalogEntry) -> Result<Vec<Extent>, ArchiveError> {
-        let (mut extents, mut existence) = (Vec::new(), BTreeMap::new());
-        for extent in entry.extents {
-            // A private object is deleted as soon as this node's index no longer refers to it.
-            if !self.is_shared && !existence.contains_key(&extent.object) {
-                let exists = self.objects.get_length(&extent.object).await?.is_some();
-                existence.insert(extent.object.clone(), exists);
-            }
-            if existence.get(&extent.object) != Some(&false)
-                && shard.robots.binary_search(&extent.summary.stream.robot).is_ok()
-            {
-                extents.push(extent);
-            }
+    /// Returns the extents of `entry` that `shard` needs. It skips those that would replace this node's copy
+    /// by a missing object, and notes them in `position`.
+    async fn select_extents(
+        &self,
+        shard: &ShardView,
+        entry: CatalogEntry,
+        position: &mut Position,
+    ) -> Result<Vec<Extent>, ArchiveError> {
+        let mut extents = entry.extents;
+        extents.retain(|extent| shard.robots.binary_search(&extent.summary.stream.robot).is_ok());
+        // A private object is deleted as soon as this node's index no longer refers to it.
+        let must_exist = |extent: &&Extent| !self.is_shared || self.store.has_lower_generation(extent);
+        let objects: BTreeSet<_> = extents.iter().filter(must_exist).map(|extent| extent.object.clone()).collect();
+        let find_missing = |object: Arc<ObjectName>| async move {
+            Ok::<_, ArchiveError>((!self.objects.has_any_version(&object).await?).then_some(object))
+        };
+        let checks: Vec<_> = objects.into_iter().map(find_missing).collect();
+        let missing: BTreeSet<_> = stream::iter(checks).buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        for extent in extents.extract_if(.., |extent| missing.contains(&Some(extent.object.clone()))) {
+            position.skipped_generation = position.skipped_generation.max(extent.generation);
         }
         Ok(extents)
     }
@@ -205,7 +190,7 @@ impl Context {
             let (shard, source, names) = listing?;
             let mut entries = self.read_entries(source, names);
             while let Some((name, entry)) = entries.next().await {
-                extents.extend(self.select_extents(shard, self.skip_damage(entry)?).await?);
+                extents.extend(self.select_extents(shard, self.skip_damage(entry)?, &mut position).await?);
                 position.cursors.entry((shard.id, source)).or_default().advance(name);
                 position.is_shared = Some(self.is_shared);
                 if extents.len() >= MAX_EXTENTS_PER_IMPORT {

@@ -42,6 +42,9 @@ pub trait Cluster: Send + Sync {
         None
     }
 
+    /// Returns a lower bound on the time, if two nodes' clocks agree.
+    fn get_confirmed_time(&self) -> Option<Timestamp>;
+
     /// Returns the confirmed rules and what the holds protect, or nothing if there is no rule.
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String>;
 

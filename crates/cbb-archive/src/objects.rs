@@ -1,14 +1,16 @@
 //! Requests to the object store.
 
+use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::ShardId;
+use cbb_format::{NANOSECONDS_PER_SECOND, ShardId, Timestamp};
 use cbb_storage::cold::{ColdError, ObjectName};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use parking_lot::Mutex;
 
 use crate::{ArchiveError, Backend};
 
@@ -26,6 +28,14 @@ pub(crate) fn get_shard_prefix(shard: ShardId) -> String {
     format!("{OBJECTS_PREFIX}/{shard}")
 }
 
+pub(crate) fn get_object_path(shard: ShardId, id: u64) -> String {
+    format!("{}/{id:016x}", get_shard_prefix(shard))
+}
+
+pub(crate) fn get_parity_path(object_path: &str) -> String {
+    object_path.replacen(OBJECTS_PREFIX, "parity", 1)
+}
+
 /// Returns the id that ends the path of an object with records.
 pub(crate) fn parse_object_id(path: &str) -> Option<u64> {
     u64::from_str_radix(path.rsplit_once('/')?.1, 16).ok()
@@ -35,13 +45,30 @@ fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -
     ArchiveError::Request { operation, path: path.to_owned(), reason: error.to_string() }
 }
 
-/// The object store. Every path is written once and never changed.
+/// The object store. A path is written again only to restore its original bytes.
 pub(crate) struct Objects {
-    pub backend: Backend,
-    pub injected_read_delay: Duration,
+    backend: Backend,
+    injected_read_delay: Duration,
+    /// The versions that are damaged or missing, and whose object's current version has been verified.
+    superseded_versions: Mutex<BTreeSet<ObjectName>>,
 }
 
 impl Objects {
+    pub fn new(backend: Backend, injected_read_delay: Duration) -> Self {
+        Self { backend, injected_read_delay, superseded_versions: Mutex::default() }
+    }
+
+    /// Makes [`Objects::resolve_version`] return the current version of `object`.
+    pub fn prefer_current_version(&self, object: &ObjectName) {
+        self.superseded_versions.lock().insert(object.clone());
+    }
+
+    /// Returns the version that has the bytes of `object`.
+    pub fn resolve_version(&self, object: &ObjectName) -> ObjectName {
+        let is_superseded = self.superseded_versions.lock().contains(object);
+        if is_superseded { ObjectName::new_current(&object.path) } else { object.clone() }
+    }
+
     async fn get(&self, object: &ObjectName, options: GetOptions) -> Result<(u64, Bytes), Error> {
         if !self.injected_read_delay.is_zero() {
             tokio::time::sleep(self.injected_read_delay).await;
@@ -59,12 +86,18 @@ impl Objects {
     }
 
     /// Returns the length of `object`, or nothing if it does not exist.
-    pub async fn get_length(&self, object: &ObjectName) -> Result<Option<u64>, ArchiveError> {
+    async fn get_length(&self, object: &ObjectName) -> Result<Option<u64>, ArchiveError> {
         match self.get(object, GetOptions::new().with_head(true)).await {
             Ok((length, _)) => Ok(Some(length)),
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(describe_failure("find", &object.path, error)),
         }
+    }
+
+    /// Whether `object` or its current version exists.
+    pub async fn has_any_version(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
+        let current = ObjectName::new_current(&object.path);
+        Ok(self.get_length(object).await?.is_some() || self.get_length(&current).await?.is_some())
     }
 
     /// Uploads `bytes` in one request, which either creates the whole object or nothing, and
@@ -93,6 +126,7 @@ impl Objects {
 
     /// Reads exactly `range`, for a caller that waits.
     pub async fn read_range(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError> {
+        let object = &self.resolve_version(object);
         let describe = |reason: String| describe_failure("read", &object.path, reason).to_string();
         let read_twice = async {
             let hedge = async {
@@ -122,22 +156,40 @@ impl Objects {
             .unwrap_or_else(|_| Err(ColdError::Unavailable(describe(format!("no reply in {READ_TIMEOUT:?}")))))
     }
 
-    /// Reads the current version of a whole object.
-    pub async fn read(&self, path: &str) -> Result<Bytes, ArchiveError> {
-        let object = ObjectName { path: path.to_owned(), version: None };
-        match self.get(&object, GetOptions::new()).await {
+    /// Reads a whole object. A missing one counts as damaged.
+    pub async fn read(&self, object: &ObjectName) -> Result<Bytes, ArchiveError> {
+        match self.get(object, GetOptions::new()).await {
             Ok((_, bytes)) => Ok(bytes),
-            Err(error) => Err(describe_failure("read", path, error)),
+            Err(Error::NotFound { .. }) => {
+                Err(ArchiveError::Damaged { path: object.path.clone(), reason: "it is missing".into() })
+            }
+            Err(error) => Err(describe_failure("read", &object.path, error)),
         }
     }
 
     /// Returns the paths below `prefix` that sort after `prefix/start`, from all pages, in order.
     pub async fn list(&self, prefix: &str, start: &str) -> Result<Vec<String>, ArchiveError> {
+        self.list_matching(prefix, start, |_| true).await
+    }
+
+    /// Returns the paths below `prefix` that were written before `cutoff`, by the store's clock.
+    pub async fn list_modified_before(&self, prefix: &str, cutoff: Timestamp) -> Result<Vec<String>, ArchiveError> {
+        self.list_matching(prefix, "", |object| object.last_modified.timestamp() < cutoff / NANOSECONDS_PER_SECOND)
+            .await
+    }
+
+    async fn list_matching(
+        &self,
+        prefix: &str,
+        start: &str,
+        is_match: impl Fn(&ObjectMeta) -> bool + Sync,
+    ) -> Result<Vec<String>, ArchiveError> {
         let (prefix_path, offset) = (Path::from(prefix), Path::from(format!("{prefix}/{start}")));
         let store = self.backend.get_store().map_err(|error| describe_failure("list", prefix, error))?;
-        let listing = store.list_with_offset(Some(&prefix_path), &offset);
-        let mut paths: Vec<String> = (listing.map_ok(|object| object.location.into()).try_collect().await)
-            .map_err(|error| describe_failure("list", prefix, error))?;
+        let (mut listing, mut paths) = (store.list_with_offset(Some(&prefix_path), &offset), Vec::<String>::new());
+        while let Some(object) = listing.try_next().await.map_err(|error| describe_failure("list", prefix, error))? {
+            paths.extend(is_match(&object).then(|| object.location.into()));
+        }
         paths.sort_unstable();
         Ok(paths)
     }
@@ -151,6 +203,7 @@ impl Objects {
 
     /// Deletes an object. A versioned bucket keeps it until its lifecycle rule removes the version.
     pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
+        self.backend.delete_partial_upload(path).await.map_err(|error| describe_failure("delete", path, error))?;
         match async { self.backend.get_store()?.delete(&Path::from(path)).await }.await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),
             Err(error) => Err(describe_failure("delete", path, error)),

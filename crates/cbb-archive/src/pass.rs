@@ -1,6 +1,6 @@
 //! Selects and reads what a pass writes: old hot records, and the extents that retention replaces.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags, Timestamp};
@@ -9,6 +9,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::archive::Context;
 use crate::catalog::{ExtentId, get_extent_id};
+use crate::garbage::ObjectUsage;
 use crate::retention::{StreamPlan, create_tombstone};
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
 
@@ -25,6 +26,17 @@ pub(crate) struct Pass {
     pub retention: Option<Arc<RetentionPlan>>,
     /// Only counts what retention would delete.
     pub is_dry_run: bool,
+}
+
+/// The extents that a pass copies, because only a whole object can be deleted.
+#[derive(Default)]
+pub(crate) struct Rewrites {
+    /// The objects in which an extent is due or has been replaced.
+    objects: BTreeSet<u64>,
+    /// [`ObjectUsage::remainders`].
+    remainders: BTreeMap<StreamKey, SequenceSet>,
+    /// The lowest generation that the pass may write.
+    min_generation: u32,
 }
 
 /// A range of one branch that is written with one generation.
@@ -75,35 +87,36 @@ impl Context {
         Ok(Some(Arc::new(StreamPlan { plan: plan.clone(), held, confirmed_receipts })))
     }
 
-    /// Returns the objects in which an extent is due or has been replaced. Their other extents must
-    /// be copied, because only a whole object can be deleted.
-    pub async fn list_rewritten_objects(&self, shard: &ShardView, pass: &Pass) -> Result<BTreeSet<u64>, ArchiveError> {
+    pub async fn plan_rewrites(&self, shard: &ShardView, pass: &Pass) -> Result<Rewrites, ArchiveError> {
+        let min_generation = self.get_position().skipped_generation + 1;
         if pass.retention.is_none() {
-            return Ok(BTreeSet::new());
+            return Ok(Rewrites { min_generation, ..Rewrites::default() });
         }
-        let mut objects = self.read_object_usage(&shard.relatives).await?.replaced;
+        let ObjectUsage { replaced: mut objects, remainders, .. } = self.read_object_usage(&shard.relatives).await?;
         for stream in self.list_shard_streams(shard) {
             let Some(plan) = self.create_stream_plan(pass, stream).await? else { continue };
             let extents = self.store.list_extents(&stream).await?;
             let due = extents.iter().filter(|(_, extent)| plan.is_due(&extent.summary, extent.policy_tag));
             objects.extend(due.map(|(_, extent)| get_extent_id(extent).0));
         }
-        Ok(objects)
+        Ok(Rewrites { objects, remainders, min_generation })
     }
 
-    /// Returns a unit for each group of overlapping extents of which one is in `objects`.
+    /// Returns a unit for each group of overlapping extents of which one is in `rewrites`.
     async fn list_cold_units(
         &self,
         stream: StreamKey,
         plan: Option<&Arc<StreamPlan>>,
-        objects: &BTreeSet<u64>,
+        rewrites: &Rewrites,
     ) -> Result<Vec<Unit>, ArchiveError> {
         let mut extents = self.store.list_extents(&stream).await?;
         extents.sort_by_key(|(branch, extent)| (*branch, extent.summary.range.sequences));
         let mut units: Vec<(Unit, bool)> = Vec::new();
         for (branch, extent) in extents {
             let (id, Extent { summary, generation, .. }) = (get_extent_id(&extent), extent);
-            let (sequences, is_due) = (summary.range.sequences, objects.contains(&id.0));
+            let sequences = summary.range.sequences;
+            let overlaps = |set: &SequenceSet| !SequenceSet::from_iter([sequences]).intersect(set).is_empty();
+            let is_due = rewrites.objects.contains(&id.0) || rewrites.remainders.get(&stream).is_some_and(overlaps);
             match units.last_mut() {
                 Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
                     unit.sequences.last = unit.sequences.last.max(sequences.last);
@@ -117,7 +130,7 @@ impl Context {
                         stream,
                         branch,
                         sequences,
-                        generation: generation + 1,
+                        generation: rewrites.min_generation.max(generation + 1),
                         replaced: vec![id],
                         plan: plan.cloned(),
                         proof_sequences: SequenceSet::default(),
@@ -132,15 +145,10 @@ impl Context {
         Ok(units.into_iter().filter_map(|(unit, is_due)| is_due.then_some(unit)).collect())
     }
 
-    async fn list_units(
-        &self,
-        stream: StreamKey,
-        pass: &Pass,
-        rewritten_objects: &BTreeSet<u64>,
-    ) -> Result<Vec<Unit>, ArchiveError> {
+    async fn list_units(&self, stream: StreamKey, pass: &Pass, rewrites: &Rewrites) -> Result<Vec<Unit>, ArchiveError> {
         let (mut units, plan) = (Vec::new(), self.create_stream_plan(pass, stream).await?);
-        if !rewritten_objects.is_empty() {
-            units = self.list_cold_units(stream, plan.as_ref(), rewritten_objects).await?;
+        if !rewrites.objects.is_empty() {
+            units = self.list_cold_units(stream, plan.as_ref(), rewrites).await?;
         }
         for (branch, sequences) in self.store.list_hot_ranges(&stream, pass.received_before).await? {
             let (plan, replaced) = (plan.clone(), Vec::new());
@@ -148,7 +156,7 @@ impl Context {
                 stream,
                 branch,
                 sequences,
-                generation: 1,
+                generation: rewrites.min_generation,
                 replaced,
                 plan,
                 proof_sequences: SequenceSet::default(),
@@ -230,7 +238,7 @@ impl Context {
         &'a self,
         shard: &'a ShardView,
         pass: &'a Pass,
-        rewritten_objects: &'a BTreeSet<u64>,
+        rewrites: &'a Rewrites,
     ) -> impl Stream<Item = Result<Page, ArchiveError>> + Send + 'a {
         let read_unit = move |unit: Unit| {
             let unit = Arc::new(unit);
@@ -245,7 +253,7 @@ impl Context {
             })
         };
         stream::iter(self.list_shard_streams(shard))
-            .then(move |stream| self.list_units(stream, pass, rewritten_objects))
+            .then(move |stream| self.list_units(stream, pass, rewrites))
             .map_ok(move |units| stream::iter(units).flat_map(read_unit))
             .try_flatten()
     }

@@ -11,13 +11,17 @@ use futures::{StreamExt, TryStreamExt};
 
 use crate::archive::Context;
 use crate::catalog::CatalogEntry;
-use crate::objects::get_shard_prefix;
+use crate::envelope::encode_envelope;
+use crate::objects::get_object_path;
+use crate::orphans::{COMMIT_TIMEOUT_NS, UploadMarker};
 use crate::pass::{Page, Pass};
 use crate::{ArchiveError, ExpiryBatch, ExpiryCounts, PassReport, ShardView};
 
 const MAX_CONCURRENT_JOBS: usize = 4;
 /// A crash wastes at most this many uploads.
 const MAX_OBJECTS_PER_ENTRY: usize = 64;
+/// A slow pass commits fewer objects at a time, well within [`COMMIT_TIMEOUT_NS`].
+const COMMIT_INTERVAL_NS: i64 = COMMIT_TIMEOUT_NS / 12;
 
 /// A page whose records have been replaced by their blocks.
 struct EncodedPage {
@@ -55,8 +59,8 @@ impl Context {
                 blocks: if is_dry_run { Vec::new() } else { codec.encode_records(records) },
             })
         };
-        let rewritten_objects = self.list_rewritten_objects(shard, pass).await?;
-        let mut pages = (self.read_pages(shard, pass, &rewritten_objects))
+        let rewrites = self.plan_rewrites(shard, pass).await?;
+        let mut pages = (self.read_pages(shard, pass, &rewrites))
             .map_ok(|page| self.platform.run_blocking(WorkClass::Background, move || encode(page)))
             .try_buffered(MAX_CONCURRENT_JOBS.min(self.platform.executor.get_parallelism()))
             .boxed();
@@ -68,7 +72,8 @@ impl Context {
             object: ObjectBuilder::new(self.platform.generate_random()),
             entry: CatalogEntry::default(),
             report: PassReport::default(),
-            uploaded_paths: Vec::new(),
+            markers: Vec::new(),
+            first_upload_time: 0,
             queue: VecDeque::new(),
             queued_bytes: 0,
             extent_receipt: None,
@@ -81,8 +86,8 @@ impl Context {
         };
         let result = result.await;
         // No catalogue entry names these objects.
-        for path in writer.uploaded_paths {
-            if self.objects.delete(&path).await.is_err() {
+        for marker in writer.markers {
+            if self.delete_upload(marker).await.is_err() {
                 break;
             }
         }
@@ -101,7 +106,9 @@ struct ShardWriter<'a> {
     entry: CatalogEntry,
     /// What `entry` and `object` contain.
     report: PassReport,
-    uploaded_paths: Vec<String>,
+    /// The uploads that are not committed, and the monotonic time at which the first began.
+    markers: Vec<UploadMarker>,
+    first_upload_time: u64,
     /// The pages that follow `object`. They fill another one, so that the last object is not small.
     queue: VecDeque<EncodedPage>,
     queued_bytes: usize,
@@ -147,21 +154,35 @@ impl ShardWriter<'_> {
         }
         if is_full {
             self.upload_object().await?;
-        }
-        if self.uploaded_paths.len() >= MAX_OBJECTS_PER_ENTRY {
-            self.commit().await?;
+            if self.markers.len() >= MAX_OBJECTS_PER_ENTRY || self.get_upload_age_ns() >= COMMIT_INTERVAL_NS {
+                self.commit().await?;
+            }
         }
         Ok(())
+    }
+
+    fn get_upload_age_ns(&self) -> i64 {
+        (self.context.platform.clock.get_monotonic_time() - self.first_upload_time) as i64
     }
 
     async fn upload_object(&mut self) -> Result<(), ArchiveError> {
         let next_object = ObjectBuilder::new(self.context.platform.generate_random());
         let object = std::mem::replace(&mut self.object, next_object);
-        let path = format!("{}/{:016x}", get_shard_prefix(self.shard.id), object.get_id());
+        let (shard, object_id, clock) = (self.shard.id, object.get_id(), &self.context.platform.clock);
+        let marker = UploadMarker { shard, object_id, started_at: clock.get_wall_time() };
+        if self.markers.is_empty() {
+            self.first_upload_time = clock.get_monotonic_time();
+        }
+        self.markers.push(marker);
+        self.context.write_marker(marker).await?;
         let (bytes, extents) = object.finish();
         self.report.written_objects += 1;
         self.report.written_bytes += bytes.len() as u64;
-        self.uploaded_paths.push(path.clone());
+        let path = get_object_path(shard, object_id);
+        // Peers refill a damaged private object.
+        if self.context.is_shared {
+            self.context.write_parity(&path, bytes.clone()).await?;
+        }
         let name = Arc::new(self.context.objects.write_verified(path, bytes).await?);
         for mut extent in extents {
             extent.object = name.clone();
@@ -173,7 +194,7 @@ impl ShardWriter<'_> {
     async fn commit(&mut self) -> Result<(), ArchiveError> {
         let (entry, report) = (std::mem::take(&mut self.entry), std::mem::take(&mut self.report));
         if !entry.extents.is_empty() {
-            let bytes = entry.encode();
+            let bytes = encode_envelope(&entry);
             if let Some(plan) = self.pass.retention.as_ref().filter(|_| report.expiry.has_deletion()) {
                 let batch = ExpiryBatch {
                     shard: self.shard.id,
@@ -183,9 +204,16 @@ impl ShardWriter<'_> {
                 };
                 self.context.cluster.record_expiry(batch).await.map_err(ArchiveError::Retention)?;
             }
+            if self.get_upload_age_ns() >= COMMIT_TIMEOUT_NS {
+                let reason = "the first upload is so old that it may be deleted as an orphan".into();
+                return Err(ArchiveError::Request { operation: "commit", path: self.markers[0].to_path(), reason });
+            }
             // Even a request that fails may have created the entry.
-            self.uploaded_paths.clear();
+            let markers = std::mem::take(&mut self.markers);
             self.context.commit_entry(self.shard.id, bytes).await?;
+            for marker in markers {
+                self.context.objects.delete(&marker.to_path()).await?;
+            }
         }
         // Without a shared archive every replica deletes the same events, and one counts them.
         let expiry = if self.shard.is_steward { report.expiry } else { ExpiryCounts::default() };

@@ -69,6 +69,8 @@ pub enum DamageKind {
     MissingFile,
     /// An object of the shared archive. Reads of it fail until it is restored there.
     Archive,
+    /// An object of the shared archive or its parity, which has been restored from the other.
+    RepairedArchive,
 }
 
 /// Damage that the store has detected and stopped serving.

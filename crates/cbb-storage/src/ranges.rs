@@ -137,6 +137,16 @@ impl StreamRanges {
         }
     }
 
+    /// Whether the generations from `generation` upwards cover `sequences` on one branch, and on each
+    /// other branch whatever it has of them.
+    pub fn covers_all_branches(&self, generation: u32, sequences: SequenceRange) -> bool {
+        let covers = |layer: Layer, part| self.covers(Layer { generation, ..layer }, part);
+        self.0.iter().any(|(layer, _)| covers(*layer, sequences))
+            && self
+                .iter()
+                .all(|(layer, range)| range.sequences.intersect(&sequences).is_none_or(|it| covers(layer, it)))
+    }
+
     /// Whether higher generations cover `sequences` of `layer`.
     pub fn supersedes(&self, layer: Layer, sequences: SequenceRange) -> bool {
         let generation = layer.generation + 1;

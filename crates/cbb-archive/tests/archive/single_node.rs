@@ -20,6 +20,10 @@ impl Cluster for SingleShard {
         vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_steward: true }]
     }
 
+    fn get_confirmed_time(&self) -> Option<Timestamp> {
+        None
+    }
+
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
         Ok(None)
     }

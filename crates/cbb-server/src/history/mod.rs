@@ -100,6 +100,10 @@ impl Cluster for NodeCluster {
         (!state.restorations.is_empty()).then(|| state.shards.iter().map(|shard| shard.id).collect())
     }
 
+    fn get_confirmed_time(&self) -> Option<Timestamp> {
+        Some(self.get_node().ok()?.replica.get_time_interval()?.earliest)
+    }
+
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
         let state = self.control.get_state();
         if state.retention.rules.is_empty() {
@@ -142,7 +146,7 @@ impl Cluster for NodeCluster {
         tracing::error!(detail, "the archive is damaged");
         let Ok(node) = self.get_node() else { return };
         let finding = Finding {
-            discriminator: compute_checksum(report.path.as_bytes()).into(),
+            discriminator: (report.kind as u64) << 32 | u64::from(compute_checksum(report.path.as_bytes())),
             ..Finding::new(FindingKind::StorageDamage, node.id, node.get_wall_time(), detail)
         };
         let control = self.control.clone();

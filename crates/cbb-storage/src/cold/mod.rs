@@ -55,8 +55,8 @@ pub trait ColdTier: Send + Sync {
     /// Decodes and verifies the bytes of a [`ColdBlock`]. It blocks.
     fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError>;
 
-    /// Receives damage in a shared object, which no replica can repair.
-    fn report_damage(&self, report: DamageReport);
+    /// Tries to repair the shared `object`, and reports the result.
+    async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport;
 
     /// Imports the new catalogue entries, and all entries of the shards of `restarted_robots`.
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError>;
@@ -89,6 +89,26 @@ impl Store {
             .filter(|(layer, _)| layer.generation > 0)
             .map(|(_, range)| range.sequences)
             .collect()
+    }
+
+    /// Whether this store needs data of a lower generation within the range of `extent`, on any branch.
+    pub fn has_lower_generation(&self, extent: &Extent) -> bool {
+        let catalog = self.shared.get_catalog();
+        let indexed = catalog.manifest.streams.get(&extent.summary.stream);
+        let sequences = extent.summary.range.sequences;
+        // Ranges that are not indexed yet have generation 0.
+        let mut held = self.get_ranges(&extent.summary.stream).into_iter();
+        held.any(|range| {
+            (range.sequences.intersect(&sequences))
+                .is_some_and(|part| !indexed.is_some_and(|it| it.covers_all_branches(extent.generation, part)))
+        })
+    }
+
+    /// Whether higher generations cover the range of the imported `extent` on every branch.
+    pub fn is_extent_superseded(&self, extent: &Extent) -> bool {
+        let catalog = self.shared.get_catalog();
+        (catalog.manifest.streams.get(&extent.summary.stream))
+            .is_some_and(|ranges| ranges.covers_all_branches(extent.generation + 1, extent.summary.range.sequences))
     }
 
     /// Makes sure that a new or emptied store has read the archive's catalogue once, and imports

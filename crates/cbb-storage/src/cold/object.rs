@@ -20,6 +20,13 @@ pub struct ObjectName {
     pub version: Option<String>,
 }
 
+impl ObjectName {
+    /// Names the current version of the object at `path`.
+    pub fn new_current(path: &str) -> Self {
+        Self { path: path.to_owned(), version: None }
+    }
+}
+
 /// Consecutive records, encoded by the cold tier.
 #[derive(Debug, Clone)]
 pub struct ColdBlock {

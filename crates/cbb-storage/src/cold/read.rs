@@ -83,9 +83,18 @@ impl Shared {
         records.iter().find(is_match).cloned().ok_or_else(describe_hole)
     }
 
-    /// Handles a failed read of `entry`. Returns nothing if its extent has been replaced, so that
-    /// the read should start again.
+    /// Handles a failed read of `entry`. Returns nothing if its extent has been replaced or repaired,
+    /// so that the read should start again.
     pub async fn handle_cold_failure(
+        self: &Arc<Self>,
+        entry: &Entry,
+        error: ColdError,
+    ) -> Result<Option<DamageReport>, StoreError> {
+        Ok(self.repair_extent(entry, error).await?.filter(|report| report.kind != DamageKind::RepairedArchive))
+    }
+
+    /// Repairs or discards the extent of `entry`. Returns nothing if it has been replaced.
+    async fn repair_extent(
         self: &Arc<Self>,
         entry: &Entry,
         error: ColdError,
@@ -111,21 +120,16 @@ impl Shared {
         if !tier.is_shared() {
             return Ok(self.discard_blocks(vec![(extent, ReadError::Damaged(reason))]).await?.pop());
         }
-        let report = DamageReport {
-            kind: DamageKind::Archive,
-            path: extent.object.map(|object| object.path.clone()).unwrap_or_default(),
-            reason,
-            ranges: vec![(stream, sequences)],
-        };
-        tier.report_damage(report.clone());
-        Ok(Some(report))
+        // A repair can outlast the query that found the damage.
+        let object = extent.object.unwrap_or_default();
+        self.run_detached(async move { Ok(Some(tier.handle_damage(&object, reason).await)) }).await
     }
 
     pub async fn scrub_extent(self: &Arc<Self>, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
         let mut level = vec![extent.to_entry(0, FileId::default())];
         while !level.is_empty() {
             if let Err(error) = self.fetch_digests(&level).await {
-                return self.handle_cold_failure(&level[0], error).await;
+                return self.repair_extent(&level[0], error).await;
             }
             let check = |entry: Entry| async move {
                 let children = match entry.target {
@@ -139,7 +143,7 @@ impl Shared {
             let checks = stream::iter(level).map(check).buffered(MAX_CONCURRENT_SCRUB_READS);
             level = match checks.try_concat().await {
                 Ok(children) => children,
-                Err(failure) => return self.handle_cold_failure(&failure.0, failure.1).await,
+                Err(failure) => return self.repair_extent(&failure.0, failure.1).await,
             };
         }
         Ok(None)

@@ -8,7 +8,7 @@ use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_line, print_table};
 use crate::storage_job::{report_errors, run_job, sum_counter};
 
-/// Verify all stored history again, and repair damaged copies from other replicas
+/// Verify all stored history again, and repair damage from other replicas or from parity
 #[derive(clap::Args)]
 #[command(after_help = "Exits 0 if everything is intact or was repaired, otherwise 1.
 

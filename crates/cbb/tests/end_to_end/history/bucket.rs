@@ -11,7 +11,7 @@ use super::faulty_proxy::{Fault, FaultyProxy};
 use super::seaweed::Seaweed;
 use super::*;
 
-async fn find_objects(bucket: &AmazonS3, pattern: &str) -> Vec<Path> {
+pub async fn find_objects(bucket: &AmazonS3, pattern: &str) -> Vec<Path> {
     let mut paths: Vec<Path> = bucket.list(None).map_ok(|object| object.location).try_collect().await.unwrap();
     paths.retain(|path| path.as_ref().contains(pattern));
     paths
@@ -113,7 +113,10 @@ async fn locked_and_encrypted_objects_survive_overwrites_and_deletions() {
     }
     restart_nodes(&cluster, |_| ()).await;
     incident.assert_unchanged(&cluster).await;
-    assert!(cluster.run("scrub").await.assert_success().stdout.contains("1 damaged, 1 repaired"));
+    assert!(
+        cluster.run("scrub").await.assert_success().stdout.contains("2 damaged, 2 repaired"),
+        "the catalogue and the parity"
+    );
     erase_stores(&cluster).await;
     assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
 
@@ -121,6 +124,32 @@ async fn locked_and_encrypted_objects_survive_overwrites_and_deletions() {
     cluster.run("retention set --type lidar --max-age 1d").await.assert_success();
     assert_eq!(run_job(&cluster, "retention apply", "redacted_events").await, EVENT_COUNT);
     assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart expired"]);
+}
+
+#[tokio::test]
+async fn lost_version_is_restored_from_a_damaged_copy_with_another_version() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    let configuration = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+    let options = ["-X", "PUT", "-H", "content-type:application/xml", "--data", configuration];
+    store.send_request("?versioning=", &options).await.unwrap();
+    let (cluster, bucket) =
+        (start_with_robots(&store.format_settings(&store.endpoint), &["cart"]).await, store.create_client());
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    let path = find_objects(&bucket, "/objects/").await.remove(0);
+    let object = bucket.get(&path).await.unwrap();
+    let (version, original) = (object.meta.version.clone().unwrap(), object.bytes().await.unwrap());
+    let mut copy = original.to_vec();
+    copy[original.len() / 2] ^= 1;
+    bucket.put(&path, copy.into()).await.unwrap();
+    store.send_request(&format!("/{path}?versionId={version}"), &["-X", "DELETE"]).await.unwrap();
+
+    for _ in 0..2 {
+        restart_nodes(&cluster, |_| ()).await;
+        incident.assert_unchanged(&cluster).await;
+        assert!(bucket.get(&path).await.unwrap().bytes().await.unwrap() == original);
+    }
+    cluster.run("scrub").await.assert_success();
 }
 
 #[tokio::test]

@@ -52,7 +52,30 @@ async fn scrub_restores_the_catalogue_from_the_nodes_and_their_indexes_from_the_
 }
 
 #[tokio::test]
-async fn damaged_archive_object_is_named_and_is_served_again_once_it_is_restored() {
+async fn damaged_archive_object_and_its_parity_are_restored_from_each_other() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    let path = find_files(&cluster, "/objects/").remove(0).1;
+    let original = std::fs::read(&path).unwrap();
+
+    invert_byte(&cluster, "/parity/");
+    assert_scrub_repairs(&cluster).await;
+    let mut damaged = original[..original.len() - 100].to_vec();
+    damaged[300_000..][..4096].fill(0);
+    std::fs::write(&path, damaged).unwrap();
+    assert_scrub_repairs(&cluster).await;
+    assert!(std::fs::read(&path).unwrap() == original, "the scrub did not restore the bytes");
+
+    invert_byte(&cluster, "/objects/");
+    restart_nodes(&cluster, |_| ()).await;
+    incident.assert_unchanged(&cluster).await;
+    assert!(std::fs::read(&path).unwrap() == original, "the query did not restore the bytes");
+    assert_eq!(list_finding_kinds(&cluster).await, ["storage_damage"]);
+}
+
+#[tokio::test]
+async fn irreparable_archive_object_is_named_and_is_served_again_once_it_is_restored() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart", "door"]).await;
     let start = Timestamp::now();
     record_with(&cluster, "door", "", &[json!({"type": "open"})]).await;
@@ -60,7 +83,9 @@ async fn damaged_archive_object_is_named_and_is_served_again_once_it_is_restored
     let site = close_window(&cluster, start, &["cart", "door"]).await;
     wait_until_logged(&cluster, &site).await;
     archive_everything(&cluster).await;
-    invert_byte(&cluster, "/objects/");
+    let path = find_files(&cluster, "/objects/").remove(0).1;
+    let original = std::fs::read(&path).unwrap();
+    std::fs::write(&path, [&original[..300_000], &[0; 100_000], &original[400_000..]].concat()).unwrap();
     restart_nodes(&cluster, |_| ()).await;
 
     let answer = run_query(&cluster, &site).await;
@@ -70,7 +95,7 @@ async fn damaged_archive_object_is_named_and_is_served_again_once_it_is_restored
     assert!(output.status == 1 && output.stdout.contains("NOT REPAIRED"), "{output:?}");
     assert_eq!(list_finding_kinds(&cluster).await, ["storage_damage"]);
 
-    invert_byte(&cluster, "/objects/");
+    std::fs::write(&path, original).unwrap();
     cluster.run("scrub").await.assert_success();
     incident.assert_unchanged(&cluster).await;
 }

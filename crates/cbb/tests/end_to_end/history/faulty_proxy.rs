@@ -25,6 +25,8 @@ pub enum Fault {
     WrongBytes,
     /// A catalogue entry is stored, and its upload gets status 500.
     LostCommitReply,
+    /// The upload of a catalogue entry is neither forwarded nor answered.
+    StalledCommit,
 }
 
 pub struct FaultyProxy {
@@ -69,6 +71,7 @@ impl FaultyProxy {
             Some(Fault::StalledRead) if is_read && self.read_count.fetch_add(1, Ordering::Relaxed) == 0 => {
                 tokio::time::sleep(Duration::from_secs(3600)).await;
             }
+            Some(Fault::StalledCommit) if is_upload && url.contains("/catalog/") => std::future::pending().await,
             _ => {}
         }
         let reply = self.http.request(head.method, &url).headers(head.headers).body(body.clone()).send().await.ok()?;
