@@ -61,7 +61,7 @@ pub enum LogChange {
         /// At most the number of witnesses.
         threshold: usize,
     },
-    /// Adds a new key, which signs beside the active ones.
+    /// Adds a new log key, which signs beside the active ones, and a recorder key, which signs once those are retired.
     RotateKey {
         /// The newest active key. If there is a newer one, the request was repeated and does nothing.
         current_key: String,

@@ -65,6 +65,16 @@ pub struct Membership {
     /// Members from which the control state can be fetched.
     #[schema(value_type = Vec<Object>)]
     pub seeds: Vec<NodeContact>,
-    /// Issues the node's HTTP certificate.
+    /// The authority that the cluster was created with.
     pub authority: CertificateAuthority,
+    /// Its successors, oldest first.
+    #[serde(default)]
+    pub later_authorities: Vec<CertificateAuthority>,
+}
+
+impl Membership {
+    /// Returns the authority that issues the node's HTTP certificate.
+    pub fn get_current_authority(&self) -> &CertificateAuthority {
+        self.later_authorities.last().unwrap_or(&self.authority)
+    }
 }

@@ -35,6 +35,8 @@ pub struct FleetInfo {
     pub id: FleetId,
     /// Base URLs of the cluster's current nodes.
     pub endpoints: Vec<String>,
+    /// The PEM certificate of the API's current authority.
+    pub ca_certificate: String,
 }
 
 /// The public half of what a robot generates for itself.

@@ -37,7 +37,8 @@ pub enum TrustRootError {
 }
 
 impl TrustRoot {
-    const VERSION: u32 = 1;
+    /// The version of the format.
+    pub const VERSION: u32 = 1;
 
     /// Creates a trust root with one recorder key and no transparency log.
     pub fn new(fleet: FleetId, recorder_key: PublicKey) -> Self {

@@ -150,7 +150,7 @@ impl QueryResult {
 
     /// Starts streaming the answer's bundle, signed with the recorder's key.
     pub fn into_bundle(self, export: ExportInfo, log_proofs: LogProofs) -> Body {
-        let key = self.engine.control.get_state().fleet.derive_recorder_key();
+        let key = self.engine.control.get_state().transparency.settings.derive_recorder_key();
         let platform = self.engine.platform.clone();
         let (charged, export) = (self.charged, Arc::new(export));
         let registry_source = charged.clone();

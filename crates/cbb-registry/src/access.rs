@@ -134,6 +134,28 @@ pub struct AuditHead {
     pub max_time: i64,
 }
 
+/// A certificate authority of the HTTP API. Only nodes may see its key.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ApiAuthority {
+    /// The subject's common name.
+    pub name: String,
+    /// The certificate in PEM.
+    pub certificate: String,
+    /// The private key in PEM.
+    pub private_key: String,
+    /// The number of nodes that had been removed when it was generated. None of them has its key.
+    pub removed_node_count: usize,
+}
+
+impl std::fmt::Debug for ApiAuthority {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.debug_struct("ApiAuthority").field("name", &self.name).finish_non_exhaustive()
+    }
+}
+
+/// Each earlier authority adds one certificate to the TLS handshake.
+const MAX_LATER_AUTHORITIES: usize = 32;
+
 /// A change of [`Access`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum AccessCommand {
@@ -147,6 +169,8 @@ pub enum AccessCommand {
     AdvanceAuditHead(AuditHead),
     /// Records that the webhook has accepted this many findings. The count never decreases.
     AdvanceWebhookCursor(u64),
+    /// Makes this the current authority, unless that one already excludes as many removed nodes.
+    ReplaceAuthority(ApiAuthority),
 }
 
 /// The tables of tokens and audit heads.
@@ -160,6 +184,8 @@ pub struct Access {
     pub audit_heads: OrdMap<Hash, AuditHead>,
     /// The number of findings that the webhook has accepted.
     pub webhook_cursor: u64,
+    /// The successors of the authority that the cluster was created with, oldest first.
+    pub later_authorities: Arc<Vec<ApiAuthority>>,
 }
 
 impl Access {
@@ -182,6 +208,14 @@ impl Access {
             }
             AccessCommand::AdvanceWebhookCursor(count) => {
                 self.webhook_cursor = self.webhook_cursor.max(count);
+                Ok(())
+            }
+            AccessCommand::ReplaceAuthority(authority) => {
+                let authorities = Arc::make_mut(&mut self.later_authorities);
+                if authorities.last().is_none_or(|current| current.removed_node_count < authority.removed_node_count) {
+                    authorities.push(authority);
+                    authorities.drain(..authorities.len().saturating_sub(MAX_LATER_AUTHORITIES));
+                }
                 Ok(())
             }
             AccessCommand::AdvanceAuditHead(head) => {

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use cbb_format::{FleetId, NodeId, RobotId, SigningKey, SiteId};
+use cbb_format::{FleetId, NodeId, RobotId, SiteId};
 use serde::{Deserialize, Serialize};
 
 use crate::placement::PlacementSettings;
@@ -25,11 +25,6 @@ impl Fleet {
     pub fn get_digest_secret(&self) -> u64 {
         let digest = cbb_crypto::sha256(&[b"cbb digest key v1\0", &self.secret_seed]);
         u64::from_le_bytes(*digest.0.first_chunk().expect("a digest has 32 bytes"))
-    }
-
-    /// Returns the key that signs the manifests of bundles.
-    pub fn derive_recorder_key(&self) -> SigningKey {
-        SigningKey::from_seed(cbb_crypto::sha256(&[b"cbb recorder key v1\0", &self.secret_seed]).0)
     }
 }
 

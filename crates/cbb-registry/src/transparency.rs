@@ -4,7 +4,7 @@
 use std::fmt;
 use std::sync::Arc;
 
-use cbb_format::{ChainId, ShardId};
+use cbb_format::{ChainId, PublicKey, ShardId, SigningKey};
 use cbb_tlog::{Frontier, KeyKind, LogPolicy, NoteSigner, TimestampAuthority, VerifierKey};
 use imbl::{OrdMap, Vector};
 use serde::{Deserialize, Serialize};
@@ -78,18 +78,30 @@ impl fmt::Debug for LogKeySeed {
     }
 }
 
-/// A key with which the log signs or has signed checkpoints.
+impl LogKeySeed {
+    fn derive_recorder_key(&self) -> SigningKey {
+        SigningKey::from_seed(cbb_crypto::sha256(&[b"cbb recorder key v1\0", &self.0]).0)
+    }
+}
+
+/// A key with which the log signs or has signed checkpoints, and the recorder key that is rotated with it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LogKey {
     /// Its name is the log's origin.
     pub verifier_key: VerifierKey,
+    /// Verifies the manifests of bundles.
+    pub recorder_key: PublicKey,
     /// Erased when the key is retired.
     seed: Option<LogKeySeed>,
 }
 
 impl LogKey {
     fn new(origin: &str, seed: LogKeySeed) -> Self {
-        Self { verifier_key: build_signer(origin, &seed).verifier_key().clone(), seed: Some(seed) }
+        Self {
+            verifier_key: build_signer(origin, &seed).verifier_key().clone(),
+            recorder_key: seed.derive_recorder_key().get_public_key(),
+            seed: Some(seed),
+        }
     }
 
     /// Returns the private key, unless it is retired.
@@ -141,6 +153,11 @@ impl LogSettings {
         self.keys.last().map_or("", |key| key.verifier_key.name())
     }
 
+    /// Returns the key that signs the manifests of bundles: the oldest active one, which every verifier has.
+    pub fn derive_recorder_key(&self) -> SigningKey {
+        self.keys.iter().find_map(|key| key.seed).expect("the newest key is active").derive_recorder_key()
+    }
+
     /// Returns the log's part of the trust root.
     pub fn build_policy(&self) -> LogPolicy {
         LogPolicy {
@@ -160,7 +177,8 @@ impl LogSettings {
                 if next_index == self.keys.len() {
                     self.keys.push(LogKey::new(self.get_origin(), seed));
                 }
-                let description = format!("added log key {}", self.keys[next_index].verifier_key);
+                let LogKey { verifier_key, recorder_key, .. } = &self.keys[next_index];
+                let description = format!("added log key {verifier_key} and recorder key {recorder_key}");
                 validate_length(
                     "list of active log keys",
                     self.keys.iter().filter(|key| key.is_active()).count(),

@@ -124,6 +124,7 @@ pub fn generate_cluster(
             api_address: node.api_address.clone(),
             seeds: list_seeds(&state),
             authority: authority.clone(),
+            later_authorities: Vec::new(),
         },
     });
     Ok(NewCluster {

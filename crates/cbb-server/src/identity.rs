@@ -4,12 +4,12 @@
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
-use arc_swap::ArcSwap;
 use cbb_api::nodes::{Membership, NodeContact};
 use cbb_format::{Hash, SigningKey};
 use cbb_platform::{Platform, WorkClass};
 use cbb_registry::ControlState;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 
 use crate::config::NodeConfigError;
 
@@ -69,18 +69,22 @@ pub(crate) fn list_seeds(state: &ControlState) -> Vec<NodeContact> {
 pub struct IdentityFile {
     platform: Platform,
     path: PathBuf,
-    current: ArcSwap<NodeIdentity>,
+    current: watch::Sender<Arc<NodeIdentity>>,
     write_lock: tokio::sync::Mutex<()>,
 }
 
 impl IdentityFile {
     pub(crate) fn new(platform: Platform, path: PathBuf, identity: NodeIdentity) -> Self {
-        Self { platform, path, current: ArcSwap::from_pointee(identity), write_lock: Default::default() }
+        Self { platform, path, current: watch::Sender::new(Arc::new(identity)), write_lock: Default::default() }
     }
 
     /// Returns the current identity.
     pub fn get(&self) -> Arc<NodeIdentity> {
-        self.current.load_full()
+        self.current.borrow().clone()
+    }
+
+    pub(crate) fn subscribe(&self) -> watch::Receiver<Arc<NodeIdentity>> {
+        self.current.subscribe()
     }
 
     /// Applies `change` and durably rewrites the file.
@@ -90,7 +94,7 @@ impl IdentityFile {
         change(&mut identity);
         let (file_system, path, json) = (self.platform.file_system.clone(), self.path.clone(), identity.to_json());
         self.platform.run_blocking(WorkClass::Disk, move || file_system.replace_file(&path, &json)).await?;
-        self.current.store(Arc::new(identity));
+        self.current.send_replace(Arc::new(identity));
         Ok(())
     }
 }

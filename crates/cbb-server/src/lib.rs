@@ -16,6 +16,7 @@ mod node;
 pub mod operations;
 pub mod pid_file;
 pub mod process;
+mod revocations;
 mod status;
 mod trust_root;
 mod webhook;

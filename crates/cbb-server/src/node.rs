@@ -19,6 +19,7 @@ use crate::certificates::CertificateError;
 use crate::config::{NodeConfig, NodeConfigError};
 use crate::history::History;
 use crate::identity::list_seeds;
+use crate::revocations::RevocationCheck;
 use crate::status::Samples;
 use crate::webhook::Webhook;
 use crate::{IdentityFile, NodeIdentity};
@@ -68,6 +69,7 @@ pub struct Node {
     pub stitcher: Stitcher,
     /// The log of who did what.
     pub audit: AuditLog,
+    pub(crate) revocations: Arc<RevocationCheck>,
     pub(crate) samples: Samples,
     pub(crate) tasks: TaskGroup,
 }
@@ -146,6 +148,7 @@ impl Node {
             tasks.spawn(Webhook::new(webhook)?.deliver_findings(control.clone()));
         }
         tasks.spawn(keep_membership_current(control.clone(), identity.clone()));
+        let revocations = RevocationCheck::start(&control, &mesh, &tasks);
         let node = Arc::new(Self {
             id,
             config,
@@ -160,6 +163,7 @@ impl Node {
             queries,
             stitcher,
             audit,
+            revocations,
             samples: Samples::default(),
             tasks,
         });
@@ -214,16 +218,25 @@ async fn keep_membership_current(control: Control, identity: Arc<IdentityFile>) 
         let state = states.borrow_and_update().clone();
         let (seeds, current) = (list_seeds(&state), identity.get());
         let own_address = state.nodes.get(control.get_node_id()).map(|node| node.api_address.clone());
+        let has_new_authority = (state.access.later_authorities.last())
+            .is_some_and(|authority| authority.certificate != current.membership.get_current_authority().certificate);
         if let Some(api_address) = own_address
-            && (&seeds, &api_address) != (&current.membership.seeds, &current.membership.api_address)
+            && (has_new_authority
+                || (&seeds, &api_address) != (&current.membership.seeds, &current.membership.api_address))
         {
-            let update = identity
-                .update(|identity| (identity.membership.seeds, identity.membership.api_address) = (seeds, api_address));
+            let update = identity.update(|NodeIdentity { membership, .. }| {
+                (membership.seeds, membership.api_address) = (seeds, api_address);
+                membership.later_authorities = crate::certificates::list_later_authorities(&state);
+            });
             if let Err(error) = update.await {
-                tracing::warn!(%error, "cannot update the seeds in identity_file");
+                tracing::warn!(%error, "cannot update the membership in identity_file");
             }
         }
-        if states.wait_for(|next| !next.nodes.ptr_eq(&state.nodes)).await.is_err() {
+        let is_changed = |next: &Arc<cbb_registry::ControlState>| {
+            !next.nodes.ptr_eq(&state.nodes)
+                || !Arc::ptr_eq(&next.access.later_authorities, &state.access.later_authorities)
+        };
+        if states.wait_for(is_changed).await.is_err() {
             return;
         }
     }

@@ -5,8 +5,11 @@ use cbb_registry::ControlState;
 
 /// Returns the trust root of the cluster whose state is `state`.
 pub fn build_trust_root(state: &ControlState) -> TrustRoot {
+    let settings = &state.transparency.settings;
     TrustRoot {
-        log: state.transparency.settings.build_policy(),
-        ..TrustRoot::new(state.fleet.id, state.fleet.derive_recorder_key().get_public_key())
+        version: TrustRoot::VERSION,
+        fleet: state.fleet.id,
+        recorder_keys: settings.keys.iter().map(|key| key.recorder_key).collect(),
+        log: settings.build_policy(),
     }
 }

@@ -85,6 +85,8 @@ pub struct HttpLimits {
     pub request_burst: NonZeroU32,
     /// Size of a request body.
     pub request_bytes: NonZeroUsize,
+    /// Seconds for which a node without a leader accepts tokens.
+    pub isolation_s: NonZeroU32,
 }
 
 impl Default for HttpLimits {
@@ -95,6 +97,7 @@ impl Default for HttpLimits {
             requests_per_second: const { NonZeroU32::new(200).unwrap() },
             request_burst: const { NonZeroU32::new(2000).unwrap() },
             request_bytes: const { NonZeroUsize::new(32 << 20).unwrap() },
+            isolation_s: const { NonZeroU32::new(86_400).unwrap() },
         }
     }
 }

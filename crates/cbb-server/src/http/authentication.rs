@@ -49,7 +49,17 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
         })??;
     }
     let token = find().ok_or_else(unknown)?;
-    if let Some(revoked_at) = token.revoked_at {
+    let mut revoked_at = token.revoked_at;
+    if let Some(isolation_time) = state.node.revocations.get_isolation_time().filter(|_| revoked_at.is_none()) {
+        let limit = state.node.config.http.limits.isolation_s;
+        if isolation_time.as_secs() >= limit.get().into() {
+            return Err(HttpError::unavailable(format!(
+                "this node has had no leader for http.limits.isolation_s={limit}, so it cannot tell which tokens are revoked"
+            )));
+        }
+        revoked_at = state.node.revocations.fetch_revocation(token.digest).await;
+    }
+    if let Some(revoked_at) = revoked_at {
         return Err(build_refusal(format!("the token was revoked at {}", format_time(revoked_at))));
     }
     if state.node.get_wall_time() >= token.expires_at {

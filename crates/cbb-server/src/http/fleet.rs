@@ -26,7 +26,7 @@ pub(super) fn build_one_use_token_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(join_node))
 }
 
-/// Returns the fleet's name and id, and the current nodes.
+/// Returns the fleet's name and id, and the current nodes and certificate authority.
 #[utoipa::path(get, path = "/v1/fleet", tag = "registry", responses((status = 200, body = FleetInfo)))]
 async fn get_fleet(State(state): State<AppState>, principal: Principal) -> Result<Json<FleetInfo>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
@@ -35,6 +35,10 @@ async fn get_fleet(State(state): State<AppState>, principal: Principal) -> Resul
         name: registry.fleet.name.clone(),
         id: registry.fleet.id,
         endpoints: list_endpoints(&registry),
+        ca_certificate: match registry.access.later_authorities.last() {
+            Some(authority) => authority.certificate.clone(),
+            None => state.node.identity.get().membership.get_current_authority().certificate.clone(),
+        },
     }))
 }
 

@@ -8,12 +8,13 @@ use cbb_api::operations::{
     KeyRotation, MembershipAction, MembershipChange, NodeChange, NodeInfo, NodeList, NodeParameters, StopCheck,
 };
 use cbb_format::PublicKey;
-use cbb_registry::{Command, CommandError, ControlState, Node, NodeStatus, NodeUpdate};
+use cbb_registry::{AccessCommand, Command, CommandError, ControlState, Node, NodeStatus, NodeUpdate};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::{AppState, HttpError, Json, Principal, Query};
 use crate::bootstrap::validate_address;
+use crate::certificates::generate_later_authority;
 use crate::operations::health::fetch_health;
 use crate::operations::key_rotation;
 use crate::operations::stop_check::list_stop_blockers;
@@ -94,7 +95,7 @@ async fn change_membership(
     let was_removed = registry.nodes.get_by_name(&change.node).is_none()
         && registry.nodes.iter().any(|node| node.name == change.node);
     if was_removed && change.action == MembershipAction::Remove {
-        return Ok(Json(()));
+        return replace_authority(&state).await.map(Json);
     }
     let node = find_node(&registry, &change.node)?;
     let (action, status) = match change.action {
@@ -114,7 +115,18 @@ async fn change_membership(
     let time = state.node.get_wall_time();
     let command = Command::SetNodeStatus { node: node.id, status, time, actor: principal.name.clone() };
     state.propose_audited(&principal, action, None, &change, command).await?;
+    if status == NodeStatus::Removed {
+        replace_authority(&state).await?;
+    }
     Ok(Json(()))
+}
+
+/// Replaces the API's certificate authority by one whose key no removed node has.
+async fn replace_authority(state: &AppState) -> Result<(), HttpError> {
+    let first_name = state.node.identity.get().membership.authority.name.clone();
+    let authority = generate_later_authority(&first_name, &state.node.control.get_state());
+    let command = AccessCommand::ReplaceAuthority(authority.map_err(HttpError::internal)?);
+    Ok(state.node.control.propose(Command::Access(command)).await.map(drop)?)
 }
 
 /// The registry refuses to remove a replica. This adds what only the running node knows.

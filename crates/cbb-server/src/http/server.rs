@@ -7,6 +7,7 @@ use axum::Router;
 use axum::extract::Request;
 use axum::http::StatusCode;
 use axum::response::IntoResponse;
+use rustls::sign::CertifiedKey;
 use tokio::net::TcpListener;
 use tokio::task::JoinSet;
 use tokio_rustls::TlsAcceptor;
@@ -15,7 +16,7 @@ use tower::ServiceExt;
 
 use super::listener::serve_listener;
 use super::{HttpError, build_router};
-use crate::certificates::build_server_config;
+use crate::certificates::{CertificateError, CurrentCertificate, build_server_config, issue_certificate};
 use crate::config::{HttpConfig, NodeConfigError};
 use crate::{Node, NodeIdentity, StartError};
 
@@ -27,10 +28,18 @@ pub(crate) fn parse_host(address: &str) -> Option<String> {
     is_valid.then(|| host.to_owned())
 }
 
+fn issue_node_certificate(config: &HttpConfig, identity: &NodeIdentity) -> Result<Arc<CertifiedKey>, CertificateError> {
+    let mut hosts = vec!["localhost".to_owned(), "127.0.0.1".to_owned()];
+    hosts.extend(parse_host(&identity.membership.api_address));
+    hosts.extend(config.extra_hosts.iter().cloned());
+    issue_certificate(&identity.membership, hosts).map(Arc::new)
+}
+
 /// Serves the API. It listens before the node has started, so that health
 /// checks succeed and clients are sent on to another node.
 pub struct HttpServer {
     router: Arc<OnceLock<Router>>,
+    certificate: Arc<CurrentCertificate>,
     shutdown: CancellationToken,
     listeners: JoinSet<()>,
 }
@@ -38,11 +47,10 @@ pub struct HttpServer {
 impl HttpServer {
     /// Binds the configured addresses. Until [`Self::attach_node`], every route but `/health` answers 503.
     pub async fn bind(config: &HttpConfig, identity: &NodeIdentity) -> Result<Self, StartError> {
-        let mut hosts = vec!["localhost".to_owned(), "127.0.0.1".to_owned()];
-        hosts.extend(parse_host(&identity.membership.api_address));
-        hosts.extend(config.extra_hosts.iter().cloned());
-        let tls = build_server_config(&identity.membership.authority, hosts)?;
-        let mut server = Self { router: Arc::default(), shutdown: CancellationToken::new(), listeners: JoinSet::new() };
+        let certificate = Arc::new(CurrentCertificate(issue_node_certificate(config, identity)?.into()));
+        let tls = build_server_config(certificate.clone())?;
+        let mut server =
+            Self { router: Arc::default(), certificate, shutdown: CancellationToken::new(), listeners: JoinSet::new() };
         server.listen(config, "http.listen_address", config.listen_address, Some(Arc::new(tls).into())).await?;
         if let Some(address) = config.loopback_address {
             server.listen(config, "http.loopback_address", address, None).await?;
@@ -69,8 +77,19 @@ impl HttpServer {
         Ok(())
     }
 
-    /// Starts serving the routes of `node`.
+    /// Starts serving the routes of `node`, and issues a new certificate whenever its identity changes.
     pub fn attach_node(&self, node: Arc<Node>) {
+        let (config, certificate) = (node.config.http.clone(), self.certificate.clone());
+        let mut identities = node.identity.subscribe();
+        identities.mark_changed();
+        node.tasks.spawn(async move {
+            while identities.changed().await.is_ok() {
+                match issue_node_certificate(&config, &identities.borrow_and_update()) {
+                    Ok(issued) => certificate.0.store(issued),
+                    Err(error) => tracing::error!(%error, "the API keeps its previous certificate"),
+                }
+            }
+        });
         self.router.get_or_init(|| build_router(node));
     }
 

@@ -166,6 +166,7 @@ impl Backup {
                 api_address: node.api_address.clone(),
                 seeds: list_seeds(&self.state),
                 authority: self.authority.clone(),
+                later_authorities: crate::certificates::list_later_authorities(&self.state),
             },
         };
 

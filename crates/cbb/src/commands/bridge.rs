@@ -1,5 +1,6 @@
 //! `cbb bridge`: records the traffic of machines that do not run the robot library.
 
+use std::net::IpAddr;
 use std::path::PathBuf;
 use std::time::Duration;
 
@@ -43,7 +44,7 @@ struct Vda5050Arguments {
     /// Use TLS, and trust the PEM certificates in this file
     #[arg(long, value_name = "FILE")]
     ca_file: Option<PathBuf>,
-    /// The MQTT user; the password is read from CBB_MQTT_PASSWORD
+    /// The MQTT user; the password is read from CBB_MQTT_PASSWORD, and needs TLS or a loopback broker
     #[arg(long)]
     user: Option<String>,
     /// The first level of the topics; may repeat
@@ -58,6 +59,15 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         .transpose()
         .map_err(BadInput::new)?;
     let password = std::env::var("CBB_MQTT_PASSWORD").unwrap_or_default();
+    let is_loopback =
+        arguments.host == "localhost" || arguments.host.parse::<IpAddr>().is_ok_and(|address| address.is_loopback());
+    if arguments.user.is_some() && !password.is_empty() && ca_certificates.is_none() && !is_loopback {
+        let message = format!(
+            "CBB_MQTT_PASSWORD would be sent to {} without TLS; pass --ca-file, or use a broker or a tunnel on 127.0.0.1",
+            arguments.host
+        );
+        return Err(BadInput::new(anyhow::anyhow!(message)).into());
+    }
     let options = BridgeOptions {
         host: arguments.host,
         port: arguments.port.unwrap_or(if ca_certificates.is_some() { 8883 } else { 1883 }),

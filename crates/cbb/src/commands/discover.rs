@@ -7,7 +7,7 @@ use super::token::write_client_config;
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
 
-/// Update the endpoints in client.toml after nodes have joined or left
+/// Update the endpoints and the certificate authority in client.toml after nodes have joined or left
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  cbb discover --config /etc/cbb/client.toml")]
 pub struct Arguments {
@@ -18,8 +18,8 @@ pub struct Arguments {
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let config = context.load_config()?;
-    let FleetInfo { endpoints, .. } = Client::new(&config)?.get_json(FLEET_PATH).await?;
-    let config = ClientConfig { endpoints, ..config };
+    let FleetInfo { endpoints, ca_certificate, .. } = Client::new(&config)?.get_json(FLEET_PATH).await?;
+    let config = ClientConfig { endpoints, ca_certificate, ..config };
     match &arguments.output {
         Some(path) => write_client_config(path, &ClientConfig { token: None, ..config.clone() })?,
         None => write_client_config(context.get_config_path()?, &config)?,

@@ -61,9 +61,9 @@ enum Command {
         /// At most the number of witnesses
         threshold: usize,
     },
-    /// Create a new log key, which signs beside the old ones until `retire-keys`
+    /// Create new keys for checkpoints and bundles; the old ones keep signing until `retire-keys`
     RotateKey,
-    /// Erase all log keys but the newest, once witnesses and verifiers have the new trust root
+    /// Erase all keys for checkpoints and bundles but the newest, once witnesses and verifiers have the new trust root
     RetireKeys,
     /// Have checkpoints timestamped by an RFC 3161 authority
     EnableTimestamps {

@@ -151,7 +151,11 @@ pub async fn run(command: Command, context: &Context) -> CommandResult {
         }
         Command::Remove { node } => {
             change_membership(client, &node, MembershipAction::Remove).await?;
-            (true, format!("{node} is removed. Stop its process, and drop it from the endpoints in client.toml."))
+            let message = format!(
+                "{node} is removed. Stop its process. To stop trusting the keys on its disks, run `cbb discover` for \
+                 each client.toml, and `cbb log rotate-key`. Then take a new backup."
+            );
+            (true, message)
         }
         Command::Update { node, address, api_address, failure_domain, labels } => {
             let labels = labels.map(FromIterator::from_iter);

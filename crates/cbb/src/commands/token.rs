@@ -137,7 +137,7 @@ fn build_node_client_config(node_config_path: &Path) -> anyhow::Result<ClientCon
     Ok(ClientConfig {
         endpoints: vec![format!("https://{}", identity.membership.api_address)],
         token: Some(create_node_credential(&identity, Platform::system().clock.get_wall_time())),
-        ca_certificate: identity.membership.authority.certificate,
+        ca_certificate: identity.membership.get_current_authority().certificate.clone(),
     })
 }
 

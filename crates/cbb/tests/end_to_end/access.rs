@@ -207,6 +207,58 @@ async fn token_works_on_every_node_until_it_expires_or_is_revoked() {
 }
 
 #[tokio::test]
+async fn node_without_a_leader_asks_its_peers_for_revocations_and_accepts_tokens_for_a_limited_time() {
+    let cluster = TestCluster::start().await;
+    let [revoked, valid] =
+        [create_token(&cluster, "alice --role auditor").await, create_token(&cluster, "bob --role auditor").await];
+    let call_node =
+        async |token: &str| send_request(get_loopback_address(&cluster, 0), Method::GET, "/v1/caller", token, "").await;
+    assert_eq!(call_node(&valid).await.0, 200);
+    cluster.nodes.kill_node(0).await.unwrap();
+    let list = cluster.run("token list --format json").await.parse_json();
+    let alice = list["tokens"].as_array().unwrap().iter().find(|token| token["name"] == "alice").unwrap();
+    cluster.run(&format!("token revoke {}", alice["id"].as_str().unwrap())).await.assert_success();
+    // The restarted node cannot vote without the third, so there is no majority.
+    cluster.nodes.kill_node(crate::monitoring::find_leader_index(&cluster).await).await.unwrap();
+    cluster.nodes.start_node(0).await.unwrap();
+    wait_until("the revocation applies", async || call_node(&revoked).await.1.contains("revoked at").then_some(()))
+        .await;
+    assert_eq!(call_node(&valid).await.0, 200);
+
+    cluster.nodes.kill_node(0).await.unwrap();
+    let path = cluster.get_path("cluster/node-1/node.toml");
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + "\n[http.limits]\nisolation_s = 1").unwrap();
+    cluster.nodes.start_node(0).await.unwrap();
+    wait_until("the limit applies", async || call_node(&valid).await.1.contains("isolation_s=1").then_some(())).await;
+}
+
+#[tokio::test]
+async fn removing_a_node_replaces_the_certificate_authority_that_it_holds() {
+    let cluster = TestCluster::start_in(crate::harness::Workspace::new(), 4, "").await;
+    let load_config = |path: &str| cbb_api::ClientConfig::load(&cluster.get_path(path)).unwrap();
+    let old_config = load_config("cluster/client.toml");
+    for command_line in ["node drain node-4", "node remove node-4", "discover --output new.toml"] {
+        cluster.run(command_line).await.assert_success();
+    }
+    let new_certificate = load_config("new.toml").ca_certificate;
+    assert_ne!(new_certificate, old_config.ca_certificate);
+    let call_node = async |index: usize, ca_certificate: &str| {
+        let (endpoints, ca_certificate) = (vec![old_config.endpoints[index].clone()], ca_certificate.to_owned());
+        let config = cbb_api::ClientConfig { endpoints, ca_certificate, ..old_config.clone() };
+        cbb_api::write_secret_file(&cluster.get_path("single.toml"), config.to_toml().as_bytes()).unwrap();
+        cluster.run("site list --config single.toml").await
+    };
+    for index in 0..3 {
+        let probe = async || (call_node(index, &new_certificate).await.status == 0).then_some(());
+        wait_until("the node has the new authority", probe).await;
+        call_node(index, &old_config.ca_certificate).await.assert_success();
+    }
+    call_node(3, &new_certificate).await.assert_error(1, "UnknownIssuer");
+    let removed_identity = std::fs::read_to_string(cluster.get_path("cluster/node-4/identity.json")).unwrap();
+    assert_eq!(removed_identity.matches("BEGIN PRIVATE KEY").count(), 1);
+}
+
+#[tokio::test]
 async fn node_key_recovers_a_lost_administrator_token() {
     let cluster = TestCluster::start().await;
     cluster.run("token create rescue --role administrator --as-node cluster/node-2/node.toml --output rescue.toml --config absent.toml").await.assert_success();

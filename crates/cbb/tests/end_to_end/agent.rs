@@ -153,3 +153,14 @@ async fn buffers_for_a_stalled_or_absent_agent_and_declares_what_it_drops() {
     assert_eq!(list_field(&answer["events"], "type"), [vec!["scan"; queued_count], vec!["late"]].concat());
     assert!(list_field(&answer["incomplete"], "reason").contains(&"overflow"));
 }
+
+#[tokio::test]
+async fn bridge_refuses_to_send_a_password_without_tls() {
+    let workspace = crate::harness::Workspace::new();
+    // The directory does not exist, so no connection is attempted even if the refusal is missing.
+    let mut command =
+        workspace.build_command("bridge vda5050 --robot-dir absent --host broker.invalid --user cbb".split(' '));
+    let output = command.env("CBB_MQTT_PASSWORD", "secret").output().await.unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("without TLS"), "{output:?}");
+}

@@ -180,7 +180,15 @@ async fn verifier_enforces_the_threshold_and_bundles_survive_key_rotation() {
     let selection = record_event(&cluster, "cart").await;
     export_until(&cluster, &selection, "new-key.cbb", "witnessed_before").await;
     verify_bundle(&cluster, "two.cbb", "root.json").await.assert_success();
-    verify_bundle(&cluster, "new-key.cbb", "one-witness.json").await.assert_error(1, "not signed by a trusted log key");
+    verify_bundle(&cluster, "new-key.cbb", "one-witness.json").await.assert_error(1, "the trust root does not list");
+
+    // A verifier that trusts only the new recorder key refuses the old one, and still needs the new log key.
+    let read_json = |path| serde_json::from_slice::<Value>(&std::fs::read(cluster.get_path(path)).unwrap()).unwrap();
+    let mut edited_root = read_json("one-witness.json");
+    edited_root["recorder_keys"] = json!([read_json("root.json")["recorder_keys"][1]]);
+    std::fs::write(cluster.get_path("edited.json"), edited_root.to_string()).unwrap();
+    verify_bundle(&cluster, "both-keys.cbb", "edited.json").await.assert_error(1, "the trust root does not list");
+    verify_bundle(&cluster, "new-key.cbb", "edited.json").await.assert_error(1, "not signed by a trusted log key");
     cluster.run("witness reports --data-dir insurer").await.assert_success();
 }
 
