@@ -7,16 +7,18 @@
 //! A block is a CRC-32C, a kind byte and a body. The body of a columnar block is the compressed
 //! [`Layout`], the compressed headers, the signatures and the payloads.
 
+mod compression;
 mod payloads;
 
-use bytes::{Buf, BufMut, Bytes};
-use cbb_format::codec::{Reader, WriteExt, compute_checksum, verify_checksum};
-use cbb_format::limits::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES};
+use bytes::{Buf, Bytes};
+use cbb_format::codec::{Reader, compute_checksum, verify_checksum};
+use cbb_format::limits::MAX_SEGMENT_ENTRIES;
 use cbb_format::{
     BoundingBox, Compression, DecodedSegment, Entry, FormatError, KeyId, Payload, Seal, SealBody, Segment,
-    SegmentBuilder, Signature, StoredRecord, StreamKey, Summary, SummaryFlags, TimeInterval,
+    SegmentBuilder, Signature, StoredRecord, StreamKey, Summary, SummaryFlags, TimeInterval, decode_run,
 };
 use cbb_storage::cold::ColdBlock;
+use compression::{FAST_LEVEL, read_compressed, write_compressed};
 use serde::{Deserialize, Serialize};
 
 const FIELD: &str = "cold block";
@@ -25,6 +27,13 @@ const KIND_VERBATIM: u8 = 0;
 const KIND_COLUMNAR: u8 = 1;
 /// A smaller block continues across a zone change.
 const MIN_STAY_BLOCK_BYTES: usize = 16 << 10;
+/// The configured level is used if it saves this share of a sample, which is taken only if it is a
+/// small part of the records.
+const MIN_SAVING_PERCENT: usize = 2;
+const LEVEL_SAMPLE_BYTES: u64 = 128 << 10;
+const MIN_SAMPLED_BYTES: u64 = 12 * LEVEL_SAMPLE_BYTES;
+/// This many records are hashed together, which fills the SIMD lanes.
+const HASH_BATCH_RECORDS: usize = 16;
 
 /// What the headers do not tell. Times are relative to the `hlc` of the entry that they concern.
 #[derive(Serialize, Deserialize)]
@@ -62,29 +71,12 @@ struct SealRow {
 pub struct BlockCodec {
     /// The key of the token digests.
     pub digest_secret: u64,
-    /// The zstd level.
+    /// The zstd level of records for which it saves clearly more than the fastest one.
     pub level: i32,
     /// Records are merged into a block up to this many uncompressed bytes.
     pub block_bytes: usize,
     /// Whether payloads of one type and length may be stored column by column.
     pub transposes: bool,
-}
-
-fn write_compressed(raw: &[u8], level: i32, output: &mut Vec<u8>) {
-    thread_local!(static COMPRESSOR: std::cell::RefCell<zstd::bulk::Compressor<'static>> = Default::default());
-    let compressed = COMPRESSOR.with_borrow_mut(|compressor| {
-        compressor.set_compression_level(level).expect("zstd clamps the level");
-        compressor.compress(raw).expect("the buffer has the worst-case capacity")
-    });
-    output.put_varint(raw.len() as u64);
-    output.put_varint(compressed.len() as u64);
-    output.put_slice(&compressed);
-}
-
-fn read_compressed(reader: &mut Reader<'_>) -> Result<Vec<u8>, FormatError> {
-    let raw_length = reader.read_count(FIELD, MAX_SEGMENT_BYTES)?;
-    let length = reader.read_count(FIELD, usize::MAX)?;
-    zstd::bulk::decompress(reader.read_bytes(length)?, raw_length).map_err(|error| FormatError::malformed(FIELD, error))
 }
 
 fn replace_payload_bytes<'a>(mut entry: Entry<'a>, new_bytes: &'a [u8]) -> Entry<'a> {
@@ -192,22 +184,38 @@ impl BlockCodec {
                 }
             }
         }
-        groups.into_iter().map(|group| self.encode_block(group)).collect()
+        let codec = Self { level: self.choose_level(&groups), ..*self };
+        groups.into_iter().map(|group| codec.encode_block(group)).collect()
+    }
+
+    fn choose_level(&self, groups: &[Vec<StoredRecord>]) -> i32 {
+        let sum_payloads =
+            |group: &Vec<StoredRecord>| group.iter().map(|it| it.get_summary().payload_bytes).sum::<u64>();
+        let is_large = groups.iter().map(sum_payloads).sum::<u64>() >= MIN_SAMPLED_BYTES;
+        let Some(group) = groups.iter().max_by_key(|group| sum_payloads(group)).filter(|_| is_large) else {
+            return self.level.min(FAST_LEVEL);
+        };
+        let record_count = (group.len() as u64 * LEVEL_SAMPLE_BYTES).div_ceil(sum_payloads(group));
+        let sample = &group[..group.len().min(record_count as usize)];
+        let measure = |level| Self { level, ..*self }.encode_columns(sample).map_or(0, |(body, _)| body.len());
+        let is_smaller = measure(self.level) * 100 < measure(FAST_LEVEL) * (100 - MIN_SAVING_PERCENT);
+        if is_smaller { self.level } else { FAST_LEVEL }
     }
 
     fn encode_block(&self, records: Vec<StoredRecord>) -> ColdBlock {
         let is_equivalent = |(original, copy): (&StoredRecord, &StoredRecord)| {
-            let parse_seals = |record: &StoredRecord| Segment::parse(record.segment.clone()).map(|it| it.seals);
             original.get_summary() == copy.get_summary()
                 && original.metadata.get_token_digests() == copy.metadata.get_token_digests()
-                && parse_seals(original) == parse_seals(copy)
         };
-        let is_reproduced = |body: &Vec<u8>| {
-            (self.decode_columns(body, Compression::None))
-                .is_ok_and(|copies| copies.len() == records.len() && records.iter().zip(&copies).all(is_equivalent))
+        let is_reproduced = |(body, seals): &(Vec<u8>, Vec<Seal>)| {
+            self.decode_columns(body, Compression::None).is_ok_and(|(copies, copied_seals)| {
+                *seals == copied_seals
+                    && copies.len() == records.len()
+                    && records.iter().zip(&copies).all(is_equivalent)
+            })
         };
         let bytes = match self.encode_columns(&records).ok().filter(is_reproduced) {
-            Some(body) => finish_block(KIND_COLUMNAR, &body),
+            Some((body, _)) => finish_block(KIND_COLUMNAR, &body),
             None => {
                 let parts: Vec<&[u8]> =
                     records.iter().flat_map(StoredRecord::get_parts).map(|part| &part[..]).collect();
@@ -217,11 +225,12 @@ impl BlockCodec {
         ColdBlock::new(records, bytes)
     }
 
-    fn encode_columns(&self, records: &[StoredRecord]) -> Result<Vec<u8>, FormatError> {
+    /// Returns the body of a columnar block, and the seals of `records`.
+    fn encode_columns(&self, records: &[StoredRecord]) -> Result<(Vec<u8>, Vec<Seal>), FormatError> {
         let Summary { stream, range, .. } = *records[0].get_summary();
         let mut headers = SegmentBuilder::new(stream.chain, range.sequences.first, range.previous_hash);
         let mut layout = Layout { stream, records: Vec::new(), payload_lengths: Vec::new() };
-        let (mut signatures, mut payloads) = (Vec::new(), Vec::with_capacity(self.block_bytes));
+        let (mut seals, mut payloads) = (Vec::<Seal>::new(), Vec::with_capacity(self.block_bytes));
         let (mut decoded, mut types) = (DecodedSegment::default(), payloads::TypeColumn::default());
         for record in records {
             let segment = Segment::parse(record.segment.clone())?;
@@ -234,15 +243,15 @@ impl BlockCodec {
                 headers.push_entry(&replace_payload_bytes(entry, &[]));
             }
             layout.records.push(RecordRow::new(record, &segment, &decoded));
-            signatures.extend(segment.seals.iter().flat_map(|seal| seal.signature.0));
+            seals.extend(segment.seals);
         }
         let mut body = Vec::new();
         let layout_bytes = postcard::to_stdvec(&layout).expect("serialization to a Vec cannot fail");
         write_compressed(&layout_bytes, self.level, &mut body);
         write_compressed(&headers.finish(Compression::None), self.level, &mut body);
-        body.extend_from_slice(&signatures);
+        seals.iter().for_each(|seal| body.extend_from_slice(&seal.signature.0));
         payloads::write_payloads(self, &types, &layout.payload_lengths, &payloads, &mut body);
-        Ok(body)
+        Ok((body, seals))
     }
 
     /// Decodes a block and recomputes its hashes.
@@ -254,14 +263,19 @@ impl BlockCodec {
         match body.try_get_u8().map_err(describe_truncation)? {
             KIND_VERBATIM => StoredRecord::parse_all(&body),
             // Uncompressed segments would make the same answer exceed the memory limit only when cold.
-            KIND_COLUMNAR => self.decode_columns(&body, Compression::default()),
+            KIND_COLUMNAR => Ok(self.decode_columns(&body, Compression::default())?.0),
             actual => {
                 Err(FormatError::UnsupportedVersion { field: "cold block kind", actual, supported: KIND_COLUMNAR })
             }
         }
     }
 
-    fn decode_columns(&self, body: &[u8], compression: Compression) -> Result<Vec<StoredRecord>, FormatError> {
+    /// Returns the records of a columnar block, and their seals.
+    fn decode_columns(
+        &self,
+        body: &[u8],
+        compression: Compression,
+    ) -> Result<(Vec<StoredRecord>, Vec<Seal>), FormatError> {
         let mut reader = Reader::new(FIELD, body);
         let layout: Layout = postcard::from_bytes(&read_compressed(&mut reader)?)
             .map_err(|error| FormatError::malformed(FIELD, error))?;
@@ -279,30 +293,41 @@ impl BlockCodec {
 
         let mut payloads = Reader::new(FIELD, &payloads);
         let mut entries = headers.iter_entries().zip(&layout.payload_lengths);
-        let (mut builder, mut decoded) = (SegmentBuilder::default(), DecodedSegment::default());
+        let mut builders: [SegmentBuilder; HASH_BATCH_RECORDS] = Default::default();
+        let mut decoded: [DecodedSegment; HASH_BATCH_RECORDS] = Default::default();
         let (mut first, mut previous_hash) = (header_segment.sequences.first, header_segment.previous_hash);
-        let mut records = Vec::with_capacity(layout.records.len());
-        for row in &layout.records {
-            builder.reset(layout.stream.chain, first, previous_hash);
-            for (entry, length) in entries.by_ref().take(row.entry_count as usize) {
-                builder.push_entry(&replace_payload_bytes(entry, payloads.read_bytes(*length as usize)?));
-            }
+        let (mut records, mut seals) = (Vec::with_capacity(layout.records.len()), Vec::with_capacity(seal_count));
+        for rows in layout.records.chunks(HASH_BATCH_RECORDS) {
             // A seal contains the hash of its entry, so the entries are hashed without the seals.
-            decoded.decode(&Segment::parse(builder.finish(Compression::None))?)?;
-            for seal in &row.seals {
-                builder.push_seal(&seal.restore(&decoded, Signature(signatures.read_array()?))?);
+            let mut unsealed = Vec::with_capacity(rows.len());
+            for (row, builder) in rows.iter().zip(&mut builders) {
+                builder.reset(layout.stream.chain, first, previous_hash);
+                for (entry, length) in entries.by_ref().take(row.entry_count as usize) {
+                    builder.push_entry(&replace_payload_bytes(entry, payloads.read_bytes(*length as usize)?));
+                }
+                let segment = Segment::parse(builder.finish(Compression::None))?;
+                first = segment.sequences.last + 1;
+                unsealed.push(segment);
             }
-            let segment = Segment::parse(builder.finish(compression))?;
-            let last_hlc = decoded.get_header(decoded.get_entry_count() - 1).hlc;
-            let received_at = row.receipt_delay.wrapping_add_unsigned(last_hlc);
-            let mut valid_anchors = row.valid_anchors.iter();
-            let is_valid = |_: &_| valid_anchors.next() == Some(&true);
-            let mut summary = Summary::extract(layout.stream, &segment, &decoded, received_at, is_valid);
-            summary.flags = row.flags;
-            (first, previous_hash) = (summary.range.sequences.last + 1, summary.range.last_hash);
-            let digest_secret = row.has_digests.then_some(self.digest_secret);
-            records.push(StoredRecord::new(summary, &segment, &decoded, digest_secret));
+            decode_run(&unsealed, &mut decoded)?;
+            for ((row, builder), decoded) in rows.iter().zip(&mut builders).zip(&decoded) {
+                builder.set_previous_hash(previous_hash);
+                for seal in &row.seals {
+                    builder.push_seal(&seal.restore(decoded, Signature(signatures.read_array()?))?);
+                }
+                let segment = Segment::parse(builder.finish(compression))?;
+                let last_hlc = decoded.get_header(decoded.get_entry_count() - 1).hlc;
+                let received_at = row.receipt_delay.wrapping_add_unsigned(last_hlc);
+                let mut valid_anchors = row.valid_anchors.iter();
+                let is_valid = |_: &_| valid_anchors.next() == Some(&true);
+                let mut summary = Summary::extract(layout.stream, &segment, decoded, received_at, is_valid);
+                summary.flags = row.flags;
+                previous_hash = summary.range.last_hash;
+                let digest_secret = row.has_digests.then_some(self.digest_secret);
+                records.push(StoredRecord::new(summary, &segment, decoded, digest_secret));
+                seals.extend(segment.seals);
+            }
         }
-        Ok(records)
+        Ok((records, seals))
     }
 }

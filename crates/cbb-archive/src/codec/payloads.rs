@@ -11,13 +11,13 @@ use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::limits::MAX_SEGMENT_BYTES;
 use cbb_format::{FormatError, Name};
 
-use super::{BlockCodec, FIELD, read_compressed, write_compressed};
+use super::compression::{FAST_LEVEL, read_compressed, write_compressed};
+use super::{BlockCodec, FIELD};
 
 const MIN_TRANSPOSED_ROWS: usize = 16;
 /// Each group is a zstd frame of its own.
 const MIN_TRANSPOSED_BYTES: usize = 2 << 10;
 const SAMPLE_BYTES: usize = 8 << 10;
-const SAMPLE_LEVEL: i32 = 1;
 
 /// The type of each entry, numbered in order of first use.
 #[derive(Default)]
@@ -54,7 +54,7 @@ fn list_spans(types: &TypeColumn, lengths: &[u32]) -> Vec<(u32, usize, usize)> {
             (*number, offset - *length as usize, *length as usize)
         })
         .collect();
-    spans.sort_unstable();
+    spans.sort_by_key(|span| span.0);
     spans
 }
 
@@ -101,7 +101,7 @@ fn choose_group(payloads: &[u8], spans: &[(u32, usize, usize)]) -> Option<Group>
     let sample = &offsets[..offsets.len().min((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS))];
     let measure = |bytes: &[u8]| {
         let mut output = Vec::new();
-        write_compressed(bytes, SAMPLE_LEVEL, &mut output);
+        write_compressed(bytes, FAST_LEVEL, &mut output);
         output.len()
     };
     let rows: Vec<&[u8]> = sample.iter().map(|offset| &payloads[*offset..][..width]).collect();

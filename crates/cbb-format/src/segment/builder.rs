@@ -99,6 +99,11 @@ impl SegmentBuilder {
         }
     }
 
+    /// Replaces the hash that the first entry follows.
+    pub fn set_previous_hash(&mut self, previous_hash: Hash) {
+        self.previous_hash = previous_hash;
+    }
+
     /// Returns the number of entries pushed.
     pub fn get_entry_count(&self) -> usize {
         self.entry_count

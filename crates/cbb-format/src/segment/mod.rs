@@ -11,7 +11,7 @@ pub use builder::SegmentBuilder;
 pub use decoder::DecodedSegment;
 pub use envelope::Segment;
 pub use section::Compression;
-pub use verification::decode_batch;
+pub use verification::{decode_batch, decode_run};
 
 /// The bits of the flags varint that starts each row of the header section. The common ones fit
 /// in its first byte.

@@ -31,17 +31,35 @@ pub fn decode_batch(segments: &[&Segment], outputs: &mut [DecodedSegment]) -> Ve
     results
         .into_iter()
         .zip(segments.iter().zip(outputs))
-        .map(|(result, (segment, decoded))| {
-            result?;
-            decoded.check_seal_hashes(segment)?;
-            decoded.decode_system_events()?;
-            decoded.check_order()?;
-            decoded.check_seal_claims(segment)
-        })
+        .map(|(result, (segment, decoded))| result.and_then(|()| decoded.check_hashed_entries(segment)))
         .collect()
 }
 
+/// Like [`decode_batch`], for consecutive `segments` of one chain of which only the first states its
+/// `previous_hash`. Each other one follows the recomputed last hash of its predecessor.
+pub fn decode_run(segments: &[Segment], outputs: &mut [DecodedSegment]) -> Result<(), FormatError> {
+    let (outputs, mut midstates) = (&mut outputs[..segments.len()], Vec::new());
+    segments.iter().zip(&mut *outputs).try_for_each(|(segment, decoded)| decoded.decode_unverified(segment))?;
+    compute_midstates(&outputs.iter().collect::<Vec<_>>(), &mut midstates);
+    let (mut entry_index, mut last_hash) = (0, None);
+    for (segment, decoded) in segments.iter().zip(outputs) {
+        decoded.previous_hash = last_hash.unwrap_or(segment.previous_hash);
+        finish_hashes(std::iter::once(&mut *decoded), &midstates[entry_index..]);
+        decoded.check_hashed_entries(segment)?;
+        entry_index += decoded.get_entry_count();
+        last_hash = decoded.hashes.last().copied();
+    }
+    Ok(())
+}
+
 impl DecodedSegment {
+    fn check_hashed_entries(&mut self, segment: &Segment) -> Result<(), FormatError> {
+        self.check_seal_hashes(segment)?;
+        self.decode_system_events()?;
+        self.check_order()?;
+        self.check_seal_claims(segment)
+    }
+
     fn check_seal_hashes(&self, segment: &Segment) -> Result<(), FormatError> {
         let first = segment.sequences.first;
         let genesis_claim = (first == 0).then_some((0, Hash(segment.chain.0)));
