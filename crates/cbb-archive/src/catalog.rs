@@ -94,7 +94,7 @@ impl Context {
 
     /// Returns the entries of `shard` from `first_number` on, in order.
     pub async fn list_entries(&self, shard: ShardId, first_number: u64) -> Result<Vec<EntryName>, ArchiveError> {
-        let paths = self.objects.list(&format!("catalog/{shard}"), &format!("{first_number:012}")).await?;
+        let paths = self.objects.list(&format!("catalog/{shard}"), Some(&format!("{first_number:012}"))).await?;
         Ok(paths.iter().filter_map(|path| EntryName::parse(path)).collect())
     }
 

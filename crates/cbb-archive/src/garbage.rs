@@ -30,7 +30,7 @@ impl Context {
 
     /// Deletes the objects below `prefix` whose ids satisfy `is_garbage`, and returns their number.
     async fn delete_objects(&self, prefix: &str, is_garbage: impl Fn(u64) -> bool) -> Result<u64, ArchiveError> {
-        let mut paths = self.objects.list(prefix, "").await?;
+        let mut paths = self.objects.list(prefix, None).await?;
         paths.retain(|path| parse_object_id(path).is_some_and(&is_garbage));
         for path in &paths {
             self.delete_object(path).await?;

@@ -167,26 +167,30 @@ impl Objects {
         }
     }
 
-    /// Returns the paths below `prefix` that sort after `prefix/start`, from all pages, in order.
-    pub async fn list(&self, prefix: &str, start: &str) -> Result<Vec<String>, ArchiveError> {
+    /// Returns the paths below `prefix`, or those that sort after `prefix/start`, from all pages, in order.
+    pub async fn list(&self, prefix: &str, start: Option<&str>) -> Result<Vec<String>, ArchiveError> {
         self.list_matching(prefix, start, |_| true).await
     }
 
     /// Returns the paths below `prefix` that were written before `cutoff`, by the store's clock.
     pub async fn list_modified_before(&self, prefix: &str, cutoff: Timestamp) -> Result<Vec<String>, ArchiveError> {
-        self.list_matching(prefix, "", |object| object.last_modified.timestamp() < cutoff / NANOSECONDS_PER_SECOND)
+        self.list_matching(prefix, None, |object| object.last_modified.timestamp() < cutoff / NANOSECONDS_PER_SECOND)
             .await
     }
 
     async fn list_matching(
         &self,
         prefix: &str,
-        start: &str,
+        start: Option<&str>,
         is_match: impl Fn(&ObjectMeta) -> bool + Sync,
     ) -> Result<Vec<String>, ArchiveError> {
-        let (prefix_path, offset) = (Path::from(prefix), Path::from(format!("{prefix}/{start}")));
+        let (prefix_path, mut paths) = (Path::from(prefix), Vec::<String>::new());
         let store = self.backend.get_store().map_err(|error| describe_failure("list", prefix, error))?;
-        let (mut listing, mut paths) = (store.list_with_offset(Some(&prefix_path), &offset), Vec::<String>::new());
+        // SeaweedFS lists nothing after an offset that names the directory itself.
+        let mut listing = match start {
+            Some(start) => store.list_with_offset(Some(&prefix_path), &Path::from(format!("{prefix}/{start}"))),
+            None => store.list(Some(&prefix_path)),
+        };
         while let Some(object) = listing.try_next().await.map_err(|error| describe_failure("list", prefix, error))? {
             paths.extend(is_match(&object).then(|| object.location.into()));
         }
