@@ -15,6 +15,10 @@ const CODEC_ZSTD: u8 = 1;
 const MIN_COMPRESSED_HEADER_BYTES: usize = 2048;
 /// zstd takes its fast copy paths only while this much space remains after the output.
 const OUTPUT_SLACK_BYTES: usize = 64;
+/// A reused buffer keeps this capacity or [`MAX_CAPACITY_FACTOR`] times its content. Otherwise each would
+/// grow to the largest section that it ever held (`journal/archive.md`).
+const RETAINED_BUFFER_BYTES: usize = 32 << 10;
+const MAX_CAPACITY_FACTOR: usize = 4;
 
 /// How a segment is compressed. A section that would not shrink is stored as it is.
 ///
@@ -119,6 +123,9 @@ impl Section {
     /// buffer's capacity, which grows only as `raw_length` requires.
     pub fn decompress(&self, segment: &[u8], field: &'static str, output: &mut Vec<u8>) -> Result<(), FormatError> {
         let stored = segment.get(self.stored.clone()).ok_or(FormatError::Truncated { field })?;
+        if output.capacity() > RETAINED_BUFFER_BYTES.max(self.raw_length * MAX_CAPACITY_FACTOR) {
+            *output = Vec::new();
+        }
         output.clear();
         output.reserve(self.raw_length + OUTPUT_SLACK_BYTES);
         if !self.is_compressed {
