@@ -7,7 +7,7 @@ use serde::{Deserialize, Serialize};
 use crate::audit::violation::AuditResult;
 use crate::latency::{LatencyHistogram, LatencySeries};
 
-/// Length of the slices in which acknowledgement latency is reported.
+/// Length of the slices in which acknowledgement latency and goodput are reported.
 pub const SLICE_NS: i64 = 5_000_000_000;
 
 /// Counters of one site.
@@ -25,6 +25,38 @@ pub struct SiteTotals {
     pub live_event_count: u64,
     /// Events that all its robots recorded during the load.
     pub load_event_count: u64,
+}
+
+/// What the robots of one site had acknowledged during one slice.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Goodput {
+    /// Events that were acknowledged for the first time.
+    pub event_count: u64,
+    /// Those of them that the backlog lane carried.
+    pub backlog_event_count: u64,
+    /// Robots that had any acknowledgement.
+    pub robot_count: u64,
+}
+
+impl std::ops::AddAssign for Goodput {
+    fn add_assign(&mut self, other: Self) {
+        self.event_count += other.event_count;
+        self.backlog_event_count += other.backlog_event_count;
+        self.robot_count += other.robot_count;
+    }
+}
+
+/// An incident that got a complete answer. Times are in seconds from the incident's start.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IncidentResult {
+    /// When the last event of its window was acknowledged.
+    pub saved_seconds: Option<f64>,
+    /// When the last byte of the first complete answer arrived.
+    pub complete_seconds: f64,
+    /// Events in that answer.
+    pub event_count: u64,
+    /// When each robot reconnects, and its events in the window.
+    pub reconnects: Vec<(f64, u64)>,
 }
 
 /// Everything that is measured during a run, except the servers' resources.
@@ -50,8 +82,10 @@ pub struct Measurements {
     pub query_detail_sums: BTreeMap<(usize, String), f64>,
     /// Queries that their reader abandoned.
     pub cancelled_query_count: u64,
-    /// Seconds until a complete answer, and its event count, by incident name.
-    pub incidents: BTreeMap<String, (f64, u64)>,
+    /// By incident name.
+    pub incidents: BTreeMap<String, IncidentResult>,
+    /// By slice of acknowledgement time and by site index.
+    pub goodput: BTreeMap<(usize, usize), Goodput>,
     /// Events recorded, history included.
     pub recorded_event_count: u64,
     /// Events acknowledged.
@@ -95,6 +129,9 @@ impl Measurements {
         }
         self.cancelled_query_count += other.cancelled_query_count;
         self.incidents.extend(other.incidents);
+        for (key, goodput) in other.goodput {
+            *self.goodput.entry(key).or_default() += goodput;
+        }
         self.recorded_event_count += other.recorded_event_count;
         self.saved_event_count += other.saved_event_count;
         self.refused_event_count += other.refused_event_count;

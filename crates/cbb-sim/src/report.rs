@@ -1,13 +1,14 @@
 //! The report of a run. `docs/scenarios.md` defines each field.
 
 use std::collections::BTreeMap;
+use std::ops::RangeBounds;
 
 use cbb_format::FindingKind;
 use serde::{Deserialize, Serialize};
 
 use crate::audit::violation::{Check, Violation};
 use crate::latency::LatencySummary;
-use crate::measurements::{Measurements, SLICE_NS, SiteTotals};
+use crate::measurements::{Goodput, Measurements, SLICE_NS, SiteTotals};
 use crate::plan::{Plan, SitePlan};
 use crate::run::load::LoadResult;
 use crate::run::resources::NodeUsage;
@@ -27,16 +28,20 @@ pub struct SiteReport {
     name: String,
     robots: usize,
     live_ack: LatencySummary,
+    events_per_second_by_slice: Vec<f64>,
     sent_bytes: u64,
     backlog_bytes: u64,
     link_mbit_s: Option<f64>,
     link_floor_seconds: Option<f64>,
 }
 
-/// Acknowledgement latency of the events emitted in one slice of the run.
+/// The goodput of one slice of the run, and the acknowledgement latency of the events emitted in it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SliceReport {
     start_seconds: f64,
+    events_per_second: f64,
+    backlog_events_per_second: f64,
+    acknowledged_robots: u64,
     live_ack: LatencySummary,
 }
 
@@ -51,9 +56,11 @@ pub struct NodeReport {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct IncidentReport {
     name: String,
+    saved_seconds: Option<f64>,
     complete_seconds: Option<f64>,
     events: Option<u64>,
     link_floor_seconds: Option<f64>,
+    reconnect_floor_seconds: Option<f64>,
 }
 
 /// Everything that a run measured and found.
@@ -167,10 +174,6 @@ impl Report {
         let (live_ack, queries) = (measured.live_ack_by_site.summarize_all(), measured.query_by_class.summarize_all());
         let sites = create_site_reports(plan, &measured, load);
         let classes = plan.scenario.queries.iter().flat_map(|queries| queries.classes.as_slice());
-        let create_slice = |index| SliceReport {
-            start_seconds: to_seconds(index as i64 * SLICE_NS),
-            live_ack: measured.live_ack_by_slice.summarize_one(index),
-        };
         let create_node = |(index, usage): (usize, &NodeUsage)| NodeReport {
             cpu_seconds: node_cpu_seconds.get(index).copied().unwrap_or(0.0),
             peak_rss_bytes: usage.peak_rss_bytes,
@@ -232,7 +235,7 @@ impl Report {
             incidents: create_incident_reports(plan, &measured, load),
             nodes: cluster.final_usage.iter().enumerate().map(create_node).collect(),
             sites,
-            slices: (0..measured.live_ack_by_slice.0.len()).map(create_slice).collect(),
+            slices: create_slice_reports(&measured),
             violations: measured.audit.violations,
             violation_counts: measured.audit.violation_counts,
         };
@@ -289,6 +292,31 @@ impl Report {
     }
 }
 
+/// Returns the goodput of the sites in `site_indexes`, for each slice up to the last event or acknowledgement.
+fn sum_goodput(measured: &Measurements, site_indexes: impl RangeBounds<usize>) -> Vec<Goodput> {
+    let slice_count = measured.goodput.last_key_value().map_or(0, |((slice, _), _)| slice + 1);
+    let mut slices = vec![Goodput::default(); slice_count.max(measured.live_ack_by_slice.0.len())];
+    for ((slice, _), goodput) in measured.goodput.iter().filter(|((_, site), _)| site_indexes.contains(site)) {
+        slices[*slice] += *goodput;
+    }
+    slices
+}
+
+fn compute_slice_rate(event_count: u64) -> f64 {
+    event_count as f64 / to_seconds(SLICE_NS)
+}
+
+fn create_slice_reports(measured: &Measurements) -> Vec<SliceReport> {
+    let create_report = |(index, goodput): (usize, Goodput)| SliceReport {
+        start_seconds: to_seconds(index as i64 * SLICE_NS),
+        events_per_second: compute_slice_rate(goodput.event_count),
+        backlog_events_per_second: compute_slice_rate(goodput.backlog_event_count),
+        acknowledged_robots: goodput.robot_count,
+        live_ack: measured.live_ack_by_slice.summarize_one(index),
+    };
+    sum_goodput(measured, ..).into_iter().enumerate().map(create_report).collect()
+}
+
 fn create_site_reports(plan: &Plan, measured: &Measurements, load: &LoadResult) -> Vec<SiteReport> {
     let create_report = |(index, site): (usize, &SitePlan)| {
         let totals = measured.sites.get(&index).copied().unwrap_or_default();
@@ -297,6 +325,9 @@ fn create_site_reports(plan: &Plan, measured: &Measurements, load: &LoadResult) 
             name: site.name.clone(),
             robots: site.robot_indexes.len(),
             live_ack: measured.live_ack_by_site.summarize_one(index),
+            events_per_second_by_slice: (sum_goodput(measured, index..=index).iter())
+                .map(|goodput| compute_slice_rate(goodput.event_count))
+                .collect(),
             sent_bytes: totals.sent_bytes,
             backlog_bytes: totals.backlog_bytes,
             link_mbit_s: SiteLinks::new(site, plan.scenario.run.scale)
@@ -313,19 +344,36 @@ fn create_incident_reports(plan: &Plan, measured: &Measurements, load: &LoadResu
     for incident in &plan.scenario.incidents {
         let site_index = plan.robots[plan.groups[&incident.group][0]].site_index;
         let totals = measured.sites.get(&site_index).copied().unwrap_or_default();
-        let (complete_seconds, events) = measured.incidents.get(&incident.name).copied().unzip();
-        let compute_floor = |event_count: u64| {
-            let bytes_per_event = divide(totals.backlog_bytes as f64, totals.backlog_event_count as f64)?;
-            let capacity =
-                compute_spare_capacity(plan, &plan.sites[site_index], &totals, to_seconds(load.load_end_ns))?;
-            divide(event_count as f64 * bytes_per_event, capacity)
-        };
+        let result = measured.incidents.get(&incident.name);
+        let bytes_per_event = divide(totals.backlog_bytes as f64, totals.backlog_event_count as f64);
+        let capacity = compute_spare_capacity(plan, &plan.sites[site_index], &totals, to_seconds(load.load_end_ns));
+        let seconds_per_event = bytes_per_event.zip(capacity).and_then(|(bytes, capacity)| divide(bytes, capacity));
+        let capped_result = result.zip(seconds_per_event);
         reports.push(IncidentReport {
             name: incident.name.clone(),
-            complete_seconds,
-            events,
-            link_floor_seconds: events.and_then(compute_floor),
+            saved_seconds: result.and_then(|result| result.saved_seconds),
+            complete_seconds: result.map(|result| result.complete_seconds),
+            events: result.map(|result| result.event_count),
+            link_floor_seconds: capped_result.map(|(result, seconds)| result.event_count as f64 * seconds),
+            reconnect_floor_seconds: capped_result
+                .map(|(result, seconds)| compute_upload_end(result.reconnects.clone(), seconds)),
         });
     }
     reports
+}
+
+/// Returns when a link that is never idle has carried the events of `reconnects`, none before its robot's time.
+fn compute_upload_end(mut reconnects: Vec<(f64, u64)>, seconds_per_event: f64) -> f64 {
+    reconnects.sort_by(|left, right| left.0.total_cmp(&right.0));
+    reconnects
+        .into_iter()
+        .fold(0.0, |end, (start, event_count)| start.max(end) + event_count as f64 * seconds_per_event)
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn upload_ends_after_the_last_busy_period_of_the_link() {
+        assert_eq!(super::compute_upload_end(vec![(5.25, 2), (0.0, 4), (5.0, 2)], 0.5), 7.0);
+    }
 }

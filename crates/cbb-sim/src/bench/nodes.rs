@@ -45,7 +45,7 @@ impl LocalNodes {
         let mut cluster_options = ClusterOptions::new(&options.executable, &options.directory);
         cluster_options.node_count = Some(settings.count);
         if let Some(core_count) = settings.cores {
-            cluster_options.node_settings.insert("worker_threads".into(), (core_count as i64).into());
+            cluster_options.node_settings.insert("worker_threads".into(), (core_count.ceil() as i64).into());
         }
         cluster_options.node_settings.extend(settings.config.clone());
         let has_injected_faults = scenario.server_faults.iter().any(|fault| fault.kind.is_injected());
@@ -75,8 +75,10 @@ impl LocalNodes {
         let pid = self.cluster.get_pid(node_index)?;
         self.meter.set_process(node_index, pid);
         match pid.zip(self.settings.cores) {
-            Some((pid, core_count)) => pin_process(pid, node_index * core_count, core_count)
-                .map_err(SimError::from_io("pin a node to its cores")),
+            Some((pid, core_count)) => {
+                pin_process(pid, (node_index as f64 * core_count) as usize, core_count.ceil() as usize)
+                    .map_err(SimError::from_io("pin a node to its cores"))
+            }
             None => Ok(()),
         }
     }

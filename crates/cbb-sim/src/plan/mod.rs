@@ -219,7 +219,10 @@ impl Plan {
             "servers.count must be from 3 to {MAX_NODE_COUNT}, found {}",
             servers.count
         );
-        require!(servers.cores != Some(0), "servers.cores must be at least 1");
+        require!(
+            servers.cores.is_none_or(|cores| cores > 0.0 && cores <= 1024.0),
+            "servers.cores must be above 0 and at most 1024"
+        );
         for fault in &self.scenario.server_faults {
             self.get_mark(fault.after.as_deref())?;
             let join_count =

@@ -9,7 +9,7 @@ use cbb_format::{ChainId, ChainRange, SequenceRange, SequenceSet};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::mpsc::Sender;
 
-use crate::measurements::{Measurements, SLICE_NS};
+use crate::measurements::{Goodput, Measurements, SLICE_NS};
 use crate::truth::RobotTruth;
 use crate::world::World;
 
@@ -38,6 +38,8 @@ pub struct AcknowledgementState {
     pub pending: VecDeque<PendingEvent>,
     /// Whether any entry was acknowledged.
     pub has_connected: bool,
+    /// The slice of the latest acknowledgement.
+    pub acknowledged_slice: Option<usize>,
     /// The site to which latencies are attributed.
     pub site_index: usize,
     /// Receives a copy of each segment that is sent.
@@ -90,6 +92,17 @@ impl Acknowledgements {
         self.record_latencies(&mut self.lock_state(), SequenceRange::ALL);
     }
 
+    fn record_goodput(&self, state: &mut AcknowledgementState, event_count: u64, lane: Lane) {
+        let Ok(slice) = usize::try_from(self.world.get_run_time_ns().div_euclid(SLICE_NS)) else {
+            return;
+        };
+        *self.measurements.lock().goodput.entry((slice, state.site_index)).or_default() += Goodput {
+            event_count,
+            backlog_event_count: if lane == Lane::Backlog { event_count } else { 0 },
+            robot_count: u64::from(state.acknowledged_slice.replace(slice) != Some(slice)),
+        };
+    }
+
     fn record_latencies(&self, state: &mut AcknowledgementState, sequences: SequenceRange) {
         let start = state.pending.partition_point(|event| event.sequence < sequences.first);
         let end = state.pending.partition_point(|event| event.sequence <= sequences.last);
@@ -132,7 +145,7 @@ fn mark_saved(robot: &mut RobotTruth, chain: ChainId, mut sequences: SequenceRan
 }
 
 impl Observer for Acknowledgements {
-    fn on_saved(&self, chain: ChainId, range: &ChainRange, _: Lane) {
+    fn on_saved(&self, chain: ChainId, range: &ChainRange, lane: Lane) {
         let mut robot = self.world.truth.lock_robot(self.robot_index);
         let saved_count = mark_saved(&mut robot, chain, range.sequences);
         let is_current_chain = robot.boots.last().is_some_and(|boot| boot.chain == chain);
@@ -140,6 +153,7 @@ impl Observer for Acknowledgements {
         let mut state = self.lock_state();
         state.saved_count += saved_count;
         state.has_connected = true;
+        self.record_goodput(&mut state, saved_count, lane);
         if is_current_chain {
             self.record_latencies(&mut state, range.sequences);
         }

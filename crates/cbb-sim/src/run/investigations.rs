@@ -11,6 +11,7 @@ use cbb_platform::{Platform, WorkClass};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use super::incident::investigate_incident;
 use super::query_generator::choose_selection;
 use crate::audit::answer::AuditContext;
 use crate::audit::bundle::audit_bundle;
@@ -18,7 +19,6 @@ use crate::audit::selection::{SavedSnapshot, Selection};
 use crate::audit::violation::{AuditResult, Check};
 use crate::measurements::Measurements;
 use crate::random::{Stream, create_rng};
-use crate::scenario::queries::IncidentSpec;
 use crate::scenario::seconds_to_ns;
 use crate::world::World;
 
@@ -27,16 +27,14 @@ use crate::world::World;
 const MAX_OUTSTANDING_QUERIES: usize = 256;
 /// Times that a query whose answer was cut off, as by a node's death, is sent.
 const QUERY_ATTEMPT_COUNT: usize = 3;
-/// Time between attempts to get a complete answer for an incident.
-const INCIDENT_RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 /// An exported bundle and what its response headers say.
-struct Export {
-    chunks: Vec<Bytes>,
+pub(super) struct Export {
+    pub chunks: Vec<Bytes>,
     /// The size, and the milliseconds of each phase, by the names that the report gives them.
     details: Vec<(String, f64)>,
-    event_count: u64,
-    incomplete_count: u64,
+    pub event_count: u64,
+    pub incomplete_count: u64,
 }
 
 /// Returns the request that exports `selection`.
@@ -45,7 +43,7 @@ pub fn create_export_request(world: &World, selection: &Selection) -> Request {
 }
 
 /// Exports `selection` through endpoint `endpoint_index`, reading at most `read_mbit_s`.
-async fn fetch_export(
+pub(super) async fn fetch_export(
     world: &World,
     selection: &Selection,
     endpoint_index: usize,
@@ -84,7 +82,7 @@ async fn fetch_export(
 }
 
 /// Audits a bundle on a low-priority thread, so that the robots keep their schedule.
-async fn audit_export(
+pub(super) async fn audit_export(
     world: Arc<World>,
     selection: Selection,
     saved: SavedSnapshot,
@@ -132,45 +130,6 @@ async fn run_query(world: Arc<World>, query_index: usize, run_time_ns: i64) -> M
         }
     }
     measurements
-}
-
-/// Repeats an incident's investigation until no robot is incomplete, or until `load_end`.
-async fn investigate_incident(world: Arc<World>, incident: IncidentSpec, load_end: CancellationToken) -> Measurements {
-    let mut measurements = Measurements::default();
-    let plan = &world.plan;
-    let robot_indexes: Vec<usize> =
-        plan.groups[&incident.group].iter().copied().filter(|&index| world.is_enrolled(index)).collect();
-    let (centre_ns, half_window_ns) =
-        (world.get_true_time_ns(plan.marks[&incident.around]), seconds_to_ns(incident.window_s / 2.0));
-    let Some(site_index) = robot_indexes.first().map(|&index| plan.robots[index].site_index) else {
-        return measurements;
-    };
-    let selection = Selection {
-        robot_indexes,
-        ..Selection::new(site_index, centre_ns - half_window_ns..=centre_ns + half_window_ns)
-    };
-    let start_ns = plan.marks[&incident.start];
-    load_end.run_until_cancelled(world.sleep_until(start_ns)).await;
-    loop {
-        let is_last_attempt = load_end.is_cancelled();
-        let saved = SavedSnapshot::new(plan, &world.truth, site_index);
-        match fetch_export(&world, &selection, 0, None).await {
-            Ok(export) if export.incomplete_count == 0 => {
-                let seconds = (world.get_run_time_ns() - start_ns) as f64 / 1e9;
-                measurements.incidents.insert(incident.name, (seconds, export.event_count));
-                measurements.audit = audit_export(world.clone(), selection, saved, export.chunks).await;
-                return measurements;
-            }
-            Ok(_) if is_last_attempt => return measurements,
-            Ok(_) => tokio::time::sleep(INCIDENT_RETRY_INTERVAL).await,
-            Err(error) => {
-                measurements
-                    .audit
-                    .add_violation(Check::FailedQuery, format_args!("incident {:?}: {error}", incident.name));
-                return measurements;
-            }
-        }
-    }
 }
 
 /// Runs this partition's share of the investigations until `load_end`, and waits for their audits.

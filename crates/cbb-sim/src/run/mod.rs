@@ -2,6 +2,7 @@
 
 mod final_audit;
 mod history;
+mod incident;
 mod investigations;
 pub mod load;
 mod query_generator;

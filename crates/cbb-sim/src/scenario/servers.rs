@@ -8,8 +8,8 @@ use serde::Deserialize;
 pub struct ServerSettings {
     /// Number of nodes at the start.
     pub count: usize,
-    /// CPU cores to which each node is pinned.
-    pub cores: Option<usize>,
+    /// CPU cores to which each node is pinned. Below 1, nodes share a core.
+    pub cores: Option<f64>,
     /// Peak resident memory of a node above which the audit fails.
     pub memory_limit_bytes: Option<u64>,
     /// Size of a node's disk.
