@@ -22,7 +22,6 @@ pub(crate) struct Recording {
     pub spool_bytes: u64,
     /// The writer sleeps until the next heartbeat, so the next event must wake it.
     pub is_writer_idle: bool,
-    pub should_close_journal: bool,
     /// The writer must make the acknowledgements durable, and end.
     pub should_stop_writer: bool,
     pub spool_error: Option<String>,
@@ -34,8 +33,6 @@ pub(crate) struct Uplink {
     pub is_paused: bool,
     pub should_reconnect: bool,
     pub should_send_holdings: bool,
-    /// Until then, overloaded nodes refuse live segments, so more backlog will follow.
-    pub shed_until: Option<tokio::time::Instant>,
     /// The node of the live lane.
     pub live_node: Option<NodeContact>,
     /// The replicas of the robot's shard, in order of preference.

@@ -201,9 +201,6 @@ fn write_segments(
         disk.unwritten.push(encoded);
         spare_builder = Some(recycle_builder(builder, disk.resident_bytes));
     }
-    if !disk.unwritten.is_empty() && std::mem::take(&mut shared.recording.lock().should_close_journal) {
-        disk.writer.close_journal();
-    }
     let uplink = shared.uplink.lock();
     let is_forked = uplink.is_forked;
     let removable_files = uplink.index.list_removable_files();

@@ -4,6 +4,7 @@
 //! a reply before it sends more. A node answers every segment with `Saved` or `Refused`, in any order.
 
 use std::io;
+use std::num::NonZeroU32;
 
 use cbb_format::limits::MAX_SEGMENT_BYTES;
 use cbb_format::{Beacon, ChainId, ChainRange, FleetId, NodeId, PublicKey, SequenceRange, SequenceSet, TimeInterval};
@@ -86,6 +87,15 @@ pub enum Refusal {
     Deferred { cause: String, retry_after_ms: u32 },
 }
 
+/// An overloaded node's limit on one robot's live segments, other than expedited ones.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Throttle {
+    /// The mean time between two batches, each of which the robot merges into few segments.
+    pub interval_ms: u16,
+    /// The size of a batch. A larger one must be followed by a proportionally longer time.
+    pub batch_bytes: NonZeroU32,
+}
+
 /// A message from a node.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub enum NodeMessage {
@@ -99,12 +109,15 @@ pub enum NodeMessage {
     Refused { index: u64, segment: Option<(ChainId, SequenceRange)>, refusal: Refusal },
     /// `time` is `None` while the node's clock is not confirmed by another node.
     Time { request_monotonic_time: u64, time: Option<(Beacon, TimeInterval)> },
-    /// The backlog bytes that may be unanswered on this connection. One segment is always allowed.
+    /// The backlog bytes that may be unanswered on this connection, rounded up to a segment. It
+    /// starts at 0. Prioritized windows and genesis entries need no credit.
     Credit { window_bytes: u32 },
     /// An investigation waits for the entries in `window`; send them before other backlog.
     Prioritize { window: TimeInterval },
     /// The node is closing the connection.
     Rejected { cause: String },
+    /// Replaces the limit on this live connection. There is none at first.
+    Throttle(Option<Throttle>),
 }
 
 /// Splits a connection into its framed halves.

@@ -2,20 +2,17 @@
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{ChainId, ChainRange, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, TimeInterval};
+use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, TimeInterval};
 use cbb_protocol::robot::Holdings;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::{FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolContents};
+use super::live_queue::LiveQueue;
+use super::merge::MAX_MERGED_BYTES;
+use super::{EncodedSegment, FileName, Frame, SEGMENT_TARGET_BYTES, SegmentDescriptor, SpoolContents};
 
-/// A segment that has waited this long for the live lane becomes backlog.
-const MAX_LIVE_AGE: Duration = Duration::from_secs(2);
-/// The limit of segments that are kept in memory for the live lane.
-const MAX_LIVE_BYTES: usize = 4 << 20;
 /// Widens a prioritized window by the usual error of the clock offset.
 const PRIORITIZED_MARGIN_NS: i64 = NANOSECONDS_PER_SECOND * 3 / 4;
 /// Reaches the entries that bracket a window also if they are heartbeats, or dated by the wall clock.
@@ -81,22 +78,6 @@ impl IndexedSegment {
     }
 }
 
-/// A segment as a lane sends it.
-#[derive(Debug, Clone)]
-pub(crate) struct Upload {
-    pub key: SegmentKey,
-    pub chain: ChainId,
-    pub range: ChainRange,
-    pub bytes: Bytes,
-    pub is_expedited: bool,
-}
-
-struct LiveSegment {
-    upload: Upload,
-    sealed_at: Instant,
-    is_in_flight: bool,
-}
-
 #[derive(Default)]
 pub(crate) struct SpoolIndex {
     segments: BTreeMap<SegmentKey, IndexedSegment>,
@@ -110,8 +91,7 @@ pub(crate) struct SpoolIndex {
     saved_ranges: SavedRanges,
     /// The unsaved entries and the number of sealed entries of each chain.
     chains: BTreeMap<ChainId, (SequenceSet, u64)>,
-    live_queue: VecDeque<LiveSegment>,
-    live_bytes: usize,
+    pub live_queue: LiveQueue,
     unsaved_bytes: u64,
     file_bytes: u64,
     windows: VecDeque<TimeInterval>,
@@ -151,54 +131,22 @@ impl SpoolIndex {
     pub fn queue_live(&mut self, file: FileName, frame: &Frame, bytes: Bytes, is_expedited: bool, now: Instant) {
         let key = SegmentKey { file, offset: frame.offset };
         self.set_state(key, UploadState::Live);
-        self.live_bytes += bytes.len();
-        let SegmentDescriptor { chain, range, .. } = frame.descriptor;
-        let upload = Upload { key, chain, range, bytes, is_expedited };
-        self.live_queue.push_back(LiveSegment { upload, sealed_at: now, is_in_flight: false });
+        self.live_queue.push_segment(key, EncodedSegment { descriptor: frame.descriptor, bytes }, is_expedited, now);
     }
 
     /// Makes backlog of unsent live segments that are too old or too many.
     pub fn expire_live_segments(&mut self, now: Instant) {
-        while let Some(segment) = self.live_queue.iter().find(|segment| !segment.is_in_flight)
-            && (self.live_bytes > MAX_LIVE_BYTES || now > segment.sealed_at + MAX_LIVE_AGE)
-        {
-            self.set_state(segment.upload.key, UploadState::Backlog);
+        for key in self.live_queue.list_expired_keys(now) {
+            self.set_state(key, UploadState::Backlog);
         }
-    }
-
-    /// While no node accepts live segments, makes backlog of a whole journal of them before they
-    /// expire one by one, so that they are rebatched. Returns whether the journal must be closed first.
-    pub fn expire_refused_segments(&mut self, now: Instant) -> bool {
-        while let Some(segment) = self.live_queue.iter().find(|segment| !segment.is_in_flight) {
-            if Some(segment.upload.key.file) == self.head_file {
-                return now > segment.sealed_at + MAX_LIVE_AGE * 3 / 4;
-            }
-            self.set_state(segment.upload.key, UploadState::Backlog);
-        }
-        false
-    }
-
-    /// Returns the oldest live segment that is not in flight, and marks it as in flight.
-    pub fn take_live_upload(&mut self) -> Option<Upload> {
-        let segment = self.live_queue.iter_mut().find(|segment| !segment.is_in_flight)?;
-        segment.is_in_flight = true;
-        Some(segment.upload.clone())
-    }
-
-    /// Makes each live segment for which `should_resend` is true available for sending again.
-    pub fn requeue_live_segments(&mut self, should_resend: impl Fn(SegmentKey) -> bool) {
-        (self.live_queue.iter_mut()).for_each(|segment| segment.is_in_flight &= !should_resend(segment.upload.key));
     }
 
     fn set_state(&mut self, key: SegmentKey, state: UploadState) {
         let Some(segment) = self.segments.get_mut(&key) else {
             return;
         };
-        if std::mem::replace(&mut segment.state, state) == UploadState::Live
-            && let Some(index) = self.live_queue.iter().position(|segment| segment.upload.key == key)
-            && let Some(segment) = self.live_queue.remove(index)
-        {
-            self.live_bytes -= segment.upload.bytes.len();
+        if std::mem::replace(&mut segment.state, state) == UploadState::Live {
+            self.live_queue.remove_segment(key);
         }
     }
 
@@ -244,14 +192,16 @@ impl SpoolIndex {
         }
     }
 
-    /// Returns the next backlog segment and whether it is prioritized, and marks it as in flight.
+    /// Returns the next backlog segments and whether they are prioritized, and marks them as in flight.
+    /// Unless `has_credit`, only prioritized windows and genesis entries are taken.
     /// `get_clock_offset` converts a segment's monotonic times to true time.
-    pub fn take_backlog_segment(
+    pub fn take_backlog_segments(
         &mut self,
         now: Instant,
+        has_credit: bool,
         get_clock_offset: impl Fn(&SegmentDescriptor) -> i64,
-    ) -> Option<(SegmentKey, Frame, bool)> {
-        let (key, frame, is_prioritized) = loop {
+    ) -> Option<(Vec<(SegmentKey, Frame)>, bool)> {
+        let (first_key, is_prioritized) = loop {
             let mut candidates = self.segments.iter().filter(|(_, segment)| match segment.state {
                 UploadState::Backlog => true,
                 UploadState::Deferred(retry_at) => retry_at <= now,
@@ -260,17 +210,16 @@ impl SpoolIndex {
             // The cluster returns no entry of a new chain until its genesis entry has registered it.
             let has_genesis = |sequences: &SequenceRange| sequences.first == 0;
             if self.chains.values().any(|(held, _)| held.get_ranges().first().is_some_and(has_genesis))
-                && let Some((key, segment)) =
+                && let Some((key, _)) =
                     candidates.clone().find(|(_, segment)| has_genesis(&segment.get_frame().descriptor.range.sequences))
             {
-                break (*key, *segment.get_frame(), false);
+                return Some((self.take_mergeable_segments(*key, 0), !self.windows.is_empty()));
             }
             let Some(window) = self.windows.front() else {
-                let (key, segment) = candidates.next()?;
-                break (*key, *segment.get_frame(), false);
+                break (*candidates.next().filter(|_| has_credit)?.0, false);
             };
             let find_within = |margin_ns: i64| {
-                let (key, segment) = candidates.clone().find(|(_, segment)| {
+                let (key, _) = candidates.clone().find(|(_, segment)| {
                     let descriptor = &segment.get_frame().descriptor;
                     let convert_time = |time| get_clock_offset(descriptor).wrapping_add_unsigned(time);
                     window.overlaps(&TimeInterval {
@@ -278,15 +227,34 @@ impl SpoolIndex {
                         latest: convert_time(descriptor.last_monotonic_time).saturating_add(margin_ns),
                     })
                 })?;
-                Some((*key, *segment.get_frame(), margin_ns == PRIORITIZED_MARGIN_NS))
+                Some((*key, margin_ns == PRIORITIZED_MARGIN_NS))
             };
             match find_within(PRIORITIZED_MARGIN_NS).or_else(|| find_within(BRACKET_MARGIN_NS)) {
                 Some(found) => break found,
                 None => self.windows.pop_front(),
             };
         };
-        self.set_state(key, UploadState::InFlight);
-        Some((key, frame, is_prioritized))
+        Some((self.take_mergeable_segments(first_key, MAX_MERGED_BYTES), is_prioritized))
+    }
+
+    /// Marks the segment at `first_key` as in flight, and those after it that continue it within `byte_limit`.
+    fn take_mergeable_segments(&mut self, first_key: SegmentKey, byte_limit: usize) -> Vec<(SegmentKey, Frame)> {
+        let (state, mut byte_count) = (self.segments[&first_key].state, 0);
+        let mut frames: Vec<(SegmentKey, Frame)> = Vec::new();
+        for (key, segment) in self.segments.range_mut(first_key..) {
+            let frame = *segment.get_frame();
+            byte_count += frame.descriptor.uncompressed_bytes as usize;
+            let can_merge = |(_, last): &(SegmentKey, Frame)| {
+                let is_continuation = last.descriptor.range.is_continued_by(&frame.descriptor.range);
+                is_continuation && segment.state == state && byte_count <= byte_limit
+            };
+            if !frames.last().is_none_or(can_merge) {
+                break;
+            }
+            segment.state = UploadState::InFlight;
+            frames.push((*key, frame));
+        }
+        frames
     }
 
     /// Returns when a backlog segment can next be taken, if there is any that is not in flight.
@@ -313,11 +281,6 @@ impl SpoolIndex {
         let mut small_segments =
             self.iter_file(file).filter(|(_, segment)| segment.state != UploadState::Live && is_small(segment));
         !file.is_rebatched && small_segments.nth(MIN_REBATCHED_SEGMENT_COUNT - 1).is_some()
-    }
-
-    /// Whether the open journal should be closed so that its backlog can be rebatched.
-    pub fn should_close_journal(&self) -> bool {
-        self.head_file.is_some_and(|file| self.is_worth_rebatching(file))
     }
 
     /// Returns a closed journal of small backlog segments. The caller reports the result with
@@ -393,7 +356,7 @@ impl SpoolIndex {
     }
 
     pub fn get_backlog_bytes(&self) -> u64 {
-        self.unsaved_bytes - self.live_bytes as u64
+        self.unsaved_bytes - self.live_queue.get_byte_count() as u64
     }
 
     pub fn get_unsaved_entry_count(&self) -> u64 {

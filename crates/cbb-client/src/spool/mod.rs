@@ -6,6 +6,8 @@
 
 mod frame;
 mod index;
+mod live_queue;
+mod merge;
 mod rebatch;
 mod recovery;
 mod writer;
@@ -20,7 +22,9 @@ use cbb_platform::{File, FileSystem, OpenMode};
 
 use crate::ClientError;
 pub(crate) use frame::{EncodedSegment, Frame, SegmentDescriptor};
-pub(crate) use index::{SavedRanges, SegmentKey, SpoolIndex, Upload};
+pub(crate) use index::{SavedRanges, SegmentKey, SpoolIndex};
+pub(crate) use live_queue::SegmentBatch;
+pub(crate) use merge::merge_segments;
 pub(crate) use rebatch::rebatch_file;
 pub(crate) use recovery::{ChainState, SpoolContents};
 pub(crate) use writer::SpoolWriter;

@@ -55,11 +55,6 @@ impl SpoolWriter {
         }
     }
 
-    /// Makes the next append start a new journal.
-    pub fn close_journal(&mut self) {
-        self.journal = None;
-    }
-
     /// Durably appends consecutive `segments`, after `saved_ranges` if given. Returns the file,
     /// its new length and each segment's frame. After an error, call it again with the same segments.
     pub fn append_segments(

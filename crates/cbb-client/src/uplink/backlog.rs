@@ -7,12 +7,12 @@ use std::time::Duration;
 use cbb_platform::WorkClass;
 use cbb_protocol::robot::{Lane, NodeContact, NodeMessage};
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use super::link::{Link, report_failure};
 use super::paced_stream::PacedNetwork;
 use crate::shared::Shared;
-use crate::spool::{SegmentDescriptor, SpoolDirectory, Upload, rebatch_file};
+use crate::spool::{EncodedSegment, Frame, SegmentBatch, SegmentDescriptor, SegmentKey, SpoolDirectory, rebatch_file};
 
 /// A node that owes an answer and sends nothing for this long is asked for the time.
 const PING_DELAY: Duration = Duration::from_secs(2);
@@ -28,8 +28,7 @@ const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(30);
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 const RECONNECT_DELAY: Duration = Duration::from_millis(500);
 const READ_RETRY_DELAY: Duration = Duration::from_secs(5);
-/// How long the upload waits for the journal to be closed, so that it can be rebatched first.
-const JOURNAL_CLOSE_TIMEOUT: Duration = Duration::from_millis(500);
+const MAX_UNANSWERED_BYTES: usize = 4 << 20;
 /// Small segments are limited by their number, since each costs a node a signature check.
 const MAX_UNANSWERED_SEGMENTS: usize = 256;
 
@@ -106,13 +105,6 @@ impl BacklogLane {
     /// Uploads over one connection until nothing is left to send.
     async fn upload_backlog(&self, node: NodeContact) -> io::Result<()> {
         let shared = &*self.shared;
-        let should_close_journal = shared.uplink.lock().index.should_close_journal();
-        if should_close_journal {
-            shared.recording.lock().should_close_journal = true;
-            let closed = shared.wait_until(|| (!shared.uplink.lock().index.should_close_journal()).then_some(()));
-            shared.request_seal();
-            let _ = timeout(JOURNAL_CLOSE_TIMEOUT, closed).await;
-        }
         let last_progress = Arc::new(Mutex::new(Instant::now()));
         let mut platform = shared.platform.clone();
         platform.network = Arc::new(PacedNetwork { shared: self.shared.clone(), last_progress: last_progress.clone() });
@@ -122,13 +114,13 @@ impl BacklogLane {
             () = self.wait_until_suspected(&node) => return Err(io::ErrorKind::TimedOut.into()),
         };
         let mut session = Session { link, credit_bytes: 0, last_progress, saved_at: Instant::now() };
-        shared.pacer.lock().set_backlog_active(true);
+        shared.pacer.lock().set_backlog_active(true, Instant::now());
         shared.wake_live_lane.notify_one();
         let result = self.run_session(&mut session).await;
-        shared.pacer.lock().set_backlog_active(false);
-        let mut uplink = shared.uplink.lock();
-        for segment in &session.link.unanswered {
-            uplink.index.defer_segment(segment.key, Instant::now());
+        shared.pacer.lock().set_backlog_active(false, Instant::now());
+        let (mut uplink, now) = (shared.uplink.lock(), Instant::now());
+        for key in session.link.unanswered.iter().flat_map(|segment| &segment.keys) {
+            uplink.index.defer_segment(*key, now);
         }
         uplink.should_send_holdings = true;
         result
@@ -149,24 +141,29 @@ impl BacklogLane {
         self.shared.uplink.lock().live_node.as_ref().is_none_or(|live_node| live_node.id != node.id)
     }
 
+    fn has_due_backlog(&self) -> bool {
+        let now = Instant::now();
+        self.shared.uplink.lock().index.get_next_backlog_time(now).is_some_and(|time| time <= now)
+    }
+
     async fn run_session(&self, session: &mut Session) -> io::Result<()> {
         let shared = &*self.shared;
         let mut timer = std::pin::pin!(sleep_until(Instant::now()));
         loop {
             let now = Instant::now();
             let link = &session.link;
-            let has_credit = link.unanswered.is_empty()
-                || (link.get_unanswered_bytes() < session.credit_bytes
-                    && link.unanswered.len() < MAX_UNANSWERED_SEGMENTS);
+            let has_credit = link.get_unanswered_bytes() < session.credit_bytes;
+            let can_send =
+                link.get_unanswered_bytes() < MAX_UNANSWERED_BYTES && link.unanswered.len() < MAX_UNANSWERED_SEGMENTS;
             if shared.uplink.lock().is_paused {
                 return Ok(());
             }
             // The next segment is chosen as late as possible, so that a prioritized window is next.
-            if has_credit && link.is_flushed() && now >= link.retry_at {
-                if let Some(upload) = self.read_next_segment().await {
-                    shared.pacer.lock().start_segment(upload.bytes.len(), upload.is_expedited);
-                    session.link.send_segment(shared, upload, Instant::now());
-                } else if session.link.unanswered.is_empty() && shared.uplink.lock().shed_until < Some(now) {
+            if can_send && link.is_flushed() && now >= link.retry_at {
+                if let Some(batch) = self.read_next_batch(has_credit).await {
+                    shared.pacer.lock().start_segment(batch.get_byte_count(), batch.is_expedited);
+                    session.link.send_batch(shared, batch, Instant::now());
+                } else if session.link.unanswered.is_empty() && !self.has_due_backlog() {
                     return Ok(());
                 }
             }
@@ -237,7 +234,7 @@ impl BacklogLane {
         Ok(if link.retry_at > now { link.retry_at.min(check_at) } else { check_at })
     }
 
-    async fn read_next_segment(&self) -> Option<Upload> {
+    async fn read_next_batch(&self, has_credit: bool) -> Option<SegmentBatch> {
         let shared = &*self.shared;
         loop {
             self.rebatch_next_journal().await;
@@ -251,28 +248,36 @@ impl BacklogLane {
                     true => clock_offset,
                     false => segment.clock_offset,
                 };
-            let (key, frame, is_expedited) =
-                shared.uplink.lock().index.take_backlog_segment(Instant::now(), get_clock_offset)?;
-            let SegmentDescriptor { chain, range, .. } = frame.descriptor;
+            let (frames, is_expedited) =
+                shared.uplink.lock().index.take_backlog_segments(Instant::now(), has_credit, get_clock_offset)?;
             let spool = self.spool.clone();
-            let result =
-                shared.platform.run_blocking(WorkClass::Disk, move || spool.read_segment(key.file, &frame)).await;
+            let read_frame =
+                move |(key, frame): (SegmentKey, Frame)| (key, frame.descriptor, spool.read_segment(key.file, &frame));
+            let job = move || frames.into_iter().map(read_frame).collect::<Vec<_>>();
+            let results = shared.platform.run_blocking(WorkClass::Disk, job).await;
+            let mut batch = SegmentBatch { is_expedited, ..SegmentBatch::default() };
             let mut uplink = shared.uplink.lock();
-            match result {
-                Ok(Some(bytes)) => {
-                    return Some(Upload { key, chain, range, bytes, is_expedited });
+            for (key, descriptor, result) in results {
+                match result {
+                    Ok(Some(bytes)) => {
+                        batch.keys.push(key);
+                        batch.segments.push(EncodedSegment { descriptor, bytes });
+                    }
+                    Ok(None) => {
+                        tracing::error!(file = %key.file, sequences = %descriptor.range.sequences, "a segment in the spool is damaged; its entries are lost");
+                        uplink.index.remove_segment(key);
+                        uplink.should_send_holdings = true;
+                        shared.wake_live_lane.notify_one();
+                        shared.progress.notify_waiters();
+                    }
+                    Err(error) => {
+                        tracing::warn!(%error, "cannot read a segment from the spool");
+                        uplink.index.defer_segment(key, Instant::now() + READ_RETRY_DELAY);
+                    }
                 }
-                Ok(None) => {
-                    tracing::error!(file = %key.file, sequences = %range.sequences, "a segment in the spool is damaged; its entries are lost");
-                    uplink.index.remove_segment(key);
-                    uplink.should_send_holdings = true;
-                    shared.wake_live_lane.notify_one();
-                    shared.progress.notify_waiters();
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot read a segment from the spool");
-                    uplink.index.defer_segment(key, Instant::now() + READ_RETRY_DELAY);
-                }
+            }
+            if !batch.keys.is_empty() {
+                return Some(batch);
             }
         }
     }

@@ -5,13 +5,13 @@ use std::io;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_format::{ChainId, ChainRange};
+use cbb_format::{ChainId, ChainRange, Compression};
 use cbb_platform::Platform;
-use cbb_protocol::robot::{self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Writer};
+use cbb_protocol::robot::{self, Lane, NodeContact, NodeMessage, Reader, Refusal, RobotMessage, Throttle, Writer};
 use tokio::time::{Instant, timeout};
 
 use crate::shared::Shared;
-use crate::spool::{SegmentKey, Upload};
+use crate::spool::{EncodedSegment, SegmentBatch, SegmentKey, merge_segments};
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(8);
 /// An invalid segment is never discarded: the fault may have been in transit or in the node.
@@ -20,11 +20,13 @@ const MIN_RETRY_DELAY: Duration = Duration::from_millis(20);
 const MAX_RETRY_DELAY: Duration = Duration::from_secs(60);
 
 pub(super) struct SentSegment {
-    pub key: SegmentKey,
+    /// The spool's segments that were merged into it.
+    pub keys: Vec<SegmentKey>,
     chain: ChainId,
     range: ChainRange,
     /// The node's indexes of its copies.
     indexes: std::ops::Range<u64>,
+    is_expedited: bool,
     pub byte_count: usize,
     pub sent_at: Instant,
 }
@@ -43,6 +45,12 @@ pub(super) struct Link {
     pub answered_at: Instant,
     /// The node is unavailable for segments before this time.
     pub retry_at: Instant,
+    /// The same for expedited segments, which a node that throttles the others still admits.
+    pub expedited_retry_at: Instant,
+    /// The node's present limit on live segments.
+    pub throttle: Option<Throttle>,
+    /// When the last throttled batch was sent, and how many of the throttle's intervals must follow it.
+    pub last_batch: (Instant, f64),
     /// The monotonic time and the instant of the unanswered time request.
     pub time_request: Option<(u64, Instant)>,
     pub time_requested_at: Instant,
@@ -67,6 +75,9 @@ impl Link {
             silent_since: Some(now),
             answered_at: now,
             retry_at: now,
+            expedited_retry_at: now,
+            throttle: None,
+            last_batch: (now, 0.0),
             time_request: None,
             time_requested_at: now,
         }))
@@ -84,18 +95,32 @@ impl Link {
         self.silent_since.get_or_insert(now);
     }
 
-    pub fn send_segment(&mut self, shared: &Shared, upload: Upload, now: Instant) {
-        let Upload { key, chain, range, bytes, is_expedited } = upload;
-        let (first_index, byte_count) = (self.sent_count, bytes.len());
-        shared.observer.intercept_segment(bytes, self.lane, &mut |bytes| {
-            shared.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-            self.writer.queue_frame(&RobotMessage::Segment { is_expedited }, Some(bytes));
-            self.sent_count += 1;
-        });
+    /// Merges the segments of `batch` as far as possible, and queues the results.
+    pub fn send_batch(&mut self, shared: &Shared, batch: SegmentBatch, now: Instant) {
+        let SegmentBatch { mut keys, segments, is_expedited } = batch;
+        for (EncodedSegment { descriptor, bytes }, count) in merge_segments(&segments, Compression::Fast) {
+            let (first_index, byte_count) = (self.sent_count, bytes.len());
+            shared.observer.intercept_segment(bytes, self.lane, &mut |bytes| {
+                shared.sent_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
+                self.writer.queue_frame(&RobotMessage::Segment { is_expedited }, Some(bytes));
+                self.sent_count += 1;
+            });
+            self.unanswered.push_back(SentSegment {
+                keys: keys.drain(..count).collect(),
+                chain: descriptor.chain,
+                range: descriptor.range,
+                indexes: first_index..self.sent_count,
+                is_expedited,
+                byte_count,
+                sent_at: now,
+            });
+        }
         self.is_flushed = false;
         self.silent_since.get_or_insert(now);
-        let indexes = first_index..self.sent_count;
-        self.unanswered.push_back(SentSegment { key, chain, range, indexes, byte_count, sent_at: now });
+    }
+
+    pub fn get_throttle_interval(&self) -> Duration {
+        self.throttle.map_or(Duration::ZERO, |throttle| Duration::from_millis(throttle.interval_ms.into()))
     }
 
     pub fn is_flushed(&self) -> bool {
@@ -107,7 +132,7 @@ impl Link {
     }
 
     pub fn has_sent(&self, key: SegmentKey) -> bool {
-        self.unanswered.iter().any(|segment| segment.key == key)
+        self.unanswered.iter().any(|segment| segment.keys.contains(&key))
     }
 
     /// Returns the node's next message, or `None` once all queued frames are written. Cancel safe.
@@ -146,6 +171,7 @@ impl Link {
                 }
             }
             NodeMessage::Time { .. } => self.time_request = None,
+            NodeMessage::Throttle(throttle) => self.throttle = *throttle,
             NodeMessage::Prioritize { window } => {
                 shared.uplink.lock().index.prioritize_window(*window);
                 shared.pacer.lock().set_prioritized(true);
@@ -165,7 +191,7 @@ impl Link {
 
     fn discard_segment(&self, shared: &Shared, segment: &SentSegment, is_forked: bool) {
         let mut uplink = shared.uplink.lock();
-        let is_new = uplink.index.mark_saved(segment.key);
+        let is_new = segment.keys.iter().filter(|key| uplink.index.mark_saved(**key)).count() > 0;
         uplink.upload_error = None;
         let is_new_fork = is_forked && segment.chain == shared.chain && !std::mem::replace(&mut uplink.is_forked, true);
         drop(uplink);
@@ -186,6 +212,9 @@ impl Link {
         let (cause, retry_at) = match refusal {
             Refusal::Unavailable { cause, retry_after_ms } => {
                 self.retry_at = add_jitter(*retry_after_ms);
+                if segment.is_expedited {
+                    self.expedited_retry_at = self.retry_at;
+                }
                 (cause, now)
             }
             Refusal::Deferred { cause, retry_after_ms } => (cause, add_jitter(*retry_after_ms)),
@@ -198,9 +227,9 @@ impl Link {
         uplink.upload_error =
             Some(format!("node={} refused sequences={}: {cause}", self.node.id, segment.range.sequences));
         if self.lane == Lane::Live && retry_at == now {
-            uplink.index.requeue_live_segments(|key| key == segment.key);
+            uplink.index.live_queue.requeue_refused_segments(&segment.keys);
         } else {
-            uplink.index.defer_segment(segment.key, retry_at);
+            segment.keys.iter().for_each(|key| uplink.index.defer_segment(*key, retry_at));
             shared.wake_backlog_lane.notify_one();
         }
     }

@@ -35,8 +35,8 @@ const ANSWER_TIMEOUT: Duration = Duration::from_secs(15);
 const MIN_TRANSFER_RATE: f64 = 32e3;
 /// The rate, in bytes per second, below which a large segment counts as late.
 const HEDGE_TRANSFER_RATE: f64 = 500e3;
-/// Segments wait on the live lane for a retry time up to this long.
-const MIN_SHED_DURATION: Duration = Duration::from_secs(1);
+/// The waits between throttled batches vary by this share, so that robots do not send in step.
+const THROTTLE_JITTER: f64 = 0.5;
 const MAX_UNANSWERED_BYTES: usize = 2 << 20;
 /// A link that is this far behind gets no more segments. They become backlog instead.
 const MAX_UNANSWERED_AGE: Duration = Duration::from_secs(5);
@@ -201,7 +201,9 @@ impl LiveLane {
             }
             None => link.time_request.map(|(_, sent_at)| sent_at),
         };
-        oldest.is_some_and(|oldest| deadline.is_due(oldest + self.latency.get_hedge_delay()))
+        // A hedge would add to the load of a cluster that throttles.
+        let hedge_delay = self.latency.get_hedge_delay().max(link.get_throttle_interval().min(MAX_HEDGE_DELAY));
+        oldest.is_some_and(|oldest| deadline.is_due(oldest + hedge_delay))
     }
 
     fn is_unreachable(&self, link: &Link, deadline: &mut Deadline) -> bool {
@@ -235,7 +237,7 @@ impl LiveLane {
         let is_hedge =
             self.links[1].as_ref().is_some_and(|standby| standby.silent_since.is_some() || standby.retry_at > now);
         uplink.hedge_count += u64::from(is_hedge);
-        uplink.index.requeue_live_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
+        uplink.index.live_queue.requeue_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
         if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none() {
             (self.anchor_at, self.should_seal_anchor) = (now, true);
         }
@@ -248,14 +250,8 @@ impl LiveLane {
         let Some(primary) = &mut self.links[0] else {
             return;
         };
-        let is_shed = primary.retry_at > deadline.now + MIN_SHED_DURATION;
-        if is_shed && self.shared.uplink.lock().index.expire_refused_segments(deadline.now) {
-            self.shared.recording.lock().should_close_journal = true;
-        }
         let mut uplink = self.shared.uplink.lock();
-        if is_shed {
-            uplink.shed_until = Some(primary.retry_at + 2 * MIN_SHED_DURATION);
-        }
+        uplink.index.live_queue.throttle_delay = primary.get_throttle_interval().mul_f64(1.0 + THROTTLE_JITTER);
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
         let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));
@@ -274,19 +270,29 @@ impl LiveLane {
         let (Some(primary), now) = (&mut self.links[0], deadline.now) else {
             return false;
         };
-        let mut has_sent = false;
-        while deadline.is_due(primary.retry_at.max(self.shared.pacer.lock().get_live_send_time()))
+        let batch_at = primary.last_batch.0 + primary.get_throttle_interval().mul_f64(primary.last_batch.1);
+        let batch_bytes = primary.throttle.map_or(MAX_UNANSWERED_BYTES, |throttle| throttle.batch_bytes.get() as usize);
+        let (allowed_bytes, mut sent_bytes) = (if deadline.is_due(batch_at) { batch_bytes } else { 0 }, 0);
+        while deadline.is_due(self.shared.pacer.lock().get_live_send_time())
             && primary.get_unanswered_bytes() < MAX_UNANSWERED_BYTES
             && primary.unanswered.front().is_none_or(|oldest| now < oldest.sent_at + MAX_UNANSWERED_AGE)
         {
-            let Some(upload) = self.shared.uplink.lock().index.take_live_upload() else {
-                break;
+            let is_allowed = deadline.is_due(primary.retry_at) && sent_bytes < allowed_bytes;
+            let batch = match &mut self.shared.uplink.lock().index.live_queue {
+                queue if is_allowed => queue.take_batch(allowed_bytes - sent_bytes),
+                queue if deadline.is_due(primary.expedited_retry_at) => queue.take_expedited_segment(),
+                _ => None,
             };
-            self.shared.pacer.lock().consume_live_bytes(upload.bytes.len(), now);
-            primary.send_segment(&self.shared, upload, now);
-            has_sent = true;
+            let Some(batch) = batch else { break };
+            sent_bytes += batch.get_byte_count();
+            self.shared.pacer.lock().consume_live_bytes(batch.get_byte_count(), now);
+            primary.send_batch(&self.shared, batch, now);
+            if is_allowed && primary.throttle.is_some() {
+                let jitter = THROTTLE_JITTER * (2.0 * self.shared.platform.generate_random::<f64>() - 1.0);
+                primary.last_batch = (now, (sent_bytes as f64 / batch_bytes as f64).max(1.0) + jitter);
+            }
         }
-        has_sent
+        sent_bytes > 0
     }
 
     fn send_time_requests(&mut self, has_sent_segment: bool, deadline: &mut Deadline) {
@@ -370,7 +376,7 @@ impl LiveLane {
             self.latency.add_sample(if slot == 0 { latency } else { latency.min(self.latency.get_hedge_delay() * 2) });
             self.connector.report_success(&link.node);
             if let Some(other_link) = &mut self.links[1 - slot] {
-                other_link.unanswered.retain(|sent| sent.key != segment.key);
+                other_link.unanswered.retain(|sent| sent.keys != segment.keys);
             }
         }
         match (message, time_request) {

@@ -13,6 +13,10 @@ use tokio::time::Instant;
 
 /// The queueing delay that backlog may cause.
 const TARGET_DELAY: Duration = Duration::from_millis(70);
+/// A new connection's target starts here, and grows by its age divided by `TARGET_GROWTH_DIVISOR`. Robots
+/// return together, and each of the later ones needs several round trips before it sends at speed.
+const INITIAL_TARGET_DELAY: Duration = Duration::from_millis(15);
+const TARGET_GROWTH_DIVISOR: u32 = 100;
 /// The target while an investigation waits. It is higher, so the other robots' backlog yields.
 const PRIORITIZED_TARGET_DELAY: Duration = Duration::from_millis(200);
 /// The factor by which the window changes at once when an investigation starts or stops waiting.
@@ -23,6 +27,7 @@ const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
 const SHORT_QUEUE_GAIN: f64 = 1.25;
 const MIN_GAIN: f64 = 0.5;
 const MAX_GAIN: f64 = 1.5;
+const MAX_PRIORITIZED_GAIN: f64 = 3.0;
 const INITIAL_WINDOW_BYTES: f64 = 8e3;
 const MAX_WINDOW_BYTES: f64 = 1e9;
 /// Each round adds this many times the square root of the window. Small windows gain relatively
@@ -45,6 +50,7 @@ const INITIAL_BASE_ROUND_TRIP: Duration = Duration::from_millis(20);
 const BASE_GROWTH_DIVISOR: u32 = 50;
 /// The interval between time requests while the window limits the upload, and so the shortest round.
 pub(super) const FAST_PROBE_INTERVAL: Duration = Duration::from_millis(50);
+const PRIORITIZED_PROBE_INTERVAL: Duration = Duration::from_millis(10);
 const SLOW_PROBE_INTERVAL: Duration = Duration::from_millis(500);
 
 /// A token bucket, as the time at which everything sent so far is paid for.
@@ -85,13 +91,14 @@ pub(crate) struct Pacer {
     written_bytes: f64,
     written_at: Instant,
     was_window_limited: bool,
-    expected_round_time: Duration,
+    round_trip: Duration,
     /// Wakes the backlog connection when the next round starts.
     round_waker: Option<Waker>,
     /// In bytes per second.
     min_rate: f64,
     backlog_bucket: Bucket,
-    is_backlog_active: bool,
+    /// When the backlog connection was opened, if there is one.
+    backlog_started_at: Option<Instant>,
     is_prioritized: bool,
     base_round_trip: BaseRoundTrip,
     queueing_delay: Duration,
@@ -109,11 +116,11 @@ impl Pacer {
             written_bytes: 0.0,
             written_at: now,
             was_window_limited: true,
-            expected_round_time: FAST_PROBE_INTERVAL,
+            round_trip: INITIAL_BASE_ROUND_TRIP,
             round_waker: None,
             min_rate: MIN_RATE,
             backlog_bucket: Bucket(now),
-            is_backlog_active: false,
+            backlog_started_at: None,
             is_prioritized: false,
             base_round_trip: BaseRoundTrip { minimums: [Duration::MAX; 2], period_end: now, first_sample_at: None },
             queueing_delay: Duration::ZERO,
@@ -132,8 +139,9 @@ impl Pacer {
     }
 
     /// Starts or ends a backlog connection. Each starts slowly, because the link may have changed.
-    pub fn set_backlog_active(&mut self, is_active: bool) {
-        (self.is_backlog_active, self.was_window_limited, self.is_prioritized) = (is_active, true, false);
+    pub fn set_backlog_active(&mut self, is_active: bool, now: Instant) {
+        self.backlog_started_at = is_active.then_some(now);
+        (self.was_window_limited, self.is_prioritized) = (true, false);
         (self.window_bytes, self.written_bytes) = (INITIAL_WINDOW_BYTES, 0.0);
     }
 
@@ -160,7 +168,11 @@ impl Pacer {
     /// Returns how often the live lane should measure the round trip for this pacer.
     pub fn get_probe_interval(&self) -> Option<Duration> {
         let is_limited = self.was_window_limited || self.is_window_limited();
-        self.is_backlog_active.then_some(if is_limited { FAST_PROBE_INTERVAL } else { SLOW_PROBE_INTERVAL })
+        (self.written_bytes > 0.0).then_some(if is_limited { self.get_min_round_time() } else { SLOW_PROBE_INTERVAL })
+    }
+
+    fn get_min_round_time(&self) -> Duration {
+        if self.is_prioritized { PRIORITIZED_PROBE_INTERVAL } else { FAST_PROBE_INTERVAL }
     }
 
     /// Returns the latest measurement of the queueing delay.
@@ -172,16 +184,19 @@ impl Pacer {
     pub fn add_round_trip(&mut self, round_trip: Duration, now: Instant) {
         let base_round_trip = self.base_round_trip.add_sample(round_trip, now);
         self.queueing_delay = round_trip - base_round_trip;
-        self.expected_round_time = round_trip.max(FAST_PROBE_INTERVAL);
-        if !self.is_backlog_active {
+        self.round_trip = round_trip;
+        let Some(started_at) = self.backlog_started_at else {
             return;
-        }
-        let target = base_round_trip + if self.is_prioritized { PRIORITIZED_TARGET_DELAY } else { TARGET_DELAY };
+        };
+        let (target_delay, max_gain) = match self.is_prioritized {
+            true => (PRIORITIZED_TARGET_DELAY, MAX_PRIORITIZED_GAIN),
+            false => (TARGET_DELAY.min(INITIAL_TARGET_DELAY + (now - started_at) / TARGET_GROWTH_DIVISOR), MAX_GAIN),
+        };
         // The sample reflects the previous round's window, so a full correction would oscillate.
-        let gain = target.div_duration_f64(round_trip).sqrt();
+        let gain = (base_round_trip + target_delay).div_duration_f64(round_trip).sqrt();
         let min_gain = if self.queueing_delay < SHORT_QUEUE_DELAY { SHORT_QUEUE_GAIN } else { MIN_GAIN };
         let window_bytes =
-            self.window_bytes * gain.clamp(min_gain, MAX_GAIN) + WINDOW_INCREMENT_FACTOR * self.window_bytes.sqrt();
+            self.window_bytes * gain.clamp(min_gain, max_gain) + WINDOW_INCREMENT_FACTOR * self.window_bytes.sqrt();
         self.was_window_limited = self.is_window_limited();
         self.written_bytes = (self.written_bytes - self.window_bytes).clamp(0.0, MIN_WRITE_BYTES as f64);
         self.window_bytes =
@@ -194,7 +209,8 @@ impl Pacer {
 
     /// Returns the bytes per second at which the current window is written.
     fn get_pacing_rate(&self) -> f64 {
-        (self.window_bytes / (PACED_ROUND_SHARE * self.expected_round_time.as_secs_f64())).max(self.min_rate)
+        let round_time = self.round_trip.max(self.get_min_round_time());
+        (self.window_bytes / (PACED_ROUND_SHARE * round_time.as_secs_f64())).max(self.min_rate)
     }
 
     /// Returns how many backlog bytes may be written now, or when to ask again. `waker` is woken

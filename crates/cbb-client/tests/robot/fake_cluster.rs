@@ -11,7 +11,7 @@ use cbb_format::{
     TimeInterval,
 };
 use cbb_platform::{Clock, InlineExecutor, Platform, TokioClock};
-use cbb_protocol::robot::{self, Holdings, Lane, NodeContact, NodeMessage, Refusal, RobotMessage};
+use cbb_protocol::robot::{self, Holdings, Lane, NodeContact, NodeMessage, Refusal, RobotMessage, Throttle};
 use cbb_protocol::{Mesh, RobotConnection};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::time::Instant;
@@ -51,6 +51,8 @@ pub struct Store {
     pub answer: Answer,
     pub replicas: Vec<NodeContact>,
     pub epoch: u64,
+    /// Sent with each answer to a time request.
+    pub throttle: Option<Throttle>,
     /// Sent to each of these robots when it connects.
     pub windows: BTreeMap<PublicKey, TimeInterval>,
     keys: BTreeMap<KeyId, PublicKey>,
@@ -209,6 +211,7 @@ async fn serve_robot(
                 RobotMessage::TimeRequest { monotonic_time } => {
                     let (now, error) = (clock.get_wall_time(), Duration::from_millis(1).as_nanos() as i64);
                     let time = TimeInterval { earliest: now - error, latest: now + error };
+                    replies.push(NodeMessage::Throttle(store.throttle));
                     replies.push(NodeMessage::Time {
                         request_monotonic_time: monotonic_time,
                         time: Some((Beacon::new(id, time, &key), time)),

@@ -8,3 +8,4 @@ mod lanes;
 mod pacing;
 mod power_loss;
 mod spool;
+mod throttling;

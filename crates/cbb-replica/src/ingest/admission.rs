@@ -2,15 +2,18 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cbb_format::{RobotId, SiteId};
+use cbb_protocol::robot::Throttle;
 use cbb_registry::ControlState;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::Instant;
 
+use super::backlog_scheduler::BacklogScheduler;
+use super::overload::OverloadLimits;
 use crate::ReplicaOptions;
 
 /// A frame up to this size is read without reserving memory first.
@@ -19,14 +22,8 @@ pub(super) const MAX_UNRESERVED_FRAME_BYTES: usize = 16 << 10;
 const MIN_SEGMENT_COST_BYTES: usize = 2 << 10;
 /// This many sites can each use their whole share of the memory for backlog frames at once.
 const SITE_SHARE_COUNT: usize = 8;
-/// Beyond this time from arrival to acknowledgement, the node sheds robots from the live lane.
-const MAX_LIVE_LATENCY: Duration = Duration::from_millis(200);
-/// The share of live segments that is refused for each further second, and its limit. A refusal
-/// removes all of a robot's segments for seconds, so a larger share would remove every robot at once.
-const SHED_SHARE_PER_SECOND: f64 = 0.5;
-const MAX_SHED_SHARE: f64 = 0.3;
-const MIN_WINDOW_BYTES: usize = 256 << 10;
-const MAX_WINDOW_BYTES: usize = 4 << 20;
+/// Less than one part in this many of the live budget is not a queue.
+const LIVE_QUEUE_DIVISOR: usize = 32;
 /// The sustained rate of a robot whose chain is forked or whose key is revoked: ten times a typical robot's.
 const SUSPECT_BYTES_PER_SECOND: u64 = 256 << 10;
 const SUSPECT_BURST: Duration = Duration::from_secs(600);
@@ -91,9 +88,11 @@ pub(super) struct Admission {
     pub prioritized: Budget,
     /// Live frames above [`MAX_UNRESERVED_FRAME_BYTES`].
     pub large_live: Budget,
+    pub backlog_scheduler: Mutex<BacklogScheduler>,
     live_budget_bytes: usize,
     live_bytes: AtomicUsize,
-    live_latency_us: AtomicU64,
+    live_progress: Mutex<(Option<Duration>, u64)>,
+    overload_limits: Mutex<Option<OverloadLimits>>,
     site_pacers: Mutex<BTreeMap<SiteId, Pacer>>,
     suspect_pacers: Mutex<BTreeMap<RobotId, Pacer>>,
 }
@@ -107,8 +106,10 @@ impl Admission {
             prioritized: Budget::new(options.backlog_budget_bytes / 2),
             large_live: Budget::new(options.live_budget_bytes * 2),
             live_budget_bytes: options.live_budget_bytes,
+            backlog_scheduler: Mutex::new(BacklogScheduler::new(options.backlog_budget_bytes)),
             live_bytes: AtomicUsize::new(0),
-            live_latency_us: AtomicU64::new(0),
+            live_progress: Mutex::default(),
+            overload_limits: Mutex::default(),
             site_pacers: Mutex::default(),
             suspect_pacers: Mutex::default(),
         }
@@ -116,8 +117,21 @@ impl Admission {
 
     /// Admits a live segment of a connection that has `connection_bytes` in progress. Past the
     /// budget only connections within an equal share are admitted, and past twice the budget none.
-    pub fn admit_live(&self, length: usize, connection_bytes: usize, connection_count: usize) -> bool {
-        let (total_bytes, budget) = (self.live_bytes.load(Ordering::Relaxed), self.live_budget_bytes);
+    /// Overload shrinks the budget, except for a segment that `is_expedited`.
+    pub fn admit_live(
+        &self,
+        length: usize,
+        is_expedited: bool,
+        connection_bytes: usize,
+        connection_count: usize,
+    ) -> bool {
+        let (total_bytes, mut budget) = (self.live_bytes.load(Ordering::Relaxed), self.live_budget_bytes);
+        if !is_expedited
+            && self.has_live_queue()
+            && let Some(limits) = *self.overload_limits.lock()
+        {
+            budget = limits.live_budget_bytes.clamp(budget / LIVE_QUEUE_DIVISOR, budget);
+        }
         let is_admitted =
             total_bytes < budget || (total_bytes < 2 * budget && connection_bytes <= budget / connection_count.max(1));
         if is_admitted {
@@ -126,23 +140,31 @@ impl Admission {
         is_admitted
     }
 
-    /// Notes the time that a live segment took from arrival to acknowledgement.
-    pub fn set_live_latency(&self, latency: Duration) {
-        self.live_latency_us.store(latency.as_micros() as u64, Ordering::Relaxed);
+    /// Releases answered live segments of these `lengths`, the first of which took `latency`.
+    pub fn release_live(&self, lengths: impl Iterator<Item = usize>, latency: Duration) {
+        let cost = lengths.map(get_cost).sum();
+        self.live_bytes.fetch_sub(cost, Ordering::Relaxed);
+        let (min_latency, released_bytes) = &mut *self.live_progress.lock();
+        *min_latency = Some(min_latency.map_or(latency, |other| other.min(latency)));
+        *released_bytes += cost as u64;
     }
 
-    /// Returns the share of live segments to refuse because the node cannot keep up. Without a
-    /// queue, a high latency comes from a slow disk or network, which refusals would not help.
-    pub fn compute_shed_share(&self) -> f64 {
-        if self.live_bytes.load(Ordering::Relaxed) < self.live_budget_bytes / 32 {
-            return 0.0;
-        }
-        let latency = Duration::from_micros(self.live_latency_us.load(Ordering::Relaxed));
-        (latency.saturating_sub(MAX_LIVE_LATENCY).as_secs_f64() * SHED_SHARE_PER_SECOND).min(MAX_SHED_SHARE)
+    /// Returns the lowest latency and the total cost of the live segments released since the last call.
+    pub fn take_live_progress(&self) -> (Option<Duration>, u64) {
+        std::mem::take(&mut self.live_progress.lock())
     }
 
-    pub fn release_live(&self, length: usize) {
-        self.live_bytes.fetch_sub(get_cost(length), Ordering::Relaxed);
+    pub fn has_live_queue(&self) -> bool {
+        self.live_bytes.load(Ordering::Relaxed) >= self.live_budget_bytes / LIVE_QUEUE_DIVISOR
+    }
+
+    /// Returns the previous limits.
+    pub fn replace_overload_limits(&self, limits: Option<OverloadLimits>) -> Option<OverloadLimits> {
+        std::mem::replace(&mut self.overload_limits.lock(), limits)
+    }
+
+    pub fn get_throttle(&self) -> Option<Throttle> {
+        self.overload_limits.lock().map(|limits| limits.throttle)
     }
 
     fn get_site_share(&self, site: Option<SiteId>) -> Budget {
@@ -157,13 +179,10 @@ impl Admission {
 
     /// Whether the node may be the reason that the backlog of a robot of `site` does not arrive.
     pub fn is_backlog_busy(&self, site: Option<SiteId>) -> bool {
-        self.backlog.is_busy() || self.backlog_frames.is_busy() || self.get_site_share(site).is_busy()
-    }
-
-    /// Returns the credit of one of `connection_count` backlog connections. Powers of two keep it
-    /// from changing with every connection.
-    pub fn compute_window(&self, connection_count: usize) -> usize {
-        (self.backlog.capacity / connection_count.max(1)).next_power_of_two().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES)
+        self.backlog.is_busy()
+            || self.backlog_frames.is_busy()
+            || self.get_site_share(site).is_busy()
+            || self.backlog_scheduler.lock().has_waiting_session()
     }
 
     /// Charges backlog to the budget of the robot's site, which the site's nodes share equally.
@@ -200,24 +219,21 @@ mod tests {
     fn refuses_connections_above_their_share_before_the_others() {
         let admission =
             Admission::new(&ReplicaOptions { live_budget_bytes: 100_000, ..ReplicaOptions::new("".into()) });
-        assert!(admission.admit_live(100_000, 0, 10));
-        assert!(!admission.admit_live(3000, 100_000, 10));
-        assert!(admission.admit_live(100_000, 10_000, 10));
-        assert!(!admission.admit_live(3000, 0, 10));
-        admission.release_live(100_000);
-        assert!(admission.admit_live(3000, 0, 10));
+        assert!(admission.admit_live(100_000, false, 0, 10));
+        assert!(!admission.admit_live(3000, false, 100_000, 10));
+        assert!(admission.admit_live(100_000, false, 10_000, 10));
+        assert!(!admission.admit_live(3000, true, 0, 10));
+        admission.release_live([100_000].into_iter(), Duration::ZERO);
+        assert!(admission.admit_live(3000, false, 0, 10));
     }
 
     #[test]
-    fn sheds_live_segments_only_behind_a_late_queue() {
+    fn admits_expedited_segments_beyond_the_budget_of_an_overloaded_node() {
         let admission = Admission::new(&ReplicaOptions::new("".into()));
-        let compute_share = |latency_ms| {
-            admission.set_live_latency(Duration::from_millis(latency_ms));
-            admission.compute_shed_share()
-        };
-        assert_eq!(compute_share(2000), 0.0);
-        assert!(admission.admit_live(2 << 20, 0, 1));
-        assert_eq!([100, 450, 9000].map(compute_share), [0.0, 0.125, MAX_SHED_SHARE]);
+        let throttle = Throttle { interval_ms: 1000, batch_bytes: 100_000.try_into().unwrap() };
+        admission.replace_overload_limits(Some(OverloadLimits { throttle, live_budget_bytes: 1 << 20 }));
+        assert!(admission.admit_live(2 << 20, false, 0, 10));
+        assert_eq!([false, true].map(|is_expedited| admission.admit_live(3000, is_expedited, 0, 10)), [false, true]);
     }
 
     #[tokio::test(start_paused = true)]

@@ -1,8 +1,10 @@
 //! The path from a robot's socket to its acknowledgement.
 
 mod admission;
+mod backlog_scheduler;
 mod declarations;
 mod holes;
+mod overload;
 mod pipeline;
 mod registration;
 mod session;
@@ -35,6 +37,7 @@ pub(crate) fn start(context: &Arc<Context>, queues: pipeline::Queues) {
     pipeline::start(context, queues);
     registration::start(context);
     holes::start(context);
+    overload::start(context);
     session_table::start(context);
     let handler_context = context.clone();
     context.mesh.set_robot_handler(move |connection| {

@@ -183,7 +183,7 @@ async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<U
                         Ok(record) => save_uploads(&context, class, vec![upload], vec![record]).await,
                         Err(refusal) => {
                             upload.refuse(&context, refusal);
-                            release_uploads(&context, class, [upload]);
+                            release_uploads(&context, class, vec![upload]);
                         }
                     }
                 });
@@ -193,9 +193,10 @@ async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<U
     save_uploads(&context, class, accepted, records).await;
 }
 
-fn release_uploads(context: &Context, class: UploadClass, uploads: impl IntoIterator<Item = Upload>) {
-    if class == UploadClass::Live {
-        uploads.into_iter().for_each(|upload| context.ingest.admission.release_live(upload.bytes.len()));
+fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) {
+    if let (UploadClass::Live, Some(oldest)) = (class, uploads.first()) {
+        let lengths = uploads.iter().map(|upload| upload.bytes.len());
+        context.ingest.admission.release_live(lengths, oldest.arrived_at.elapsed());
     }
 }
 
@@ -221,10 +222,6 @@ async fn save_uploads(context: &Arc<Context>, class: UploadClass, uploads: Vec<U
         }
     };
     let stragglers = context.write_records(records, priority).await.wait_for_quorums(answer_upload).await;
-    // A single upload may have waited for the control plane, which says nothing about load.
-    if let (UploadClass::Live, [oldest, _, ..]) = (class, &uploads[..]) {
-        context.ingest.admission.set_live_latency(oldest.arrived_at.elapsed());
-    }
     let mut stragglers = std::pin::pin!(stragglers);
     let is_complete =
         class == UploadClass::Backlog && tokio::time::timeout(THIRD_COPY_TIMEOUT, &mut stragglers).await.is_ok();

@@ -26,8 +26,6 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection is not read while this many of its bytes are unanswered.
 const MAX_UNANSWERED_BYTES: usize = 8 << 20;
-/// A robot that was shed uses another replica or the cheaper backlog lane for one to two times this long.
-const SHED_RETRY_MS: u32 = 8000;
 
 pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
     let RobotConnection { stream, public_key, remote_address } = connection;
@@ -43,6 +41,10 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         let Connection { context, session, .. } = &connection;
         context.ingest.sessions.insert(session.clone());
         session.update_placement(&context.control.get_state());
+        let scheduler = (lane == Lane::Backlog).then_some(&context.ingest.admission.backlog_scheduler);
+        if let Some(scheduler) = scheduler {
+            scheduler.lock().add_session(session.clone(), robot.get_site());
+        }
         let Err(error) = tokio::select! {
             biased;
             result = connection.write_messages(&mut writer) => result,
@@ -50,6 +52,9 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
             result = connection.detect_silence() => result,
         };
         context.ingest.sessions.remove(session);
+        if let Some(scheduler) = scheduler {
+            scheduler.lock().remove_session(session);
+        }
         close_connection(writer, &error, &remote_address).await;
     });
 }
@@ -111,8 +116,6 @@ struct Connection {
     has_received: AtomicBool,
     /// Whether the node, and not the robot, is the reason that no frame is being read.
     is_throttled: AtomicBool,
-    /// Whether the latest live segment was refused to shed load.
-    is_shed: AtomicBool,
 }
 
 impl Connection {
@@ -124,7 +127,6 @@ impl Connection {
             has_answered: Notify::new(),
             has_received: false.into(),
             is_throttled: false.into(),
-            is_shed: false.into(),
         }
     }
 
@@ -139,8 +141,13 @@ impl Connection {
     }
 
     async fn write_messages(&self, writer: &mut Writer) -> io::Result<Infallible> {
+        let mut announced_throttle = None;
         loop {
             self.session.has_outbound.notified().await;
+            let throttle = self.context.ingest.admission.get_throttle().filter(|_| self.session.lane == Lane::Live);
+            if std::mem::replace(&mut announced_throttle, throttle) != throttle {
+                writer.queue_frame(&NodeMessage::Throttle(throttle), None);
+            }
             let mut released_bytes = 0;
             for item in self.session.outbound.lock().drain(..) {
                 if let NodeMessage::Rejected { cause } = item.message {
@@ -183,14 +190,8 @@ impl Connection {
     async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
         let Self { context, session, .. } = self;
         let mut hole_checker = HoleChecker::default();
-        let (mut segment_count, mut window_bytes, mut is_prioritized) = (0, 0, false);
+        let (mut segment_count, mut is_prioritized) = (0, false);
         loop {
-            if session.lane == Lane::Backlog {
-                let window = context.ingest.admission.compute_window(context.ingest.sessions.get_count(Lane::Backlog));
-                if std::mem::replace(&mut window_bytes, window) != window {
-                    session.send(NodeMessage::Credit { window_bytes: window as u32 }, 0);
-                }
-            }
             while self.unanswered_bytes.load(Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
                 self.has_answered.notified().await;
             }
@@ -230,22 +231,15 @@ impl Connection {
     }
 
     fn admit_live_segment(&self, length: usize, unanswered_bytes: usize, is_expedited: bool) -> Result<(), Refusal> {
-        let Context { ingest, platform, .. } = &*self.context;
-        let shed_share = ingest.admission.compute_shed_share();
-        // Segments that follow a refused one are already being sent elsewhere.
-        let is_shed = shed_share > 0.0
-            && !is_expedited
-            && (self.is_shed.load(Ordering::Relaxed) || platform.generate_random::<f64>() < shed_share);
-        self.is_shed.store(is_shed, Ordering::Relaxed);
-        if !is_shed && ingest.admission.admit_live(length, unanswered_bytes, ingest.sessions.get_count(Lane::Live)) {
+        let ingest = &self.context.ingest;
+        if ingest.admission.admit_live(length, is_expedited, unanswered_bytes, ingest.sessions.get_count(Lane::Live)) {
             return Ok(());
         }
         let cause = "the node is overloaded".to_owned();
-        if shed_share == 0.0 {
-            return Err(self.context.create_unavailable_refusal(cause));
-        }
-        let retry_after_ms = SHED_RETRY_MS + platform.generate_random::<u32>() % SHED_RETRY_MS;
-        Err(Refusal::Unavailable { cause, retry_after_ms })
+        Err(match ingest.admission.get_throttle().filter(|_| !is_expedited) {
+            Some(throttle) => Refusal::Unavailable { cause, retry_after_ms: throttle.interval_ms.into() },
+            None => self.context.create_unavailable_refusal(cause),
+        })
     }
 
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {

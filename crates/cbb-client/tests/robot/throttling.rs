@@ -1,0 +1,57 @@
+//! The live lane under an overloaded node's throttle. All times are virtual, so the bounds are exact.
+
+use std::time::Duration;
+
+use cbb_client::{Event, Lane, Robot};
+use cbb_protocol::robot::Throttle;
+use tokio::time::sleep;
+
+use crate::fake_cluster::FakeCluster;
+use crate::fixture::*;
+
+const SECOND: Duration = Duration::from_secs(1);
+
+async fn start_throttled_robot(batch_bytes: u32) -> (FakeCluster, TestRobot, Robot) {
+    let cluster = FakeCluster::start().await;
+    cluster.lock_store().throttle = Some(Throttle { interval_ms: 2000, batch_bytes: batch_bytes.try_into().unwrap() });
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start();
+    sleep(SECOND).await;
+    (cluster, machine, robot)
+}
+
+fn list_segment_lengths(cluster: &FakeCluster, lane: Lane) -> Vec<usize> {
+    let store = cluster.lock_store();
+    store.segments.iter().filter(|(other, _)| *other == lane).map(|(_, segment)| segment.get_bytes().len()).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn merges_live_segments_but_sends_an_urgent_event_at_once() {
+    let (cluster, machine, robot) = start_throttled_robot(1 << 20).await;
+    record_for(&robot, 60 * SECOND).await;
+    let segment_count = list_segment_lengths(&cluster, Lane::Live).len();
+    assert!((25..45).contains(&segment_count), "segment_count={segment_count}");
+    let urgent = robot.record(&Event { urgent: true, ..create_event(b"impact") }).unwrap();
+    sleep(Duration::from_millis(5)).await;
+    assert!(cluster.lock_store().entries.contains_key(&(machine.chain, urgent.sequence)));
+
+    cluster.lock_store().throttle = None;
+    record_for(&robot, 3 * SECOND).await;
+    let receipts = record_for(&robot, 3 * SECOND).await;
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    assert!(*list_latencies(&cluster, &receipts).last().unwrap() < Duration::from_millis(110));
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    assert!(entries.iter().all(|entry| entry.lane == Lane::Live || entry.system_event.is_some()));
+}
+
+#[tokio::test(start_paused = true)]
+async fn sends_what_exceeds_the_throttle_as_large_backlog_segments() {
+    let (cluster, machine, robot) = start_throttled_robot(10_000).await;
+    record_for(&robot, 60 * SECOND).await;
+    let live_bytes: usize = list_segment_lengths(&cluster, Lane::Live).iter().sum();
+    assert!((150_000..350_000).contains(&live_bytes), "live_bytes={live_bytes}");
+    let backlog_count = list_segment_lengths(&cluster, Lane::Backlog).len();
+    assert!((5..25).contains(&backlog_count), "backlog_count={backlog_count}");
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+    cluster.lock_store().verify_chain(machine.chain);
+}
