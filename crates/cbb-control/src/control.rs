@@ -223,6 +223,12 @@ impl Control {
         self.member.confirm_version().await
     }
 
+    /// Returns whether the voters' logs show that this node has everything committed before the call.
+    /// It works during an election, unless the last leader left an entry undecided.
+    pub async fn confirm_version_without_leader(&self) -> bool {
+        self.member.confirm_version_without_leader().await
+    }
+
     /// Commits `command` at most once, and returns when the node's state shows it. Concurrent calls
     /// share a log entry. Without a majority it fails after 10 s.
     pub async fn propose(&self, command: Command) -> Result<Outcome, ControlError> {

@@ -171,6 +171,7 @@ impl Member {
                     let read_id = self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(RpcError::new);
                     respond::<ConfirmVersion>(read_id.map(|read_id| read_id.index()))
                 }
+                Request::ReadLastIndex(ReadLastIndex) => respond::<ReadLastIndex>(self.gate.get_last_index()),
                 Request::Ping(ping) => {
                     self.liveness.record_ping(sender, ping);
                     respond::<Ping>(Ok(self.is_leader()))

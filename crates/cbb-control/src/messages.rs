@@ -84,7 +84,7 @@ define_requests! {
     Ping => bool,
     ReadOutbox => (u64, Vec<Finding>),
     LossDeclaration => (),
-
+    ReadLastIndex => u64,
 }
 
 /// Raft's AppendEntries.
@@ -160,6 +160,10 @@ pub(crate) struct Propose(pub Proposal);
 /// Asks the leader for a version that includes everything committed so far.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ConfirmVersion;
+
+/// Asks a voter for the highest log index that it can have acknowledged.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadLastIndex;
 
 /// Tells the receiver that the sender is alive. The response is whether the receiver leads a majority.
 #[derive(Serialize, Deserialize)]

@@ -1,12 +1,14 @@
 //! Batches a node's commands and forwards them to the leader, exactly once.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_registry::{Command, CommandError, Outcome};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
@@ -14,7 +16,7 @@ use tokio::time::Instant;
 use crate::ControlError;
 use crate::encoding::encode;
 use crate::member::Member;
-use crate::messages::{ConfirmVersion, Propose, RpcError};
+use crate::messages::{ConfirmVersion, Propose, ReadLastIndex, RpcError};
 use crate::raft::{CommandResults, Proposal};
 
 /// The largest encoded command.
@@ -150,6 +152,28 @@ impl Member {
         };
         let result = tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await;
         result.unwrap_or_else(|error| Err(RpcError::new(error))).map_err(|error| self.describe_outage(error))
+    }
+
+    /// Returns whether a majority of the voters has no log entry beyond this node's state. Every
+    /// committed entry is in the log of one of them, so the state is then the latest.
+    pub async fn confirm_version_without_leader(&self) -> bool {
+        let (membership, version) = (self.get_membership(), self.get_state().version);
+        // An unapplied membership may never commit.
+        if membership.log_id().is_none_or(|log_id| log_id.index > version) {
+            return false;
+        }
+        let read_index = |voter| async move { (voter, self.call(voter, ReadLastIndex, CONFIRMATION_TIMEOUT).await) };
+        let mut replies: FuturesUnordered<_> = membership.voter_ids().map(read_index).collect();
+        let mut confirming_voters = BTreeSet::new();
+        while let Some((voter, last_index)) = replies.next().await {
+            confirming_voters.extend(last_index.is_ok_and(|index| index <= version).then_some(voter));
+            let has_majority =
+                |voters: &BTreeSet<_>| voters.intersection(&confirming_voters).count() > voters.len() / 2;
+            if membership.get_joint_config().iter().all(has_majority) {
+                return true;
+            }
+        }
+        false
     }
 
     fn describe_outage(&self, error: RpcError) -> ControlError {

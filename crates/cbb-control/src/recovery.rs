@@ -69,6 +69,12 @@ impl VotingGate {
         self.get_floor().map(|_| ())
     }
 
+    /// Returns the highest log index that this node can have acknowledged, also before its start.
+    pub fn get_last_index(&self) -> Result<u64, RpcError> {
+        let log_ids = [self.get_floor()?.last_log_id, self.log.lock().get_last_id()];
+        Ok(log_ids.into_iter().flatten().map(|log_id| log_id.index).max().unwrap_or(0))
+    }
+
     fn get_floor(&self) -> Result<Floor, RpcError> {
         if self.log.is_failing() {
             return Err(RpcError::new("the node cannot write its Raft log"));

@@ -106,7 +106,20 @@ async fn isolated_leader_confirms_no_stale_version() {
     cluster.isolate_node(leader);
     cluster.create_site(follower, "dock").await.unwrap();
     assert!(cluster.get_control(leader).confirm_version().await.is_err());
+    assert!(!cluster.get_control(leader).confirm_version_without_leader().await);
     assert!(!cluster.get_control(leader).is_leader());
+}
+
+#[tokio::test(start_paused = true)]
+async fn follower_confirms_its_version_before_an_election() {
+    let cluster = Cluster::start(3, 8).await;
+    let [leader, follower, _] = cluster.get_roles();
+    cluster.create_site(leader, "dock").await.unwrap();
+    sleep_seconds(1).await;
+    cluster.isolate_node(leader);
+    let start = tokio::time::Instant::now();
+    assert!(cluster.get_control(follower).confirm_version_without_leader().await);
+    assert!(cluster.has_site(follower, "dock") && start.elapsed().as_millis() < 100);
 }
 
 #[tokio::test(start_paused = true)]
