@@ -1327,7 +1327,13 @@ def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[Miss
 
     if robot.state.is_continuous:
         for a, b in pairwise(seals):
-            is_adjacent = a.boot == b.boot and b.zone_since_sequence == a.sequence + 1
+            is_clean_restart = b.boot == a.boot + 1 and any(
+                (entry.chain, entry.sequence, entry.hash, entry.type)
+                == (chain, a.sequence, a.hash, "cbb.shutdown")
+                for entry in robot.entries.values()
+            )
+            require(a.boot == b.boot or is_clean_restart, f"{subject} span an unclean restart")
+            is_adjacent = b.zone_since_sequence == a.sequence + 1
             require(is_adjacent, f"{subject} omit the stay after sequence {a.sequence}")
         start = get_time(first, first.zone_since_monotonic_time)
         require(first.zone_since_sequence == 0 or start.is_before(window), f"{subject} start late")
@@ -1335,7 +1341,8 @@ def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[Miss
         require(not any(map(is_in_area, seals)), f"{subject} are inside the selected area")
         return [], False
 
-    before = first if get_time(first, first.monotonic_time).is_before(window) else None
+    is_before = first.boot == 0 or get_time(first, first.monotonic_time).is_before(window)
+    before = first if is_before else None
     after = last if window.is_before(get_time(last, last.monotonic_time)) else None
     require(
         [seal for seal in (before, after) if seal] == seals
@@ -1352,6 +1359,14 @@ def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[Miss
     return [MissingSpan(window, cause)], is_in_area(before) if before else is_whole_site
 
 
+def find_hole_cause(robot: Robot, hole: Hole) -> str:
+    first, last = hole.first_sequence, hole.last_sequence
+    if first > last:
+        return "unclean_restart"
+    default = "not_sealed" if last == MAX_U64 else "backlog_pending"
+    return find_cause(robot, robot.record.chains[0].id, first, last, default)
+
+
 def assess_robot(robot: Robot, header: Header) -> None:
     """Apply steps 2 to 4 to `robot`."""
     link_entries(robot)
@@ -1365,9 +1380,9 @@ def assess_robot(robot: Robot, header: Header) -> None:
         site_windows = get_site_windows(robot.record, header.selection)
         silences = [span for span in spans if robot.presence_seals and span.reason != "fork"]
         holes = [
-            MissingSpan(Interval(hole.start, hole.end), silence.reason)
-            for silence in silences
+            MissingSpan(Interval(hole.start, hole.end), find_hole_cause(robot, hole))
             for hole in header.attested_holes.get(robot.record.name, [])
+            if silences
         ]
         robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
 

@@ -11,6 +11,7 @@ mod interval;
 mod narrowing;
 mod order;
 mod presence;
+mod presence_plan;
 mod relation;
 mod tournament;
 
@@ -19,9 +20,8 @@ pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans}
 pub use entry::{ChainEntry, EntryKind};
 pub use graph::{Dependency, DependencySource, Lane, NodeId};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
-pub use narrowing::{
-    Hole, Narrowed, PresencePlan, estimate_summary_times, find_clock_anomalies, narrow_window, plan_presence,
-};
+pub use narrowing::{Narrowed, estimate_summary_times, find_clock_anomalies, narrow_window};
 pub use order::{CausalOrder, sort_causally};
-pub use presence::{Area, Circle, SealClock, find_presence_range};
+pub use presence::{Area, Circle, SealClock, find_presence_range, list_boot_ends};
+pub use presence_plan::{Hole, PresencePlan, PresencePlanner};
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, list_ancestors, relate};

@@ -5,16 +5,9 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use cbb_format::{NameHash, SequenceRange, SequenceSet, Summary, SummaryFlags};
-use serde::{Deserialize, Serialize};
+use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
 
-use crate::{Anchor, Area, ChainEntry, ClockPolicy, Interval, Window, estimate_times, to_signed_time};
-
-/// The number of summaries after a window that are tried for a seal which is certainly after it.
-const MAX_SEAL_CANDIDATES: usize = 8;
-
-/// A run with fewer entries is cheap to read, and then proves its own holes.
-const MIN_ATTESTED_ENTRIES: u64 = 500;
+use crate::{Anchor, ChainEntry, ClockPolicy, Interval, Window, estimate_times, to_signed_time};
 
 /// The result of [`narrow_window`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -26,7 +19,7 @@ pub struct Narrowed {
     pub overlapping: Range<usize>,
     /// Indexes of the summaries from the bracket before the window to the bracket after it.
     pub bracketed: Range<usize>,
-    /// Whether one hash-linked run of one boot, without an overflow, spans the window.
+    /// Whether one hash-linked run, without an overflow or an unclean restart, spans the window.
     pub is_regular: bool,
 }
 
@@ -100,166 +93,17 @@ pub fn narrow_window(summaries: &[&Summary], window: Window, policy: &ClockPolic
     let is_regular = (first_bracket.is_some() || run[0].range.sequences.first == 0)
         && last_bracket.is_some()
         && run.windows(2).all(|pair| pair[0].range.is_continued_by(&pair[1].range))
-        && run[0].first.boot == run[run.len() - 1].last.boot
+        && run.iter().all(|summary| summary.first.boot == summary.last.boot)
+        && !run.windows(2).any(|pair| is_unclean_restart(pair[0], pair[1]))
         && !run.iter().any(|summary| summary.flags.intersects(SummaryFlags::OVERFLOW));
     Narrowed { sequences, overlapping, bracketed, is_regular }
 }
 
-/// The seals that can replace a robot's entries in the evidence.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct PresencePlan {
-    /// For an absence: the last seal, to which [`SealClock::get_previous_stay_end`] adds the others.
-    /// For a silence: the seals on each side of the window.
-    ///
-    /// [`SealClock::get_previous_stay_end`]: crate::SealClock::get_previous_stay_end
-    pub sequences: Vec<u64>,
-    /// The seal that dates them, if they have no time estimate.
-    pub reference: Option<u64>,
-    /// True if the robot is covered and was elsewhere; false if it is incomplete.
-    pub is_continuous: bool,
-    /// For an incomplete robot that was elsewhere in the stored part of the window: the other parts.
-    /// Empty if nothing is stored in the window.
-    pub holes: Vec<Hole>,
-}
-
-/// Entries that the recorder lacks.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Hole {
-    /// The first missing entry.
-    pub first_sequence: u64,
-    /// The last missing entry, or `u64::MAX` after the head of the chain.
-    pub last_sequence: u64,
-    /// No missing entry is earlier.
-    pub from: i64,
-    /// No missing entry is later.
-    pub to: i64,
-    /// The zone of the entry before the hole, or the empty name.
-    pub last_zone: String,
-}
-
-/// Returns the seals that stand for the entries of `narrowed`, if the answer needs none of those.
-/// The seals themselves may fall short, so confirm the plan with a [`SealClock`](crate::SealClock).
-pub fn plan_presence(
-    summaries: &[&Summary],
-    narrowed: &Narrowed,
-    window: Window,
-    policy: &ClockPolicy,
-    area: &Area<'_>,
-) -> Option<PresencePlan> {
-    // Returns the time of the final seal of a summary, and the reference seal that it depends on.
-    let date_seal = |index: usize| {
-        let last = summaries[index].last;
-        let mut same_boot = summaries[index..].iter().take_while(|summary| summary.last.boot == last.boot);
-        let (source, estimate) = same_boot.find_map(|summary| Some((summary, summary.time_estimate?)))?;
-        let time = policy.carry(
-            estimate.into(),
-            to_signed_time(source.last.monotonic_time),
-            to_signed_time(last.monotonic_time),
-        );
-        Some((time, summaries[index].time_estimate.is_none().then_some(source.range.sequences.last)))
-    };
-    let get_sequence = |index: usize| summaries[index].range.sequences.last;
-
-    if is_absent(summaries, narrowed, area) {
-        let candidates = (narrowed.bracketed.end - 1..summaries.len()).take(MAX_SEAL_CANDIDATES);
-        let mut dated = candidates.filter_map(|index| Some((index, date_seal(index)?)));
-        let (index, (_, reference)) = dated.find(|(_, (time, _))| time.is_after(window))?;
-        return Some(PresencePlan {
-            sequences: vec![get_sequence(index)],
-            reference,
-            is_continuous: true,
-            holes: Vec::new(),
-        });
-    }
-    let mut plan = PresencePlan { sequences: Vec::new(), reference: None, is_continuous: false, holes: Vec::new() };
-    if summaries.is_empty() || !narrowed.overlapping.is_empty() {
-        // A zone query during a storm, or up to the present, would otherwise read most of the site.
-        let run_start = narrowed.bracketed.start;
-        let is_before = |&index: &usize| date_seal(index).is_some_and(|(time, _)| time.is_before(window));
-        let is_after = |&index: &usize| date_seal(index).is_some_and(|(time, _)| time.is_after(window));
-        let before = (run_start.saturating_sub(1)..narrowed.overlapping.start).rfind(is_before);
-        let run = &summaries[before.map_or(run_start, |index| index.min(run_start))..narrowed.bracketed.end];
-        plan.holes = list_holes_elsewhere(run, summaries, window, policy, area)?;
-        let after = match plan.holes[..] {
-            [Hole { last_sequence: u64::MAX, .. }] => None,
-            _ => Some((narrowed.bracketed.end - 1..summaries.len()).take(MAX_SEAL_CANDIDATES).find(is_after)?),
-        };
-        for index in before.into_iter().chain(after) {
-            plan.sequences.push(get_sequence(index));
-            plan.reference = plan.reference.or(date_seal(index)?.1);
-        }
-        return (!plan.sequences.is_empty()).then_some(plan);
-    }
-    let after_index = narrowed.overlapping.start;
-    let next_sequence = after_index.checked_sub(1).map_or(0, |index| get_sequence(index) + 1);
-    if summaries.get(after_index).is_some_and(|after| after.range.sequences.first == next_sequence) {
-        return None;
-    }
-    for index in after_index.saturating_sub(1)..summaries.len().min(after_index + 1) {
-        let (time, reference) = date_seal(index)?;
-        if time.overlaps(window) {
-            return None;
-        }
-        plan.sequences.push(get_sequence(index));
-        plan.reference = plan.reference.or(reference);
-    }
-    Some(plan)
-}
-
-/// Returns the holes of `window` in `run`, which is a part of `summaries`, if there are any, and the
-/// run is large, outside the zones of `area`, and has nothing else that an answer can need.
-fn list_holes_elsewhere(
-    run: &[&Summary],
-    summaries: &[&Summary],
-    window: Window,
-    policy: &ClockPolicy,
-    area: &Area<'_>,
-) -> Option<Vec<Hole>> {
-    let (first, last) = (run.first()?, run.last()?);
-    let irregular = [SummaryFlags::UNMERGED, SummaryFlags::OVERFLOW, SummaryFlags::REDACTED, SummaryFlags::EXPIRED];
-    let is_irrelevant = |summary: &&Summary| {
-        summary.subjects.is_empty() && !irregular.iter().any(|&flag| summary.flags.intersects(flag))
-    };
-    let entry_count: u64 = run.iter().map(|summary| summary.range.sequences.get_count()).sum();
-    if entry_count < MIN_ATTESTED_ENTRIES
-        || first.first.boot != last.last.boot
-        || !is_outside_zones(run, area)
-        || !run.iter().all(is_irrelevant)
-        || has_branches(summaries)
-    {
-        return None;
-    }
-    let open_end =
-        Hole { first_sequence: 0, last_sequence: u64::MAX, from: i64::MIN, to: i64::MAX, last_zone: String::new() };
-    let (mut holes, mut next) = (Vec::new(), open_end.clone());
-    for (summary, [start, end]) in summaries.iter().zip(estimate_summary_times(summaries.iter().copied(), policy)) {
-        let sequences = summary.range.sequences;
-        if sequences.first > next.first_sequence {
-            holes.push(Hole { last_sequence: sequences.first - 1, to: start.latest, ..next });
-        }
-        let last_zone = summary.last_zone.to_string();
-        next = Hole { first_sequence: sequences.last + 1, from: end.earliest, last_zone, ..open_end };
-    }
-    holes.push(next);
-    holes.retain(|hole| Interval::new(hole.from, hole.to).overlaps(window));
-    (!holes.is_empty()).then_some(holes)
-}
-
-fn is_outside_zones(run: &[&Summary], area: &Area<'_>) -> bool {
-    let is_outside = |hash: NameHash| run.iter().all(|summary| !summary.zones.contains(&hash));
-    !area.zones.is_empty() && area.zones.iter().map(|zone| NameHash::new(zone)).all(is_outside)
-}
-
-/// Returns whether the robot is covered and outside `area`, with no entry that a result can need.
-fn is_absent(summaries: &[&Summary], narrowed: &Narrowed, area: &Area<'_>) -> bool {
-    let run = &summaries[narrowed.bracketed.clone()];
-    let is_outside_circle = area
-        .circle
-        .is_some_and(|circle| !run.iter().filter_map(|summary| summary.bounds).any(|bounds| circle.intersects(bounds)));
-    let is_needed =
-        run.iter().any(|summary| !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED));
-    narrowed.is_regular && !is_needed && (is_outside_zones(run, area) || is_outside_circle)
+/// Returns whether events can be lost between two linked summaries, each of one boot.
+pub(crate) fn is_unclean_restart(previous: &Summary, next: &Summary) -> bool {
+    let has_shutdown = previous.flags.intersects(SummaryFlags::SHUTDOWN);
+    next.first.boot != previous.last.boot
+        && !(has_shutdown && previous.last.boot.checked_add(1) == Some(next.first.boot))
 }
 
 /// Returns the summary whose receipt, carried back along the monotonic clock, best bounds the first
@@ -274,7 +118,7 @@ fn find_tightest_receipt(summaries: &[&Summary], start: usize) -> usize {
 }
 
 /// Returns whether summaries overlap or conflict, so that they are not one ascending list.
-fn has_branches(summaries: &[&Summary]) -> bool {
+pub(crate) fn has_branches(summaries: &[&Summary]) -> bool {
     summaries.windows(2).any(|pair| {
         let (previous, next) = (&pair[0].range, &pair[1].range);
         !previous.is_continued_by(next) && next.sequences.first <= previous.sequences.last + 1

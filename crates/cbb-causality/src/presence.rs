@@ -63,6 +63,11 @@ pub fn find_presence_range(times: &[EntryTime], window: Window) -> Range<usize> 
     before_count.saturating_sub(1).min(end)..end
 }
 
+/// Returns the `seals` that are followed by one of another boot. In a proof of absence, each must be on a shutdown entry.
+pub fn list_boot_ends(seals: &[Seal]) -> impl Iterator<Item = &Seal> {
+    seals.windows(2).filter(|pair| pair[0].body.boot != pair[1].body.boot).map(|pair| &pair[0])
+}
+
 /// Bounds the times that seals state, without any entry.
 #[derive(Clone, Copy, Debug)]
 pub struct SealClock<'a> {
@@ -93,15 +98,16 @@ impl SealClock<'_> {
         seal.zone_since_sequence.checked_sub(1).filter(|_| !has_begun_before)
     }
 
-    /// Returns whether `seals`, in ascending order, state contiguous stays of one boot that span
-    /// all of `window` and are all outside `area`. The caller checks their signatures.
+    /// Returns whether `seals`, in ascending order, state contiguous stays that span all of `window`
+    /// and are all outside `area`. The caller checks their signatures, and [`list_boot_ends`].
     pub fn proves_absence(&self, seals: &[Seal], window: Window, area: &Area<'_>) -> bool {
         let (Some(first), Some(last)) = (seals.first(), seals.last()) else {
             return false;
         };
         let is_contiguous = seals.windows(2).all(|pair| {
             let (previous, next) = (&pair[0].body, &pair[1].body);
-            (previous.chain, previous.boot) == (next.chain, next.boot)
+            previous.chain == next.chain
+                && matches!(next.boot.checked_sub(previous.boot), Some(0 | 1))
                 && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
         });
         let spans_window =
@@ -114,8 +120,10 @@ impl SealClock<'_> {
     }
 
     /// Returns the seals before and after `window`, if `seals` are just those, or one of the two.
+    /// A seal of boot 0, which only creates the chain, counts as before any window.
     pub fn split_silence<'s>(&self, seals: &'s [Seal], window: Window) -> Option<[Option<&'s SealBody>; 2]> {
-        let before = seals.first().map(|seal| &seal.body).filter(|seal| self.get_time(seal).is_before(window));
+        let before =
+            seals.first().map(|seal| &seal.body).filter(|seal| seal.boot == 0 || self.get_time(seal).is_before(window));
         let after = seals.last().map(|seal| &seal.body).filter(|seal| self.get_time(seal).is_after(window));
         let is_ascending = before.zip(after).is_none_or(|(before, after)| before.sequence < after.sequence);
         (is_ascending && !seals.is_empty() && before.iter().chain(&after).count() == seals.len())

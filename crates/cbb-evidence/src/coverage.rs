@@ -1,12 +1,12 @@
 //! Decides whether one robot is selected, and which spans of it are missing.
 
 use cbb_causality::{
-    Area, ChainEntry, ChainStatus, Defect, EntryTime, MissingSpan, Reason, SealClock, TimeBasis, Window,
-    find_missing_spans, find_presence_range,
+    Area, ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, MissingSpan, Reason, SealClock, TimeBasis, Window,
+    find_missing_spans, find_presence_range, list_boot_ends,
 };
 use cbb_format::{BoundingBox, Seal, StreamClass};
 
-use crate::chain::Branch;
+use crate::chain::{Branch, find_entry};
 use crate::{DecodedRobot, EvidenceError, EvidenceHeader, Incomplete};
 
 /// The outcome for a robot that the selection must account for.
@@ -147,6 +147,9 @@ impl Assessor<'_> {
         }
         self.coverage.basis = TimeBasis::Estimated;
         if self.robot.is_continuous {
+            if !list_boot_ends(seals).all(|seal| self.is_on_shutdown(seal)) {
+                return Err("they span a restart without its shutdown entry");
+            }
             let is_proven = clock.proves_absence(seals, self.window, &self.area);
             return is_proven
                 .then_some(())
@@ -162,7 +165,7 @@ impl Assessor<'_> {
         let last_zone = before.map_or("", |seal| &seal.zone);
         let header = self.header;
         for hole in header.attested_holes.get(&self.robot.record.name).into_iter().flatten() {
-            let span = Window { from: hole.from, to: hole.to };
+            let (reason, span) = (hole.get_reason(&status), Window { from: hole.from, to: hole.to });
             self.add_missing_span(MissingSpan { reason, span, previous_index: None }, &hole.last_zone);
         }
         // An attestation can narrow what is missing, but never makes a robot covered.
@@ -176,6 +179,12 @@ impl Assessor<'_> {
             .is_none_or(|circle| before.and_then(|seal| seal.bounds).is_some_and(|bounds| circle.intersects(bounds)));
         self.coverage.is_selected = is_in_zone && is_in_circle;
         Ok(())
+    }
+
+    fn is_on_shutdown(&self, Seal { body, .. }: &Seal) -> bool {
+        let DecodedRobot { branches, segments, .. } = self.robot;
+        find_entry(branches, segments, body.chain, body.sequence, body.hash)
+            .is_some_and(|position| branches[position.branch].entries[position.index].kind == EntryKind::Shutdown)
     }
 
     fn get_chain_status(&self, chain_index: usize) -> ChainStatus {

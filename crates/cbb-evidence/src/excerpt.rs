@@ -3,7 +3,7 @@
 //! The hash in the citing entry authenticates an excerpt, so it needs no seal and no neighbours.
 //! Its time bounds cannot be recomputed without them, so the recorder attests those.
 
-use cbb_causality::{EntryTime, TimeBasis, Timeline};
+use cbb_causality::{EntryTime, TimeBasis, Timeline, list_boot_ends};
 use cbb_format::{Compression, DecodedSegment, FormatError, Payload, SegmentBuilder, StreamClass};
 
 use crate::listing::Listing;
@@ -70,7 +70,9 @@ impl DecodedRobot {
     }
 
     fn can_be_excerpted(&self, header: &EvidenceHeader) -> bool {
-        !self.is_accountable(header) && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
+        !self.is_accountable(header)
+            && list_boot_ends(&self.presence_seals).next().is_none()
+            && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
     }
 
     /// Returns whether the robot's entries are excerpts.

@@ -18,10 +18,10 @@ use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
 use crate::memory::{MemoryBudget, Reservation};
-use crate::plan::Session;
 use crate::render::estimate_encoding_bytes;
 use crate::response::Responder;
 use crate::service::Service;
+use crate::session::Session;
 use crate::timing::PhaseTimer;
 use crate::{EventList, QueryError, QueryResult, Question, Search};
 
@@ -100,8 +100,25 @@ pub(crate) struct Engine {
 }
 
 impl Engine {
-    /// Returns whether the leader confirms that this node's state is the latest.
+    /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest.
     async fn confirm_state(&self) -> bool {
+        let ask_voters = async {
+            loop {
+                tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+                let confirmation = self.control.confirm_version_without_leader();
+                if tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await == Ok(true) {
+                    return true;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            is_confirmed = self.confirm_state_with_leader() => is_confirmed,
+            is_confirmed = ask_voters => is_confirmed,
+        }
+    }
+
+    async fn confirm_state_with_leader(&self) -> bool {
         let start = tokio::time::Instant::now();
         loop {
             let timeout = CONFIRMATION_TIMEOUT + start.elapsed() / 2;

@@ -10,7 +10,7 @@ use serde::Serialize;
 
 use crate::loader::{EntrySet, Loader};
 use crate::path_search::{PathSearch, SearchOutcome};
-use crate::plan::Session;
+use crate::session::Session;
 use crate::{EventList, QueryError};
 
 /// The most ancestors that one explanation lists.

@@ -24,7 +24,7 @@ use crate::early_proofs::{EarlyProofs, list_planned_ranges};
 use crate::hedge::collect_replies;
 use crate::loader::Loader;
 use crate::messages::{ChainNeed, Need};
-use crate::plan::Session;
+use crate::session::Session;
 use crate::{QueryEngine, QueryError, QueryResult};
 
 /// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers

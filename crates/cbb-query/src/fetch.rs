@@ -15,8 +15,10 @@ use crate::QueryError;
 use crate::expiry::has_expiry;
 use crate::hedge::collect_replies;
 use crate::messages::ReadRecords;
-use crate::plan::{RobotPlan, Session};
+use crate::plan::RobotPlan;
+use crate::reconcile::Portion;
 use crate::revocation::Revocations;
+use crate::session::Session;
 
 /// How long a page is awaited from one replica before another is asked too.
 const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(200);
@@ -105,6 +107,22 @@ impl Session {
             is_adjacent
         });
         Ok(Fetched { segments: segments.into_values().collect(), citations, expired, revoked, is_available })
+    }
+
+    /// Writes `portions` of `stream` to a quorum without keeping them, and returns whether that succeeded.
+    pub(crate) async fn save_portions(&self, stream: StreamKey, portions: &[Portion]) -> bool {
+        for Portion { mut sequences, mut holders, .. } in portions.iter().cloned() {
+            while !sequences.is_empty() {
+                let Some(Page { records, remainder }) = self.read_page(&mut holders, stream, sequences).await else {
+                    return false;
+                };
+                if !self.repair_records(records).await {
+                    return false;
+                }
+                sequences = remainder;
+            }
+        }
+        true
     }
 
     /// Reads the first page of `sequences`, and moves the holder that served it to the front.

@@ -12,7 +12,11 @@ use crate::QueryError;
 use crate::context::load_context;
 use crate::loader::Loader;
 use crate::messages::{FindZone, Need};
-use crate::plan::{RobotPlan, Session};
+use crate::plan::RobotPlan;
+use crate::session::Session;
+
+/// The most entries that are read of all robots whose holes the recorder could attest instead.
+const MAX_ENTRIES_READ_ELSEWHERE: u64 = 20_000;
 
 impl Session {
     /// Checks that the cluster knows every name in `selection`, and returns its site.
@@ -68,7 +72,10 @@ impl Session {
     ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
-        let mut plans = self.plan_reads(&loader.scope, self.list_window_needs(site, selection)).await?;
+        let needs = self.list_window_needs(site, selection);
+        let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
+        loader.scope.min_attested_entries = loader.scope.min_attested_entries.min(entries_per_robot);
+        let mut plans = self.plan_reads(&loader.scope, needs).await?;
         self.timer.end_phase("survey");
         // An unavailable shard can hide entries whose subjects name a selected robot.
         Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);

@@ -30,10 +30,14 @@ mod revocation;
 mod scan;
 mod search;
 mod service;
+mod session;
 mod slices;
 mod survey;
 mod targets;
+#[cfg(test)]
+mod testing;
 mod timing;
+mod views;
 mod window_search;
 
 pub use engine::{QueryEngine, QueryOptions, QueryStats};

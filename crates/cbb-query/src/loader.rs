@@ -19,7 +19,8 @@ use crate::context::get_context_budget;
 use crate::expiry::list_expiry_defects;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::messages::{ChainNeed, Need, Scope};
-use crate::plan::{RobotPlan, Session};
+use crate::plan::RobotPlan;
+use crate::session::Session;
 use crate::targets::{CitedEntry, TargetStatus};
 
 /// The most jobs of one query that read or decode at once.
@@ -31,6 +32,8 @@ const MAX_CONCURRENT_BATCHES: usize = 4;
 const DECODE_OPTIONS: DecodeOptions = DecodeOptions { keep_payloads: false, verify_seals: false };
 /// An entry's usual share of citations, segments and stored headers.
 const LIKELY_ENTRY_BYTES: u64 = 120;
+/// An incomplete robot that was elsewhere is read if it has fewer entries, and then proves its own holes.
+const MIN_ATTESTED_ENTRIES: u64 = 500;
 /// Robots that need no records are decoded in jobs of this many.
 const ROBOTS_PER_EMPTY_JOB: usize = 256;
 
@@ -77,6 +80,7 @@ impl<'a> Loader<'a> {
             subjects: selection.robots.iter().map(|name| NameHash::new(name)).collect(),
             clock_error_bound_ns: site.clock_error_bound_ns,
             max_entry_count: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES,
+            min_attested_entries: MIN_ATTESTED_ENTRIES,
         };
         let header = EvidenceHeader {
             is_registry_confirmed: session.is_state_confirmed,
@@ -190,7 +194,7 @@ impl<'a> Loader<'a> {
         job: Vec<(RobotPlan, Option<DecodedRobot>)>,
         citations: UnboundedSender<Vec<CitationDigest>>,
     ) -> Result<Vec<(RobotId, DecodedRobot, bool)>, QueryError> {
-        let mut inputs = Vec::with_capacity(job.len());
+        let (mut inputs, mut fetched_segments) = (Vec::with_capacity(job.len()), Vec::new());
         for (plan, mut loaded) in job {
             let fetched = self.session.fetch_segments(&plan).await?;
             // A caller that needs no citations has closed the channel.
@@ -201,15 +205,16 @@ impl<'a> Loader<'a> {
                 Some(robot) => robot.add_defects(fetched.revoked),
                 None => evidence.record.defects.extend(fetched.revoked),
             }
-            (evidence.segments, evidence.is_available) = (fetched.segments, fetched.is_available);
+            evidence.is_available = fetched.is_available;
+            fetched_segments.push(fetched.segments);
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);
             }
             inputs.push((plan.robot.id, evidence, Vec::new(), loaded));
         }
         drop(citations);
-        for (_, evidence, batches, _) in &mut inputs {
-            *batches = self.decode_segments(std::mem::take(&mut evidence.segments), evidence).await?;
+        for ((_, evidence, batches, _), segments) in inputs.iter_mut().zip(fetched_segments) {
+            *batches = self.decode_segments(segments, evidence).await?;
         }
         let header = self.header.clone();
         let link = move |(id, evidence, batches, loaded): (RobotId, RobotEvidence, Vec<_>, Option<DecodedRobot>)| {

@@ -57,6 +57,8 @@ pub(crate) struct Scope {
     pub(crate) clock_error_bound_ns: i64,
     /// The number of entries that fill the coordinator's query memory.
     pub(crate) max_entry_count: u64,
+    /// As [`cbb_causality::PresencePlanner::min_attested_entries`].
+    pub(crate) min_attested_entries: u64,
 }
 
 impl Scope {
@@ -101,7 +103,7 @@ pub(crate) struct RobotNeed {
 }
 
 /// Asks what a replica holds of some robots, and which of it a query needs.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Survey {
     pub(crate) scope: Scope,
     pub(crate) robots: Vec<RobotNeed>,

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use crate::QueryError;
 use crate::messages::QuorumRead;
-use crate::plan::Session;
 use crate::service::{Service, ServiceError};
+use crate::session::Session;
 
 /// The entries of each chain that the first round searches. Each later round searches twice as many.
 const FIRST_ROUND_ENTRIES: u64 = 1024;

@@ -2,10 +2,15 @@
 
 use std::sync::Arc;
 
-use cbb_causality::{Hole, PresencePlan, SealClock};
-use cbb_evidence::RobotEvidence;
-use cbb_format::{Seal, SequenceRange};
+use bytes::Bytes;
+use cbb_causality::{Hole, PresencePlan, SealClock, list_boot_ends};
+use cbb_evidence::{EvidenceSegment, RobotEvidence};
+use cbb_format::{
+    Compression, DecodedSegment, Entry, Seal, Segment, SegmentBuilder, SequenceRange, StreamClass, StreamKey, system,
+};
+use cbb_platform::WorkClass;
 use cbb_storage::{SearchInterrupt, StreamIndex};
+use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 
 use crate::messages::{ReadPresence, Scope};
@@ -14,20 +19,7 @@ use crate::service::{Service, ServiceError};
 
 /// A robot with more stays in the window is read in full.
 const MAX_STAYS: usize = 1024;
-
-/// Whether two replicas' plans have the same meaning. Both say that no entry is needed, but a
-/// replica that lags can see a silence where the other sees an absence.
-pub(crate) fn is_equivalent(left: &PresencePlan, right: &PresencePlan) -> bool {
-    left.is_continuous == right.is_continuous && left.sequences.len() == right.sequences.len()
-}
-
-/// Whether the replica that made `other` also lacks everything that `plan` reports as missing.
-pub(crate) fn has_no_other_holes(plan: &PresencePlan, other: &PresencePlan) -> bool {
-    let is_shared = |hole: &Hole| {
-        other.holes.iter().any(|it| it.first_sequence <= hole.first_sequence && hole.last_sequence <= it.last_sequence)
-    };
-    other.holes.is_empty() || (!plan.holes.is_empty() && plan.holes.iter().all(is_shared))
-}
+const MAX_CONCURRENT_SHUTDOWN_READS: usize = 16;
 
 /// The seals of a [`PresencePlan`].
 #[derive(Serialize, Deserialize)]
@@ -35,6 +27,8 @@ pub(crate) struct PresenceProof {
     seals: Vec<Seal>,
     reference: Option<Seal>,
     is_continuous: bool,
+    /// For each restart that `seals` span, a segment with the shutdown entry before it.
+    shutdown_segments: Vec<Bytes>,
     pub(crate) holes: Vec<Hole>,
 }
 
@@ -47,6 +41,14 @@ impl PresenceProof {
         evidence.presence_seals = self.seals;
         evidence.reference_seal = self.reference;
         evidence.is_continuous = self.is_continuous;
+        evidence.segments.extend(self.shutdown_segments.into_iter().map(|bytes| EvidenceSegment {
+            bytes,
+            received_at: i64::MAX,
+            earlier_receipts: Vec::new(),
+            class: StreamClass::Sealed,
+            is_saved: true,
+            attested_time: None,
+        }));
     }
 }
 
@@ -93,11 +95,17 @@ impl SealSearch {
         let is_proven = if is_continuous {
             clock.proves_absence(&seals, scope.window, &scope.get_area())
         } else {
-            clock.split_silence(&seals, scope.window).is_some()
+            // A pose from before the stored entries can be in force in the window, and select the robot.
+            let circle = scope.circle.filter(|_| !self.plan.holes.is_empty());
+            clock.split_silence(&seals, scope.window).is_some_and(|[before, _]| {
+                circle.is_none_or(|circle| {
+                    before.is_some_and(|seal| !seal.bounds.is_some_and(|it| circle.intersects(it)))
+                })
+            })
         };
-        Ok(SearchStep::Finished(
-            is_proven.then(|| Box::new(PresenceProof { seals, reference, is_continuous, holes: self.plan.holes })),
-        ))
+        let proof =
+            PresenceProof { seals, reference, is_continuous, shutdown_segments: Vec::new(), holes: self.plan.holes };
+        Ok(SearchStep::Finished(is_proven.then(|| Box::new(proof))))
     }
 
     fn get_next_sequence(&self, scope: &Scope) -> Option<u64> {
@@ -121,6 +129,7 @@ impl Service {
     ) -> Result<Vec<Option<Box<PresenceProof>>>, ServiceError> {
         let scope = Arc::new(request.scope);
         let mut proofs: Vec<_> = request.streams.iter().map(|_| None).collect();
+        let streams: Vec<StreamKey> = request.streams.iter().map(|(stream, ..)| *stream).collect();
         let mut searches: Vec<_> = (request.streams.into_iter().enumerate())
             .map(|(request_index, (stream, enrolled_at, revocations, plan))| {
                 (stream, SealSearch { request_index, enrolled_at, revocations, plan, seals: Vec::new() })
@@ -144,6 +153,47 @@ impl Service {
             let mut seals = self.store.read_seals(positions).await?.into_iter();
             searches.retain_mut(|(_, search)| seals.next().flatten().map(|seal| search.seals.push(seal)).is_some());
         }
+        let spans_restart =
+            |proof: &PresenceProof| proof.is_continuous && list_boot_ends(&proof.seals).next().is_some();
+        let restarted =
+            streams.into_iter().zip(&mut proofs).filter(|(_, proof)| proof.as_deref().is_some_and(spans_restart));
+        let reads = Vec::from_iter(restarted.map(|(stream, proof)| self.add_shutdown_segments(stream, proof)));
+        futures::stream::iter(reads).buffer_unordered(MAX_CONCURRENT_SHUTDOWN_READS).try_collect::<()>().await?;
         Ok(proofs)
     }
+
+    /// Adds the shutdown entries to the proof in `slot`, or removes it if a boot ends with another entry.
+    async fn add_shutdown_segments(
+        &self,
+        stream: StreamKey,
+        slot: &mut Option<Box<PresenceProof>>,
+    ) -> Result<(), ServiceError> {
+        let Some(mut proof) = slot.take() else {
+            return Ok(());
+        };
+        for seal in Vec::from_iter(list_boot_ends(&proof.seals).cloned()) {
+            let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
+            let records = self.store.read_records(&stream, sequences, usize::MAX).await?.records;
+            let extract = move || records.into_iter().find_map(|record| extract_shutdown(record.segment, &seal));
+            match self.platform.run_blocking(WorkClass::Query, extract).await {
+                Some(segment) => proof.shutdown_segments.push(segment),
+                None => return Ok(()),
+            }
+        }
+        *slot = Some(proof);
+        Ok(())
+    }
+}
+
+/// Returns a segment of only the entry of `segment` that `seal` is on, if that is a shutdown entry.
+fn extract_shutdown(segment: Bytes, seal: &Seal) -> Option<Bytes> {
+    let (segment, mut decoded) = (Segment::parse(segment).ok()?, DecodedSegment::default());
+    decoded.decode(&segment).ok()?;
+    let (sequence, hashes) = (seal.body.sequence, decoded.get_hashes());
+    let row = (sequence - segment.sequences.first) as usize;
+    let (entry, previous_hash) = (decoded.get_entry(row), hashes[..row].last().unwrap_or(&segment.previous_hash));
+    let mut builder = SegmentBuilder::new(segment.chain, sequence, *previous_hash);
+    builder.push_entry(&Entry { payload: entry.payload.conceal_seed(sequence), ..entry });
+    builder.push_seal(seal);
+    (entry.event_type == system::SHUTDOWN && hashes[row] == seal.body.hash).then(|| builder.finish(Compression::None))
 }

@@ -16,8 +16,8 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::EventList;
 use crate::engine::Engine;
 use crate::memory::Reservation;
-use crate::plan::Session;
 use crate::response::Body;
+use crate::session::Session;
 
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 8;

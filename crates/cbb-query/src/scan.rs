@@ -6,6 +6,7 @@ use std::time::Duration;
 use cbb_causality::{ClockPolicy, Interval, Window, estimate_summary_times, to_signed_time};
 use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, SummaryFlags};
 use cbb_platform::WorkClass;
+use cbb_storage::StreamStatus;
 use futures::{StreamExt, TryStreamExt};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -13,7 +14,9 @@ use tokio::time::Instant;
 
 use crate::filter::EventFilter;
 use crate::messages::{QuorumRead, Scope};
+use crate::revocation::Revocations;
 use crate::service::{Service, ServiceError};
+use crate::window_search::find_proven_range;
 
 /// After this long a replica replies with what it has found and where to continue.
 const SCAN_DURATION: Duration = Duration::from_secs(2);
@@ -63,6 +66,7 @@ impl BestMatches {
 pub(crate) struct ScannedRobot {
     pub(crate) robot: RobotId,
     pub(crate) enrolled_at: i64,
+    pub(crate) revocations: Revocations,
     /// What earlier scans left of each stream. A stream that is not listed is scanned in full.
     pub(crate) remainders: Vec<(StreamKey, Option<SequenceRange>)>,
 }
@@ -84,10 +88,11 @@ pub(crate) struct StreamScan {
     pub(crate) remainder: Option<SequenceRange>,
     /// Whether no entry between the window's proven bounds is missing.
     pub(crate) is_unbroken: bool,
-    /// Whether an entry is certainly after the window.
+    /// Whether an entry is certainly after the window, and none before it arrived after its key's revocation.
     pub(crate) is_sealed_past: bool,
     /// Whether retention has removed something that the search would have read.
     pub(crate) has_expiry: bool,
+    pub(crate) is_forked: bool,
 }
 
 impl QuorumRead for Scan {
@@ -129,14 +134,14 @@ impl Service {
         &self,
         context: &ScanContext,
         robot: &ScannedRobot,
-        status: cbb_storage::StreamStatus,
+        status: StreamStatus,
     ) -> Result<StreamScan, ServiceError> {
         let (stream, policy) = (status.key, context.scope.get_clock_policy(robot.enrolled_at));
-        let proven_range = self.find_proven_range(&status, context.scope.window).await?;
+        let proven_range = find_proven_range(&self.store, &status, context.scope.window).await?;
         let earlier_remainder = robot.remainders.iter().find(|(key, _)| *key == stream);
         let mut remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
         while let Some(sequences) = remainder.filter(|_| Instant::now() < context.deadline) {
-            remainder = self.scan_next_block(context, &stream, sequences, &policy).await?;
+            remainder = self.scan_next_block(context, &status, sequences, &policy).await?;
             tokio::task::consume_budget().await;
         }
         let head = status.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0);
@@ -162,17 +167,28 @@ impl Service {
             is_sealed_past =
                 self.estimate_block_times(&stream, &block, &policy).await?[1].is_after(context.scope.window);
         }
-        Ok(StreamScan { has_expiry, stream, remainder, is_unbroken: proven_range.is_none_or(is_held), is_sealed_past })
+        if is_sealed_past && let Some(range) = proven_range {
+            is_sealed_past = !robot.revocations.has_defect(&self.store, &stream, range).await?;
+        }
+        Ok(StreamScan {
+            is_forked: status.is_forked,
+            has_expiry,
+            stream,
+            remainder,
+            is_unbroken: proven_range.is_none_or(is_held),
+            is_sealed_past,
+        })
     }
 
     /// Scans the next block of `sequences` that can match, and returns what is left after it.
     async fn scan_next_block(
         &self,
         context: &ScanContext,
-        stream: &StreamKey,
+        status: &StreamStatus,
         sequences: SequenceRange,
         policy: &ClockPolicy,
     ) -> Result<Option<SequenceRange>, ServiceError> {
+        let (stream, is_forked) = (&status.key, status.is_forked);
         let (window, is_newest_first) = {
             let best = context.best.lock();
             (best.narrow(context.scope.window), best.is_newest_first)
@@ -189,14 +205,20 @@ impl Service {
         };
         let SequenceRange { first, last } = block.range.sequences;
         let [first_time, last_time] = self.estimate_block_times(stream, &block, policy).await?;
-        if if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) } {
+        let is_past_window = if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) };
+        // The sequences of a forked stream are not in order of time, and a read returns every branch.
+        if is_past_window && !is_forked {
             return Ok(None);
         }
         let span = Interval::new(first_time.earliest, last_time.latest);
-        if span.overlaps(window) {
+        if span.overlaps(window) || is_forked {
             let records = self.store.read_records(stream, block.range.sequences, usize::MAX).await?.records;
             let (filter, policy, window) = (context.filter.clone(), *policy, context.scope.window);
-            let estimate_time = move |boot: u32, monotonic_time: u64| {
+            let estimate_time = move |record: &Summary, boot: u32, monotonic_time: u64| {
+                let (block, last_time, span) = match record.time_estimate.filter(|_| is_forked) {
+                    Some(estimate) => (record, estimate.into(), Interval::new(i64::MIN, record.received_at)),
+                    None => (&block, last_time, span),
+                };
                 let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
                 let carried = policy.carry(last_time, from, to).intersect(span);
                 if boot == block.last.boot && !carried.is_empty() { carried } else { span }
@@ -240,7 +262,7 @@ fn find_matches(
     records: Vec<StoredRecord>,
     filter: &EventFilter,
     window: Window,
-    estimate_time: impl Fn(u32, u64) -> Interval,
+    estimate_time: impl Fn(&Summary, u32, u64) -> Interval,
 ) -> Result<Vec<Match>, ServiceError> {
     let (mut matches, mut decoded) = (Vec::new(), DecodedSegment::default());
     for record in
@@ -254,7 +276,7 @@ fn find_matches(
         }
         for entry in decoded.iter_entries() {
             let header = &entry.header;
-            let interval = estimate_time(header.boot, header.monotonic_time);
+            let interval = estimate_time(&record.metadata.summary, header.boot, header.monotonic_time);
             if interval.overlaps(window)
                 && filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent)
                 && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default())

@@ -14,8 +14,9 @@ use tokio::time::Instant;
 use crate::filter::EventFilter;
 use crate::loader::{EntrySet, Loader};
 use crate::messages::Scope;
-use crate::plan::Session;
+use crate::revocation::Revocations;
 use crate::scan::{BestMatches, Scan, ScannedRobot, StreamScan};
+use crate::session::Session;
 use crate::{EventList, QueryError};
 
 /// The most events that one search returns.
@@ -196,6 +197,7 @@ impl Session {
         let create = |(robot, ()): &(Arc<Robot>, ())| ScannedRobot {
             robot: robot.id,
             enrolled_at: robot.enrolled_at,
+            revocations: Revocations::new(robot),
             remainders: Vec::new(),
         };
         let mut unfinished: Vec<ScannedRobot> = robots.iter().map(create).collect();
@@ -231,6 +233,9 @@ impl Session {
 /// Returns why some of a robot's entries in the window may not have been searched.
 fn find_reason(views: &[StreamScan]) -> Option<Reason> {
     let sealed = || views.iter().filter(|view| view.stream.class == StreamClass::Sealed);
+    if sealed().any(|view| view.is_forked) {
+        return Some(Reason::Fork);
+    }
     if views.iter().any(|view| view.has_expiry) {
         return Some(Reason::Expired);
     }

@@ -17,8 +17,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::loader::{Loader, estimate_plan_memory};
-use crate::plan::Session;
 use crate::render::encode_events;
+use crate::session::Session;
 use crate::{Body, JsonLayout, QueryEngine, QueryError, QueryResult};
 
 /// The most entries that one query reads. The first pass over them takes about a minute.

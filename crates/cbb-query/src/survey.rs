@@ -3,13 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_causality::{Window, plan_presence};
+use cbb_causality::{PresencePlanner, Window};
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
 use crate::service::{Service, ServiceError};
-use crate::window_search::{list_summaries, locate_window, narrow_to_records};
+use crate::window_search::{find_proven_range, list_summaries, locate_window, narrow_to_records};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
@@ -99,34 +99,9 @@ impl Service {
 
     /// Returns about how many entries lie between the proven bounds of `window`, in constant time.
     async fn count_entries(&self, status: &StreamStatus, window: Window) -> Result<u64, ServiceError> {
-        let sequences = self.find_proven_range(status, window).await?;
+        let sequences = find_proven_range(&self.store, status, window).await?;
         let held = status.ranges.iter().filter_map(|range| range.sequences.intersect(&sequences?));
         Ok(held.map(|range| range.get_count()).sum())
-    }
-
-    /// Returns the sequences outside which every entry is proven to be outside `window`.
-    pub(crate) async fn find_proven_range(
-        &self,
-        status: &StreamStatus,
-        window: Window,
-    ) -> Result<Option<SequenceRange>, ServiceError> {
-        let stream = &status.key;
-        let is_received_later = move |summary: &Summary| summary.received_at >= window.from;
-        let Some(first) = self.store.find_first_block(stream, SequenceRange::ALL, is_received_later).await? else {
-            return Ok(None);
-        };
-        let last = if status.is_forked {
-            // An anchor of one branch does not date the entries of another.
-            let find_last = move |index: &StreamIndex<'_>, _: &()| {
-                Ok(index.find_proven_ranges(window.from, window.to)?.iter().map(|range| range.sequences.last).max())
-            };
-            self.store.search_streams(vec![(*stream, ())], find_last).await?.remove(0)
-        } else {
-            let block = self.store.find_first_anchor_block(stream, SequenceRange::ALL, window.to).await?;
-            block.map(|block| block.range.sequences.last)
-        };
-        let last = last.unwrap_or(SequenceRange::ALL.last);
-        Ok(SequenceRange::new(first.range.sequences.first, last).intersect(&SequenceRange::ALL))
     }
 
     /// Returns the records before `end` that hold the latest retained entry of some type and source.
@@ -231,8 +206,15 @@ fn survey_window(
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
         && !status.is_forked;
-    let presence =
-        accepts_seals.then(|| plan_presence(&summaries, &narrowed, scope.window, &policy, &scope.get_area())).flatten();
+    let planner = PresencePlanner {
+        summaries: &summaries,
+        narrowed: &narrowed,
+        window: scope.window,
+        policy: &policy,
+        area: scope.get_area(),
+        min_attested_entries: scope.min_attested_entries,
+    };
+    let presence = accepts_seals.then(|| planner.plan_presence()).flatten();
     let start = summaries[narrowed.bracketed.clone()].first().map_or(0, |summary| summary.range.sequences.first);
     let (mut needed, start) = match subject.need {
         Need::ProvenWindow => (summaries.iter().map(|summary| summary.range.sequences).collect(), start),
@@ -259,7 +241,8 @@ fn survey_window(
     let needs_window = matches!(subject.need, Need::Window { .. });
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
     // A robot that was elsewhere is not selected, so its retained entries are not listed.
-    let is_elsewhere = survey.presence.as_ref().is_some_and(|plan| plan.is_continuous) && scope.circle.is_none();
+    let is_elsewhere = scope.circle.is_none()
+        && survey.presence.as_ref().is_some_and(|plan| plan.is_continuous || !plan.holes.is_empty());
     let needs_retained = needs_window
         && !is_elsewhere
         && start > 0

@@ -16,8 +16,8 @@ use serde::{Deserialize, Serialize};
 use crate::QueryError;
 use crate::context::estimate_read_entries;
 use crate::messages::QuorumRead;
-use crate::plan::Session;
 use crate::service::{Service, ServiceError};
+use crate::session::Session;
 
 /// Entries in one aligned run of this many are hashed from one read.
 const REHASHED_RUN_ENTRIES: u64 = 2048;

@@ -5,7 +5,7 @@
 
 use cbb_causality::{ClockPolicy, Narrowed, Window, narrow_window, to_signed_time};
 use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, Summary};
-use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, StreamIndex};
+use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 
 /// Added on each side of a window for the round trips of other anchors.
 const MARGIN_NS: i64 = 2 * NANOSECONDS_PER_SECOND;
@@ -15,6 +15,31 @@ const MARGIN_DIVISOR: i64 = 1000;
 const MAX_SHORT_WINDOW_NS: i64 = 12 * NANOSECONDS_PER_SECOND;
 /// A proven range with fewer entries has too few blocks to be worth two more searches.
 const MIN_SPARSE_ENTRIES: u64 = 16_384;
+
+/// Returns the sequences outside which every entry is proven to be outside `window`.
+pub(crate) async fn find_proven_range(
+    store: &Store,
+    status: &StreamStatus,
+    window: Window,
+) -> Result<Option<SequenceRange>, StoreError> {
+    let stream = &status.key;
+    let is_received_later = move |summary: &Summary| summary.received_at >= window.from;
+    let Some(first) = store.find_first_block(stream, SequenceRange::ALL, is_received_later).await? else {
+        return Ok(None);
+    };
+    let last = if status.is_forked {
+        // An anchor of one branch does not date the entries of another.
+        let find_last = move |index: &StreamIndex<'_>, _: &()| {
+            Ok(index.find_proven_ranges(window.from, window.to)?.iter().map(|range| range.sequences.last).max())
+        };
+        store.search_streams(vec![(*stream, ())], find_last).await?.remove(0)
+    } else {
+        let block = store.find_first_anchor_block(stream, SequenceRange::ALL, window.to).await?;
+        block.map(|block| block.range.sequences.last)
+    };
+    let last = last.unwrap_or(SequenceRange::ALL.last);
+    Ok(SequenceRange::new(first.range.sequences.first, last).intersect(&SequenceRange::ALL))
+}
 
 /// Returns blocks that include every one that `window` needs, and which of them those are.
 pub(crate) fn locate_window(
@@ -93,4 +118,27 @@ fn find_near_range(
         before.map_or(range.sequences.first, |block| block.range.sequences.first.saturating_sub(1)),
         after.map_or(range.sequences.last, |block| block.range.sequences.last),
     ))
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_storage::testing::TestChain;
+
+    use super::*;
+    use crate::testing::open_store_with;
+
+    #[tokio::test(start_paused = true)]
+    async fn proven_range_of_a_fork_does_not_end_at_an_anchor_of_the_other_branch() {
+        let mut slow = TestChain::generate(1, 40);
+        let mut fast = slow.fork_at(30);
+        fast.extend_to(400);
+        slow.interval *= 100;
+        slow.extend_to(100);
+        let records = vec![slow.build_record(0, 99), fast.build_record(300, 399), fast.build_record(30, 299)];
+        let store = open_store_with(records).await;
+        let status = store.list_streams(fast.stream.robot).remove(0);
+        let window = Window { from: fast.get_time(320), to: fast.get_time(330) };
+        let range = find_proven_range(&store, &status, window).await.unwrap().unwrap();
+        assert!(range.contains(320) && range.contains(330), "{range}");
+    }
 }

@@ -57,6 +57,8 @@ impl Block {
     pub fn can_append(&self, next: &Self) -> bool {
         self.summary.range.is_continued_by(&next.summary.range)
             && (self.summary.stream, self.layer) == (next.summary.stream, next.layer)
+            // A query tells a clean restart from an unclean one by the summaries on its two sides.
+            && self.summary.last.boot == next.summary.first.boot
             && ![self, next].iter().any(|block| block.summary.flags.intersects(SummaryFlags::EXPIRED))
             && self.records.len() + next.records.len() <= MAX_BLOCK_RECORDS
             && self.length + next.length <= MAX_BLOCK_BYTES

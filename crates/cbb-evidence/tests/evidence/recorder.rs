@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cbb_causality::{SealClock, narrow_window, plan_presence};
+use cbb_causality::{PresencePlanner, SealClock, list_boot_ends, narrow_window};
 use cbb_crypto::sha256;
 use cbb_evidence::{
     Answer, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, Redaction,
@@ -95,7 +95,15 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     {
         return evidence;
     }
-    if let Some(plan) = plan_presence(&summaries, &narrowed, window, &policy, &area) {
+    let planner = PresencePlanner {
+        summaries: &summaries,
+        narrowed: &narrowed,
+        window,
+        policy: &policy,
+        area,
+        min_attested_entries: 500,
+    };
+    if let Some(plan) = planner.plan_presence() {
         let reference = plan.reference.and_then(|sequence| read_seal(robot, sequence));
         let clock = SealClock { policy, reference: reference.as_ref().map(|seal| &seal.body) };
         let mut seals: Vec<Seal> = plan.sequences.iter().filter_map(|&sequence| read_seal(robot, sequence)).collect();
@@ -110,7 +118,10 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         } else {
             clock.split_silence(&seals, window).is_some()
         } {
+            let shutdowns =
+                list_boot_ends(&seals).map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
             return RobotEvidence {
+                segments: shutdowns.flat_map(|sequences| read_segments(robot, sequences)).collect(),
                 presence_seals: seals,
                 reference_seal: reference,
                 is_continuous: plan.is_continuous,

@@ -158,3 +158,30 @@ async fn names_the_missing_span_of_a_robot_elsewhere_without_exporting_its_entri
         assert!(span["last_zone"] == "aisle" && start < from && from < Timestamp::now(), "{span}");
     }
 }
+
+#[tokio::test]
+async fn covers_a_robot_that_restarted_elsewhere_without_exporting_its_entries() {
+    let start = Timestamp::now();
+    let cluster = start_with_robots("", &["cart", "door", "tug"]).await;
+    let events = vec![json!({"type": "move", "zone": "aisle"}); 1000];
+    for robot in ["cart", "cart", "tug"] {
+        record_with(&cluster, robot, "", &events).await;
+    }
+    let mut agent = RunningAgent::start(&cluster, "tug", "");
+    agent.save_event(events[0].clone()).await;
+    agent.kill().await;
+    record_with(&cluster, "tug", "", &events).await;
+    record_event(&cluster, "door", json!({"type": "open", "zone": "dock"})).await;
+
+    let selection = close_window(&cluster, start, &["cart", "door", "tug"]).await + " --zone dock";
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    assert!(std::fs::metadata(cluster.get_path("incident.cbb")).unwrap().len() < 1000 * 32);
+    for options in [&selection, OFFLINE] {
+        let answer = run_query(&cluster, options).await;
+        assert_eq!(list_types(&answer["events"]), ["open"]);
+        assert_eq!(
+            (list_reasons(&answer), &answer["elsewhere"]),
+            (vec!["tug unclean_restart".into()], &json!(["cart"]))
+        );
+    }
+}

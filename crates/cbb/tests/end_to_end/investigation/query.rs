@@ -154,6 +154,11 @@ async fn returns_a_later_branch_whose_sequences_are_lower_than_the_first_branchs
     assert_eq!(list_types(&run_query(&cluster, &selection).await["events"]), ["restored", "react"]);
     let answer = run_query(&cluster, &format!("{selection} --robot forklift")).await;
     assert_eq!(list_types(&answer["events"]), ["restored*", "react"]);
+    for order in ["", "--newest-first"] {
+        let found = cluster.run(&format!("search {selection} --robot cart {order} --format json")).await.parse_json();
+        assert_eq!(list_types(&found["events"]), ["restored"], "{order}");
+        assert_eq!(found["possibly_incomplete"], json!([{"robot": "cart", "reason": "fork"}]));
+    }
 }
 
 #[tokio::test]
