@@ -56,12 +56,12 @@ pub struct EventCitation<'a> {
 pub struct OmittedTargets(BTreeMap<ChainId, Vec<u64>>);
 
 impl OmittedTargets {
-    /// Adds the target of `token`.
-    pub fn insert(&mut self, token: &Token) {
-        let sequences = self.0.entry(token.chain).or_default();
-        if let Err(index) = sequences.binary_search(&token.sequence) {
-            sequences.insert(index, token.sequence);
-        }
+    /// Adds the entries at `sequences` of `chain`.
+    pub fn extend(&mut self, chain: ChainId, sequences: impl IntoIterator<Item = u64>) {
+        let listed = self.0.entry(chain).or_default();
+        listed.extend(sequences);
+        listed.sort();
+        listed.dedup();
     }
 
     /// Returns whether the target of `token` was added.
@@ -94,7 +94,7 @@ pub(crate) struct LaneTable {
 type ChainKey = (u128, u128);
 
 #[inline]
-pub(crate) fn get_chain_key(chain: &ChainId) -> ChainKey {
+fn get_chain_key(chain: &ChainId) -> ChainKey {
     let halves = chain.0.as_chunks().0;
     (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }

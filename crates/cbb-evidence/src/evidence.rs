@@ -86,7 +86,7 @@ impl RobotEvidence {
 }
 
 /// The recorder's statement that it had an entry at a given time.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Receipt {
     /// The entry.
     pub sequence: u64,

@@ -140,6 +140,7 @@ impl Answer {
                 }
             }
         }
+        self.listings.outlined.contradicted.iter().for_each(|&(robot_index, _)| is_excerpted[robot_index] = false);
         let entry_count: usize = self
             .robots
             .iter()
@@ -147,7 +148,7 @@ impl Answer {
             .filter(|(_, is_set)| **is_set)
             .map(|(robot, _)| robot.get_entry_count())
             .sum();
-        if entry_count < self.get_summary().context_count + MIN_REMOVED_ENTRIES {
+        if entry_count < self.len() - self.listings.count(Listing::Result) + MIN_REMOVED_ENTRIES {
             is_excerpted.fill(false);
         }
         is_excerpted.iter().zip(&self.robots).map(|(&is_set, robot)| is_set || robot.has_excerpts()).collect()

@@ -16,6 +16,8 @@ mod excerpt;
 mod executor;
 mod json;
 mod listing;
+mod outline;
+mod outlined_citation;
 mod path;
 mod payload;
 mod records;
@@ -29,8 +31,8 @@ mod trust_root;
 
 pub use answer::{Answer, assemble, assemble_unordered, evaluate};
 pub use bundle::{
-    BundleContents, BundleWriter, Claims, ExportInfo, LogRange, Manifest, RangeStatus, Redaction, Report, Roster,
-    RosterStatus, Section, Statement, VerifiedBundle, encode_proofs_section, encode_registry_section,
+    BundleContents, BundleWriter, Claims, ExportInfo, LogRange, Manifest, PageSection, RangeStatus, Redaction, Report,
+    Roster, RosterStatus, Section, Statement, VerifiedBundle, encode_proofs_section, encode_registry_section,
     encode_robot_section, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
 pub use cbb_causality::{
@@ -43,6 +45,8 @@ pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Rec
 pub use executor::{Executor, Serial, Threads};
 pub use json::{EventWriter, TimeWriter, format_time, write_citation_array};
 pub use listing::{MissingTargets, list_missing_targets};
+pub use outline::Outline;
+pub use outlined_citation::CitedEntry;
 pub use path::EntryReference;
 pub use payload::PayloadReader;
 pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotRecord, SiteRecord};

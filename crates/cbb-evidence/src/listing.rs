@@ -5,9 +5,10 @@ use std::collections::BTreeSet;
 use cbb_format::system::is_system_type;
 use cbb_format::{Entry, Token};
 
-use crate::citation::{LaneTable, get_chain_key};
+use crate::citation::LaneTable;
+use crate::outlined_citation::OutlinedTargets;
 use crate::robot::IndexedCitation;
-use crate::{CitationStatus, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
+use crate::{CitationStatus, CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
 
 /// The role of a loaded entry in an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,26 +31,32 @@ pub(crate) struct Listings {
     missing_targets: Vec<(Token, bool)>,
     /// The tokens within the context depth that loaded entries contradict.
     contradicted_tokens: Vec<Token>,
+    pub outlined: OutlinedTargets,
 }
 
 /// Tokens whose targets are not loaded. Each list is sorted and has no duplicates.
 #[derive(Clone, Debug, Default)]
 pub struct MissingTargets {
     /// Those cited within the context depth.
-    pub cited: Vec<Token>,
+    pub cited: Vec<CitedEntry>,
     /// The part of `cited` that urgent entries hold.
-    pub cited_by_urgent: Vec<Token>,
+    pub cited_by_urgent: Vec<CitedEntry>,
     /// Those of unmerged citations in the window, whose targets the order needs, and those that
     /// loaded entries contradict, whose targets can be on another branch of a fork.
-    pub required: Vec<Token>,
+    pub required: Vec<CitedEntry>,
 }
 
 /// Returns the tokens whose targets the evidence should also hold.
 ///
 /// Adding their segments can make more tokens needed, so repeat until no new token is returned.
-pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) -> Result<MissingTargets, EvidenceError> {
+pub fn list_missing_targets(
+    header: &EvidenceHeader,
+    robots: &[DecodedRobot],
+    digest_secret: u64,
+) -> Result<MissingTargets, EvidenceError> {
     let table = LaneTable::new(robots)?;
-    let Listings { missing_targets, contradicted_tokens: mut tokens, .. } = Listings::new(header, robots, &table);
+    let Listings { missing_targets, contradicted_tokens: mut tokens, outlined, .. } =
+        Listings::new(header, robots, &table);
     for robot in robots {
         for (branch, index) in robot.branches.iter().zip(&robot.indexes) {
             let is_needed = |citation: &&IndexedCitation| {
@@ -60,20 +67,21 @@ pub fn list_missing_targets(header: &EvidenceHeader, robots: &[DecodedRobot]) ->
             tokens.extend(index.citations.iter().filter(is_needed).map(|citation| citation.token));
         }
     }
+    let shorten = |token: &Token| CitedEntry::new(token, digest_secret);
+    let OutlinedTargets { mut missing, contradicted, .. } = outlined;
+    missing.extend(missing_targets.iter().map(|(token, is_urgent)| (shorten(token), *is_urgent)));
     Ok(MissingTargets {
-        cited: sort_tokens(missing_targets.iter().map(|(token, _)| token)),
-        cited_by_urgent: sort_tokens(
-            missing_targets.iter().filter(|(_, is_urgent)| *is_urgent).map(|(token, _)| token),
-        ),
-        required: sort_tokens(tokens.iter()),
+        cited: sort_entries(missing.iter().map(|(entry, _)| *entry)),
+        cited_by_urgent: sort_entries(missing.iter().filter(|(_, is_urgent)| *is_urgent).map(|(entry, _)| *entry)),
+        required: sort_entries(tokens.iter().map(shorten).chain(contradicted.into_iter().map(|(_, entry)| entry))),
     })
 }
 
-fn sort_tokens<'a>(tokens: impl Iterator<Item = &'a Token>) -> Vec<Token> {
-    let mut keys: Vec<_> = tokens.map(|token| (get_chain_key(&token.chain), token.sequence, token)).collect();
-    keys.sort_unstable();
-    keys.dedup();
-    keys.into_iter().map(|(.., token)| *token).collect()
+fn sort_entries(entries: impl Iterator<Item = CitedEntry>) -> Vec<CitedEntry> {
+    let mut entries = Vec::from_iter(entries);
+    entries.sort_unstable();
+    entries.dedup();
+    entries
 }
 
 impl Listings {
@@ -82,6 +90,8 @@ impl Listings {
         builder.list_results();
         let mut citations = builder.list_result_citations();
         builder.list_retained();
+        builder.listings.outlined = OutlinedTargets::new(robots, table);
+        std::mem::take(&mut builder.listings.outlined.loaded).into_iter().for_each(|id| builder.add_context(id));
         for depth in 1..=header.context_depth {
             builder.list_targets(&citations);
             citations.clear();
@@ -158,26 +168,19 @@ impl<'a> Builder<'a> {
         citations.collect()
     }
 
-    /// Lists the retained entries that are in force during the window. An entry replaces the
-    /// earlier one with the same type and source.
     fn list_retained(&mut self) {
         for lane in 0..self.table.get_lane_count() {
             let (robot_index, branch_index) = self.table.get_indexes(lane);
-            let robot = &self.robots[robot_index];
-            if !robot.is_selected() {
-                continue;
-            }
-            let mut replaced = BTreeSet::new();
-            for &index in robot.indexes[branch_index].retained.iter().rev() {
-                let entry = self.get_entry(EventId { lane, index });
-                let time = robot.branches[branch_index].timeline.times[index as usize];
-                if !time.interval.is_before(self.header.selection.window())
-                    || replaced.insert((entry.event_type, entry.source))
-                {
-                    self.add_context(EventId { lane, index });
-                }
+            for index in self.robots[robot_index].list_retained_context(self.header, branch_index) {
+                self.add_context(EventId { lane, index });
             }
         }
+    }
+
+    fn add_if_outlined(&mut self, token: &Token) -> bool {
+        self.table.find_robot(&token.chain).is_some_and(|index| {
+            self.listings.outlined.add_if_outlined(index, &self.robots[index], token.chain, token.sequence)
+        })
     }
 
     fn list_targets(&mut self, citations: &[&IndexedCitation]) {
@@ -185,6 +188,7 @@ impl<'a> Builder<'a> {
             let resolved = self.table.resolve(self.robots, &citation.token);
             match resolved.target {
                 Some(target) => self.add_context(target),
+                None if self.add_if_outlined(&citation.token) => {}
                 None if resolved.status == CitationStatus::Pending => {
                     self.listings.missing_targets.push((citation.token, citation.is_urgent))
                 }

@@ -1,5 +1,7 @@
 //! The part of an evaluation that needs only one robot's evidence.
 
+use std::collections::BTreeSet;
+
 use cbb_causality::Window;
 use cbb_format::{ChainId, Entry, Seal, StreamClass, Token};
 
@@ -8,8 +10,8 @@ use crate::coverage::{Coverage, assess_coverage};
 use crate::segment::{LoadedSegment, SegmentDecoder};
 use crate::timeline::estimate_branch_times;
 use crate::{
-    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord, RobotEvidence, RobotRecord,
-    Serial,
+    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord, Outline, RobotEvidence,
+    RobotRecord, Serial,
 };
 
 /// One robot's entries, authenticated, linked and bounded in time.
@@ -27,6 +29,8 @@ pub struct DecodedRobot {
     pub(crate) indexes: Vec<BranchIndex>,
     /// `None` for a robot that only gives context.
     pub(crate) coverage: Option<Coverage>,
+    /// Stands for the robot's entries in an export. The robot then has no segments.
+    pub(crate) outline: Option<Box<Outline>>,
     options: DecodeOptions,
     clock_error_bound_ns: i64,
 }
@@ -113,6 +117,7 @@ impl DecodedRobot {
             branches,
             indexes,
             coverage,
+            outline: None,
             options,
             clock_error_bound_ns: 0,
         };
@@ -190,7 +195,13 @@ impl DecodedRobot {
         self.indexes.iter().flat_map(|index| &index.citations).map(|citation| citation.token.chain)
     }
 
-    /// Returns the number of distinct entries.
+    /// Returns whether a loaded or outlined entry has `event_type`.
+    pub fn has_event_type(&self, event_type: &str) -> bool {
+        self.get_outline().is_some_and(|outline| outline.event_types.contains(event_type))
+            || self.segments.iter().any(|loaded| loaded.decoded.list_types().any(|name| name == event_type))
+    }
+
+    /// Returns the number of distinct decoded entries.
     pub fn get_entry_count(&self) -> usize {
         self.branches.iter().map(|branch| branch.entries.len()).sum()
     }
@@ -198,13 +209,15 @@ impl DecodedRobot {
     /// Returns the number of entries in the window and of a selected type, or 0 unless the robot is selected.
     pub fn count_selected_entries(&self) -> usize {
         let indexes = self.indexes.iter().filter(|_| self.is_selected());
-        indexes.map(|index| index.is_matching.iter().filter(|&&is_matching| is_matching).count()).sum()
+        indexes.map(|index| index.is_matching.iter().filter(|&&is_matching| is_matching).count()).sum::<usize>()
+            + self.get_outline().map_or(0, |outline| outline.event_count)
     }
 
     /// Returns whether the clocks of a loaded boot contradict each other. Its intervals are then
     /// the proven bounds, which can be wider than the summaries suggested.
     pub fn has_clock_anomaly(&self) -> bool {
         self.branches.iter().any(|branch| !branch.timeline.anomalies.is_empty())
+            || self.get_outline().is_some_and(|outline| outline.has_clock_anomaly)
     }
 
     pub(crate) fn relink(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
@@ -224,16 +237,16 @@ impl DecodedRobot {
 
     /// Recomputes everything that depends on the selection.
     pub(crate) fn apply_selection(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        let windows = self.list_event_windows(header);
+        let windows = self.list_event_windows(header, header.selection.window());
         self.indexes = self.branches.iter().map(|branch| self.index_branch(branch, header, &windows)).collect();
         self.coverage = assess_coverage(self, header)?;
         Ok(())
     }
 
-    /// Returns the parts of the window whose events belong to the selected site.
+    /// Returns the parts of `window` whose events belong to the selected site.
     ///
     /// Only a move bounds them. Events from before an enrolment or after a retirement are evidence.
-    fn list_event_windows(&self, header: &EvidenceHeader) -> Vec<Window> {
+    pub(crate) fn list_event_windows(&self, header: &EvidenceHeader, window: Window) -> Vec<Window> {
         let mut record = RobotRecord { placements: self.record.placements.clone(), ..RobotRecord::default() };
         if let Some(first) = record.placements.first_mut() {
             first.from = i64::MIN;
@@ -241,7 +254,7 @@ impl DecodedRobot {
         if let Some(last) = record.placements.last_mut() {
             last.to = None;
         }
-        record.list_site_windows(&header.selection.site, header.selection.window())
+        record.list_site_windows(&header.selection.site, window)
     }
 
     fn index_branch(&self, branch: &Branch, header: &EvidenceHeader, windows: &[Window]) -> BranchIndex {
@@ -277,8 +290,25 @@ impl DecodedRobot {
     pub(crate) fn find_target(&self, token: &Token) -> Option<Position> {
         let position = find_entry(&self.branches, &self.segments, token.chain, token.sequence, token.hash)?;
         let location = self.branches[position.branch].locations[position.index];
-        (self.segments[location.segment as usize].decoded.get_token(location.row as usize) == *token)
-            .then_some(position)
+        (self.get_token(location) == *token).then_some(position)
+    }
+
+    #[inline]
+    pub(crate) fn get_token(&self, location: Location) -> Token {
+        self.segments[location.segment as usize].decoded.get_token(location.row as usize)
+    }
+
+    /// Returns the retained entries of a branch that are in force during the window, if the robot is
+    /// selected. An entry replaces the earlier one with the same type and source.
+    pub(crate) fn list_retained_context(&self, header: &EvidenceHeader, branch_index: usize) -> Vec<u32> {
+        let (branch, mut replaced) = (&self.branches[branch_index], BTreeSet::new());
+        let is_in_force = |&index: &u32| {
+            let entry = self.get_entry(branch.locations[index as usize]);
+            !branch.timeline.times[index as usize].interval.is_before(header.selection.window())
+                || replaced.insert((entry.event_type, entry.source))
+        };
+        let retained = self.indexes[branch_index].retained.iter().rev().filter(|_| self.is_selected());
+        retained.copied().filter(is_in_force).collect()
     }
 
     /// Returns the sealed branches of `chain`, the trunk first.

@@ -3,8 +3,11 @@
 use std::cell::RefCell;
 
 use cbb_crypto::{SignedMessage, verify_batch};
-use cbb_format::system::SystemEvent;
-use cbb_format::{AnchorSummary, DecodedSegment, Hash, KeyId, PublicKey, Seal, Segment, StreamClass, decode_batch};
+use cbb_format::system::{self, SystemEvent};
+use cbb_format::{
+    AnchorSummary, DecodedSegment, Hash, KeyId, NameHash, PublicKey, Seal, Segment, StoredRecord, StreamClass,
+    SummaryFlags, decode_batch,
+};
 
 use crate::{DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, Interval, Receipt, RobotRecord};
 
@@ -13,7 +16,7 @@ const BATCH_BYTES: usize = 512 << 10;
 /// Larger scratch buffers are released after use.
 const MAX_SCRATCH_BYTES: usize = 2 * BATCH_BYTES;
 
-/// A segment whose hashes have been recomputed.
+/// A segment whose hashes have been recomputed, unless it is from [`SegmentDecoder::decode_headers`].
 #[derive(Clone, Debug)]
 pub(crate) struct LoadedSegment {
     pub segment: Segment,
@@ -98,6 +101,37 @@ impl SegmentDecoder<'_> {
         let mut segments = Vec::with_capacity(segment_count);
         batches.into_iter().for_each(|batch| segments.extend(batch));
         Ok(segments)
+    }
+
+    /// Decodes a stored `record` without decompressing its payloads or computing any hash. Returns
+    /// `None` if its summary does not say everything that an evaluation takes from the payloads.
+    pub fn decode_headers(
+        &self,
+        record: &StoredRecord,
+        scratch: &mut DecodedSegment,
+    ) -> Result<Option<LoadedSegment>, EvidenceError> {
+        let (summary, loaded) =
+            (record.get_summary(), self.parse_envelope(EvidenceSegment::from_record(record, true))?);
+        let has_flag = |flag| summary.flags.intersects(flag);
+        if has_flag(SummaryFlags::SHUTDOWN)
+            || has_flag(SummaryFlags::OVERFLOW)
+            || loaded.segment.get_final_seal().is_none()
+        {
+            return Ok(None);
+        }
+        self.verify_seals(loaded.segment.seals.iter())?;
+        (scratch.decode_sealed_headers(&loaded.segment))
+            .map_err(|cause| EvidenceError::InvalidSegment { robot: self.record.name.clone(), cause })?;
+        // A summary lacks an anchor whose node key was unknown at ingest.
+        let count_anchors = || scratch.iter_entries().filter(|entry| entry.event_type == system::ANCHOR).count();
+        if summary.types.contains(&NameHash::new(system::ANCHOR)) && count_anchors() != summary.anchors.len() {
+            return Ok(None);
+        }
+        Ok(Some(LoadedSegment {
+            decoded: scratch.clone_without_payloads(),
+            anchors: summary.anchors.clone(),
+            ..loaded
+        }))
     }
 
     fn parse_envelope(&self, input: EvidenceSegment) -> Result<LoadedSegment, EvidenceError> {

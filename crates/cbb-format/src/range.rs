@@ -118,6 +118,19 @@ impl SequenceSet {
         self.0.get(index).is_some_and(|held| held.first <= range.first && range.last <= held.last)
     }
 
+    /// Whether some element of `range` is in the set.
+    #[inline]
+    pub fn overlaps(&self, range: SequenceRange) -> bool {
+        let index = self.0.partition_point(|held| held.last < range.first);
+        self.0.get(index).is_some_and(|held| held.first <= range.last)
+    }
+
+    /// Whether `sequence` is in the set.
+    #[inline]
+    pub fn contains(&self, sequence: u64) -> bool {
+        self.overlaps(SequenceRange::new(sequence, sequence))
+    }
+
     /// Adds the elements of `range`.
     pub fn insert(&mut self, mut range: SequenceRange) {
         if range.first > range.last {

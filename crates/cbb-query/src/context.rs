@@ -6,19 +6,20 @@
 
 use std::sync::Arc;
 
-use cbb_evidence::{MissingTargets, list_missing_targets};
-use cbb_format::{RobotId, SequenceRange, Token};
+use cbb_evidence::{CitedEntry, MissingTargets, list_missing_targets};
+use cbb_format::{ChainId, RobotId, SequenceRange};
 use cbb_platform::WorkClass;
 
 use crate::QueryError;
 use crate::loader::{EntrySet, Loader};
 use crate::messages::Scope;
-use crate::targets::{TargetStatus, get_chain_prefix};
+use crate::session::Session;
+use crate::targets::TargetStatus;
 
 /// Cited ancestors are followed this many citations deep while the evidence is small.
 const MAX_CONTEXT_DEPTH: u8 = 16;
 /// With more loaded entries, context is not followed any deeper.
-const MAX_ENTRIES_FOR_DEEPER_CONTEXT: u64 = 20_000;
+pub(crate) const MAX_ENTRIES_FOR_DEEPER_CONTEXT: u64 = 20_000;
 /// The most rounds of reading citation targets. Unmerged citations can need more than the depth.
 const MAX_CONTEXT_ROUNDS: usize = 64;
 /// Context is loaded if the evidence stays below this many entries, or grows by less than an eighth.
@@ -35,14 +36,15 @@ const EXCERPT_BYTES: u64 = 1500;
 /// The tokens that earlier rounds have handled. Both lists are sorted.
 #[derive(Default)]
 pub(crate) struct HandledTokens {
-    looked_up: Vec<Token>,
+    looked_up: Vec<CitedEntry>,
     /// A token that was only confirmed is still loaded if an unmerged citation has it.
-    loaded: Vec<Token>,
+    loaded: Vec<CitedEntry>,
 }
 
 /// Returns the missing targets that no earlier round has handled, and marks them as looked up.
 async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, QueryError> {
-    let mut targets = loader.inspect_robots(list_missing_targets).await?;
+    let secret = loader.session.state.fleet.get_digest_secret();
+    let mut targets = loader.inspect_robots(move |header, robots| list_missing_targets(header, robots, secret)).await?;
     let HandledTokens { looked_up, loaded } = &mut loader.handled_tokens;
     targets.cited.retain(|token| looked_up.binary_search(token).is_err());
     targets.cited_by_urgent.retain(|token| looked_up.binary_search(token).is_err());
@@ -55,9 +57,9 @@ async fn take_new_targets(loader: &mut Loader<'_>) -> Result<MissingTargets, Que
 /// targets that a status or the order needs, and returns whether there were any.
 pub(crate) async fn confirm_new_targets(loader: &mut Loader<'_>) -> Result<bool, QueryError> {
     let MissingTargets { cited, required: mut tokens, .. } = take_new_targets(loader).await?;
-    tokens.extend(omit_confirmed_targets(loader, cited).await?);
+    tokens.extend(omit_confirmed_targets(loader, cited).await?.contradicted);
     insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
-    loader.load_entries(list_entries(&tokens)).await?;
+    loader.load_entries(list_entries(loader.session, &tokens)).await?;
     Ok(!tokens.is_empty())
 }
 
@@ -67,28 +69,30 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         let MissingTargets { mut cited, mut cited_by_urgent, required } = take_new_targets(loader).await?;
         let entry_count = loader.count_entries();
         let budget = get_context_budget(&loader.scope, entry_count);
-        let is_affordable = |tokens: &[Token]| {
-            estimate_read_entries(tokens.iter().map(|token| (get_chain_prefix(&token.chain), token.sequence))) <= budget
+        let is_affordable = |tokens: &[CitedEntry]| {
+            estimate_read_entries(tokens.iter().map(|token| (token.chain_prefix, token.sequence))) <= budget
         };
         let mut tokens = required;
         if is_affordable(&cited) {
             tokens.append(&mut cited);
         } else {
-            tokens.extend(omit_confirmed_targets(loader, cited).await?);
-            cited_by_urgent.retain(|token| loader.header.omitted_targets.contains(token));
+            let CheckedTargets { confirmed, contradicted } = omit_confirmed_targets(loader, cited).await?;
+            tokens.extend(contradicted);
+            cited_by_urgent.retain(|token| confirmed.binary_search(token).is_ok());
             if is_affordable(&cited_by_urgent) {
                 // They are known to match, so they make no other entry necessary.
-                loader.load_entries(list_entries(&cited_by_urgent)).await?;
+                loader.load_entries(list_entries(loader.session, &cited_by_urgent)).await?;
             }
         }
         insert_sorted(&mut loader.handled_tokens.loaded, &tokens);
         let entry_count = loader.count_entries();
-        loader.load_entries(list_entries(&tokens)).await?;
+        loader.load_entries(list_entries(loader.session, &tokens)).await?;
         if loader.count_entries() > entry_count {
             continue;
         }
         if loader.header.context_depth == MAX_CONTEXT_DEPTH
             || entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT
+            || loader.outlining.is_some()
             || !loader.header.omitted_targets.is_empty()
         {
             break;
@@ -103,10 +107,20 @@ pub(crate) fn get_context_budget(scope: &Scope, entry_count: u64) -> u64 {
     AFFORDABLE_ENTRIES.saturating_sub(entry_count).max(entry_count / 8).min(scope.max_entry_count / MEMORY_SHARE)
 }
 
-fn list_entries(tokens: &[Token]) -> EntrySet {
+/// Splits `tokens` into runs of one chain, and skips those of unregistered chains.
+fn group_by_chain<'a>(
+    session: &'a Session,
+    tokens: &'a [CitedEntry],
+) -> impl Iterator<Item = (ChainId, &'a [CitedEntry])> {
+    let runs = tokens.chunk_by(|left, right| left.chain_prefix == right.chain_prefix);
+    runs.filter_map(|run| Some((session.find_cited_chain(&run[0])?.0, run)))
+}
+
+fn list_entries(session: &Session, tokens: &[CitedEntry]) -> EntrySet {
     let mut entries = EntrySet::default();
-    for token in tokens {
-        entries.insert(token.chain, SequenceRange::new(token.sequence, token.sequence), token.boot);
+    for (chain, run) in group_by_chain(session, tokens) {
+        run.iter()
+            .for_each(|token| entries.insert(chain, SequenceRange::new(token.sequence, token.sequence), token.boot));
     }
     entries
 }
@@ -152,7 +166,7 @@ async fn load_omitted_targets(loader: &mut Loader<'_>) -> Result<(), QueryError>
     Ok(())
 }
 
-fn insert_sorted(tokens: &mut Vec<Token>, new_tokens: &[Token]) {
+fn insert_sorted(tokens: &mut Vec<CitedEntry>, new_tokens: &[CitedEntry]) {
     tokens.extend_from_slice(new_tokens);
     tokens.sort();
 }
@@ -164,16 +178,29 @@ pub(crate) fn estimate_read_entries(targets: impl Iterator<Item = (u64, u64)>) -
     blocks.filter(|&block| previous.replace(block) != Some(block)).count() as u64 * BLOCK_ENTRIES
 }
 
-/// Notes in the header those of the sorted `tokens` that a replica confirms. Returns those whose
-/// status needs the entry that contradicts them.
-async fn omit_confirmed_targets(loader: &mut Loader<'_>, tokens: Vec<Token>) -> Result<Vec<Token>, QueryError> {
+/// The tokens whose targets the replicas hold. Both lists are sorted.
+struct CheckedTargets {
+    confirmed: Vec<CitedEntry>,
+    /// The status of each needs the entry that contradicts it.
+    contradicted: Vec<CitedEntry>,
+}
+
+/// Checks the sorted `tokens`, and notes in the header those that a replica confirms.
+async fn omit_confirmed_targets(
+    loader: &mut Loader<'_>,
+    tokens: Vec<CitedEntry>,
+) -> Result<CheckedTargets, QueryError> {
     let session = loader.session;
-    let chains = tokens.chunk_by(|left, right| left.chain == right.chain).map(|tokens| tokens[0].chain).collect();
+    let chains = group_by_chain(session, &tokens).map(|(chain, _)| chain).collect();
     let known = std::mem::take(&mut loader.target_statuses);
     let (statuses, ()) = futures::try_join!(session.check_targets(&tokens, &known), loader.load_records(chains))?;
 
-    let list_tokens = |status| tokens.iter().zip(&statuses).filter(move |row| *row.1 == status).map(|row| row.0);
+    let list_tokens = |status| tokens.iter().zip(&statuses).filter(move |row| *row.1 == status).map(|row| *row.0);
+    let [confirmed, contradicted] =
+        [TargetStatus::Confirmed, TargetStatus::Contradicted].map(|status| Vec::from_iter(list_tokens(status)));
     let omitted = &mut Arc::make_mut(&mut loader.header).omitted_targets;
-    list_tokens(TargetStatus::Confirmed).for_each(|token| omitted.insert(token));
-    Ok(list_tokens(TargetStatus::Contradicted).copied().collect())
+    for (chain, run) in group_by_chain(session, &confirmed) {
+        omitted.extend(chain, run.iter().map(|token| token.sequence));
+    }
+    Ok(CheckedTargets { confirmed, contradicted })
 }

@@ -12,7 +12,6 @@ use cbb_tlog::{LogProofs, RangeLeaf};
 use cbb_transparency::RangeRequest;
 
 use crate::plan::RobotPlan;
-use crate::reconcile::overlaps;
 
 /// The proofs of some ranges.
 pub(crate) struct EarlyProofs {
@@ -87,7 +86,7 @@ impl EarlyProofs {
         ranges.iter().all(|range| known.get(&range.chain).is_some_and(|it| it.covers(range.sequences))).then_some(())?;
         // A verifier rejects a proof of entries that the bundle lacks.
         let needed = group_by_chain(ranges.iter().map(get_range));
-        let is_needed = |(chain, range)| needed.get(&chain).is_some_and(|sequences| overlaps(sequences, range));
+        let is_needed = |(chain, range)| needed.get(&chain).is_some_and(|sequences| sequences.overlaps(range));
         for checkpoint in &mut self.proofs.checkpoints {
             checkpoint.shards.retain_mut(|shard| {
                 shard.leaves.retain(|proof| is_needed(get_leaf_range(&proof.leaf)));

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cbb_causality::Window;
 use cbb_control::Control;
 use cbb_evidence::{Answer, EvidenceError, Selection};
-use cbb_format::{ChainId, RobotId, TimeInterval};
+use cbb_format::{ChainId, NodeId, RobotId, TimeInterval};
 use cbb_platform::Platform;
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
@@ -17,6 +17,7 @@ use cbb_storage::Store;
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
 
+use crate::holders::HolderClient;
 use crate::memory::{MemoryBudget, Reservation};
 use crate::render::estimate_encoding_bytes;
 use crate::response::Responder;
@@ -35,6 +36,10 @@ const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a query waits for the registration of a saved chain. It covers an election.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// The timeout of a call to a live node. It allows for reads from the archive.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of a call to a node that the failure detector reports as down.
+const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a query waits for its turn to gather evidence.
 const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
 
@@ -151,6 +156,17 @@ impl Engine {
         is_registered
     }
 
+    /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
+    pub(crate) fn sort_by_preference(&self, nodes: &mut [NodeId]) {
+        let (local_node, control) = (self.mesh.get_node_id(), &self.control);
+        nodes.sort_by_cached_key(|&node| (node != local_node, !control.is_node_live(node)));
+    }
+
+    pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {
+        let is_live = node == self.mesh.get_node_id() || self.control.is_node_live(node);
+        if is_live { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT }
+    }
+
     pub(crate) fn prioritize(&self, robots: Vec<RobotId>, window: Window) {
         self.replica.prioritize(&robots, TimeInterval { earliest: window.from, latest: window.to });
     }
@@ -170,10 +186,11 @@ impl QueryEngine {
         replica: Replica,
         options: QueryOptions,
     ) -> Self {
-        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone());
+        let budget = MemoryBudget::new(options.memory_bytes);
+        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), budget.clone());
         let responder = Arc::new(Responder {
             platform: platform.clone(),
-            budget: MemoryBudget::new(options.memory_bytes),
+            budget,
             spill_directory: options.spill_directory.clone(),
             spill_limit_bytes: options.spill_bytes,
             spilled_bytes: AtomicU64::new(0),
@@ -319,7 +336,7 @@ impl QueryEngine {
         timer.end_phase("registry");
         Session {
             timer,
-            page_times: Default::default(),
+            holders: HolderClient::new(engine.clone()),
             is_state_confirmed,
             state: engine.control.get_state(),
             reservation,

@@ -4,24 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
+use bytes::Bytes;
 use cbb_evidence::{DefectRecord, EvidenceSegment};
 use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
 use cbb_platform::WorkClass;
-use futures::FutureExt;
-use tokio::sync::Notify;
-use tokio::time::Instant;
 
 use crate::QueryError;
 use crate::expiry::has_expiry;
-use crate::hedge::collect_replies;
 use crate::messages::ReadRecords;
 use crate::plan::RobotPlan;
 use crate::reconcile::Portion;
 use crate::revocation::Revocations;
 use crate::session::Session;
 
-/// How long a page is awaited from one replica before another is asked too.
-const PAGE_HEDGE_DELAY: Duration = Duration::from_millis(200);
 /// How long a quorum write of one page is awaited. Past it, the entries are reported as not saved.
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(1);
 /// The memory of one decoded entry in an answer, beside its compressed bytes.
@@ -68,11 +63,7 @@ impl Session {
                 is_available = false;
                 continue;
             }
-            let mut holders = portion.holders.clone();
-            // Unless this node is a holder, the robots of a shard are spread over all that are.
-            holders.sort_unstable();
-            holders.rotate_left(usize::from(stream.chain.0[0]) % portion.holders.len());
-            self.sort_by_preference(&mut holders);
+            let mut holders = self.holders.rank_holders(stream, &portion.holders);
             let mut sequences = portion.sequences.clone();
             while !sequences.is_empty() {
                 let Some(page) = self.read_page(&mut holders, *stream, sequences).await else {
@@ -128,42 +119,16 @@ impl Session {
     /// Reads the first page of `sequences`, and moves the holder that served it to the front.
     async fn read_page(&self, holders: &mut [NodeId], stream: StreamKey, sequences: SequenceSet) -> Option<Page> {
         let request = &ReadRecords { stream, sequences };
-        let (preferred, failure) = (*holders.first()?, &Notify::new());
-        let failed = &failure.notified().shared();
-        let call = |node: NodeId| async move {
-            if node != preferred {
-                tokio::select! {
-                    biased;
-                    () = failed.clone() => {}
-                    () = self.wait_until_silent(preferred) => {}
-                }
-            }
-            let result = self.read_page_from(node, request).await;
-            if result.is_ok() {
-                self.page_times.lock().insert(node, Instant::now());
-            } else {
-                failure.notify_one();
-            }
-            result.inspect_err(|cause| tracing::debug!(%node, robot = %stream.robot, cause, "page read failed")).ok()
-        };
-        let (node, page) = collect_replies(holders, 1, PAGE_HEDGE_DELAY, call, |_| true).await.pop()?;
-        holders.sort_by_key(|holder| *holder != node);
-        Some(page)
+        self.holders.call(holders, request, |next_sequence, bytes| self.parse_page(request, next_sequence, bytes)).await
     }
 
-    /// Returns once `node` has served no page for the hedge delay. While its pages arrive, a late one
-    /// only waits for a full link, which a second copy would fill further.
-    async fn wait_until_silent(&self, node: NodeId) {
-        let get_deadline = || self.page_times.lock().get(&node).map(|time| *time + PAGE_HEDGE_DELAY);
-        while let Some(deadline) = get_deadline().filter(|deadline| *deadline > Instant::now()) {
-            tokio::time::sleep_until(deadline).await;
-        }
-    }
-
-    async fn read_page_from(&self, node: NodeId, request: &ReadRecords) -> Result<Page, String> {
-        let call = self.engine.mesh.call_with_attachment(node, request, Vec::new(), self.get_call_timeout(node));
-        let (response, bytes) = call.await.map_err(|error| error.to_string())?;
-        let next_sequence = response?.unwrap_or(u64::MAX);
+    async fn parse_page(
+        &self,
+        request: &ReadRecords,
+        next_sequence: Option<u64>,
+        bytes: Bytes,
+    ) -> Result<Page, String> {
+        let next_sequence = next_sequence.unwrap_or(u64::MAX);
         self.engine.stats.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
         // On the query pool, this short job and the next read would wait for the decoding of other pages.
         let parse = self.engine.platform.run_blocking(WorkClass::Disk, move || StoredRecord::parse_all(&bytes));

@@ -10,8 +10,9 @@ use futures::future::try_join_all;
 
 use crate::QueryError;
 use crate::context::load_context;
+use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::loader::Loader;
-use crate::messages::{FindZone, Need};
+use crate::messages::{FindZone, Need, Scope};
 use crate::plan::RobotPlan;
 use crate::session::Session;
 
@@ -59,23 +60,29 @@ impl Session {
 
     /// Answers `selection`.
     pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
-        let (loader, plans) = self.survey_selection(selection).await?;
+        let (loader, plans) = self.survey_selection(selection, DECODED_ENTRY_BYTES).await?;
         let answer = self.load_evidence(loader, plans).await?.finish(cbb_evidence::assemble).await?;
         self.prioritize_backlog(&answer);
         Ok(answer)
     }
 
-    /// Returns an empty loader, and the plans for the window of `selection`.
+    /// Returns an empty loader, and the plans for the window of `selection`, unless its entries
+    /// exceed the query memory at `entry_bytes` each.
     pub(crate) async fn survey_selection(
         &self,
         selection: &Selection,
+        entry_bytes: u64,
     ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
         let needs = self.list_window_needs(site, selection);
         let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
-        loader.scope.min_attested_entries = loader.scope.min_attested_entries.min(entries_per_robot);
-        let mut plans = self.plan_reads(&loader.scope, needs).await?;
+        let scope = Scope {
+            max_entry_count: self.engine.options.memory_bytes / entry_bytes,
+            min_attested_entries: loader.scope.min_attested_entries.min(entries_per_robot),
+            ..loader.scope.clone()
+        };
+        let mut plans = self.plan_reads(&scope, needs).await?;
         self.timer.end_phase("survey");
         // An unavailable shard can hide entries whose subjects name a selected robot.
         Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);

@@ -4,6 +4,8 @@
 //! reads the data from one of them, saves what only one holds, and evaluates the result with
 //! `cbb-evidence`, as the offline verifier does.
 
+mod alignment;
+mod bundle_body;
 mod context;
 mod early_proofs;
 mod engine;
@@ -17,9 +19,13 @@ mod file_export;
 mod filter;
 mod gather;
 mod hedge;
+mod holders;
 mod loader;
 mod memory;
 mod messages;
+mod outline_service;
+mod outlines;
+mod page_cache;
 mod path_search;
 mod plan;
 mod presence;
@@ -44,7 +50,7 @@ pub use engine::{QueryEngine, QueryOptions, QueryStats};
 pub use error::QueryError;
 pub use event_list::EventList;
 pub use explain::{EventReference, Question};
-pub use export::LogEvidence;
+pub use export::BundleSources;
 pub use file_export::encode_file;
 pub use filter::EventFilter;
 pub use render::{JsonLayout, QueryResult, encode_event_list, encode_json};

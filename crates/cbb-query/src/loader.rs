@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, EvidenceSegment, FindingRecord,
-    RobotEvidence, SegmentBatch, Selection, decode_robot,
+    Answer, CitedEntry, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, EvidenceSegment,
+    FindingRecord, RobotEvidence, SegmentBatch, Selection, decode_robot,
 };
 use cbb_format::{ChainId, CitationDigest, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
@@ -19,9 +19,10 @@ use crate::context::get_context_budget;
 use crate::expiry::list_expiry_defects;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::messages::{ChainNeed, Need, Scope};
+use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
 use crate::plan::RobotPlan;
 use crate::session::Session;
-use crate::targets::{CitedEntry, TargetStatus};
+use crate::targets::TargetStatus;
 
 /// The most jobs of one query that read or decode at once.
 const MAX_CONCURRENT_JOBS: usize = 48;
@@ -38,11 +39,16 @@ const MIN_ATTESTED_ENTRIES: u64 = 500;
 const ROBOTS_PER_EMPTY_JOB: usize = 256;
 
 /// Returns the memory that `plans` certainly need, and what they probably need beyond that.
-pub(crate) fn estimate_plan_memory(plans: &[RobotPlan]) -> [u64; 2] {
-    let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
-    let payload_bytes: u64 = plans.iter().map(|plan| plan.payload_bytes).sum();
+pub(crate) fn estimate_plan_memory<'a>(plans: impl IntoIterator<Item = &'a RobotPlan>) -> [u64; 2] {
+    let add_plan = |(count, bytes), plan: &RobotPlan| (count + plan.count_entries(), bytes + plan.payload_bytes);
+    let (entry_count, payload_bytes) = plans.into_iter().fold((0, 0), add_plan);
     [entry_count * DECODED_ENTRY_BYTES, entry_count * LIKELY_ENTRY_BYTES + payload_bytes / 2]
 }
+
+/// Plans, each with what is already loaded of its robot.
+type Job = Vec<(RobotPlan, Option<DecodedRobot>)>;
+/// A robot, and whether a quorum served it.
+type LoadedRobot = (RobotId, DecodedRobot, bool);
 
 /// Single entries of any robots.
 #[derive(Default)]
@@ -67,6 +73,8 @@ pub(crate) struct Loader<'a> {
     /// What the replicas said of some cited entries while the window was decoded, in ascending order.
     pub(crate) target_statuses: Vec<(CitedEntry, TargetStatus)>,
     pub(crate) handled_tokens: HandledTokens,
+    /// Set for a large export.
+    pub(crate) outlining: Option<Outlining>,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
 }
@@ -95,6 +103,7 @@ impl<'a> Loader<'a> {
             scope,
             robots: BTreeMap::new(),
             handled_tokens: HandledTokens::default(),
+            outlining: None,
             target_statuses: Vec::new(),
             pending_findings,
         }
@@ -139,7 +148,7 @@ impl<'a> Loader<'a> {
         let read_chains = plans.iter().flat_map(|plan| &plan.portions).map(|(stream, _)| stream.chain).collect();
         let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
         // With a type filter, most citations in the records are not those of the result.
-        let budget = match self.header.selection.types.is_empty() {
+        let budget = match self.header.selection.types.is_empty() && self.outlining.is_none() {
             true => get_context_budget(&self.scope, entry_count),
             false => u64::MAX,
         };
@@ -151,16 +160,50 @@ impl<'a> Loader<'a> {
     /// Sends the citations of each plan to `citations` as soon as its records have been read.
     async fn run_plans(
         &mut self,
-        mut plans: Vec<RobotPlan>,
+        plans: Vec<RobotPlan>,
         citations: UnboundedSender<Vec<CitationDigest>>,
     ) -> Result<(), QueryError> {
-        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
-        self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
+        let mut plans = Vec::from_iter(plans.into_iter().filter_map(|plan| self.merge_with_outline(plan)));
         // The longest job bounds the latency, so it starts first.
         plans.sort_by_key(|plan| std::cmp::Reverse(plan.payload_bytes));
+        let outlined_plans = Vec::from_iter(plans.extract_if(.., |plan| self.can_outline(plan)));
+        let outlined_count: u64 = outlined_plans.iter().map(RobotPlan::count_entries).sum();
+        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
+        let [certain_outline_bytes, likely_outline_bytes] = OUTLINED_ENTRY_BYTES.map(|bytes| bytes * outlined_count);
+        self.session
+            .reservation
+            .reserve(certain_bytes + certain_outline_bytes, likely_bytes + likely_outline_bytes)
+            .await?;
 
-        let mut jobs: Vec<Vec<_>> = Vec::new();
-        let mut empty_job = Vec::new();
+        let jobs = self.create_jobs(plans);
+        let (outcomes, mut robots) =
+            futures::try_join!(self.request_outlines(outlined_plans), self.run_jobs(jobs, citations))?;
+        let declined_plans = Vec::from_iter(outcomes.into_iter().filter_map(|outcome| self.add_outline(outcome)));
+        robots.extend(self.decode_plans(declined_plans).await?);
+        self.add_robots(robots);
+        Ok(())
+    }
+
+    /// Decodes `plans` on this node.
+    pub(crate) async fn decode_plans(&mut self, plans: Vec<RobotPlan>) -> Result<Vec<LoadedRobot>, QueryError> {
+        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
+        self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
+        let jobs = self.create_jobs(plans);
+        self.run_jobs(jobs, unbounded().0).await
+    }
+
+    pub(crate) fn add_robots(&mut self, robots: Vec<LoadedRobot>) {
+        for (id, robot, is_available) in robots {
+            self.robots.insert(id, robot);
+            if !is_available {
+                Arc::make_mut(&mut self.header).is_fork_absence_confirmed = false;
+            }
+        }
+    }
+
+    /// Moves the loaded robots that `plans` add to into the jobs.
+    fn create_jobs(&mut self, plans: Vec<RobotPlan>) -> Vec<Job> {
+        let (mut jobs, mut empty_job) = (Vec::new(), Vec::new());
         for plan in plans {
             if let Some(proof) = plan.presence.as_ref().filter(|proof| !proof.holes.is_empty()) {
                 Arc::make_mut(&mut self.header).attested_holes.insert(plan.robot.name.clone(), proof.holes.clone());
@@ -176,24 +219,25 @@ impl<'a> Loader<'a> {
             }
         }
         jobs.extend((!empty_job.is_empty()).then_some(empty_job));
+        jobs
+    }
+
+    async fn run_jobs(
+        &self,
+        jobs: Vec<Job>,
+        citations: UnboundedSender<Vec<CitationDigest>>,
+    ) -> Result<Vec<LoadedRobot>, QueryError> {
         let senders = vec![citations; jobs.len()];
-        let results = futures::stream::iter(jobs.into_iter().zip(senders))
-            .map(|(job, sender)| self.run_job(job, sender))
-            .buffer_unordered(MAX_CONCURRENT_JOBS);
-        for (id, robot, is_available) in results.try_concat().await? {
-            self.robots.insert(id, robot);
-            if !is_available {
-                Arc::make_mut(&mut self.header).is_fork_absence_confirmed = false;
-            }
-        }
-        Ok(())
+        let results =
+            futures::stream::iter(jobs.into_iter().zip(senders)).map(|(job, sender)| self.run_job(job, sender));
+        results.buffer_unordered(MAX_CONCURRENT_JOBS).try_concat().await
     }
 
     async fn run_job(
         &self,
-        job: Vec<(RobotPlan, Option<DecodedRobot>)>,
+        job: Job,
         citations: UnboundedSender<Vec<CitationDigest>>,
-    ) -> Result<Vec<(RobotId, DecodedRobot, bool)>, QueryError> {
+    ) -> Result<Vec<LoadedRobot>, QueryError> {
         let (mut inputs, mut fetched_segments) = (Vec::with_capacity(job.len()), Vec::new());
         for (plan, mut loaded) in job {
             let fetched = self.session.fetch_segments(&plan).await?;
@@ -247,7 +291,7 @@ impl<'a> Loader<'a> {
         futures::stream::iter(starts).map(decode).buffered(MAX_CONCURRENT_BATCHES).try_collect().await
     }
 
-    fn create_evidence(&self, robot: &Robot) -> RobotEvidence {
+    pub(crate) fn create_evidence(&self, robot: &Robot) -> RobotEvidence {
         let state = &self.session.state;
         let mut evidence = RobotEvidence::from_registry(state, robot);
         for finding in self.pending_findings.iter().filter(|finding| finding.robot == Some(robot.id)) {
@@ -262,9 +306,10 @@ impl<'a> Loader<'a> {
         evidence
     }
 
-    /// Returns the number of loaded entries.
+    /// Returns the number of decoded and outlined entries.
     pub(crate) fn count_entries(&self) -> u64 {
-        self.robots.values().map(|robot| robot.get_entry_count() as u64).sum()
+        let count_outlined = |robot: &DecodedRobot| robot.get_outline().map_or(0, |it| it.get_sequences().get_count());
+        self.robots.values().map(|robot| robot.get_entry_count() as u64 + count_outlined(robot)).sum()
     }
 
     /// Runs `inspect` over all loaded robots on the query pool.

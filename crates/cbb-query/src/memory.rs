@@ -50,6 +50,18 @@ impl MemoryBudget {
         Arc::new(Self { limit_bytes, state: watch::Sender::default(), admission_lock: Default::default() })
     }
 
+    pub(crate) fn get_limit_bytes(&self) -> u64 {
+        self.limit_bytes
+    }
+
+    /// Reserves `bytes` for a job that an admitted query waits for, unless they stay unavailable for `timeout`.
+    pub(crate) async fn reserve_for_job(self: &Arc<Self>, bytes: u64, timeout: Duration) -> Option<Reservation> {
+        tokio::time::timeout(timeout, self.acquire(bytes, true)).await.ok()?;
+        let reservation = Reservation::new(self.clone());
+        reservation.usage.lock().reserved_bytes = bytes;
+        Some(reservation)
+    }
+
     /// Returns the bytes that queries hold.
     pub(crate) fn get_reserved_bytes(&self) -> u64 {
         self.state.borrow().reserved_bytes
@@ -120,11 +132,14 @@ impl Reservation {
     /// One large reservation avoids that queries wait for each other while each holds a part.
     pub(crate) async fn reserve(&self, certain_bytes: u64, likely_bytes: u64) -> Result<(), QueryError> {
         let certain_total = self.usage.lock().used_bytes.saturating_add(certain_bytes);
+        self.check_limit(certain_total)?;
+        self.grow(certain_total.saturating_add(likely_bytes).min(self.budget.limit_bytes)).await
+    }
+
+    /// Fails if no query can have `required_bytes`.
+    pub(crate) fn check_limit(&self, required_bytes: u64) -> Result<(), QueryError> {
         let limit_bytes = self.budget.limit_bytes;
-        if certain_total > limit_bytes {
-            return Err(QueryError::TooLarge { required_bytes: certain_total, limit_bytes });
-        }
-        self.grow(certain_total.saturating_add(likely_bytes).min(limit_bytes)).await
+        if required_bytes > limit_bytes { Err(QueryError::TooLarge { required_bytes, limit_bytes }) } else { Ok(()) }
     }
 
     /// Accounts for `bytes` that the query now holds.

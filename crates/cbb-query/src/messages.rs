@@ -119,6 +119,8 @@ pub(crate) struct StreamSurvey {
     pub(crate) needed: SequenceSet,
     /// The uncompressed size of the payloads of `needed`, as far as the index tells.
     pub(crate) payload_bytes: u64,
+    /// Whether an entry of the window has subjects.
+    pub(crate) has_subjects: bool,
     /// The seals that can replace `needed`, because the robot contributes no event to the result.
     pub(crate) presence: Option<PresencePlan>,
 }
@@ -182,7 +184,7 @@ pub(crate) struct ReadRecords {
 
 impl Rpc for ReadRecords {
     const METHOD: &'static str = "query.read_records";
-    const LANE: MeshLane = MeshLane::Query;
+    const LANE: MeshLane = MeshLane::QueryData;
     /// The sequence at which the next page starts.
     type Response = Result<Option<u64>, String>;
 }

@@ -26,12 +26,14 @@ const MAX_CONCURRENT_REPAIRS: usize = 32;
 type Streams = BTreeMap<StreamKey, StreamViews>;
 
 /// Where to read what a query needs of one robot.
+#[derive(Clone)]
 pub(crate) struct RobotPlan {
     pub(crate) robot: Arc<Robot>,
     pub(crate) portions: Vec<(StreamKey, Portion)>,
     pub(crate) presence: Option<Box<PresenceProof>>,
     pub(crate) is_available: bool,
     pub(crate) payload_bytes: u64,
+    pub(crate) has_subjects: bool,
     /// For each stream, the entries that all holders of its portions have, if they are on one branch.
     pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
     /// Whether a replica holds one unbroken run from before the window to after it.
@@ -47,9 +49,17 @@ impl RobotPlan {
             presence: None,
             is_available,
             payload_bytes: 0,
+            has_subjects: false,
             common_sequences: Vec::new(),
             spans_window: false,
         }
+    }
+
+    /// Adds the entries of a later plan for the same robot.
+    pub(crate) fn extend(&mut self, later: Self) {
+        self.portions.extend(later.portions);
+        self.is_available &= later.is_available;
+        self.payload_bytes += later.payload_bytes;
     }
 
     pub(crate) fn count_entries(&self) -> u64 {
@@ -103,6 +113,7 @@ impl Session {
                 plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
                 plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
                 plan.spans_window |= views.iter_surveys().any(|view| view.spans_window);
+                plan.has_subjects |= views.iter_surveys().any(|view| view.has_subjects);
                 plan.payload_bytes += views.iter_surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
             }
         }
@@ -176,7 +187,7 @@ impl Session {
             request.extend([(robot_index, (stream, robot.enrolled_at, Revocations::new(robot), choice.plan.clone()))]);
         }
         let reads = requests.into_iter().map(|(mut nodes, (robot_indexes, streams))| async move {
-            self.sort_by_preference(&mut nodes);
+            self.engine.sort_by_preference(&mut nodes);
             let proofs = self.call_any_node(&nodes, &ReadPresence { scope: scope.clone(), streams }).await;
             robot_indexes.into_iter().zip(proofs.unwrap_or_default())
         });

@@ -22,7 +22,7 @@ const MAX_STAYS: usize = 1024;
 const MAX_CONCURRENT_SHUTDOWN_READS: usize = 16;
 
 /// The seals of a [`PresencePlan`].
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct PresenceProof {
     seals: Vec<Seal>,
     reference: Option<Seal>,

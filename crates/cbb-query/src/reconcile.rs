@@ -1,6 +1,6 @@
 //! Decides from the replicas' ranges where to read each entry, and whether it is saved.
 
-use cbb_format::{ChainRange, Hash, NodeId, SequenceRange, SequenceSet};
+use cbb_format::{ChainRange, Hash, NodeId, SequenceSet};
 use cbb_registry::{QUORUM_SIZE, ReplicaSet};
 
 /// What one replica holds of one stream.
@@ -104,15 +104,10 @@ pub(crate) fn has_quorum(set: &ReplicaSet, predicate: impl Fn(NodeId) -> bool) -
     set.iter().filter(|node| predicate(**node)).count() >= QUORUM_SIZE
 }
 
-/// Whether `sequences` has an element in `range`.
-pub(crate) fn overlaps(sequences: &SequenceSet, range: SequenceRange) -> bool {
-    let ranges = sequences.get_ranges();
-    let index = ranges.partition_point(|held| held.last < range.first);
-    ranges.get(index).is_some_and(|held| held.first <= range.last)
-}
-
 #[cfg(test)]
 mod tests {
+    use cbb_format::SequenceRange;
+
     use super::*;
 
     const SET: ReplicaSet = [NodeId(1), NodeId(2), NodeId(3)];

@@ -1,16 +1,12 @@
-//! Encodes an answer in parallel, as JSON or as a bundle.
+//! Holds an answer until its response ends, and encodes it as JSON in parallel.
 
 use std::io;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_evidence::{
-    Answer, AnswerSummary, BundleWriter, EventId, EventWriter, ExportInfo, Section, encode_proofs_section,
-    encode_registry_section, encode_robot_section,
-};
+use cbb_evidence::{Answer, AnswerSummary, EventId, EventWriter};
 use cbb_platform::{Platform, WorkClass};
-use cbb_tlog::LogProofs;
-use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::EventList;
@@ -21,8 +17,6 @@ use crate::session::Session;
 
 /// The most encoding jobs of one response that run or wait to be sent.
 const MAX_CONCURRENT_JOBS: usize = 8;
-/// The same for the sections of a bundle, which cost more CPU per byte.
-const MAX_CONCURRENT_SECTIONS: usize = 16;
 /// About how much JSON one job produces.
 const JOB_BYTES: usize = 2 << 20;
 /// About how much JSON an event has beside its payload.
@@ -30,7 +24,8 @@ const EVENT_JSON_BYTES: usize = 512;
 
 /// Returns the memory that the encoding jobs of `answer` hold at once, with ordinary payloads.
 pub(crate) fn estimate_encoding_bytes(answer: &Answer) -> u64 {
-    let output_bytes = (answer.len() * 2 * EVENT_JSON_BYTES).min(2 * MAX_CONCURRENT_JOBS * JOB_BYTES);
+    let output_bytes = ((answer.get_summary().event_count + answer.get_summary().context_count) * 2 * EVENT_JSON_BYTES)
+        .min(2 * MAX_CONCURRENT_JOBS * JOB_BYTES);
     (output_bytes + answer.estimate_payload_cache_bytes()) as u64
 }
 
@@ -93,9 +88,9 @@ impl Drop for ChargedAnswer {
 
 /// An answer that has not been encoded yet. It counts against the node's limits until its body ends.
 pub struct QueryResult {
-    engine: Arc<Engine>,
-    charged: Arc<ChargedAnswer>,
-    slot: OwnedSemaphorePermit,
+    pub(crate) engine: Arc<Engine>,
+    pub(crate) charged: Arc<ChargedAnswer>,
+    pub(crate) slot: OwnedSemaphorePermit,
     server_timing: String,
 }
 
@@ -112,9 +107,10 @@ impl QueryResult {
     /// dropped, or `None` if that exceeds the limit. Await it after this result's body has ended.
     pub fn reserve_verification_memory(
         &self,
+        sources: &crate::BundleSources,
     ) -> Option<impl Future<Output = Result<impl Send + use<>, crate::QueryError>> + use<>> {
         // The verifier's own answer, and as much again for the bundle and the report's archive.
-        let required_bytes = 2 * self.charged.contents.as_ref()?.1.get_used_bytes();
+        let required_bytes = 2 * (self.charged.contents.as_ref()?.1.get_used_bytes() + sources.outlined_bytes);
         let reservation = Reservation::new(self.engine.responder.budget.clone());
         let reserve = async move { reservation.consume(required_bytes).await.map(|()| reservation) };
         (required_bytes <= self.engine.options.memory_bytes).then_some(reserve)
@@ -147,58 +143,6 @@ impl QueryResult {
         let source = encode_event_list(self.engine.platform.clone(), self.charged, list);
         self.engine.responder.start_body(source, self.slot)
     }
-
-    /// Starts streaming the answer's bundle, signed with the recorder's key.
-    pub fn into_bundle(self, export: ExportInfo, log_proofs: LogProofs) -> Body {
-        let key = self.engine.control.get_state().transparency.settings.derive_recorder_key();
-        let platform = self.engine.platform.clone();
-        let (charged, export) = (self.charged, Arc::new(export));
-        let registry_source = charged.clone();
-        // These two come last in the file, but can take as long as any robot's section.
-        let last_sections = [
-            platform
-                .run_blocking(WorkClass::Query, move || encode_registry_section((*registry_source).as_ref()))
-                .boxed(),
-            platform.run_blocking(WorkClass::Query, move || encode_proofs_section(&log_proofs)).boxed(),
-        ];
-        let sections = encode_robot_sections(platform.clone(), charged.clone(), export.clone())
-            .chain(stream::iter(last_sections).then(|section| section.map(Ok)))
-            .boxed();
-        let finish = move |writer: BundleWriter| {
-            let job = move || writer.finish((*charged).as_ref(), Arc::unwrap_or_clone(export), &key);
-            platform.run_blocking(WorkClass::Query, job)
-        };
-        let writer = BundleWriter::new();
-        let preamble = stream::iter([Ok(writer.start())]);
-        let rest = stream::try_unfold(Some((writer, sections, finish)), |state| async move {
-            let Some((mut writer, mut sections, finish)) = state else {
-                return Ok(None);
-            };
-            Ok(Some(match sections.try_next().await? {
-                Some(section) => (writer.add(section), Some((writer, sections, finish))),
-                None => (finish(writer).await, None),
-            }))
-        });
-        self.engine.responder.start_body(preamble.chain(rest), self.slot)
-    }
-}
-
-/// Encodes the largest robots first, and yields each section as soon as it is ready.
-fn encode_robot_sections(
-    platform: Platform,
-    charged: Arc<ChargedAnswer>,
-    export: Arc<ExportInfo>,
-) -> stream::BoxStream<'static, io::Result<Section>> {
-    let robots = (*charged).as_ref().get_robots();
-    let mut indexes: Vec<usize> = (0..robots.len()).filter(|&index| robots[index].get_entry_count() > 0).collect();
-    indexes.sort_by_key(|&index| std::cmp::Reverse(robots[index].get_entry_count()));
-    let encode = move |index| {
-        let (charged, export) = (charged.clone(), export.clone());
-        platform
-            .run_blocking(WorkClass::Query, move || encode_robot_section((*charged).as_ref(), index, &export.redaction))
-    };
-    let sections = stream::iter(indexes).map(encode).buffer_unordered(MAX_CONCURRENT_SECTIONS);
-    sections.filter_map(async |section| section.map_err(io::Error::other).transpose()).boxed()
 }
 
 /// Encodes an answer as JSON on the query pool of `platform`.

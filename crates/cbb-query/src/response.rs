@@ -19,6 +19,8 @@ use crate::memory::MemoryBudget;
 
 /// The largest chunk that a reader gets. It bounds the memory of a stalled connection.
 const CHUNK_BYTES: usize = 256 << 10;
+/// The chunks of a larger part of a body are copies.
+const MAX_SHARED_PART_BYTES: usize = 3 * CHUNK_BYTES;
 /// How long a reader may delay a waiting query, in total, before the body is spilled.
 const SPILL_DELAY: Duration = Duration::from_millis(100);
 /// How long a reader may accept nothing before its response is aborted.
@@ -71,6 +73,8 @@ impl Responder {
         let mut remaining_delay = SPILL_DELAY;
         while let Some(part) = source.next().await {
             let mut part = part?;
+            // A stalled connection must not keep a larger buffer alive.
+            let needs_copy = part.len() > MAX_SHARED_PART_BYTES;
             while !part.is_empty() {
                 let mut contended_since = None;
                 let wait_until_overdue = async {
@@ -85,9 +89,8 @@ impl Responder {
                 };
                 let delay = contended_since.map_or(Duration::ZERO, |since| since.elapsed());
                 remaining_delay = remaining_delay.saturating_sub(delay);
-                // A copy, so that a stalled connection does not keep a larger buffer alive.
                 let chunk = part.split_to(part.len().min(CHUNK_BYTES));
-                permit.send(Ok(Some(Bytes::copy_from_slice(&chunk))));
+                permit.send(Ok(Some(if needs_copy { Bytes::copy_from_slice(&chunk) } else { chunk })));
             }
         }
         Ok(())

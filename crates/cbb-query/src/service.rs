@@ -5,19 +5,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_control::Control;
-use cbb_format::{NodeId, RobotId, SequenceRange, ShardId, StoredRecord};
+use cbb_format::{NodeId, RobotId, SequenceRange, SequenceSet, ShardId, StoredRecord, StreamKey};
 use cbb_platform::{Platform, WorkClass};
 use cbb_protocol::{Mesh, Rpc};
 use cbb_replica::Replica;
-use cbb_storage::{Store, StoreError};
+use cbb_storage::{RecordPage, Store, StoreError};
 use tokio::sync::Semaphore;
 
-use crate::export::ReadSeals;
+use crate::alignment::ReadSeals;
+use crate::memory::MemoryBudget;
 use crate::messages::{
     ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
 };
+use crate::outline_service::{EncodeSection, OutlineRobot};
+use crate::page_cache::PageCache;
 use crate::path_search::ReadEdges;
-use crate::reconcile::overlaps;
 use crate::scan::Scan;
 use crate::targets::CheckTargets;
 
@@ -28,7 +30,9 @@ const COALESCED_GAP_ENTRIES: u64 = 512;
 /// The most reads that run at once. It bounds their memory and their share of the disk.
 const MAX_CONCURRENT_READS: usize = 32;
 /// How long a read waits for its turn, or for the control state that its sender has.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The page cache takes up to one part in this many of the query memory, in addition to it.
+const PAGE_CACHE_SHARE: u64 = 8;
 
 /// Why a replica did not serve a read.
 #[derive(Debug, thiserror::Error)]
@@ -39,6 +43,10 @@ pub(crate) enum ServiceError {
     Format(#[from] cbb_format::FormatError),
     #[error("{MAX_CONCURRENT_READS} other reads ran for {QUEUE_TIMEOUT:?}")]
     Overloaded,
+    #[error("{required_bytes} bytes of query memory were unavailable for {QUEUE_TIMEOUT:?}")]
+    OutOfMemory { required_bytes: u64 },
+    #[error("the stream has forked")]
+    Forked,
     #[error("the read needs at least {entry_count} entries")]
     TooLarge { entry_count: u64 },
 }
@@ -49,18 +57,29 @@ pub(crate) struct Service {
     pub(crate) store: Store,
     node: NodeId,
     pub(crate) control: Control,
+    pub(crate) budget: Arc<MemoryBudget>,
+    pub(crate) page_cache: PageCache,
     replica: Replica,
     read_slots: Semaphore,
 }
 
 impl Service {
     /// Registers the handlers with `mesh`.
-    pub(crate) fn register(platform: Platform, mesh: &Mesh, control: Control, store: Store, replica: Replica) {
+    pub(crate) fn register(
+        platform: Platform,
+        mesh: &Mesh,
+        control: Control,
+        store: Store,
+        replica: Replica,
+        budget: Arc<MemoryBudget>,
+    ) {
         let service = Arc::new(Self {
             platform,
             store,
             node: mesh.get_node_id(),
             control,
+            page_cache: PageCache::new(budget.get_limit_bytes() / PAGE_CACHE_SHARE),
+            budget,
             replica,
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         });
@@ -75,11 +94,24 @@ impl Service {
         service.register_read(mesh, |service, read: ReadPresence| async move { service.read_presence(read).await });
         service
             .register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
-        mesh.register_with_attachment(move |_, request: ReadRecords, _| {
-            let this = service.clone();
+        service.register_read(mesh, |service, read: OutlineRobot| async move { service.outline_robot(read).await });
+        service.register_transfer(mesh, |service, read: ReadRecords| async move { service.read_page(read).await });
+        service
+            .register_transfer(mesh, |service, EncodeSection(read)| async move { service.encode_section(read).await });
+    }
+
+    /// Like [`Self::register_read`], for a reply with an attachment.
+    fn register_transfer<R, T: Send, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Self>, R) -> F)
+    where
+        R: Rpc<Response = Result<T, String>>,
+        F: Future<Output = Result<(T, Bytes), ServiceError>> + Send + 'static,
+    {
+        let service = self.clone();
+        mesh.register_with_attachment(move |_, read: R, _| {
+            let service = service.clone();
             async move {
-                match this.admit(this.read_page(request)).await {
-                    Ok((next_sequence, page)) => (Ok(next_sequence), vec![page]),
+                match service.admit(serve(service.clone(), read)).await {
+                    Ok((response, attachment)) => (Ok(response), vec![attachment]),
                     Err(error) => (Err(error.to_string()), Vec::new()),
                 }
             }
@@ -163,26 +195,37 @@ impl Service {
         Ok(futures::future::try_join_all(checks).await?)
     }
 
-    async fn read_page(&self, request: ReadRecords) -> Result<(Option<u64>, Bytes), ServiceError> {
-        let ReadRecords { stream, sequences } = request;
+    /// Returns about `max_bytes` of the records that overlap `sequences`.
+    pub(crate) async fn read_records(
+        &self,
+        stream: &StreamKey,
+        sequences: &SequenceSet,
+        max_bytes: usize,
+    ) -> Result<RecordPage, ServiceError> {
         let is_near = |left: &SequenceRange, right: &SequenceRange| right.first - left.last <= COALESCED_GAP_ENTRIES;
         let mut records: Vec<StoredRecord> = Vec::new();
         let (mut read_bytes, mut next_sequence) = (0, None);
         for group in sequences.get_ranges().chunk_by(is_near) {
             let range = SequenceRange::new(group[0].first, group[group.len() - 1].last);
-            if read_bytes >= PAGE_BYTES {
+            if read_bytes >= max_bytes {
                 next_sequence = Some(range.first);
                 break;
             }
-            let page = self.store.read_records(&stream, range, PAGE_BYTES).await?;
+            let page = self.store.read_records(stream, range, max_bytes).await?;
             read_bytes += page.records.iter().map(StoredRecord::get_length).sum::<usize>();
-            let is_needed = |record: &StoredRecord| overlaps(&sequences, record.get_summary().range.sequences);
+            let is_needed = |record: &StoredRecord| sequences.overlaps(record.get_summary().range.sequences);
             records.extend(page.records.into_iter().filter(is_needed));
             next_sequence = page.next_sequence;
             if next_sequence.is_some() {
                 break;
             }
         }
+        Ok(RecordPage { records, next_sequence })
+    }
+
+    async fn read_page(&self, request: ReadRecords) -> Result<(Option<u64>, Bytes), ServiceError> {
+        let RecordPage { records, next_sequence } =
+            self.read_records(&request.stream, &request.sequences, PAGE_BYTES).await?;
         let concatenate = move || {
             let mut page = Vec::with_capacity(records.iter().map(StoredRecord::get_length).sum());
             records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));

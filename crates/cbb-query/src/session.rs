@@ -12,6 +12,7 @@ use crate::QueryError;
 use crate::engine::Engine;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::hedge::collect_replies;
+use crate::holders::HolderClient;
 use crate::memory::Reservation;
 use crate::messages::{QuorumRead, ShardRequest, ShardResponse};
 use crate::reconcile::has_quorum;
@@ -19,10 +20,6 @@ use crate::timing::PhaseTimer;
 
 /// How long metadata from two replicas is awaited before the third is asked too.
 const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(100);
-/// The timeout of a call to a live node. It allows for reads from the archive.
-const CALL_TIMEOUT: Duration = Duration::from_secs(10);
-/// The timeout of a call to a node that the failure detector reports as down.
-const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a query waits for a shard map that a replica has reported.
 const NEWER_VERSION_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -35,8 +32,7 @@ pub(crate) struct Session {
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
     pub(crate) timer: PhaseTimer,
-    /// When each node last served a page of records.
-    pub(crate) page_times: parking_lot::Mutex<BTreeMap<NodeId, tokio::time::Instant>>,
+    pub(crate) holders: HolderClient,
 }
 
 /// A shard, and an item for each of some of its robots.
@@ -64,24 +60,13 @@ impl Session {
         groups.into_iter().map(|(id, group)| (get_shard(id), group)).collect()
     }
 
-    /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
-    pub(crate) fn sort_by_preference(&self, nodes: &mut [NodeId]) {
-        let (local_node, control) = (self.engine.mesh.get_node_id(), &self.engine.control);
-        nodes.sort_by_cached_key(|&node| (node != local_node, !control.is_node_live(node)));
-    }
-
-    pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {
-        let is_live = node == self.engine.mesh.get_node_id() || self.engine.control.is_node_live(node);
-        if is_live { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT }
-    }
-
     /// Returns the first successful reply to `request` from a replica of `shard`.
     pub(crate) async fn call_any_replica<R, T>(&self, shard: &Shard, request: &R) -> Option<T>
     where
         R: Rpc<Response = Result<T, String>> + Sync,
     {
         let mut nodes = Vec::from_iter(shard.list_nodes());
-        self.sort_by_preference(&mut nodes);
+        self.engine.sort_by_preference(&mut nodes);
         self.call_any_node(&nodes, request).await
     }
 
@@ -90,8 +75,9 @@ impl Session {
     where
         R: Rpc<Response = Result<T, String>> + Sync,
     {
-        let call =
-            |node| async move { self.engine.mesh.call(node, request, self.get_call_timeout(node)).await.ok()?.ok() };
+        let call = |node| async move {
+            self.engine.mesh.call(node, request, self.engine.get_call_timeout(node)).await.ok()?.ok()
+        };
         Some(collect_replies(nodes, 1, METADATA_HEDGE_DELAY, call, |_| true).await.pop()?.1)
     }
 
@@ -113,9 +99,9 @@ impl Session {
         let request = &self.address_shard(shard, read);
         let mut nodes: Vec<NodeId> = shard.replicas.into_iter().collect();
         nodes.extend(shard.list_nodes().into_iter().filter(|node| !shard.replicas.contains(node)));
-        self.sort_by_preference(&mut nodes);
+        self.engine.sort_by_preference(&mut nodes);
         let call = |node: NodeId| async move {
-            let cause = match self.engine.mesh.call(node, request, self.get_call_timeout(node)).await {
+            let cause = match self.engine.mesh.call(node, request, self.engine.get_call_timeout(node)).await {
                 Ok(ShardResponse::Failed(cause)) => cause,
                 Ok(response) => return Some(response),
                 Err(error) => error.to_string(),

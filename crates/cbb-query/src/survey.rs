@@ -150,6 +150,7 @@ fn survey_entries(
         ranges: status.ranges.clone(),
         needed,
         payload_bytes: 0,
+        has_subjects: false,
         presence: None,
         spans_window: false,
     })
@@ -234,6 +235,7 @@ fn survey_window(
         stream: status.key,
         ranges: status.ranges.clone(),
         payload_bytes,
+        has_subjects: summaries[narrowed.overlapping.clone()].iter().any(|summary| !summary.subjects.is_empty()),
         presence,
         needed,
         spans_window: narrowed.is_regular,

@@ -1,13 +1,15 @@
 //! Asks replicas whether cited tokens match their entries, without transferring the entries.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
+use cbb_evidence::CitedEntry;
 use cbb_format::{
-    ChainId, CitationDigest, DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Token,
+    ChainId, CitationDigest, DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::{MeshLane, Rpc};
-use cbb_registry::Shard;
+use cbb_registry::{Robot, Shard};
 use cbb_storage::{DigestMatch, StreamIndex};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -31,28 +33,6 @@ pub(crate) enum TargetStatus {
     /// The chain has another entry at the sequence, or restarted before it.
     Contradicted,
     Confirmed,
-}
-
-/// A token in the short form that replicas compare.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct CitedEntry {
-    /// The first 8 bytes of a registered chain's id, big-endian.
-    chain_prefix: u64,
-    sequence: u64,
-    boot: u32,
-    digest: u32,
-}
-
-impl From<CitationDigest> for CitedEntry {
-    fn from(citation: CitationDigest) -> Self {
-        let CitationDigest { chain_prefix, target_sequence: sequence, target_boot: boot, token_digest: digest, .. } =
-            citation;
-        Self { chain_prefix: u64::from_be_bytes(chain_prefix), sequence, boot, digest }
-    }
-}
-
-pub(crate) fn get_chain_prefix(chain: &ChainId) -> u64 {
-    u64::from_be_bytes(*chain.0.first_chunk().expect("a chain id has 32 bytes"))
 }
 
 /// Cited entries of one chain.
@@ -93,7 +73,7 @@ impl Session {
         read_chains: &BTreeSet<ChainId>,
         budget: u64,
     ) -> Result<Vec<(CitedEntry, TargetStatus)>, QueryError> {
-        let read_prefixes: BTreeSet<u64> = read_chains.iter().map(get_chain_prefix).collect();
+        let read_prefixes: BTreeSet<u64> = read_chains.iter().map(CitedEntry::get_chain_prefix).collect();
         let sort = move || {
             let entries = citations.into_iter().map(CitedEntry::from);
             let mut entries: Vec<_> = entries.filter(|entry| !read_prefixes.contains(&entry.chain_prefix)).collect();
@@ -110,39 +90,24 @@ impl Session {
         Ok(entries.into_iter().zip(statuses).collect())
     }
 
-    /// Returns the status of each of the sorted `tokens`. Replicas are asked only for those not in `known`.
+    /// Returns the status of each of the sorted `entries`. Replicas are asked only for those not in `known`.
     pub(crate) async fn check_targets(
         &self,
-        tokens: &[Token],
+        entries: &[CitedEntry],
         known: &[(CitedEntry, TargetStatus)],
     ) -> Result<Vec<TargetStatus>, QueryError> {
-        let secret = self.state.fleet.get_digest_secret();
-        let (mut statuses, mut unknown_entries, mut unknown_indexes) = (Vec::new(), Vec::new(), Vec::new());
-        for run in tokens.chunk_by(|left, right| left.chain == right.chain) {
-            let (start, chain_prefix) = (statuses.len(), get_chain_prefix(&run[0].chain));
-            statuses.resize(start + run.len(), TargetStatus::Absent);
-            if self.find_cited_robot(&run[0].chain).is_none() {
-                continue;
-            }
-            for (index, token) in (start..).zip(run) {
-                let entry = CitedEntry {
-                    chain_prefix,
-                    sequence: token.sequence,
-                    boot: token.boot,
-                    digest: token.compute_digest(secret),
-                };
-                if let Ok(known_index) = known.binary_search_by_key(&entry, |(entry, _)| *entry) {
-                    statuses[index] = known[known_index].1;
-                } else {
-                    unknown_entries.push(entry);
-                    unknown_indexes.push(index);
-                }
-            }
-        }
-        for (index, status) in unknown_indexes.into_iter().zip(self.check_entries(&unknown_entries).await?) {
-            statuses[index] = status;
-        }
-        Ok(statuses)
+        let find_status = |entry| Some(known[known.binary_search_by_key(entry, |(entry, _)| *entry).ok()?].1);
+        let statuses = Vec::from_iter(entries.iter().map(find_status));
+        let unknown = entries.iter().zip(&statuses).filter(|(_, status)| status.is_none());
+        let unknown = Vec::from_iter(unknown.map(|(entry, _)| *entry));
+        let mut checked = self.check_entries(&unknown).await?.into_iter();
+        Ok(statuses.into_iter().filter_map(|status| status.or_else(|| checked.next())).collect())
+    }
+
+    /// Returns the registered chain that `entry` is of, and its robot.
+    pub(crate) fn find_cited_chain(&self, entry: &CitedEntry) -> Option<(ChainId, &Arc<Robot>)> {
+        let (chain, _) = self.state.robots.find_chain_by_prefix(entry.chain_prefix.to_be_bytes())?;
+        Some((chain, self.find_cited_robot(&chain)?))
     }
 
     /// Returns the status of each of `entries`, which are sorted by chain and sequence.
@@ -150,8 +115,8 @@ impl Session {
         let mut end = 0;
         let chains = entries.chunk_by(|left, right| left.chain_prefix == right.chain_prefix).filter_map(|run| {
             end += run.len();
-            let (chain, robot) = self.state.robots.find_chain_by_prefix(run[0].chain_prefix.to_be_bytes())?;
-            Some((self.find_cited_robot(&chain)?.clone(), ((robot, chain), Vec::from_iter(end - run.len()..end))))
+            let (chain, robot) = self.find_cited_chain(&run[0])?;
+            Some((robot.clone(), ((robot.id, chain), Vec::from_iter(end - run.len()..end))))
         });
         let checks = self.group_by_shard(chains).into_iter().map(|(shard, chains)| {
             self.check_shard(shard, entries, chains.into_iter().map(|(_, chain)| chain).collect())

@@ -7,7 +7,7 @@ use cbb_format::{NodeId, SequenceRange, SequenceSet, StreamKey};
 use cbb_registry::ReplicaSet;
 
 use crate::messages::StreamSurvey;
-use crate::reconcile::{Holding, Portion, overlaps, split_by_holders};
+use crate::reconcile::{Holding, Portion, split_by_holders};
 
 /// The replicas' views of one stream.
 pub(crate) struct StreamViews {
@@ -95,7 +95,7 @@ impl StreamViews {
         let choices = self.views.iter().filter(|_| self.is_same_branch).filter_map(|(_, view)| {
             let plan = view.presence.as_ref()?;
             let mut held = self.iter_surveys().flat_map(|other| &other.ranges);
-            if held.any(|range| overlaps(&plan.missing, range.sequences)) {
+            if held.any(|range| plan.missing.overlaps(range.sequences)) {
                 return None;
             }
             let mut sequences = view.needed.clone();
@@ -135,6 +135,7 @@ mod tests {
             }),
             spans_window: missing.is_none(),
             payload_bytes: 0,
+            has_subjects: false,
         }
     }
 

@@ -123,7 +123,7 @@ pub struct LogProofs {
 }
 
 /// Who vouches for a checkpoint, and since when.
-#[derive(Debug, Clone, PartialEq, Eq)]
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
 pub struct Attestation {
     /// The size of the checkpoint.
     pub checkpoint_size: u64,

@@ -33,8 +33,10 @@ pub(super) enum SectionKind {
 /// One encoded section of a bundle.
 #[derive(Clone, Debug)]
 pub struct Section {
-    pub(super) bytes: Bytes,
-    pub(super) digest: Hash,
+    /// The kind, the length and the body.
+    pub bytes: Bytes,
+    /// The SHA-256 digest of `bytes`.
+    pub digest: Hash,
 }
 
 impl Section {

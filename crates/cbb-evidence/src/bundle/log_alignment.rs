@@ -4,10 +4,11 @@
 //! The exporter asks the log for [`DecodedRobot::list_log_ranges`], fetches
 //! [`DecodedRobot::list_leaf_remainders`], and then calls [`DecodedRobot::align_with_log`].
 
-use cbb_format::{ChainId, Compression, DecodedSegment, FormatError, Seal, SegmentBuilder, SequenceRange, StreamClass};
+use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass, StreamKey};
 use cbb_tlog::RangeLeaf;
 
 use super::log_junction::{Run, get_class_code, get_leaf_sequences, get_min_receipt};
+use super::rebatch::slice_segment;
 use crate::coverage::assess_coverage;
 use crate::segment::LoadedSegment;
 use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment};
@@ -33,7 +34,11 @@ impl DecodedRobot {
         });
         let runs = if self.is_accountable(header) { Run::list(&self.segments) } else { Vec::new() };
         let runs = runs.iter().map(|run| LogRange { chain: run.chain, class: run.class, sequences: run.sequences });
-        seals.chain(runs).collect()
+        let outlined_runs = self.get_outline().into_iter().flat_map(|outline| {
+            let StreamKey { chain, class, .. } = outline.stream;
+            outline.runs.iter().map(move |run| LogRange { chain, class, sequences: run.sequences })
+        });
+        seals.chain(runs).chain(outlined_runs).collect()
     }
 
     /// Returns the entries between the end of each run and the end of the leaf that it ends in.
@@ -157,19 +162,9 @@ fn find_leaf_end(leaves: &[RangeLeaf], chain: ChainId, class: StreamClass, seque
 /// Returns the entries of `loaded` up to `last_sequence`. Archived segments span several leaves.
 fn truncate_segment(loaded: &LoadedSegment, last_sequence: u64) -> Result<EvidenceSegment, FormatError> {
     let segment = &loaded.segment;
-    let mut decoded = DecodedSegment::default();
-    decoded.decode_unverified(segment)?;
-    let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
-    decoded
-        .iter_entries()
-        .take_while(|entry| entry.header.sequence <= last_sequence)
-        .for_each(|entry| builder.push_entry(&entry));
-    segment
-        .seals
-        .iter()
-        .take_while(|seal| seal.body.sequence <= last_sequence)
-        .for_each(|seal| builder.push_seal(seal));
-    let mut truncated = EvidenceSegment { bytes: builder.finish(Compression::default()), ..loaded.to_evidence() };
+    let bytes =
+        slice_segment(segment, SequenceRange::new(segment.sequences.first, last_sequence), segment.previous_hash)?;
+    let mut truncated = EvidenceSegment { bytes, ..loaded.to_evidence() };
     truncated.earlier_receipts.retain(|receipt| receipt.sequence < last_sequence);
     Ok(truncated)
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
 use cbb_tlog::{LoggedRange, RangeLeaf};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 
 use crate::chain::{Position, find_entry};
 use crate::segment::LoadedSegment;
@@ -35,6 +35,19 @@ pub struct RangeStatus {
     /// The time by which a trusted RFC 3161 authority had timestamped all of it.
     #[serde(serialize_with = "serialize_optional_time")]
     pub timestamped_before: Option<i64>,
+}
+
+impl RangeStatus {
+    /// Returns the status of this range if it also depends on `part`.
+    fn require(self, part: Self) -> Self {
+        let get_later = |left: Option<i64>, right: Option<i64>| Some(left?.max(right?));
+        Self {
+            is_logged: self.is_logged && part.is_logged,
+            witnessed_before: get_later(self.witnessed_before, part.witnessed_before),
+            timestamped_before: get_later(self.timestamped_before, part.timestamped_before),
+            ..self
+        }
+    }
 }
 
 /// Returns the code of `class` in leaves and in segments sections.
@@ -139,6 +152,10 @@ pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Ve
     let mut statuses = Vec::new();
     for (robot_index, robot) in answer.robots.iter().enumerate() {
         let logged = by_robot.remove(&robot_index).unwrap_or_default();
+        if let Some(outline) = robot.get_outline() {
+            statuses.extend(outline.runs.iter().map(|run| run.get_status(robot, outline.stream.chain, &logged)));
+            continue;
+        }
         logged.iter().try_for_each(|range| check_leaf(robot, &range.leaf))?;
         for seal in robot.list_standalone_seals() {
             let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
@@ -155,6 +172,42 @@ pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Ve
         }
     }
     Ok(statuses)
+}
+
+/// A run of an outline, as it was checked against its leaves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OutlinedRun {
+    pub sequences: SequenceRange,
+    is_logged: bool,
+    received_at: Option<i64>,
+}
+
+impl OutlinedRun {
+    /// The run counts as witnessed once all of its leaves are.
+    fn get_status(&self, robot: &DecodedRobot, chain: ChainId, logged: &[&LoggedRange]) -> RangeStatus {
+        let mut leaves: BTreeMap<SequenceRange, Vec<&LoggedRange>> = BTreeMap::new();
+        logged.iter().for_each(|range| leaves.entry(get_leaf_sequences(&range.leaf)).or_default().push(range));
+        leaves.retain(|sequences, _| self.is_logged && sequences.intersect(&self.sequences).is_some());
+        let statuses = leaves.values().map(|ranges| create_status(robot, chain, self.sequences, ranges));
+        let status =
+            statuses.reduce(RangeStatus::require).unwrap_or_else(|| create_status(robot, chain, self.sequences, &[]));
+        RangeStatus { received_at: self.received_at, ..status }
+    }
+}
+
+/// Checks the runs of `robot` against `leaves`, whose inclusion in the log is checked later.
+pub(crate) fn outline_runs(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Result<Vec<OutlinedRun>, VerifyError> {
+    leaves.iter().try_for_each(|leaf| check_leaf(robot, leaf))?;
+    let logged = Vec::from_iter(leaves.iter().map(|&leaf| LoggedRange {
+        leaf,
+        logged_at_ns: 0,
+        attestation: Default::default(),
+    }));
+    let outline_run = |run: Run<'_>| {
+        let RangeStatus { is_logged, received_at, .. } = check_run(robot, &run, &Vec::from_iter(&logged))?;
+        Ok(OutlinedRun { sequences: run.sequences, is_logged, received_at })
+    };
+    Run::list(&robot.segments).into_iter().map(outline_run).collect()
 }
 
 /// Rejects a leaf that is about other entries than the bundle's, or that contradicts them.
@@ -207,15 +260,8 @@ fn check_run(robot: &DecodedRobot, run: &Run<'_>, logged: &[&LoggedRange]) -> Re
             }
         }
     }
-    let mut status = create_status(robot, run.chain, run.sequences, &at_end);
-    for group in groups {
-        let part = create_status(robot, run.chain, run.sequences, &group);
-        let get_later = |left: Option<i64>, right: Option<i64>| Some(left?.max(right?));
-        status.is_logged &= part.is_logged;
-        status.witnessed_before = get_later(status.witnessed_before, part.witnessed_before);
-        status.timestamped_before = get_later(status.timestamped_before, part.timestamped_before);
-    }
-    Ok(status)
+    let parts = groups.iter().map(|group| create_status(robot, run.chain, run.sequences, group));
+    Ok(parts.fold(create_status(robot, run.chain, run.sequences, &at_end), RangeStatus::require))
 }
 
 /// Keeps the `ranges`, which all end at the entry of `seal`, that were logged with that very seal.

@@ -3,17 +3,19 @@
 //! Live segments hold about 15 entries, so their seals and poor compression would add half to a
 //! bundle. Entry hashes do not depend on segment boundaries, so merging changes no proof.
 
-use std::collections::BTreeSet;
-
+use bytes::Bytes;
 use cbb_format::limits::MAX_SEGMENT_SEALS;
-use cbb_format::system::is_system_type;
-use cbb_format::{Compression, DecodedSegment, FormatError, Payload, SALT_RUN_LENGTH, SegmentBuilder, StreamClass};
+use cbb_format::system::{self, is_system_type};
+use cbb_format::{
+    ClockReading, Compression, DecodedSegment, Entry, FormatError, Hash, Payload, SALT_RUN_LENGTH, Segment,
+    SegmentBuilder, SequenceRange, SequenceSet, StreamClass,
+};
 
 use super::Redaction;
 use crate::chain::{Position, find_entry};
 use crate::listing::Listing;
 use crate::segment::LoadedSegment;
-use crate::{Answer, DecodedRobot, EventId, EvidenceSegment};
+use crate::{Answer, EventId, EvidenceSegment, Receipt};
 
 /// Segments are merged until they have this many uncompressed bytes.
 const TARGET_SEGMENT_BYTES: usize = 256 << 10;
@@ -29,56 +31,59 @@ pub(super) fn rebatch_segments(
     redaction: &Redaction,
 ) -> Result<Vec<EvidenceSegment>, FormatError> {
     let robot = &answer.robots[robot_index];
-    let mut parts: Vec<Part<'_>> = robot
-        .segments
-        .iter()
-        .map(|loaded| Part { loaded, is_withheld: list_withheld(answer, robot_index, loaded, redaction) })
-        .collect();
-    parts.sort_by_key(|Part { loaded, .. }| {
-        (
-            loaded.segment.chain,
-            loaded.class,
-            loaded.segment.sequences,
-            loaded.decoded.get_range().last_hash,
-            &loaded.receipts,
-        )
+    let mut segments = Vec::from_iter(&robot.segments);
+    segments.sort_by_key(|it| {
+        (it.segment.chain, it.class, it.segment.sequences, it.decoded.get_range().last_hash, &it.receipts)
     });
-    parts.dedup_by(|left, right| {
-        left.loaded.segment == right.loaded.segment && left.loaded.receipts == right.loaded.receipts
-    });
-
-    let mut writer = GroupWriter {
-        concealed_runs: BTreeSet::new(),
-        builder: SegmentBuilder::default(),
-        scratch: DecodedSegment::default(),
-    };
-    for part in &parts {
-        let sequences = (part.loaded.segment.sequences.first..).zip(&part.is_withheld);
-        let withheld = sequences.filter(|(_, is_withheld)| **is_withheld);
-        let mut previous_run = None;
-        for run in withheld.map(|(sequence, _)| sequence / SALT_RUN_LENGTH) {
-            if previous_run.replace(run) != Some(run) {
-                writer.concealed_runs.insert(run);
-            }
+    segments.dedup_by(|left, right| left.segment == right.segment && left.receipts == right.receipts);
+    let withheld = Vec::from_iter(segments.iter().map(|loaded| list_withheld(answer, robot_index, loaded, redaction)));
+    let parts = segments.iter().zip(&withheld).map(|(loaded, withheld)| {
+        let (segment, decoded) = (&loaded.segment, &loaded.decoded);
+        Part {
+            segment,
+            decoded: loaded.has_payloads.then_some(decoded),
+            clocks: [0, decoded.get_entry_count() - 1].map(|row| decoded.get_header(row).into()),
+            starts_boot: decoded.get_entry(0).event_type == system::BOOT,
+            // Which branch of a fork is the trunk depends on segment boundaries, so those are kept.
+            is_mergeable: loaded.class == StreamClass::Sealed && robot.find_fork(segment.chain).is_none(),
+            class: loaded.class,
+            is_saved: loaded.is_saved,
+            receipts: &loaded.receipts,
+            withheld,
         }
-    }
-    let mut segments = Vec::new();
-    let mut remaining = &parts[..];
-    while !remaining.is_empty() {
-        let (group, rest) = remaining.split_at(count_mergeable(robot, remaining));
-        segments.push(writer.write(group)?);
-        remaining = rest;
-    }
-    Ok(segments)
+    });
+    let concealed = widen_to_salt_runs(withheld.iter().flat_map(SequenceSet::get_ranges));
+    write_parts(&Vec::from_iter(parts), &concealed)
 }
 
-/// A segment, and for each of its entries whether the bundle withholds the payload.
-struct Part<'a> {
-    loaded: &'a LoadedSegment,
-    is_withheld: Vec<bool>,
+/// A segment on its way into a bundle.
+pub(super) struct Part<'a> {
+    pub segment: &'a Segment,
+    /// Its entries, if their payloads are in memory.
+    pub decoded: Option<&'a DecodedSegment>,
+    /// The clocks of its first and last entry.
+    pub clocks: [ClockReading; 2],
+    pub starts_boot: bool,
+    /// Whether it is merged with its neighbours if it is small.
+    pub is_mergeable: bool,
+    pub class: StreamClass,
+    pub is_saved: bool,
+    /// In ascending order.
+    pub receipts: &'a [Receipt],
+    /// Has the entries whose payload the bundle withholds.
+    pub withheld: &'a SequenceSet,
 }
 
-fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, redaction: &Redaction) -> Vec<bool> {
+/// Returns the entries that share a salt seed with one of `withheld`. The seed would allow guessing that payload.
+pub(super) fn widen_to_salt_runs<'a>(withheld: impl IntoIterator<Item = &'a SequenceRange>) -> SequenceSet {
+    let get_run_start = |sequence| sequence / SALT_RUN_LENGTH * SALT_RUN_LENGTH;
+    let widen = |it: &SequenceRange| {
+        SequenceRange::new(get_run_start(it.first), get_run_start(it.last) + (SALT_RUN_LENGTH - 1))
+    };
+    withheld.into_iter().map(widen).collect()
+}
+
+fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, redaction: &Redaction) -> SequenceSet {
     let robot = &answer.robots[robot_index];
     let mut previous: Option<Position> = None;
     let entries = loaded.decoded.iter_entries().zip(loaded.decoded.get_hashes());
@@ -97,91 +102,99 @@ fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, re
             || answer.withheld.binary_search(&id).is_ok()
             || redaction.applies_to(&robot.record.name, entry.event_type)
     });
-    withheld.collect()
+    collect_sequences(loaded.segment.sequences.first, withheld)
+}
+
+/// Returns the sequences, counted from `first`, for which `flags` is true.
+pub(super) fn collect_sequences(mut first: u64, flags: impl Iterator<Item = bool>) -> SequenceSet {
+    let to_range = |run: &[bool]| {
+        first += run.len() as u64;
+        run[0].then(|| SequenceRange::new(first - run.len() as u64, first - 1))
+    };
+    Vec::from_iter(flags).chunk_by(bool::eq).filter_map(to_range).collect()
+}
+
+/// Encodes the ascending `parts`, without the salt seed of any entry in `concealed`.
+pub(super) fn write_parts(
+    mut parts: &[Part<'_>],
+    concealed: &SequenceSet,
+) -> Result<Vec<EvidenceSegment>, FormatError> {
+    let (mut segments, mut writer) = (Vec::new(), GroupWriter::default());
+    while let [first, ..] = parts {
+        let group = parts.split_off(..count_mergeable(parts)).expect("the count is at most the length");
+        let is_unchanged = group.len() == 1 && !concealed.overlaps(first.segment.sequences);
+        let bytes = if is_unchanged { first.segment.get_bytes().clone() } else { writer.encode(group, concealed)? };
+        let mut earlier_receipts: Vec<_> = group.iter().flat_map(|part| part.receipts).copied().collect();
+        let last_receipt = earlier_receipts.pop_if(|it| it.sequence == group[group.len() - 1].segment.sequences.last);
+        segments.push(EvidenceSegment {
+            bytes,
+            received_at: last_receipt.map_or(i64::MAX, |receipt| receipt.received_at),
+            earlier_receipts,
+            class: first.class,
+            is_saved: first.is_saved,
+            attested_time: None,
+        });
+    }
+    Ok(segments)
 }
 
 /// Returns how many of the leading `parts` form one segment.
-fn count_mergeable(robot: &DecodedRobot, parts: &[Part<'_>]) -> usize {
-    // Which branch of a fork is the trunk depends on segment boundaries, so those are kept.
-    let is_mergeable = |loaded: &LoadedSegment| {
-        loaded.class == StreamClass::Sealed
-            && loaded.segment.get_final_seal().is_some()
-            && loaded.segment.get_uncompressed_length() < LARGE_SEGMENT_BYTES
-            && robot.find_fork(loaded.segment.chain).is_none()
-    };
-    let first = parts[0].loaded;
-    let mut length = first.segment.get_uncompressed_length();
-    let mut seal_count = first.segment.seals.len();
+fn count_mergeable(parts: &[Part<'_>]) -> usize {
+    let is_mergeable =
+        |part: &Part<'_>| part.is_mergeable && part.segment.get_uncompressed_length() < LARGE_SEGMENT_BYTES;
+    let first = parts[0].segment;
+    let (mut length, mut seal_count) = (first.get_uncompressed_length(), first.seals.len());
     let continuing = parts.windows(2).take_while(|pair| {
-        let (previous, next) = (pair[0].loaded, pair[1].loaded);
+        let (previous, next) = (&pair[0], &pair[1]);
         seal_count += next.segment.seals.len();
         length += next.segment.get_uncompressed_length();
+        let ranges = || previous.segment.get_sealed_range().zip(next.segment.get_sealed_range());
         length <= TARGET_SEGMENT_BYTES
             && seal_count <= MAX_SEGMENT_SEALS
             && is_mergeable(previous)
             && is_mergeable(next)
             && (previous.segment.chain, previous.is_saved) == (next.segment.chain, next.is_saved)
-            && previous.decoded.get_range().is_continued_by(&next.decoded.get_range())
-            && next.segment.sequences.last - first.segment.sequences.first < MAX_MERGED_ENTRIES
-            && is_in_order(&previous.decoded, &next.decoded)
+            && ranges().is_some_and(|(previous, next)| previous.is_continued_by(&next))
+            && next.segment.sequences.last - first.sequences.first < MAX_MERGED_ENTRIES
+            && is_in_order(previous, next)
     });
     1 + continuing.count()
 }
 
 /// Returns whether the format's order rules, which apply within a segment, hold across the boundary.
-fn is_in_order(previous: &DecodedSegment, next: &DecodedSegment) -> bool {
-    let (last, first) = (previous.get_entry(previous.get_entry_count() - 1), next.get_entry(0));
-    last.header.boot == first.header.boot
-        && last.header.hlc < first.header.hlc
-        && last.header.monotonic_time <= first.header.monotonic_time
-        && first.event_type != cbb_format::system::BOOT
+fn is_in_order(previous: &Part<'_>, next: &Part<'_>) -> bool {
+    let (last, first) = (previous.clocks[1], next.clocks[0]);
+    last.boot == first.boot && last.hlc < first.hlc && last.monotonic_time <= first.monotonic_time && !next.starts_boot
 }
 
+#[derive(Default)]
 struct GroupWriter {
-    /// The salt runs that have a withheld payload. Their seeds would allow guessing it.
-    concealed_runs: BTreeSet<u64>,
     builder: SegmentBuilder,
     scratch: DecodedSegment,
 }
 
 impl GroupWriter {
-    fn write(&mut self, group: &[Part<'_>]) -> Result<EvidenceSegment, FormatError> {
-        let (first, last) = (group[0].loaded, group[group.len() - 1].loaded);
-        let runs = first.segment.sequences.first / SALT_RUN_LENGTH..=last.segment.sequences.last / SALT_RUN_LENGTH;
-        let is_unchanged = group.len() == 1 && self.concealed_runs.range(runs).next().is_none();
-        let bytes = if is_unchanged { first.segment.get_bytes().clone() } else { self.encode(group)? };
-        let mut earlier_receipts: Vec<_> = group.iter().flat_map(|part| &part.loaded.receipts).copied().collect();
-        let received_at = earlier_receipts.pop().map_or(i64::MAX, |receipt| receipt.received_at);
-        Ok(EvidenceSegment {
-            bytes,
-            received_at,
-            earlier_receipts,
-            class: first.class,
-            is_saved: first.is_saved,
-            attested_time: None,
-        })
-    }
-
-    fn encode(&mut self, group: &[Part<'_>]) -> Result<bytes::Bytes, FormatError> {
-        let first = &group[0].loaded.segment;
+    fn encode(&mut self, group: &[Part<'_>], concealed: &SequenceSet) -> Result<Bytes, FormatError> {
+        let first = group[0].segment;
         self.builder.reset(first.chain, first.sequences.first, first.previous_hash);
-        for Part { loaded, is_withheld } in group {
-            if !loaded.has_payloads {
-                self.scratch.decode_unverified(&loaded.segment)?;
+        for part in group {
+            if part.decoded.is_none() {
+                self.scratch.decode_unverified(part.segment)?;
             }
-            let decoded = if loaded.has_payloads { &loaded.decoded } else { &self.scratch };
-            for (mut entry, &is_withheld) in decoded.iter_entries().zip(is_withheld) {
+            for entry in part.decoded.unwrap_or(&self.scratch).iter_entries() {
                 let sequence = entry.header.sequence;
-                if is_withheld {
-                    entry.payload = Payload::Redacted { digest: entry.payload.compute_digest(sequence) };
-                } else if self.concealed_runs.contains(&(sequence / SALT_RUN_LENGTH)) {
-                    entry.payload = entry.payload.conceal_seed(sequence);
-                }
-                self.builder.push_entry(&entry);
+                let payload = if part.withheld.contains(sequence) {
+                    Payload::Redacted { digest: entry.payload.compute_digest(sequence) }
+                } else if concealed.contains(sequence) {
+                    entry.payload.conceal_seed(sequence)
+                } else {
+                    entry.payload
+                };
+                self.builder.push_entry(&Entry { payload, ..entry });
             }
         }
         // The last seal of each stay is kept: its bounding box can decide a radius selection.
-        let mut seals = group.iter().flat_map(|part| &part.loaded.segment.seals).peekable();
+        let mut seals = group.iter().flat_map(|part| &part.segment.seals).peekable();
         while let Some(seal) = seals.next() {
             if seals.peek().is_none_or(|next| next.body.zone_since_sequence != seal.body.zone_since_sequence) {
                 self.builder.push_seal(seal);
@@ -189,4 +202,18 @@ impl GroupWriter {
         }
         Ok(self.builder.finish(Compression::default()))
     }
+}
+
+/// Returns the entries and seals of `segment` that are among `sequences`, which follow `previous_hash`.
+pub(super) fn slice_segment(
+    segment: &Segment,
+    sequences: SequenceRange,
+    previous_hash: Hash,
+) -> Result<Bytes, FormatError> {
+    let mut decoded = DecodedSegment::default();
+    decoded.decode_unverified(segment)?;
+    let mut builder = SegmentBuilder::new(segment.chain, sequences.first, previous_hash);
+    decoded.iter_entries().filter(|it| sequences.contains(it.header.sequence)).for_each(|it| builder.push_entry(&it));
+    segment.seals.iter().filter(|it| sequences.contains(it.body.sequence)).for_each(|it| builder.push_seal(it));
+    Ok(builder.finish(Compression::default()))
 }

@@ -54,7 +54,7 @@ pub fn encode_proofs_section(log_proofs: &LogProofs) -> Section {
     Section::new(SectionKind::LogProofs, 0, |output| write_compressed(&log_proofs.encode(), output))
 }
 
-/// Produces a bundle in pieces: [`start`](Self::start), [`add`](Self::add) for each robot's section
+/// Produces a bundle in pieces: [`start`](Self::start), [`add`](Self::add) for each robot's sections
 /// in any order, then for the registry and then for the proofs, and [`finish`](Self::finish). The
 /// bundle is their concatenation.
 #[derive(Debug, Default)]

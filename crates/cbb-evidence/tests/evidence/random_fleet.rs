@@ -121,7 +121,9 @@ fn check_seed(seed: u64) {
 
         let bundle = verify(&export_answer(&answer, Default::default(), &Default::default()), 0).unwrap();
         assert_eq!((bundle.answer.get_summary(), to_json(&bundle.answer)), (answer.get_summary(), to_json(&answer)));
-        check_answer(&verify(&export_witnessed(&robots, selection), 2).unwrap().answer, &robots, &events);
+        let witnessed = export_witnessed(&robots, selection);
+        check_answer(&verify(&witnessed, 2).unwrap().answer, &robots, &events);
+        crate::outline::check_outlined_export(&robots, &witnessed, seed);
     }
 }
 

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cbb_causality::{PresencePlanner, SealClock, list_boot_ends, narrow_window};
 use cbb_crypto::sha256;
 use cbb_evidence::{
-    Answer, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, Redaction,
+    Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, Redaction,
     RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot, VerifiedBundle, VerifyError,
     assemble, decode_robot, evaluate, list_missing_targets, verify_bundle, write_bundle,
 };
@@ -70,7 +70,7 @@ fn read_seal(robot: &Robot, sequence: u64) -> Option<Seal> {
     robot.segments.iter().flat_map(|segment| parse(segment).seals).find(|seal| seal.body.sequence == sequence)
 }
 
-fn summarize(segment: &EvidenceSegment) -> Summary {
+pub fn summarize(segment: &EvidenceSegment) -> Summary {
     let (parsed, mut decoded) = (parse(segment), DecodedSegment::default());
     decoded.decode(&parsed).unwrap();
     Summary::extract(
@@ -113,8 +113,13 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         {
             seals.insert(0, seal);
         }
+        let is_on_shutdown = |seal: &Seal| {
+            summaries
+                .iter()
+                .any(|it| it.range.last_hash == seal.body.hash && it.flags.intersects(SummaryFlags::SHUTDOWN))
+        };
         if if plan.is_continuous {
-            clock.proves_absence(&seals, window, &area)
+            clock.proves_absence(&seals, window, &area) && list_boot_ends(&seals).all(is_on_shutdown)
         } else {
             clock.split_silence(&seals, window).is_some()
         } {
@@ -141,11 +146,14 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
 fn gather_robots(header: &EvidenceHeader, robots: &[Robot]) -> Vec<DecodedRobot> {
     let decode = |robot| decode_robot(header, gather_robot(header, robot), DecodeOptions::default()).unwrap();
     let mut decoded: Vec<DecodedRobot> = robots.iter().map(decode).collect();
-    let missing = list_missing_targets(header, &decoded).unwrap();
+    let missing = list_missing_targets(header, &decoded, 0).unwrap();
     let tokens = [missing.cited, missing.required].concat();
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
-        let sequences: BTreeSet<u64> =
-            tokens.iter().filter(|token| token.chain == robot.get_chain()).map(|token| token.sequence).collect();
+        let sequences: BTreeSet<u64> = tokens
+            .iter()
+            .filter(|token| token.chain_prefix == CitedEntry::get_chain_prefix(&robot.get_chain()))
+            .map(|token| token.sequence)
+            .collect();
         let is_cited = |segment: &&EvidenceSegment| {
             let SequenceRange { first, last } = parse(segment).sequences;
             sequences.range(first..=last).next().is_some()

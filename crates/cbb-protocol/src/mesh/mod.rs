@@ -39,6 +39,8 @@ pub enum MeshLane {
     Backlog,
     Repair,
     Query,
+    /// The records and bundle sections of queries, behind which their small calls must not wait.
+    QueryData,
     Background,
 }
 

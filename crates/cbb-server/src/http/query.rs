@@ -13,7 +13,7 @@ use cbb_api::query::{ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryRespo
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Interval, Redaction, Selection};
 use cbb_format::system::is_system_type;
-use cbb_query::{LogEvidence, QueryError, QueryResult};
+use cbb_query::{BundleSources, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -172,26 +172,25 @@ async fn export_bundle(
     Ok(respond_with_bundle(result, log, export))
 }
 
-/// Refuses a name in `redacted_types` that would withhold no payload of `answer`.
+/// Refuses a name in `redacted_types` that no entry of `answer` has.
 fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<(), HttpError> {
-    let mut unmatched: BTreeSet<&str> = redacted_types.iter().map(String::as_str).collect();
-    let mut types = answer.iter_by_chain().map(|event| event.event_type()).filter(|name| !is_system_type(name));
-    while let Some(&name) = unmatched.first() {
-        unmatched.remove(types.next().ok_or_else(|| {
-            HttpError::invalid_input(format!(
-                "cannot redact type {name:?}: the bundle has no such event, or it is a cbb. type; correct or omit the name"
-            ))
-        })?);
+    let has_type = |name: &str| !is_system_type(name) && answer.get_robots().iter().any(|it| it.has_event_type(name));
+    match redacted_types.iter().find(|name| !has_type(name)) {
+        Some(name) => Err(HttpError::invalid_input(format!(
+            "cannot redact type {name:?}: the bundle has no such event, or it is a cbb. type; correct or omit the name"
+        ))),
+        None => Ok(()),
     }
-    Ok(())
 }
 
 /// Streams the bundle of `result`, with its counts and any warning in the headers.
-pub(super) fn respond_with_bundle(result: QueryResult, log: LogEvidence, export: ExportInfo) -> Response {
+pub(super) fn respond_with_bundle(result: QueryResult, log: BundleSources, export: ExportInfo) -> Response {
     let degradation = log.is_degraded.then(|| describe_degradation(result.get_answer().get_summary()));
     let headers = (describe_result(&result), degradation);
-    let warning =
-        log.warning.map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
-    let body = Body::from_stream(result.into_bundle(export, log.proofs));
+    let warning = log
+        .warning
+        .as_ref()
+        .map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
+    let body = Body::from_stream(result.into_bundle(export, log));
     ([(CONTENT_TYPE, "application/octet-stream")], headers, warning, body).into_response()
 }

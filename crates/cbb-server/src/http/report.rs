@@ -87,12 +87,12 @@ async fn export_and_verify<T: Send + 'static>(
     let (mut result, log) = node.queries.run_export(selection, &node.transparency).await?;
     super::query::withhold_other_sites(state, &principal, &mut result);
     let export = ExportInfo { exported_by: principal.name, exported_at: node.get_wall_time(), ..ExportInfo::default() };
-    let reservation = result.reserve_verification_memory().ok_or_else(|| {
+    let reservation = result.reserve_verification_memory(&log).ok_or_else(|| {
         let cause = "the answer takes over half of query.memory_mib, so a node cannot also verify it; \
                      export the bundle, and run `cbb verify` or `cbb report` on it";
         HttpError::new(ErrorCode::TooLarge, cause)
     })?;
-    let chunks = result.into_bundle(export, log.proofs).map_ok(Vec::from);
+    let chunks = result.into_bundle(export, log).map_ok(Vec::from);
     let bytes = Bytes::from(chunks.try_concat().await.map_err(HttpError::unavailable)?);
     let reservation = reservation.await?;
     let trust_root = build_trust_root(&node.control.get_state());

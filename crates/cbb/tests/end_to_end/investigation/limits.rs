@@ -64,7 +64,6 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
     cluster.run("sim history.toml --report report.json").await.assert_success();
     let report: Value = serde_json::from_slice(&std::fs::read(cluster.get_path("report.json")).unwrap()).unwrap();
     let selection = "--site depot --from 2020-01-01T00:00:00Z --to 2120-01-01T00:00:00Z";
-    cluster.run(&format!("export {selection} --output all.cbb")).await.assert_error(2, "the limit is 32 MiB");
 
     let get_key = |row: &Value| (row["robot"].to_string(), row["sequence"].as_u64().unwrap());
     let answer = run_query(&cluster, selection).await;
@@ -81,6 +80,18 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
         }
     }
     assert_eq!(crate::harness::list_field(&answer["incomplete"], "reason"), ["not_sealed"; 8]);
+
+    // The bundle is streamed too, also while one replica is down.
+    for killed_node in [None, Some(0)] {
+        if let Some(index) = killed_node {
+            cluster.nodes.kill_node(index).await.unwrap();
+        }
+        cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+        let offline = run_query(&cluster, OFFLINE).await;
+        let get_payload = |event: &Value| (event["hash"].to_string(), event["payload_base64"].to_string());
+        let list_payloads = |answer| BTreeMap::from_iter(list_events(answer).into_iter().map(get_payload));
+        assert!(list_payloads(&offline) == list_payloads(&answer));
+    }
 
     // A zone selects its visitors for the whole window, also in the slices that they spent elsewhere.
     let zones: std::collections::BTreeSet<_> = events.iter().filter_map(|event| event["zone"].as_str()).collect();

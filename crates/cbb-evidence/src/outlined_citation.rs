@@ -1,0 +1,112 @@
+//! Resolves the citations of outlines, which have a digest in place of each token.
+
+use std::collections::BTreeMap;
+
+use cbb_format::{ChainId, CitationDigest, SequenceRange, Token};
+use serde::{Deserialize, Serialize};
+
+use crate::citation::LaneTable;
+use crate::{DecodedRobot, EventId};
+
+/// A token in the short form that nodes compare.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct CitedEntry {
+    /// [`CitedEntry::get_chain_prefix`] of the cited chain.
+    pub chain_prefix: u64,
+    /// The cited sequence.
+    pub sequence: u64,
+    /// The cited boot.
+    pub boot: u32,
+    /// [`Token::compute_digest`] of the token.
+    pub digest: u32,
+}
+
+impl CitedEntry {
+    /// Shortens `token`.
+    pub fn new(token: &Token, digest_secret: u64) -> Self {
+        let Token { sequence, boot, .. } = *token;
+        Self {
+            chain_prefix: Self::get_chain_prefix(&token.chain),
+            sequence,
+            boot,
+            digest: token.compute_digest(digest_secret),
+        }
+    }
+
+    /// Returns the first 8 bytes of `chain`, big-endian.
+    pub fn get_chain_prefix(chain: &ChainId) -> u64 {
+        u64::from_be_bytes(*chain.0.first_chunk().expect("a chain id has 32 bytes"))
+    }
+}
+
+impl From<CitationDigest> for CitedEntry {
+    fn from(citation: CitationDigest) -> Self {
+        let CitationDigest { chain_prefix, target_sequence: sequence, target_boot: boot, token_digest: digest, .. } =
+            citation;
+        Self { chain_prefix: u64::from_be_bytes(chain_prefix), sequence, boot, digest }
+    }
+}
+
+/// What the evidence has of the entries that its outlines cite.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct OutlinedTargets {
+    /// Those among the decoded entries.
+    pub loaded: Vec<EventId>,
+    /// The robot index and the sequence of those that an outline has and does not list.
+    pub unlisted: Vec<(usize, u64)>,
+    /// Those that the decoded entries of the robot at an index contradict.
+    pub contradicted: Vec<(usize, CitedEntry)>,
+    /// Those that the evidence lacks, and whether an urgent entry cites each.
+    pub missing: Vec<(CitedEntry, bool)>,
+}
+
+impl OutlinedTargets {
+    pub fn new(robots: &[DecodedRobot], table: &LaneTable) -> Self {
+        let mut targets = Self::default();
+        let with_entries = robots.iter().enumerate().filter(|(_, it)| it.outline.is_some() || !it.branches.is_empty());
+        let chains: BTreeMap<u64, (usize, ChainId)> = with_entries
+            .flat_map(|(index, robot)| robot.record.chains.iter().map(move |chain| (index, chain.id)))
+            .map(|(index, chain)| (CitedEntry::get_chain_prefix(&chain), (index, chain)))
+            .collect();
+        for outline in robots.iter().filter_map(DecodedRobot::get_outline) {
+            for run in outline.citations.chunk_by(|left, right| left.0.chain_prefix == right.0.chain_prefix) {
+                let Some(&(robot_index, chain)) = chains.get(&run[0].0.chain_prefix) else {
+                    targets.missing.extend(run);
+                    continue;
+                };
+                let robot = &robots[robot_index];
+                for &(cited, is_urgent) in run {
+                    if targets.add_if_outlined(robot_index, robot, chain, cited.sequence) {
+                        continue;
+                    }
+                    let mut branches = robot.branches.iter().enumerate().filter(|(_, branch)| branch.chain == chain);
+                    let target = branches.clone().find_map(|(branch_index, branch)| {
+                        let index = branch.search(cited.sequence)?;
+                        (CitedEntry::new(&robot.get_token(branch.locations[index]), outline.digest_secret) == cited)
+                            .then(|| EventId { lane: table.get_lane(robot_index, branch_index), index: index as u32 })
+                    });
+                    let is_contradicted = branches.any(|(_, branch)| {
+                        let next_boot = branch.entries.get(branch.entries.partition_point(|it| it.boot <= cited.boot));
+                        branch.search(cited.sequence).is_some()
+                            || next_boot.is_some_and(|it| it.sequence <= cited.sequence)
+                    });
+                    match target {
+                        Some(id) => targets.loaded.push(id),
+                        None if is_contradicted => targets.contradicted.push((robot_index, cited)),
+                        None => targets.missing.push((cited, is_urgent)),
+                    }
+                }
+            }
+        }
+        targets
+    }
+
+    /// Returns whether the outline of `robot` has the entry at `sequence` of `chain`. The verifier then
+    /// decides whether the token matches, so the entry is disclosed in case it does.
+    pub fn add_if_outlined(&mut self, robot_index: usize, robot: &DecodedRobot, chain: ChainId, sequence: u64) -> bool {
+        let entry = SequenceRange::new(sequence, sequence);
+        let outline = robot.get_outline().filter(|it| it.stream.chain == chain && it.sequences.covers(entry));
+        self.unlisted.extend(outline.filter(|it| it.unlisted.covers(entry)).map(|_| (robot_index, sequence)));
+        outline.is_some()
+    }
+}
