@@ -201,7 +201,8 @@ impl Slicer {
                 earliest_left = Some(interval.earliest.min(earliest_left.unwrap_or(i64::MAX)));
                 continue;
             }
-            if Some(sequence) <= earlier.last_cited {
+            // With an area, a robot can join in a later slice, and this pass yields only the coverage.
+            if Some(sequence) <= earlier.last_cited && answer.get_header().selection.area().is_unrestricted() {
                 return Err(QueryError::Unsliceable(format!(
                     "a wrong clock dates {event:?} after an event that cites it"
                 )));
