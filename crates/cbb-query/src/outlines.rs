@@ -72,6 +72,8 @@ impl Loader<'_> {
             return false;
         };
         self.outlining.is_some()
+            // A plan for a robot that is loaded already only adds context to it.
+            && !self.robots.contains_key(&plan.robot.id)
             && plan.is_available
             && stream.class == StreamClass::Sealed
             && others.iter().all(|(other, _)| other == stream)

@@ -164,3 +164,24 @@ async fn invalid_scenario_is_refused_with_its_cause() {
         workspace.run("bench scenario.toml --report report.json").await.assert_error(2, expected_message);
     }
 }
+
+#[tokio::test]
+async fn audit_accepts_bundles_that_are_streamed_from_outlines() {
+    let scenario = r#"
+sites = [{ name = "north", robots = 24, grid.robots_per_zone = 2 }]
+run = { history_s = 70, warm_up_s = 4, duration_s = 4 }
+servers.count = 5
+robots.emission.rate_hz = { uniform = [80, 120] }
+robots.payload.size_bytes = 100
+queries.classes = [
+  { name = "robots", selection = "robots", robot_count = 8, window_s = 50 },
+  { name = "zones", selection = "zones", robot_count = 8, window_s = 50, offset_s = -10, weight = 2 },
+  { name = "site", selection = "site", window_s = 20, offset_s = -10 },
+]
+"#;
+    let (output, report) = run_bench(scenario).await;
+    output.assert_success();
+    assert!(
+        report["query_class_means"].as_object().unwrap().values().any(|class| class["events"].as_f64() > Some(2e4))
+    );
+}
