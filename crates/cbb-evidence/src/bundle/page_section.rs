@@ -91,7 +91,7 @@ impl PageSection {
                 decoded: None,
                 clocks: [summary.first, summary.last],
                 starts_boot: summary.flags.intersects(SummaryFlags::BOOT),
-                is_mergeable: has_small_segments || concealed.overlaps(segment.sequences),
+                is_mergeable: has_small_segments || withheld.overlaps(segment.sequences),
                 class: StreamClass::Sealed,
                 is_saved: true,
                 receipts: receipts.split_off(..receipt_count).expect("the count is at most the length"),

@@ -176,6 +176,9 @@ struct GroupWriter {
 impl GroupWriter {
     fn encode(&mut self, group: &[Part<'_>], concealed: &SequenceSet) -> Result<Bytes, FormatError> {
         let first = group[0].segment;
+        if group.len() == 1 && !group[0].withheld.overlaps(first.sequences) {
+            return self.builder.conceal_seeds(first, concealed, &mut self.scratch);
+        }
         self.builder.reset(first.chain, first.sequences.first, first.previous_hash);
         for part in group {
             if part.decoded.is_none() {

@@ -217,6 +217,13 @@ impl SegmentBuilder {
 
     /// Returns the encoded segment.
     pub fn finish(&self, compression: Compression) -> Bytes {
+        let mut output = self.encode_headers(compression);
+        Section::write(&self.payloads, compression.get_payload_parameters(), &mut output);
+        output.into()
+    }
+
+    /// Returns the segment up to its payload section.
+    pub(super) fn encode_headers(&self, compression: Compression) -> Vec<u8> {
         let mut output = Vec::with_capacity(128 + self.seals.len() + self.headers.len());
         output.put_u8(SEGMENT_VERSION);
         output.put_u8(ALGORITHM_SUITE);
@@ -227,7 +234,6 @@ impl SegmentBuilder {
         output.put_varint(self.seal_count as u64);
         output.put_slice(&self.seals);
         Section::write(&self.headers, compression.get_header_parameters(self.headers.len()), &mut output);
-        Section::write(&self.payloads, compression.get_payload_parameters(), &mut output);
-        output.into()
+        output
     }
 }

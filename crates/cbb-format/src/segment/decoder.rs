@@ -51,7 +51,7 @@ pub struct DecodedSegment {
     citations: Vec<Citation>,
     pub(super) redacted_digests: Vec<Hash>,
     header_bytes: Vec<u8>,
-    payload_bytes: Vec<u8>,
+    pub(super) payload_bytes: Vec<u8>,
 }
 
 fn widen(range: &Range<u32>) -> Range<usize> {

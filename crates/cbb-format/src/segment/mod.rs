@@ -1,6 +1,7 @@
 //! Segments: consecutive entries, the hash before them and their seals.
 
 mod builder;
+mod concealment;
 mod decoder;
 mod envelope;
 mod hashing;

@@ -76,13 +76,7 @@ pub(super) struct Section {
 impl Section {
     /// Appends the descriptor and the stored bytes of a section whose content is `raw`.
     pub fn write(raw: &[u8], parameters: ZstdParameters, output: &mut Vec<u8>) {
-        let mut write_stored = |codec: u8, stored: &[u8]| {
-            output.put_u8(codec);
-            output.put_varint(raw.len() as u64);
-            output.put_varint(stored.len() as u64);
-            output.reserve_exact(stored.len());
-            output.put_slice(stored);
-        };
+        let mut write_stored = |codec: u8, stored: &[u8]| Self::write_stored(codec, raw.len(), stored, output);
         let Some(parameters) = parameters else {
             return write_stored(CODEC_NONE, raw);
         };
@@ -100,6 +94,20 @@ impl Section {
                 write_stored(CODEC_NONE, raw);
             }
         });
+    }
+
+    /// Appends the descriptor and the stored bytes of this section of `segment`.
+    pub fn copy_to(&self, segment: &[u8], output: &mut Vec<u8>) {
+        let codec = if self.is_compressed { CODEC_ZSTD } else { CODEC_NONE };
+        Self::write_stored(codec, self.raw_length, &segment[self.stored.clone()], output);
+    }
+
+    fn write_stored(codec: u8, raw_length: usize, stored: &[u8], output: &mut Vec<u8>) {
+        output.put_u8(codec);
+        output.put_varint(raw_length as u64);
+        output.put_varint(stored.len() as u64);
+        output.reserve_exact(stored.len());
+        output.put_slice(stored);
     }
 
     /// Reads a descriptor. `reader` ends at offset `end_offset` of the segment.
