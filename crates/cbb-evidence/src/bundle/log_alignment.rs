@@ -7,7 +7,7 @@
 use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass, StreamKey};
 use cbb_tlog::RangeLeaf;
 
-use super::log_junction::{Run, get_class_code, get_leaf_sequences, get_min_receipt};
+use super::log_junction::{LeafIndex, Run, get_class_code, get_leaf_sequences, get_min_receipt};
 use super::rebatch::slice_segment;
 use crate::coverage::assess_coverage;
 use crate::segment::LoadedSegment;
@@ -129,9 +129,10 @@ impl DecodedRobot {
         let mut changes = Vec::new();
         for run in Run::list(&self.segments) {
             let matched = Vec::from_iter(leaves.iter().filter(|leaf| run.is_matched_by(leaf)));
+            let leaf_index = LeafIndex::new(matched.iter().copied());
             for (&segment_index, loaded) in run.indexes.iter().zip(run.iter()) {
                 for (receipt_index, receipt) in loaded.receipts.iter().enumerate() {
-                    let covering = matched.iter().filter(|leaf| get_leaf_sequences(leaf).contains(receipt.sequence));
+                    let covering = leaf_index.find_leaves(receipt.sequence).map(|index| matched[index]);
                     let time = covering.map(|leaf| get_min_receipt(self, loaded, receipt.sequence, leaf)).max();
                     if let Some(time) = time.filter(|&time| time > receipt.received_at) {
                         changes.push((segment_index, receipt_index, time));

@@ -7,7 +7,7 @@ use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
 use cbb_tlog::{LoggedRange, RangeLeaf};
 use serde::{Deserialize, Serialize};
 
-use crate::chain::{Position, find_entry};
+use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 use crate::summary::serialize_optional_time;
 use crate::{Answer, DecodedRobot, Reason, TimeBasis, VerifyError};
@@ -83,6 +83,31 @@ pub(super) fn get_min_receipt(robot: &DecodedRobot, loaded: &LoadedSegment, sequ
     if is_estimated { leaf.first_received_ns } else { leaf.last_received_ns }
 }
 
+/// Finds the leaves that contain a sequence, in logarithmic time.
+pub(super) struct LeafIndex {
+    /// The sequences and the index of each leaf by last sequence, and the lowest first sequence from it on.
+    rows: Vec<(SequenceRange, usize, u64)>,
+}
+
+impl LeafIndex {
+    pub fn new<'a>(leaves: impl Iterator<Item = &'a RangeLeaf>) -> Self {
+        let mut rows = Vec::from_iter(leaves.enumerate().map(|(index, leaf)| (get_leaf_sequences(leaf), index, 0)));
+        rows.sort_by_key(|(sequences, ..)| sequences.last);
+        let mut lowest_first = u64::MAX;
+        for row in rows.iter_mut().rev() {
+            lowest_first = lowest_first.min(row.0.first);
+            row.2 = lowest_first;
+        }
+        Self { rows }
+    }
+
+    /// Returns the indexes of the leaves that contain `sequence`.
+    pub fn find_leaves(&self, sequence: u64) -> impl Iterator<Item = usize> {
+        let later = self.rows[self.rows.partition_point(|row| row.0.last < sequence)..].iter();
+        later.take_while(move |row| row.2 <= sequence).filter(move |row| row.0.first <= sequence).map(|row| row.1)
+    }
+}
+
 /// Consecutive segments of one chain and class, each of which continues or overlaps an earlier one.
 pub(super) struct Run<'a> {
     pub chain: ChainId,
@@ -133,9 +158,13 @@ impl<'a> Run<'a> {
 
     /// Returns whether the last entry of `leaf` is an entry of this run.
     pub fn is_matched_by(&self, leaf: &RangeLeaf) -> bool {
+        let segments = self.all_segments;
+        let start = self.indexes.partition_point(|&index| segments[index].segment.sequences.last < leaf.last_sequence);
         (leaf.chain, leaf.class) == (self.chain.0, get_class_code(self.class))
             && self.sequences.contains(leaf.last_sequence)
-            && self.iter().any(|loaded| loaded.commits_to(leaf.last_sequence, Hash(leaf.last_hash)))
+            && self.indexes[start..]
+                .iter()
+                .any(|&index| segments[index].commits_to(leaf.last_sequence, Hash(leaf.last_hash)))
     }
 }
 
@@ -214,18 +243,20 @@ pub(crate) fn outline_runs(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Result
 fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError> {
     let (chain, name) = (ChainId(leaf.chain), &robot.record.name);
     let (first, last) = (leaf.first_sequence, leaf.last_sequence);
-    let segments = || robot.segments.iter().filter(|loaded| loaded.segment.chain == chain);
+    let branches = || robot.branches.iter().filter(|branch| branch.chain == chain);
+    let count_before = |branch: &Branch, end: u64| branch.entries.partition_point(|entry| entry.sequence < end);
     let seals = || robot.list_standalone_seals().map(|seal| &seal.body).filter(|seal| seal.chain == chain);
-    let is_relevant = segments().any(|loaded| loaded.segment.sequences.intersect(&get_leaf_sequences(leaf)).is_some())
+    let is_relevant = branches()
+        .any(|branch| count_before(branch, first) < count_before(branch, last.saturating_add(1)))
         || seals().any(|seal| get_leaf_sequences(leaf).contains(seal.sequence));
     if !is_relevant {
         return Err(VerifyError::LogMismatch(format!(
             "a proof is for entries {first} to {last} of robot {name:?}, which the bundle lacks"
         )));
     }
-    let at_end = || segments().filter(|loaded| loaded.segment.sequences.contains(last));
+    let at_end = || branches().filter_map(|branch| Some(branch.get_hash(branch.search(last)?, &robot.segments)));
     let has_entry = at_end().next().is_some() || seals().any(|seal| seal.sequence == last);
-    let is_equal = at_end().any(|loaded| loaded.commits_to(last, Hash(leaf.last_hash)))
+    let is_equal = at_end().any(|hash| hash.0 == leaf.last_hash)
         || seals().any(|seal| (seal.sequence, seal.hash.0) == (last, leaf.last_hash));
     let is_forked = robot.record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
     if has_entry && !is_equal && !is_forked && leaf.class == 0 {
@@ -240,13 +271,13 @@ fn check_run(robot: &DecodedRobot, run: &Run<'_>, logged: &[&LoggedRange]) -> Re
     let matched: Vec<&LoggedRange> = logged.iter().filter(|range| run.is_matched_by(&range.leaf)).copied().collect();
     let mut at_end: Vec<_> =
         matched.iter().filter(|range| range.leaf.last_sequence == run.sequences.last).copied().collect();
-    let mut groups = Vec::new();
+    let (mut groups, leaf_index) = (Vec::new(), LeafIndex::new(matched.iter().map(|range| &range.leaf)));
     for loaded in run.iter() {
         if let Some(seal) = loaded.segment.get_final_seal().filter(|seal| seal.body.sequence == run.sequences.last) {
             at_end = select_by_seal(robot, at_end, seal)?;
         }
         for receipt in &loaded.receipts {
-            let covering = || matched.iter().filter(|range| get_leaf_sequences(&range.leaf).contains(receipt.sequence));
+            let covering = || leaf_index.find_leaves(receipt.sequence).map(|index| &matched[index]);
             let is_allowed = |leaf| get_min_receipt(robot, loaded, receipt.sequence, leaf) <= receipt.received_at;
             let agreeing: Vec<_> = covering().filter(|range| is_allowed(&range.leaf)).copied().collect();
             if agreeing.is_empty() && covering().next().is_some() {
