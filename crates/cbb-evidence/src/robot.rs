@@ -148,7 +148,7 @@ impl DecodedRobot {
     }
 
     /// Returns the presence seals and their reference seal.
-    pub(crate) fn list_standalone_seals(&self) -> impl Iterator<Item = &Seal> {
+    pub fn list_standalone_seals(&self) -> impl Iterator<Item = &Seal> {
         self.presence_seals.iter().chain(&self.reference_seal)
     }
 

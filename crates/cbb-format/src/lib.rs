@@ -26,7 +26,7 @@ pub use range::{ChainRange, SequenceRange, SequenceSet, StreamClass, StreamKey};
 pub use schema::{ChannelSchema, SchemaDefinition};
 pub use seal::{BoundingBox, Seal, SealBody};
 pub use segment::{Compression, DecodedSegment, Segment, SegmentBuilder, decode_batch, decode_run};
-pub use stored_record::{CitationDigest, RecordMetadata, StoredRecord};
+pub use stored_record::{CitationDigest, RecordMetadata, StoredRecord, UncheckedMetadata};
 pub use summary::{AnchorSummary, ClockReading, NameHash, Summary, SummaryFlags};
 pub use time::{Beacon, NANOSECONDS_PER_SECOND, TimeInterval, Timestamp};
 pub use token::{Citation, Token, TokenSignature};

@@ -28,6 +28,15 @@ pub struct CitationDigest {
     pub token_digest: u32,
 }
 
+/// The metadata of a record, which can be damaged.
+#[derive(Debug, Clone, Copy)]
+pub struct UncheckedMetadata<'a> {
+    pub bytes: &'a [u8],
+    /// As [`RecordMetadata::get_token_digests`].
+    pub token_digests: &'a [[u8; DIGEST_LENGTH]],
+    pub segment_length: usize,
+}
+
 /// The checked metadata at the start of a record.
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct RecordMetadata {
@@ -90,13 +99,16 @@ impl RecordMetadata {
         self.bytes[FIXED_LENGTH..][..self.digest_count as usize * DIGEST_LENGTH].as_chunks().0
     }
 
-    /// Returns [`Self::get_token_digests`] of each record in concatenated `metadata`, without
-    /// verifying a checksum or decoding a summary. It stops at the first malformed record.
-    pub fn iter_unchecked_token_digests(mut metadata: &[u8]) -> impl Iterator<Item = &[[u8; DIGEST_LENGTH]]> {
+    /// Returns the records in concatenated `metadata`, without verifying a checksum or decoding a
+    /// summary. It stops at the first malformed record.
+    pub fn iter_unchecked(mut metadata: &[u8]) -> impl Iterator<Item = UncheckedMetadata<'_>> {
         std::iter::from_fn(move || {
             let fields = metadata.get(..FIXED_LENGTH)?.as_chunks::<4>().0;
-            let [length, digest_count] = [fields[1], fields[6]].map(|field| u32::from_le_bytes(field) as usize);
-            metadata.split_off(..length)?.get(FIXED_LENGTH..)?.as_chunks().0.get(..digest_count)
+            let [length, prefix_length, payloads_length, digest_count] =
+                [1, 2, 4, 6].map(|index| u32::from_le_bytes(fields[index]) as usize);
+            let bytes = metadata.split_off(..length)?;
+            let token_digests = bytes.get(FIXED_LENGTH..)?.as_chunks().0.get(..digest_count)?;
+            Some(UncheckedMetadata { bytes, token_digests, segment_length: prefix_length + payloads_length })
         })
     }
 

@@ -1,25 +1,20 @@
-//! Gets the log proofs of the loaded evidence, and makes its runs and seals end where their leaves do.
+//! Gets the log proofs of the loaded evidence, and makes its runs end where their leaves do.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_evidence::{DecodedRobot, EvidenceSegment, Roster};
-use cbb_format::{ChainId, RobotId, Seal, SequenceSet, StreamClass, StreamKey};
+use cbb_evidence::{DecodedRobot, EvidenceSegment};
+use cbb_format::{ChainId, RobotId, SequenceSet};
 use cbb_platform::WorkClass;
-use cbb_protocol::{MeshLane, Rpc};
-use cbb_registry::Robot;
 use cbb_tlog::{LogProofs, RangeLeaf};
 use cbb_transparency::{ProofRequest, RangeRequest, Transparency};
-use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt};
-use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::QueryError;
 use crate::context::confirm_new_targets;
-use crate::early_proofs::EarlyProofs;
-use crate::hedge::collect_replies;
+use crate::early_proofs::{EarlyProofs, start_reading_clock_bound};
 use crate::loader::Loader;
 use crate::messages::{ChainNeed, Need};
 use crate::outlines::OutlineOutcome;
@@ -28,25 +23,13 @@ use crate::session::Session;
 
 /// How long the proofs of what is already logged may take to assemble.
 const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
-/// How long seals are awaited from one replica before another is asked too.
-const SEAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
 const MAX_CONCURRENT_READS: usize = 32;
 const MAX_ALIGNMENT_ROUNDS: usize = 32;
 
-/// Asks for the seals at the given sequences.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct ReadSeals(pub(crate) Vec<(StreamKey, u64)>);
-
-impl Rpc for ReadSeals {
-    const METHOD: &'static str = "query.read_seals";
-    const LANE: MeshLane = MeshLane::Query;
-    type Response = Result<Vec<Option<Seal>>, String>;
-}
-
 /// Where one attempt of an export gets its proofs.
-#[derive(Clone, Copy)]
-pub(crate) struct ProofSource<'a> {
-    pub(crate) transparency: &'a Transparency,
+#[derive(Clone)]
+pub(crate) struct ProofSource {
+    pub(crate) transparency: Transparency,
     /// The roster is not from before this time, even if the window ended earlier.
     pub(crate) min_roster_time: i64,
 }
@@ -57,7 +40,7 @@ pub(crate) struct ProofSource<'a> {
 /// can need more entries, which need proofs in turn.
 pub(crate) async fn prove_evidence(
     loader: &mut Loader<'_>,
-    log: ProofSource<'_>,
+    log: &ProofSource,
     mut early_proofs: Option<EarlyProofs>,
     timeout: Duration,
 ) -> Result<LogProofs, QueryError> {
@@ -79,35 +62,21 @@ pub(crate) async fn prove_evidence(
 /// Requests the proofs of the loaded ranges, and makes the evidence end where their leaves do.
 async fn align_evidence(
     loader: &mut Loader<'_>,
-    log: ProofSource<'_>,
-    mut early_proofs: Option<EarlyProofs>,
+    log: &ProofSource,
+    early_proofs: Option<EarlyProofs>,
     timeout: Duration,
 ) -> Result<LogProofs, QueryError> {
     let session = loader.session;
-    let ranges = list_loaded_ranges(loader).await;
-    let seals = early_proofs.as_mut().map(|it| std::mem::take(&mut it.leaf_end_seals)).unwrap_or_default();
-    let mut proofs = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
-        Some(proofs) => proofs,
-        None => request_proofs(loader, ranges, log, timeout).await,
+    let ranges = list_loaded_runs(loader);
+    let (proofs, logged_bound) = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
+        Some(EarlyProofs { proofs, clock_bound, .. }) => (proofs, clock_bound),
+        None => {
+            let proofs = log.request_proofs(log.create_request(loader, ranges, timeout)).await;
+            let clock_bound = start_reading_clock_bound(session, &proofs);
+            (proofs, clock_bound)
+        }
     };
     session.timer.end_phase("proofs");
-    let mut logged_bound = start_reading_clock_bound(session, &proofs);
-    let unaligned = align_presence_seals(loader, &proofs, seals).await;
-    session.timer.end_phase("seals");
-    if !unaligned.is_empty() && !session.state.transparency.settings.witnesses.is_empty() {
-        // No logged seal proves what these robots' seals do, so their entries must.
-        let mut needs = Vec::new();
-        for (id, robot) in loader.robots.iter_mut().filter(|(id, _)| unaligned.contains(id)) {
-            robot.discard_presence_seals(&loader.header)?;
-            needs.extend(
-                session.state.robots.get(*id).map(|robot| (robot.clone(), Need::Window { accepts_seals: false })),
-            );
-        }
-        loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await?;
-        let ranges = list_loaded_ranges(loader).await;
-        proofs = request_proofs(loader, ranges, log, timeout).await;
-        logged_bound = start_reading_clock_bound(session, &proofs);
-    }
     // A bound that was lowered after the window must not narrow the window's intervals.
     if let Some(bound) = logged_bound.await.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
         Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
@@ -123,37 +92,34 @@ impl Session {
     }
 }
 
-async fn list_loaded_ranges(loader: &mut Loader<'_>) -> Vec<RangeRequest> {
-    let ranges: Vec<_> =
-        loader.inspect_robots(|header, robots| robots.iter().map(|it| it.list_log_ranges(header)).collect()).await;
-    let requests = loader.robots.keys().zip(ranges).flat_map(|(&robot, ranges)| {
-        ranges.into_iter().map(move |range| RangeRequest { robot, chain: range.chain, sequences: range.sequences })
+fn list_loaded_runs(loader: &Loader<'_>) -> Vec<RangeRequest> {
+    let requests = loader.robots.iter().flat_map(|(&robot, loaded)| {
+        let runs = loaded.list_runs(&loader.header).into_iter();
+        runs.map(move |run| RangeRequest { robot, chain: run.chain, sequences: run.sequences })
     });
     requests.collect()
 }
 
-/// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
-pub(crate) async fn request_proofs(
-    loader: &Loader<'_>,
-    ranges: Vec<RangeRequest>,
-    log: ProofSource<'_>,
-    timeout: Duration,
-) -> LogProofs {
-    let (session, header) = (loader.session, &loader.header);
-    let request = ProofRequest {
-        site: session.state.sites.get_by_name(&header.selection.site).map(|site| site.id).unwrap_or_default(),
-        window_end_ns: header.selection.to.min(session.get_time()).max(log.min_roster_time),
-        ranges,
-        timeout,
-    };
-    let result = tokio::time::timeout(timeout + ASSEMBLY_TIMEOUT, log.transparency.prove(&request)).await;
-    let result = result.map_err(|error| error.to_string()).and_then(|result| result.map_err(|error| error.to_string()));
-    let mut proofs =
-        result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default();
-    if !header.path.is_empty() {
-        proofs.checkpoints.iter_mut().for_each(|checkpoint| checkpoint.rosters.clear());
+impl ProofSource {
+    /// Asks for the proofs of `ranges`, and of the roster unless the evidence is a hash path.
+    pub(crate) fn create_request(
+        &self,
+        loader: &Loader<'_>,
+        ranges: Vec<RangeRequest>,
+        timeout: Duration,
+    ) -> ProofRequest {
+        let (session, header) = (loader.session, &loader.header);
+        let site = session.state.sites.get_by_name(&header.selection.site).filter(|_| header.path.is_empty());
+        let window_end_ns = header.selection.to.min(session.get_time()).max(self.min_roster_time);
+        ProofRequest { site: site.map(|site| site.id), window_end_ns, ranges, timeout }
     }
-    proofs
+
+    /// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
+    pub(crate) async fn request_proofs(&self, request: ProofRequest) -> LogProofs {
+        let result = tokio::time::timeout(request.timeout + ASSEMBLY_TIMEOUT, self.transparency.prove(&request)).await;
+        let result = result.map_err(|error| error.to_string()).and_then(|it| it.map_err(|error| error.to_string()));
+        result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default()
+    }
 }
 
 pub(crate) fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<RobotId, Vec<RangeLeaf>> {
@@ -164,68 +130,6 @@ pub(crate) fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<Ro
         }
     }
     leaves
-}
-
-/// Returns a future of the largest clock error bound in the rosters of `proofs`.
-fn start_reading_clock_bound(session: &Session, proofs: &LogProofs) -> impl Future<Output = Option<i64>> + use<> {
-    let rosters = proofs.checkpoints.iter().flat_map(|checkpoint| &checkpoint.rosters);
-    let rosters: Vec<_> = rosters.map(|proof| proof.roster.clone()).collect();
-    let find_bound =
-        move || rosters.iter().filter_map(|bytes| Some(Roster::decode(bytes).ok()?.site.clock_error_bound_ns)).max();
-    session.engine.platform.run_blocking(WorkClass::Query, find_bound)
-}
-
-/// Replaces presence seals with those that end their leaves, of which `seals` may have some.
-/// Returns the robots for which that failed.
-async fn align_presence_seals(
-    loader: &mut Loader<'_>,
-    proofs: &LogProofs,
-    mut seals: BTreeMap<RobotId, Vec<Seal>>,
-) -> Vec<RobotId> {
-    let session = loader.session;
-    let (mut leaves, mut requests) = (group_leaves(session, proofs), Vec::new());
-    leaves.retain(|id, leaves| {
-        let sequences = loader.robots.get(id).map(|robot| robot.list_leaf_end_seals(leaves)).unwrap_or_default();
-        let is_missing =
-            |sequence: &&u64| !seals.get(id).into_iter().flatten().any(|seal| seal.body.sequence == **sequence);
-        let create_request = |&sequence| Some((session.state.robots.get(*id)?.clone(), sequence));
-        requests.extend(sequences.iter().filter(is_missing).filter_map(create_request));
-        !sequences.is_empty()
-    });
-    read_seals(session, requests).await.into_iter().for_each(|(id, read)| seals.entry(id).or_default().extend(read));
-    let mut unaligned = Vec::new();
-    for (id, leaves) in leaves {
-        if let Some(robot) = loader.robots.get_mut(&id)
-            && !robot.replace_presence_seals(&loader.header, &leaves, &seals.remove(&id).unwrap_or_default())
-        {
-            unaligned.push(id);
-        }
-    }
-    unaligned
-}
-
-/// Returns the seals that some replica has at the given sequences of the robots' first chains.
-pub(crate) async fn read_seals(session: &Session, requests: Vec<(Arc<Robot>, u64)>) -> BTreeMap<RobotId, Vec<Seal>> {
-    let requests = requests.into_iter().filter_map(|(robot, sequence)| {
-        let stream = StreamKey { robot: robot.id, chain: robot.chains.first()?.id, class: StreamClass::Sealed };
-        Some((robot, (stream, sequence)))
-    });
-    let reads = session.group_by_shard(requests).into_iter().map(|(shard, requests)| async move {
-        let request = &ReadSeals(requests.into_iter().map(|(_, request)| request).collect());
-        let mut nodes = Vec::from_iter(shard.list_nodes());
-        session.engine.sort_by_preference(&mut nodes);
-        let call = |node| async move {
-            session.engine.mesh.call(node, request, session.engine.get_call_timeout(node)).await.ok()?.ok()
-        };
-        let has_all =
-            |replies: &[(_, Vec<Option<Seal>>)]| replies.iter().any(|(_, seals)| seals.iter().all(Option::is_some));
-        let replies = collect_replies(&nodes, 1, SEAL_HEDGE_DELAY, call, has_all).await;
-        let answered = replies.into_iter().flat_map(|(_, seals)| seals.into_iter().zip(&request.0));
-        let mut seals: BTreeMap<RobotId, Vec<Seal>> = BTreeMap::new();
-        answered.for_each(|(seal, (stream, _))| seals.entry(stream.robot).or_default().extend(seal));
-        seals
-    });
-    join_all(reads).await.into_iter().flatten().collect()
 }
 
 /// Extends each run to the end of its last leaf.
@@ -288,7 +192,7 @@ async fn align_outlines(
         outlining.leaves.remove(&id);
         outlining.leaves.extend(leaves.get(&id).map(|leaves| (id, leaves.clone())));
         let added = robot.list_leaf_remainders(&loader.header, leaves.get(&id).map_or(&[], Vec::as_slice));
-        let ranges = robot.list_log_ranges(&loader.header).into_iter().chain(added);
+        let ranges = robot.list_runs(&loader.header).into_iter().chain(added);
         let (sequences, mut plan) = (SequenceSet::from_iter(ranges.map(|range| range.sequences)), source.plan.clone());
         remainders.get(&id).into_iter().for_each(|remainder| plan.extend(remainder.clone()));
         // The survey adds the time anchors around a remainder, which the run has already.

@@ -36,7 +36,8 @@ impl QueryResult {
     /// Starts streaming the answer's bundle, signed with the recorder's key.
     pub fn into_bundle(self, export: ExportInfo, sources: BundleSources) -> Body {
         let key = self.engine.control.get_state().transparency.settings.derive_recorder_key();
-        let (Self { engine, charged, slot, .. }, BundleSources { proofs, section_nodes, .. }) = (self, sources);
+        let (Self { engine, charged, slot, .. }, BundleSources { mut proofs, are_rosters_checked, section_nodes, .. }) =
+            (self, sources);
         let (platform, responder) = (engine.platform.clone(), engine.responder.clone());
         let source = Arc::new(SectionSource {
             holders: HolderClient::new(engine.clone()),
@@ -45,13 +46,20 @@ impl QueryResult {
             export,
             section_nodes,
         });
-        let registry_source = source.clone();
+        let (registry_source, proof_source) = (source.clone(), source.clone());
+        let encode_proofs = move || {
+            // The registry may have changed since the roster, which proves nothing without a witness.
+            for checkpoint in proofs.checkpoints.iter_mut().filter(|_| !are_rosters_checked) {
+                checkpoint.rosters.retain(|roster| proof_source.get_answer().check_roster(roster).is_ok());
+            }
+            encode_proofs_section(&proofs)
+        };
         // These two come last in the file, but can take as long as any robot's section.
         let last_sections = [
             platform
                 .run_blocking(WorkClass::Query, move || encode_registry_section(registry_source.get_answer()))
                 .boxed(),
-            platform.run_blocking(WorkClass::Query, move || encode_proofs_section(&proofs)).boxed(),
+            platform.run_blocking(WorkClass::Query, encode_proofs).boxed(),
         ];
         let sections = (stream::iter(source.clone().iter_robot_sections()).buffer_unordered(MAX_CONCURRENT_SECTIONS))
             .filter_map(|section| std::future::ready(section.transpose()))

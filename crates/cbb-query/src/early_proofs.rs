@@ -4,36 +4,35 @@
 //! a second read and a second evaluation of every robot.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::time::Duration;
 
-use cbb_format::{ChainId, RobotId, Seal, SequenceRange, SequenceSet};
-use cbb_registry::Robot;
+use cbb_evidence::Roster;
+use cbb_format::{ChainId, SequenceRange, SequenceSet};
+use cbb_platform::WorkClass;
 use cbb_tlog::{LogProofs, RangeLeaf};
 use cbb_transparency::RangeRequest;
+use futures::future::BoxFuture;
 
+use crate::alignment::ProofSource;
+use crate::loader::Loader;
 use crate::plan::RobotPlan;
+use crate::session::Session;
 
 /// The proofs of some ranges.
 pub(crate) struct EarlyProofs {
-    pub(crate) ranges: Vec<RangeRequest>,
+    ranges: Vec<RangeRequest>,
     pub(crate) proofs: LogProofs,
-    /// The seals that end the leaves of presence seals.
-    pub(crate) leaf_end_seals: BTreeMap<RobotId, Vec<Seal>>,
+    /// The result of [`start_reading_clock_bound`].
+    pub(crate) clock_bound: BoxFuture<'static, Option<i64>>,
 }
 
-/// Returns the ranges and the seals that `plans` read.
-pub(crate) fn list_planned_ranges(plans: &[RobotPlan]) -> Vec<RangeRequest> {
-    let mut requests = Vec::new();
-    for plan in plans {
-        let create_request = |chain, sequences| RangeRequest { robot: plan.robot.id, chain, sequences };
-        for seal in plan.presence.iter().flat_map(|proof| proof.iter_seals()) {
-            requests.push(create_request(seal.body.chain, SequenceRange::new(seal.body.sequence, seal.body.sequence)));
-        }
-        for (stream, portion) in &plan.portions {
-            requests.extend(portion.sequences.get_ranges().iter().map(|&range| create_request(stream.chain, range)));
-        }
-    }
-    requests
+/// Returns a future of the largest clock error bound in the rosters of `proofs`.
+pub(crate) fn start_reading_clock_bound(session: &Session, proofs: &LogProofs) -> BoxFuture<'static, Option<i64>> {
+    let rosters = proofs.checkpoints.iter().flat_map(|checkpoint| &checkpoint.rosters);
+    let rosters: Vec<_> = rosters.map(|proof| proof.roster.clone()).collect();
+    let find_bound =
+        move || rosters.iter().filter_map(|bytes| Some(Roster::decode(bytes).ok()?.site.clock_error_bound_ns)).max();
+    Box::pin(session.engine.platform.run_blocking(WorkClass::Query, find_bound))
 }
 
 fn get_leaf_range(leaf: &RangeLeaf) -> (ChainId, SequenceRange) {
@@ -47,9 +46,19 @@ fn group_by_chain(ranges: impl Iterator<Item = (ChainId, SequenceRange)>) -> BTr
 }
 
 impl EarlyProofs {
-    /// Extends each range of `plans` to the end of its last leaf, if its holders have that. Returns
-    /// the ends of the leaves that have a presence seal inside them.
-    pub(crate) fn align_plans(&self, plans: &mut [RobotPlan]) -> Vec<(Arc<Robot>, u64)> {
+    /// Returns the proofs of what is logged already of the entries that `plans` read.
+    pub(crate) async fn request(loader: &Loader<'_>, plans: &[RobotPlan], log: &ProofSource) -> Self {
+        let mut ranges = Vec::new();
+        for (stream, portion) in plans.iter().flat_map(|plan| &plan.portions) {
+            let create_request = |&sequences| RangeRequest { robot: stream.robot, chain: stream.chain, sequences };
+            ranges.extend(portion.sequences.get_ranges().iter().map(create_request));
+        }
+        let proofs = log.request_proofs(log.create_request(loader, ranges.clone(), Duration::ZERO)).await;
+        Self { ranges, clock_bound: start_reading_clock_bound(loader.session, &proofs), proofs }
+    }
+
+    /// Extends each range of `plans` to the end of its last leaf, if its holders have that.
+    pub(crate) fn align_plans(&self, plans: &mut [RobotPlan]) {
         let mut leaves: BTreeMap<ChainId, Vec<SequenceRange>> = BTreeMap::new();
         self.proofs
             .iter_leaves()
@@ -59,11 +68,7 @@ impl EarlyProofs {
             let covering = leaves.get(chain).into_iter().flatten().filter(|leaf| leaf.contains(sequence));
             covering.map(|leaf| leaf.last).min().filter(|&end| end > sequence)
         };
-        let mut seal_requests = Vec::new();
         for plan in plans {
-            let seals = plan.presence.iter().flat_map(|proof| proof.iter_seals());
-            let leaf_ends = seals.filter_map(|seal| find_leaf_end(&seal.body.chain, seal.body.sequence));
-            seal_requests.extend(leaf_ends.map(|end| (plan.robot.clone(), end)));
             for (stream, portion) in &mut plan.portions {
                 let common = plan.common_sequences.iter().find(|(key, _)| key == stream).map(|(_, common)| common);
                 for SequenceRange { last, .. } in portion.sequences.get_ranges().to_vec() {
@@ -75,11 +80,10 @@ impl EarlyProofs {
                 }
             }
         }
-        seal_requests
     }
 
     /// Returns the proofs of `ranges`, unless the log may have leaves of them that were not requested.
-    pub(crate) fn restrict(mut self, ranges: &[RangeRequest]) -> Option<LogProofs> {
+    pub(crate) fn restrict(mut self, ranges: &[RangeRequest]) -> Option<Self> {
         let get_range = |request: &RangeRequest| (request.chain, request.sequences);
         let known =
             group_by_chain(self.ranges.iter().map(get_range).chain(self.proofs.iter_leaves().map(get_leaf_range)));
@@ -87,12 +91,7 @@ impl EarlyProofs {
         // A verifier rejects a proof of entries that the bundle lacks.
         let needed = group_by_chain(ranges.iter().map(get_range));
         let is_needed = |(chain, range)| needed.get(&chain).is_some_and(|sequences| sequences.overlaps(range));
-        for checkpoint in &mut self.proofs.checkpoints {
-            checkpoint.shards.retain_mut(|shard| {
-                shard.leaves.retain(|proof| is_needed(get_leaf_range(&proof.leaf)));
-                !shard.leaves.is_empty()
-            });
-        }
-        Some(self.proofs)
+        self.proofs.retain_leaves(|leaf| is_needed(get_leaf_range(leaf)));
+        Some(self)
     }
 }

@@ -331,15 +331,15 @@ impl QueryEngine {
     }
 
     async fn start_session(&self, reservation: Reservation, is_last_attempt: bool) -> Session {
-        let (engine, timer) = (self.0.clone(), PhaseTimer::new());
+        let (engine, timer) = (self.0.clone(), Arc::new(PhaseTimer::new()));
         let is_state_confirmed = engine.confirm_state().await;
         timer.end_phase("registry");
         Session {
             timer,
-            holders: HolderClient::new(engine.clone()),
+            holders: Arc::new(HolderClient::new(engine.clone())),
             is_state_confirmed,
             state: engine.control.get_state(),
-            reservation,
+            reservation: Arc::new(reservation),
             is_last_attempt,
             engine,
         }

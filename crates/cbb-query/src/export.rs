@@ -11,13 +11,14 @@ use cbb_tlog::LogProofs;
 use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
 use tokio::time::Instant;
 
-use crate::alignment::{ProofSource, group_leaves, prove_evidence, read_seals, request_proofs};
-use crate::context::MAX_ENTRIES_FOR_DEEPER_CONTEXT;
-use crate::early_proofs::{EarlyProofs, list_planned_ranges};
+use crate::alignment::{ProofSource, group_leaves, prove_evidence};
+use crate::context::{MAX_ENTRIES_FOR_DEEPER_CONTEXT, confirm_new_targets};
+use crate::early_proofs::EarlyProofs;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::loader::{Loader, estimate_plan_memory};
 use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
 use crate::plan::RobotPlan;
+use crate::seal_proofs::SealProofs;
 use crate::session::Session;
 use crate::{QueryEngine, QueryError, QueryResult};
 
@@ -27,8 +28,11 @@ const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
 const MAX_EXPORT_RETRIES: usize = 5;
 
 /// What a bundle needs beside its answer.
+#[derive(Default)]
 pub struct BundleSources {
     pub(crate) proofs: LogProofs,
+    /// Whether the answer has been checked against the rosters in `proofs`.
+    pub(crate) are_rosters_checked: bool,
     /// The replicas to ask for the sections of each outlined robot.
     pub(crate) section_nodes: BTreeMap<RobotId, Vec<NodeId>>,
     /// The memory that decoding the outlined robots would take.
@@ -52,7 +56,7 @@ impl QueryEngine {
     ) -> Result<(QueryResult, BundleSources), QueryError> {
         let selection = &selection;
         let export = self.retry_export(log, |session, log| async move {
-            (export_selection(&session, selection, log).await, session)
+            (export_selection(&session, selection, &log).await, session)
         });
         // In the archive, each step through the log is a request, so they start beside the gathering.
         let prefetch = async {
@@ -77,7 +81,11 @@ impl QueryEngine {
         let evidence = self.0.platform.run_blocking(WorkClass::Query, extract).await;
         let evidence = &evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         self.retry_export(log, |session, log| async move {
-            let result = async { finish_export(load_path(&session, evidence.clone()).await?, log, None).await }.await;
+            let result = async {
+                finish_export(load_path(&session, evidence.clone()).await?, &log, None, async { SealProofs::default() })
+                    .await
+            }
+            .await;
             (result, session)
         })
         .await
@@ -86,18 +94,18 @@ impl QueryEngine {
     /// Repeats `attempt` while its bundle disagrees with the log. The first retry reads a registry
     /// that is at least as new as the roster. Further retries also take a new roster, because a
     /// change can be committed after a roster that is dated later.
-    async fn retry_export<'a, F>(
+    async fn retry_export<F>(
         &self,
-        transparency: &'a Transparency,
-        attempt: impl Fn(Session, ProofSource<'a>) -> F,
+        transparency: &Transparency,
+        attempt: impl Fn(Session, ProofSource) -> F,
     ) -> Result<(QueryResult, BundleSources), QueryError>
     where
         F: Future<Output = (Result<(Answer, BundleSources), QueryError>, Session)>,
     {
-        let (mut log, mut retry_count) = (ProofSource { transparency, min_roster_time: i64::MIN }, 0);
+        let (mut log, mut retry_count) =
+            (ProofSource { transparency: transparency.clone(), min_roster_time: i64::MIN }, 0);
         loop {
-            let attempt = &attempt;
-            let (result, evidence) = self.run_attempts(move |session| attempt(session, log)).await?;
+            let (result, evidence) = self.run_attempts(|session| attempt(session, log.clone())).await?;
             if !evidence.is_retryable || retry_count == MAX_EXPORT_RETRIES {
                 return Ok((result, evidence));
             }
@@ -115,25 +123,29 @@ impl QueryEngine {
 async fn export_selection(
     session: &Session,
     selection: &Selection,
-    log: ProofSource<'_>,
+    log: &ProofSource,
 ) -> Result<(Answer, BundleSources), QueryError> {
     let entry_bytes = if selection.include_all_context { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
     let (mut loader, mut plans) = session.survey_selection(selection, entry_bytes).await?;
     let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
     session.reservation.check_limit(entry_count.saturating_mul(entry_bytes))?;
-    let ranges = list_planned_ranges(&plans);
-    let proofs = request_proofs(&loader, ranges.clone(), log, Duration::ZERO).await;
+    let timeout = get_log_timeout(session);
+    let seal_proofs = SealProofs::start(&loader, &plans, log, timeout);
+    let early_proofs = EarlyProofs::request(&loader, &plans, log).await;
+    early_proofs.align_plans(&mut plans);
     if entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT && !selection.include_all_context {
-        loader.outlining = Some(Outlining { leaves: group_leaves(session, &proofs), ..Outlining::default() });
+        loader.outlining =
+            Some(Outlining { leaves: group_leaves(session, &early_proofs.proofs), ..Outlining::default() });
     }
-    let mut early_proofs = EarlyProofs { ranges, proofs, leaf_end_seals: BTreeMap::new() };
-    let seal_requests = early_proofs.align_plans(&mut plans);
     session.timer.end_phase("proofs");
-    let (loader, seals) = futures::join!(session.load_evidence(loader, plans), read_seals(session, seal_requests));
-    early_proofs.leaf_end_seals = seals;
+    let loader = session.load_evidence(loader, plans).await?;
     // With witnesses the proofs are awaited, and that must follow the saving of what only one replica has.
-    let has_witnesses = !session.state.transparency.settings.witnesses.is_empty();
-    finish_export(loader?, log, (!has_witnesses).then_some(early_proofs)).await
+    finish_export(loader, log, timeout.is_zero().then_some(early_proofs), seal_proofs).await
+}
+
+/// Returns how long an export waits for the log.
+fn get_log_timeout(session: &Session) -> Duration {
+    if session.state.transparency.settings.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT }
 }
 
 async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
@@ -153,58 +165,46 @@ async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, 
 
 async fn finish_export(
     mut loader: Loader<'_>,
-    log: ProofSource<'_>,
+    log: &ProofSource,
     early_proofs: Option<EarlyProofs>,
+    seal_proofs: impl Future<Output = SealProofs>,
 ) -> Result<(Answer, BundleSources), QueryError> {
     let (session, started_at) = (loader.session, Instant::now());
     let policy = session.state.transparency.settings.build_policy();
-    let timeout = if policy.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT };
+    let timeout = get_log_timeout(session);
     let mut proofs = prove_evidence(&mut loader, log, early_proofs, timeout).await?;
+    let mut seal_proofs = seal_proofs.await;
+    let unaligned_robots = seal_proofs.replace_seals(&mut loader).await;
+    if !unaligned_robots.is_empty() && !policy.witnesses.is_empty() {
+        // No logged seal proves what these robots' seals do, so their entries must.
+        seal_proofs.replace_with_entries(&mut loader, &unaligned_robots).await?;
+        confirm_new_targets(&mut loader).await?;
+        proofs = prove_evidence(&mut loader, log, None, timeout.saturating_sub(started_at.elapsed())).await?;
+    }
+    proofs.merge(seal_proofs.proofs);
+    session.timer.end_phase("seals");
     let sources = loader.outlining.take().unwrap_or_default().sources;
     let outlined_bytes = estimate_plan_memory(sources.values().map(|source| &source.plan)).iter().sum();
     let section_nodes = sources.into_iter().map(|(id, source)| (id, source.nodes)).collect();
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
+    let sources = BundleSources { proofs, section_nodes, outlined_bytes, ..BundleSources::default() };
+    if policy.witnesses.is_empty() {
+        return Ok((answer, sources));
+    }
     let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout.min(COSIGNATURE_TIMEOUT));
-    let is_log_unavailable = proofs.checkpoints.is_empty()
+    let is_log_unavailable = sources.proofs.checkpoints.is_empty()
         || started_at.elapsed() >= timeout
         || session.engine.control.get_status().leader.is_none();
     let check = move || {
-        if policy.witnesses.is_empty() {
-            // The registry may have changed since the roster, which proves nothing without a witness.
-            for checkpoint in &mut proofs.checkpoints {
-                checkpoint.rosters.retain(|roster| answer.check_roster(roster).is_ok());
-            }
-            return (
-                answer,
-                BundleSources {
-                    proofs,
-                    section_nodes,
-                    outlined_bytes,
-                    warning: None,
-                    is_degraded: false,
-                    is_retryable: false,
-                },
-            );
-        }
-        let error = answer.check_log(&proofs, &policy, now).err();
+        let error = answer.check_log(&sources.proofs, &policy, now).err();
         let is_retryable = match error {
             Some(VerifyError::Unwitnessed { .. }) => !has_timed_out,
             Some(VerifyError::LogMismatch(_)) => true,
             _ => false,
         };
-        let is_degraded = error.is_some() && is_log_unavailable;
-        (
-            answer,
-            BundleSources {
-                proofs,
-                section_nodes,
-                outlined_bytes,
-                warning: error.map(|error| error.to_string()),
-                is_degraded,
-                is_retryable,
-            },
-        )
+        let (is_degraded, warning) = (error.is_some() && is_log_unavailable, error.map(|error| error.to_string()));
+        (answer, BundleSources { are_rosters_checked: true, warning, is_degraded, is_retryable, ..sources })
     };
     let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
     session.timer.end_phase("check");

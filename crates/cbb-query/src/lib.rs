@@ -34,6 +34,7 @@ mod render;
 mod response;
 mod revocation;
 mod scan;
+mod seal_proofs;
 mod search;
 mod service;
 mod session;

@@ -118,8 +118,8 @@ impl Reservation {
         Self { budget, usage: Mutex::default(), growth_lock: Default::default() }
     }
 
-    /// Releases the memory, and returns the reservation of the query's next attempt.
-    pub(crate) fn restart(self) -> Self {
+    /// Returns the empty reservation of the query's next attempt.
+    pub(crate) fn restart(&self) -> Self {
         let next = Self::new(self.budget.clone());
         let Usage { requested_bytes, reserved_bytes, .. } = *self.usage.lock();
         if requested_bytes > reserved_bytes {
@@ -241,7 +241,7 @@ mod tests {
         second.reserve(8 * MIB, 0).await.unwrap();
         second.consume(12 * MIB).await.unwrap();
         assert!(matches!(first.consume(6 * MIB).await, Err(QueryError::Interrupted(_))));
-        let first = first.restart();
+        let first = { first }.restart();
         drop(second);
         first.reserve(2 * MIB, 0).await.unwrap();
         assert_eq!(budget.get_reserved_bytes(), 12 * MIB);

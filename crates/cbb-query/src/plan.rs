@@ -74,8 +74,11 @@ impl Session {
         scope: &Scope,
         needs: Vec<(Arc<Robot>, Need)>,
     ) -> Result<Vec<RobotPlan>, QueryError> {
-        let groups = self.group_by_shard(needs).into_iter();
-        let plans = try_join_all(groups.map(|(shard, needs)| self.plan_shard(scope, shard, needs))).await?;
+        let start_shard = |(shard, needs): (&Shard, _)| {
+            let (scope, shard) = (scope.clone(), shard.clone());
+            self.spawn(async move |session| session.plan_shard(&scope, &shard, needs).await)
+        };
+        let plans = try_join_all(Vec::from_iter(self.group_by_shard(needs).into_iter().map(start_shard))).await?;
         Ok(plans.into_iter().flatten().collect())
     }
 

@@ -66,7 +66,7 @@ impl JsonLayout {
 pub struct ChargedAnswer {
     platform: Platform,
     /// `None` only during the drop.
-    contents: Option<(Answer, Reservation)>,
+    contents: Option<(Answer, Arc<Reservation>)>,
 }
 
 impl AsRef<Answer> for ChargedAnswer {

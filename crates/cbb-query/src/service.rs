@@ -12,7 +12,6 @@ use cbb_replica::Replica;
 use cbb_storage::{RecordPage, Store, StoreError};
 use tokio::sync::Semaphore;
 
-use crate::alignment::ReadSeals;
 use crate::memory::MemoryBudget;
 use crate::messages::{
     ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
@@ -21,6 +20,7 @@ use crate::outline_service::{EncodeSection, OutlineRobot};
 use crate::page_cache::PageCache;
 use crate::path_search::ReadEdges;
 use crate::scan::Scan;
+use crate::seal_proofs::ReadSeals;
 use crate::targets::CheckTargets;
 
 /// The size at which a page of records ends.

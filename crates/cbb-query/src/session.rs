@@ -7,6 +7,8 @@ use std::time::Duration;
 use cbb_format::{ChainId, NodeId};
 use cbb_protocol::Rpc;
 use cbb_registry::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
+use futures::FutureExt;
+use futures::future::RemoteHandle;
 
 use crate::QueryError;
 use crate::engine::Engine;
@@ -23,16 +25,17 @@ const METADATA_HEDGE_DELAY: Duration = Duration::from_millis(100);
 /// How long a query waits for a shard map that a replica has reported.
 const NEWER_VERSION_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// One attempt at a query, on one version of the control state.
+/// One attempt at a query, on one version of the control state. Clones share its memory and its timer.
+#[derive(Clone)]
 pub(crate) struct Session {
     pub(crate) engine: Arc<Engine>,
     pub(crate) state: Arc<ControlState>,
     pub(crate) is_state_confirmed: bool,
-    pub(crate) reservation: Reservation,
+    pub(crate) reservation: Arc<Reservation>,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
-    pub(crate) timer: PhaseTimer,
-    pub(crate) holders: HolderClient,
+    pub(crate) timer: Arc<PhaseTimer>,
+    pub(crate) holders: Arc<HolderClient>,
 }
 
 /// A shard, and an item for each of some of its robots.
@@ -50,6 +53,16 @@ pub(crate) fn list_replica_sets(shard: &Shard) -> Vec<ReplicaSet> {
 }
 
 impl Session {
+    /// Runs a part of the query as a task of its own, until the result is dropped.
+    pub(crate) fn spawn<F>(&self, start: impl FnOnce(Self) -> F) -> RemoteHandle<F::Output>
+    where
+        F: Future<Output: Send> + Send + 'static,
+    {
+        let (task, handle) = start(self.clone()).remote_handle();
+        tokio::spawn(task);
+        handle
+    }
+
     /// Groups `items` by the shard of their robot.
     pub(crate) fn group_by_shard<T>(&self, items: impl IntoIterator<Item = (Arc<Robot>, T)>) -> Vec<ShardGroup<'_, T>> {
         let mut groups: BTreeMap<_, Vec<_>> = BTreeMap::new();

@@ -35,7 +35,7 @@ impl StreamIndex<'_> {
             let mut rows = cited[indexes.clone()].iter().zip(&mut matches[indexes]).peekable();
             let mut first = node.get_sequences().first;
             let mut compare_records = |metadata: &[u8]| {
-                for digests in RecordMetadata::iter_unchecked_token_digests(metadata) {
+                for digests in RecordMetadata::iter_unchecked(metadata).map(|record| record.token_digests) {
                     let end = first + digests.len() as u64;
                     while let Some(((sequence, digest), outcome)) = rows.next_if(|((sequence, _), _)| *sequence < end) {
                         if digests[(sequence - first) as usize] == digest.to_le_bytes() {
@@ -53,7 +53,7 @@ impl StreamIndex<'_> {
         Ok(matches)
     }
 
-    fn read_unchecked_metadata(&self, node: &Node) -> Option<Bytes> {
+    pub(crate) fn read_unchecked_metadata(&self, node: &Node) -> Option<Bytes> {
         let (shared, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
         let Target::Block { metadata_length: length, .. } = entry.target else {
             return None;

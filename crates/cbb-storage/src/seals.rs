@@ -6,7 +6,7 @@ use cbb_format::{RecordMetadata, Seal, Segment, SequenceRange, StreamKey};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::directory::{FileKind, Location};
-use crate::index::{Node, Target};
+use crate::index::Node;
 use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
 
 const MAX_CONCURRENT_BLOCK_READS: usize = 64;
@@ -31,19 +31,19 @@ impl StreamIndex<'_> {
     /// Reads and checks the part before the payloads of the segment that holds `sequence`.
     fn read_segment_prefix(&self, node: &Node, sequence: u64) -> Option<Segment> {
         let (shared, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
-        let Target::Block { metadata_length, .. } = entry.target else {
-            return None;
-        };
-        let mut offset = entry.location.offset + u64::from(metadata_length);
-        for record in shared.read_block::<RecordMetadata>(node).ok()? {
-            let metadata = record.get_bytes();
-            if record.summary.range.sequences.contains(sequence) {
-                let length = (record.get_length_without_payloads() - metadata.len()) as u32;
+        let metadata = self.read_unchecked_metadata(node)?;
+        let (mut offset, mut end) = (entry.location.offset + metadata.len() as u64, node.get_sequences().first);
+        // Damage in the skipped records leads to a wrong record or offset, and so to no seal.
+        for record in RecordMetadata::iter_unchecked(&metadata) {
+            end += record.token_digests.len() as u64;
+            if sequence < end {
+                let checked = RecordMetadata::parse(&metadata.slice_ref(record.bytes)).ok()?;
+                let length = (checked.get_length_without_payloads() - record.bytes.len()) as u32;
                 let prefix =
                     shared.directory.read(FileKind::Data, Location { offset, length, ..entry.location }).ok()?;
-                return record.parse_segment_prefix(&Bytes::from([&metadata[..], &prefix].concat())).ok();
+                return checked.parse_segment_prefix(&Bytes::from([record.bytes, &prefix].concat())).ok();
             }
-            offset += (record.get_record_length() - metadata.len()) as u64;
+            offset += record.segment_length as u64;
         }
         None
     }

@@ -116,7 +116,7 @@ pub struct CheckpointProofs {
 /// All log proofs of a bundle. The default value has none.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LogProofs {
-    /// The checkpoints, by ascending size.
+    /// The checkpoints.
     pub checkpoints: Vec<CheckpointProofs>,
     /// The timestamps to which the checkpoints link.
     pub timestamps: Vec<TimestampedCheckpoint>,
@@ -186,6 +186,35 @@ impl LogProofs {
     pub fn iter_leaves(&self) -> impl Iterator<Item = &RangeLeaf> {
         let shards = self.checkpoints.iter().flat_map(|checkpoint| &checkpoint.shards);
         shards.flat_map(|shard| &shard.leaves).map(|proof| &proof.leaf)
+    }
+
+    /// Drops the proofs of the leaves that `is_needed` rejects.
+    pub fn retain_leaves(&mut self, is_needed: impl Fn(&RangeLeaf) -> bool) {
+        for checkpoint in &mut self.checkpoints {
+            checkpoint.shards.retain_mut(|shard| {
+                shard.leaves.retain(|proof| is_needed(&proof.leaf));
+                !shard.leaves.is_empty()
+            });
+        }
+    }
+
+    /// Adds the proofs of `other`, without repeating a checkpoint or a timestamp.
+    pub fn merge(&mut self, other: Self) {
+        for mut checkpoint in other.checkpoints {
+            if let Some(link) = &mut checkpoint.timestamp {
+                let timestamp = &other.timestamps[link.index];
+                self.timestamps.extend((!self.timestamps.contains(timestamp)).then(|| timestamp.clone()));
+                link.index = self.timestamps.iter().take_while(|it| *it != timestamp).count();
+            }
+            match self.checkpoints.iter_mut().find(|own| own.note == checkpoint.note) {
+                Some(own) => {
+                    own.timestamp = own.timestamp.take().or(checkpoint.timestamp);
+                    own.shards.append(&mut checkpoint.shards);
+                    own.rosters.append(&mut checkpoint.rosters);
+                }
+                None => self.checkpoints.push(checkpoint),
+            }
+        }
     }
 
     /// Verifies every signature and Merkle proof. A timestamp that no trusted authority made is ignored.

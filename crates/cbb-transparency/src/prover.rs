@@ -23,14 +23,16 @@ use crate::error::skip_lost;
 use crate::log_reader::{LogReader, sign_frontier};
 use crate::rosters::RosterSource;
 use crate::sequencer::{RequestRosters, Round};
-use crate::shard_tree::ShardTree;
+use crate::shard_tree::{ShardTree, StreamLeaves};
 
 /// The most of [`ProofRequest::timeout`] that is spent on witnesses, once everything is logged.
 pub const COSIGNATURE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_CONCURRENT_SHARDS: usize = 64;
 const MAX_CONCURRENT_ROUNDS: usize = 8;
-/// Past this, the trees are read from any replica.
-const STEWARD_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a replica may take to search its trees. On another node, each step of the search would transfer one.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same if this node is a replica too.
+const PEER_TIMEOUT: Duration = Duration::from_millis(100);
 const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
 /// Rosters are logged at least every 20 rounds. A site that has none after this many did not exist yet.
 const MAX_ROSTER_SEARCH_ROUNDS: usize = 64;
@@ -49,8 +51,8 @@ pub struct RangeRequest {
 /// What a bundle needs from the log.
 #[derive(Debug, Clone)]
 pub struct ProofRequest {
-    /// The site whose roster is proven.
-    pub site: SiteId,
+    /// The site whose roster is proven, if any.
+    pub site: Option<SiteId>,
     /// The roster is the first one logged at or after this time, or else the latest. It is not in the future.
     pub window_end_ns: i64,
     /// The proofs have each leaf that overlaps one of these. A leaf may extend beyond them.
@@ -88,11 +90,27 @@ impl ShardRanges {
     /// Returns how many of the entries `tree` and its predecessors hold. An entry that is saved in
     /// several classes or branches counts in each. The count never decreases along a shard's history.
     fn count_logged(&self, tree: &ShardTree) -> u64 {
-        let rows = self
-            .0
-            .iter()
-            .flat_map(|(&(robot, chain), sequences)| tree.iter_chain(robot, chain).map(move |row| (sequences, row)));
-        rows.flat_map(|(sequences, row)| row.logged.0.iter().map(|level| sequences.intersect(level).get_count())).sum()
+        let count = |(_, row, requested): (_, &StreamLeaves, &SequenceSet)| {
+            let logged = row.logged.0.iter().flat_map(SequenceSet::get_ranges);
+            let common = logged.flat_map(|logged| requested.get_ranges().iter().filter_map(|it| it.intersect(logged)));
+            common.map(|range| range.get_count()).sum::<u64>()
+        };
+        self.join_streams(tree).map(count).sum()
+    }
+
+    /// Returns each stream of `tree` that has requested entries, with the index of its first leaf and those entries.
+    fn join_streams<'a>(
+        &'a self,
+        tree: &'a ShardTree,
+    ) -> impl Iterator<Item = (u64, &'a StreamLeaves, &'a SequenceSet)> {
+        let (mut requests, mut leaf_count) = (self.0.iter().peekable(), 0);
+        tree.streams.iter().filter_map(move |row| {
+            let (key, first_leaf_index) = ((row.stream.robot, row.stream.chain), leaf_count);
+            leaf_count += row.leaves.len() as u64;
+            while requests.next_if(|(requested, _)| **requested < key).is_some() {}
+            let (_, sequences) = requests.peek().filter(|(requested, _)| **requested == key)?;
+            Some((first_leaf_index, row, *sequences))
+        })
     }
 
     fn is_fully_logged(&self, tree: &ShardTree) -> bool {
@@ -104,11 +122,11 @@ impl ShardRanges {
 
     fn prove_leaves(&self, tree: &ShardTree) -> Result<Vec<LeafProof>, LogError> {
         let mut proofs = Vec::new();
-        for (leaf_index, (robot, leaf)) in (0..).zip(tree.iter_leaves()) {
-            let leaf_sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
-            let ranges = self.0.get(&(robot, ChainId(leaf.chain))).map_or(&[][..], SequenceSet::get_ranges);
-            if ranges.iter().any(|range| range.intersect(&leaf_sequences).is_some()) {
-                proofs.push(LeafProof { leaf, leaf_index, path: tree.get_tree().prove_inclusion(leaf_index)? });
+        for (first_leaf_index, row, requested) in self.join_streams(tree) {
+            for (leaf_index, leaf) in (first_leaf_index..).zip(row.iter_leaves()) {
+                if requested.overlaps(SequenceRange::new(leaf.first_sequence, leaf.last_sequence)) {
+                    proofs.push(LeafProof { leaf, leaf_index, path: tree.get_tree().prove_inclusion(leaf_index)? });
+                }
             }
         }
         Ok(proofs)
@@ -160,8 +178,9 @@ impl Context {
             satisfies_policy: BTreeMap::new(),
         };
         for proof in shards {
-            for (size, path) in skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default() {
-                assembler.get_checkpoint(size).shards.push(ShardProof { path, ..proof.clone() });
+            let paths = skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default();
+            for (proof, (size, path)) in std::iter::repeat_n(proof, paths.len()).zip(paths) {
+                assembler.get_checkpoint(size).shards.push(ShardProof { path, ..proof });
             }
         }
         if let Some(proof) = roster {
@@ -244,12 +263,15 @@ impl Context {
     ) -> Result<Vec<ShardProof>, LogError> {
         let request = ProveShard { history: state.transparency.get_trees(shard), ranges, window_end_ns };
         let replicas = state.shards.get(shard).map_or(&[][..], |shard| &shard.replicas);
-        // The first live replica built the trees. From here, each step of the search would transfer one.
-        if !replicas.contains(&self.mesh.get_node_id())
-            && let Some(&steward) = replicas.iter().find(|&&node| self.control.is_node_live(node))
-            && let Ok(Ok(proofs)) = self.mesh.call(steward, &request, STEWARD_TIMEOUT).await
-        {
-            return Ok(proofs);
+        // The first live replica built the trees, and has the recent ones decoded and hashed.
+        for &node in replicas.iter().filter(|&&node| self.control.is_node_live(node)) {
+            if node == self.mesh.get_node_id() {
+                break;
+            }
+            let timeout = if replicas.contains(&self.mesh.get_node_id()) { PEER_TIMEOUT } else { REPLICA_TIMEOUT };
+            if let Ok(Ok(proofs)) = self.mesh.call(node, &request, timeout).await {
+                return Ok(proofs);
+            }
         }
         self.search_trees(request).await
     }
@@ -278,7 +300,7 @@ impl Context {
 
 /// Returns the roster of the request's site, still without its path in the log.
 async fn find_roster(reader: &mut LogReader<'_>, request: &ProofRequest) -> Result<Option<RosterProof>, LogError> {
-    let Some(latest) = reader.state.transparency.roster_round else {
+    let (Some(site), Some(latest)) = (request.site, reader.state.transparency.roster_round) else {
         return Ok(None);
     };
     let is_late_enough = |link: &RecordLink| link.time_ns >= request.window_end_ns || link.number >= latest.number;
@@ -291,13 +313,13 @@ async fn find_roster(reader: &mut LogReader<'_>, request: &ProofRequest) -> Resu
             break;
         }
         let round = reader.read_round(next_index).await?;
-        if let Some(proof) = open_roster(reader.context, &round, request.site).await? {
+        if let Some(proof) = open_roster(reader.context, &round, site).await? {
             return Ok(Some(proof));
         }
         next_index = round.get_extension().get_indexes().end;
     }
     let latest_round = reader.read_round(latest.log_position - 1).await?;
-    open_roster(reader.context, &latest_round, request.site).await
+    open_roster(reader.context, &latest_round, site).await
 }
 
 async fn open_roster(context: &Context, round: &Round, SiteId(site): SiteId) -> Result<Option<RosterProof>, LogError> {

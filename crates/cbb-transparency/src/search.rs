@@ -94,7 +94,8 @@ impl Context {
     pub async fn prefetch_records(&self, site: SiteId, time_ns: i64) {
         let state = self.control.get_state();
         let (log, is_later) = (&state.transparency, move |link: &RecordLink| link.time_ns >= time_ns);
-        let histories: Vec<_> = state.shards.iter_site(site).map(|shard| log.get_trees(shard.id)).collect();
+        let shards = state.shards.iter_site(site).filter(|shard| shard.replicas.contains(&self.mesh.get_node_id()));
+        let histories: Vec<_> = shards.map(|shard| log.get_trees(shard.id)).collect();
         let trees = histories.iter().map(|history| self.find_first_record::<ShardTree>(history, is_later));
         let attestations = [AttestationKind::Cosignatures, AttestationKind::Timestamp]
             .map(|kind| self.find_first_record::<AttestedCheckpoint>(log.get_attestations(kind), is_later));

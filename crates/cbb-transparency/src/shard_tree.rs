@@ -33,6 +33,21 @@ pub(crate) struct StreamLeaves {
     pub leaves: Vec<StreamLeaf>,
 }
 
+impl StreamLeaves {
+    pub fn iter_leaves(&self) -> impl Iterator<Item = RangeLeaf> {
+        self.leaves.iter().map(|leaf| RangeLeaf {
+            chain: self.stream.chain.0,
+            first_sequence: leaf.sequences.first,
+            last_sequence: leaf.sequences.last,
+            last_hash: leaf.last_hash,
+            seal_digest: leaf.seal_digest,
+            class: self.stream.class as u8,
+            first_received_ns: leaf.first_received_ns,
+            last_received_ns: leaf.last_received_ns,
+        })
+    }
+}
+
 /// The sequences of a stream. Level `n` has those that occur in more than `n` branches of a fork, so
 /// a stream without a fork has one level. A single set would hide every branch after the first.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -95,29 +110,13 @@ impl ShardTree {
         Self { shard, time_ns, streams, tree: OnceLock::new() }
     }
 
-    /// Returns the leaves in the tree's order, each with its robot.
-    pub fn iter_leaves(&self) -> impl Iterator<Item = (RobotId, RangeLeaf)> {
-        self.streams.iter().flat_map(|StreamLeaves { stream, leaves, .. }| {
-            leaves.iter().map(|leaf| {
-                let leaf = RangeLeaf {
-                    chain: stream.chain.0,
-                    first_sequence: leaf.sequences.first,
-                    last_sequence: leaf.sequences.last,
-                    last_hash: leaf.last_hash,
-                    seal_digest: leaf.seal_digest,
-                    class: stream.class as u8,
-                    first_received_ns: leaf.first_received_ns,
-                    last_received_ns: leaf.last_received_ns,
-                };
-                (stream.robot, leaf)
-            })
-        })
-    }
-
     /// Returns the Merkle tree, which is built on first use.
     pub fn get_tree(&self) -> &MerkleTree {
-        self.tree
-            .get_or_init(|| MerkleTree::new(self.iter_leaves().map(|(_, leaf)| leaf.compute_leaf_hash()).collect()))
+        self.tree.get_or_init(|| {
+            MerkleTree::new(
+                self.streams.iter().flat_map(StreamLeaves::iter_leaves).map(|leaf| leaf.compute_leaf_hash()).collect(),
+            )
+        })
     }
 
     /// Returns the log entry of this tree.

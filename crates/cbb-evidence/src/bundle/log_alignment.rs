@@ -1,7 +1,7 @@
 //! Prepares a robot's evidence for export with proofs from the transparency log.
 //!
 //! A leaf commits to the hash and the seal at its end, so each run must end where a leaf ends.
-//! The exporter asks the log for [`DecodedRobot::list_log_ranges`], fetches
+//! The exporter asks the log for [`DecodedRobot::list_runs`], fetches
 //! [`DecodedRobot::list_leaf_remainders`], and then calls [`DecodedRobot::align_with_log`].
 
 use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass, StreamKey};
@@ -25,25 +25,20 @@ pub struct LogRange {
 }
 
 impl DecodedRobot {
-    /// Returns the ranges for which a bundle needs proofs: its runs, and its presence seals.
-    pub fn list_log_ranges(&self, header: &EvidenceHeader) -> Vec<LogRange> {
-        let seals = self.list_standalone_seals().map(|seal| LogRange {
-            chain: seal.body.chain,
-            class: StreamClass::Sealed,
-            sequences: SequenceRange::new(seal.body.sequence, seal.body.sequence),
-        });
+    /// Returns the runs for which a bundle needs proofs, as it does for each presence seal.
+    pub fn list_runs(&self, header: &EvidenceHeader) -> Vec<LogRange> {
         let runs = if self.is_accountable(header) { Run::list(&self.segments) } else { Vec::new() };
         let runs = runs.iter().map(|run| LogRange { chain: run.chain, class: run.class, sequences: run.sequences });
         let outlined_runs = self.get_outline().into_iter().flat_map(|outline| {
             let StreamKey { chain, class, .. } = outline.stream;
             outline.runs.iter().map(move |run| LogRange { chain, class, sequences: run.sequences })
         });
-        seals.chain(runs).chain(outlined_runs).collect()
+        runs.chain(outlined_runs).collect()
     }
 
     /// Returns the entries between the end of each run and the end of the leaf that it ends in.
     pub fn list_leaf_remainders(&self, header: &EvidenceHeader, leaves: &[RangeLeaf]) -> Vec<LogRange> {
-        let runs = self.list_log_ranges(header).into_iter().skip(self.list_standalone_seals().count());
+        let runs = self.list_runs(header).into_iter();
         runs.filter_map(|run| {
             let leaf_end = find_leaf_end(leaves, run.chain, run.class, run.sequences.last)?;
             (leaf_end > run.sequences.last)

@@ -239,11 +239,11 @@ pub fn export_witnessed(robots: &[Robot], selection: Selection) -> Vec<u8> {
     let mut decoded = gather_robots(&header, robots);
     let mut all_leaves = Vec::new();
     for (robot, decoded) in robots.iter().zip(&mut decoded) {
-        let (ranges, mut leaves) = (decoded.list_log_ranges(&header), list_leaves(robot));
+        let (runs, mut leaves) = (decoded.list_runs(&header), list_leaves(robot));
         leaves.retain(|leaf| {
-            ranges
-                .iter()
-                .any(|range| range.sequences.first <= leaf.last_sequence && leaf.first_sequence <= range.sequences.last)
+            let sequences = SequenceRange::new(leaf.first_sequence, leaf.last_sequence);
+            runs.iter().any(|run| run.sequences.intersect(&sequences).is_some())
+                || decoded.list_standalone_seals().any(|seal| sequences.contains(seal.body.sequence))
         });
         let seals: Vec<Seal> = decoded
             .list_leaf_end_seals(&leaves)
