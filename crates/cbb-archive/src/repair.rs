@@ -26,12 +26,13 @@ fn describe_damage(path: &str, reason: impl ToString) -> ArchiveError {
 }
 
 impl Context {
-    /// Uploads the parity of the object at `path`, whose content is `bytes`.
-    pub async fn write_parity(&self, path: &str, bytes: Bytes) -> Result<(), ArchiveError> {
+    /// Uploads the parity of the object at `path`, whose content is `bytes`, and returns its length.
+    pub async fn write_parity(&self, path: &str, bytes: Bytes) -> Result<u64, ArchiveError> {
         let compute = move || Parity::compute(&bytes).map(|parity| encode_envelope(&parity));
         let parity = self.platform.run_blocking(WorkClass::Background, compute).await;
         let parity = parity.map_err(|error| describe_damage(path, error))?;
-        self.objects.write_verified(get_parity_path(path), parity).await.map(drop)
+        self.objects.write_verified(get_parity_path(path), parity.clone()).await?;
+        Ok(parity.len() as u64)
     }
 
     /// Reads the parity of the object at `path`.

@@ -177,15 +177,16 @@ impl ShardWriter<'_> {
         self.context.write_marker(marker).await?;
         let (bytes, extents) = object.finish();
         self.report.written_objects += 1;
-        self.report.written_bytes += bytes.len() as u64;
         let path = get_object_path(shard, object_id);
         // Peers refill a damaged private object.
-        if self.context.is_shared {
-            self.context.write_parity(&path, bytes.clone()).await?;
-        }
+        let parity_length =
+            if self.context.is_shared { self.context.write_parity(&path, bytes.clone()).await? } else { 0 };
+        let object_length = bytes.len() as u64;
         let name = Arc::new(self.context.objects.write_verified(path, bytes).await?);
         for mut extent in extents {
             extent.object = name.clone();
+            extent.byte_count += extent.byte_count * parity_length / object_length;
+            self.report.written_bytes += extent.byte_count;
             self.entry.extents.push(extent);
         }
         Ok(())

@@ -64,7 +64,7 @@ pub struct Extent {
     /// Identifies the retention rules and holds that were applied to the records.
     pub policy_tag: u64,
     pub object: Arc<ObjectName>,
-    /// The size of the blocks and pages.
+    /// The size of the blocks and pages, and of their share of the object's parity.
     pub byte_count: u64,
     times: TimeBounds,
     root: Location,
