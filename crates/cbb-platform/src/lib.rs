@@ -13,6 +13,8 @@ mod network;
 mod prefetch;
 mod system_file_system;
 mod task_group;
+mod thread;
+mod thread_pool;
 
 use std::sync::Arc;
 
@@ -21,7 +23,7 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 pub use clock::{Clock, SystemClock, TokioClock};
-pub use event_loop::configure_event_loop;
+pub use event_loop::{EventLoopKind, configure_event_loop};
 pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};
 pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};

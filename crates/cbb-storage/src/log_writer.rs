@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::{ChainRange, StoredRecord, SummaryFlags};
+use cbb_platform::EventLoopKind;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
@@ -108,8 +109,16 @@ struct LogWriter {
     next_commit: Instant,
 }
 
+pub(crate) fn start_log_writers(shared: &Arc<Shared>) {
+    for lane in 0..LANE_COUNT {
+        // Bulk lanes use this kind too, because a delayed wake-up would leave the disk idle.
+        let event_loop = shared.platform.executor.select_event_loop(EventLoopKind::LiveWrites);
+        shared.tasks.spawn_on(&event_loop, run_log_writer(shared.clone(), lane));
+    }
+}
+
 /// Writes the records of `lane` until the store fails or closes.
-pub(crate) async fn run_log_writer(shared: Arc<Shared>, lane: usize) {
+async fn run_log_writer(shared: Arc<Shared>, lane: usize) {
     let mut writer = LogWriter {
         shared,
         lane,

@@ -9,7 +9,7 @@ use tokio::sync::mpsc;
 use crate::branching::{find_fork, read_held_hash};
 use crate::garbage::{run_garbage_collector, run_monitor};
 use crate::index::{Order, Search};
-use crate::log_writer::{LANE_COUNT, run_log_writer};
+use crate::log_writer::start_log_writers;
 use crate::recovery::recover;
 use crate::scrub::run_scrubber;
 use crate::shared::{Shared, State};
@@ -50,7 +50,7 @@ impl Store {
         let shared = Arc::new(Shared::new(platform, config));
         let _owner = Arc::new(Owner(shared.clone()));
         recover(&shared).await?;
-        (0..LANE_COUNT).for_each(|lane| shared.tasks.spawn(run_log_writer(shared.clone(), lane)));
+        start_log_writers(&shared);
         shared.tasks.spawn(run_monitor(shared.clone()));
         shared.tasks.spawn(run_garbage_collector(shared.clone()));
         if shared.config.scrub_bytes_per_second > 0 {

@@ -73,7 +73,7 @@ pub(super) fn start_call(
 ) -> BoxFuture<'static, Reply> {
     let link = Arc::clone(shared.links.lock().entry((node, lane)).or_insert_with(|| {
         let link = Arc::<Link>::default();
-        shared.tasks.spawn(run_link(shared.clone(), node, lane, link.clone()));
+        shared.spawn_connection(lane, run_link(shared.clone(), node, lane, link.clone()));
         link
     }));
     let (sender, receiver) = oneshot::channel();
@@ -110,7 +110,7 @@ async fn run_link(shared: Arc<Shared>, node: NodeId, lane: MeshLane, link: Arc<L
     let error = match peer {
         None => RpcError::UnknownPeer(node),
         Some(peer) => {
-            let Err(error) = exchange_frames(&shared, &peer, &link).await;
+            let Err(error) = exchange_frames(&shared, &peer, lane, &link).await;
             RpcError::Unreachable { node, cause: error.to_string() }
         }
     };
@@ -125,7 +125,12 @@ async fn run_link(shared: Arc<Shared>, node: NodeId, lane: MeshLane, link: Arc<L
     }
 }
 
-async fn exchange_frames(shared: &Shared, peer: &super::Peer, link: &Link) -> io::Result<std::convert::Infallible> {
+async fn exchange_frames(
+    shared: &Shared,
+    peer: &super::Peer,
+    lane: MeshLane,
+    link: &Link,
+) -> io::Result<std::convert::Infallible> {
     let connecting = async {
         let stream = shared.platform.network.connect(&peer.address).await?;
         shared.keys.get_identity().connect(stream, PROTOCOL, &peer.public_keys).await
@@ -133,6 +138,7 @@ async fn exchange_frames(shared: &Shared, peer: &super::Peer, link: &Link) -> io
     let (input, output) = tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??);
     let sending = async {
         let mut writer = FrameWriter::new(output);
+        writer.queue_frame(&lane, None);
         loop {
             link.has_calls.notified().await;
             let (calls, byte_count) = {

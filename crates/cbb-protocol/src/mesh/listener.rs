@@ -11,7 +11,7 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::{MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared};
 use crate::tls::Acceptor;
-use crate::{FrameReader, FrameWriter, TlsStream, robot};
+use crate::{FrameReader, FrameWriter, robot};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 /// Connections beyond this many unfinished handshakes wait in the kernel's listen queue.
@@ -64,8 +64,11 @@ async fn route_connection(
     }
     let peer = shared.peers.read().values().find(|peer| peer.public_keys.contains(&public_key)).map(|peer| peer.id);
     let caller = peer.ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
-    let serving = serve_calls(shared.clone(), caller, public_key, stream);
-    shared.tasks.spawn(async move {
+    let (input, output) = tokio::io::split(stream);
+    let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
+    let lane = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
+    let serving = serve_calls(shared.clone(), caller, public_key, reader, FrameWriter::new(output));
+    shared.spawn_connection(lane, async move {
         let Err(error) = serving.await;
         tracing::debug!(%error, %caller, "connection from a peer ended");
     });
@@ -76,14 +79,13 @@ async fn serve_calls(
     shared: Arc<Shared>,
     caller: NodeId,
     public_key: PublicKey,
-    stream: TlsStream,
+    mut reader: robot::Reader,
+    mut writer: robot::Writer,
 ) -> io::Result<Infallible> {
-    let (input, output) = tokio::io::split(stream);
     // The permit that travels with each response bounds this channel.
     let (response_sender, mut responses) = mpsc::unbounded_channel();
     let receiving = async {
         let budget = Arc::new(Semaphore::new(MAX_UNANSWERED_BYTES));
-        let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
         loop {
             let length = tokio::time::timeout(IDLE_TIMEOUT, reader.peek_length()).await??;
             let cost = length.clamp(MIN_REQUEST_COST_BYTES, MAX_UNANSWERED_BYTES) as u32;
@@ -100,7 +102,6 @@ async fn serve_calls(
         }
     };
     let sending = async {
-        let mut writer = FrameWriter::new(output);
         let mut batch = Vec::new();
         loop {
             responses.recv_many(&mut batch, usize::MAX).await;

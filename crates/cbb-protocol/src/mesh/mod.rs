@@ -12,12 +12,13 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{NodeId, PublicKey, SigningKey};
-use cbb_platform::{Platform, TaskGroup};
+use cbb_platform::{EventLoopKind, Platform, TaskGroup};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+use tokio::runtime::Handle;
 
 use self::caller::Link;
 use crate::TlsStream;
@@ -31,8 +32,9 @@ const MAX_FRAME_BYTES: usize = 512 << 20;
 /// Another node.
 pub type Peer = crate::robot::NodeContact;
 
-/// Selects a connection, so that large transfers do not delay small, urgent ones.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+/// Selects a connection, so that large transfers do not delay small, urgent ones. It is the
+/// first frame of that connection.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MeshLane {
     Control,
     Live,
@@ -104,9 +106,21 @@ struct Shared {
     robot_handler: RwLock<Option<RobotHandler>>,
     links: Mutex<BTreeMap<(NodeId, MeshLane), Arc<Link>>>,
     tasks: TaskGroup,
+    /// The runtime that started the mesh.
+    runtime: Handle,
 }
 
 impl Shared {
+    /// Starts the task of a connection that carries `lane`. The handlers of its calls run beside it.
+    fn spawn_connection(&self, lane: MeshLane, task: impl Future<Output = ()> + Send + 'static) {
+        let runtime = match lane {
+            MeshLane::Live => self.platform.executor.select_event_loop(EventLoopKind::LiveWrites),
+            MeshLane::Backlog => self.platform.executor.select_event_loop(EventLoopKind::BulkWrites),
+            _ => self.runtime.clone(),
+        };
+        self.tasks.spawn_on(&runtime, task);
+    }
+
     fn dispatch(
         &self,
         caller: NodeId,
@@ -144,6 +158,7 @@ impl Mesh {
             robot_handler: RwLock::default(),
             links: Mutex::default(),
             tasks: TaskGroup::default(),
+            runtime: Handle::current(),
         });
         shared.tasks.spawn(listener::accept_connections(shared.clone(), listener));
         Ok(Self(shared))

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_platform::WorkClass;
+use cbb_platform::EventLoopKind;
 use cbb_protocol::robot::Throttle;
 use tokio::time::Instant;
 
@@ -136,7 +136,7 @@ impl Controller {
 }
 
 pub(super) fn start(context: &Arc<Context>) {
-    let event_loop = context.platform.executor.select_event_loop(WorkClass::Live);
+    let event_loop = context.platform.executor.select_event_loop(EventLoopKind::LiveUploads);
     context.tasks.spawn_on(&event_loop, run_controller(context.clone()));
 }
 

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{ChainRange, RobotId, Segment, StoredRecord};
-use cbb_platform::WorkClass;
+use cbb_platform::{EventLoopKind, WorkClass};
 use cbb_protocol::robot::{NodeMessage, Refusal};
 use cbb_storage::Priority;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
@@ -123,7 +123,9 @@ impl Pipelines {
 pub(super) fn start(context: &Arc<Context>, queues: Queues) {
     for (class, queue) in [UploadClass::Live, UploadClass::Prioritized, UploadClass::Backlog].into_iter().zip(queues.0)
     {
-        context.tasks.spawn(collect_batches(context.clone(), class, queue));
+        let kind = if class == UploadClass::Live { EventLoopKind::LiveWrites } else { EventLoopKind::BulkWrites };
+        let event_loop = context.platform.executor.select_event_loop(kind);
+        context.tasks.spawn_on(&event_loop, collect_batches(context.clone(), class, queue));
     }
 }
 

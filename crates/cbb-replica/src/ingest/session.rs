@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 use std::time::Duration;
 
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
-use cbb_platform::WorkClass;
+use cbb_platform::EventLoopKind;
 use cbb_protocol::RobotConnection;
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
 use cbb_registry::Robot;
@@ -34,10 +34,10 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         Ok(identity) => identity,
         Err(error) => return close_connection(writer, &error, &remote_address).await,
     };
-    let class = if lane == Lane::Live { WorkClass::Live } else { WorkClass::Backlog };
+    let kind = if lane == Lane::Live { EventLoopKind::LiveUploads } else { EventLoopKind::BacklogUploads };
     let session = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
     let connection = Connection::new(context.clone(), session);
-    context.tasks.spawn_on(&context.platform.executor.select_event_loop(class), async move {
+    context.tasks.spawn_on(&context.platform.executor.select_event_loop(kind), async move {
         let Connection { context, session, .. } = &connection;
         context.ingest.sessions.insert(session.clone());
         session.update_placement(&context.control.get_state());

@@ -1,0 +1,109 @@
+//! A pool that gives each job to the thread that finished last.
+//!
+//! That thread's stack, scratch buffers and allocator cache are still in its core's cache. Tokio's
+//! blocking pool wakes the thread that has been idle longest (`journal/ingest-speed.md`).
+
+use std::collections::VecDeque;
+use std::panic::{AssertUnwindSafe, catch_unwind};
+use std::thread::Thread;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+
+use crate::Job;
+use crate::thread::ThreadKind;
+
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+struct State {
+    jobs: VecDeque<Job>,
+    idle_threads: Vec<Thread>,
+    thread_count: usize,
+}
+
+/// Threads start on demand and end when idle. Jobs start in the order of their submission.
+pub(crate) struct ThreadPool {
+    kind: ThreadKind,
+    max_thread_count: usize,
+    state: Mutex<State>,
+}
+
+impl ThreadPool {
+    pub fn new(kind: ThreadKind, max_thread_count: usize) -> Self {
+        Self { kind, max_thread_count, state: Mutex::default() }
+    }
+
+    pub fn submit(&'static self, job: Job) {
+        let mut state = self.state.lock();
+        state.jobs.push_back(job);
+        if let Some(thread) = state.idle_threads.pop() {
+            drop(state);
+            thread.unpark();
+        } else if state.thread_count < self.max_thread_count {
+            state.thread_count += 1;
+            drop(state);
+            self.kind.spawn(|| self.run_jobs());
+        }
+    }
+
+    fn run_jobs(&self) {
+        let thread = std::thread::current();
+        let mut state = self.state.lock();
+        loop {
+            if let Some(job) = state.jobs.pop_front() {
+                drop(state);
+                // The job's caller notices a panic, because it gets no result.
+                drop(catch_unwind(AssertUnwindSafe(job)));
+                state = self.state.lock();
+                continue;
+            }
+            state.idle_threads.push(thread.clone());
+            drop(state);
+            std::thread::park_timeout(IDLE_TIMEOUT);
+            state = self.state.lock();
+            // `submit` removes the thread that it wakes, so one that is still listed is not needed.
+            if let Some(index) = state.idle_threads.iter().position(|idle| idle.id() == thread.id()) {
+                state.idle_threads.remove(index);
+                state.thread_count -= 1;
+                return;
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::HashSet;
+    use std::sync::{Arc, Barrier, mpsc};
+
+    use super::*;
+
+    fn create_pool(max_thread_count: usize) -> &'static ThreadPool {
+        Box::leak(Box::new(ThreadPool::new(ThreadKind { name: "test", nice_increment: 0 }, max_thread_count)))
+    }
+
+    #[test]
+    fn runs_every_job_on_exactly_the_maximum_number_of_threads() {
+        let (pool, barrier) = (create_pool(3), Arc::new(Barrier::new(3)));
+        let (sender, receiver) = mpsc::channel();
+        for _ in 0..300 {
+            let (sender, barrier) = (sender.clone(), barrier.clone());
+            pool.submit(Box::new(move || {
+                barrier.wait();
+                sender.send(std::thread::current().id()).unwrap();
+            }));
+        }
+        drop(sender);
+        let thread_ids: Vec<_> = receiver.iter().collect();
+        assert_eq!((thread_ids.len(), thread_ids.iter().collect::<HashSet<_>>().len()), (300, 3));
+    }
+
+    #[test]
+    fn runs_later_jobs_after_one_panics() {
+        let (pool, (sender, receiver)) = (create_pool(1), mpsc::channel());
+        pool.submit(Box::new(|| panic!("planted")));
+        pool.submit(Box::new(move || sender.send(7).unwrap()));
+        assert_eq!(receiver.recv(), Ok(7));
+    }
+}
