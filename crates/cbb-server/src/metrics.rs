@@ -154,6 +154,7 @@ fn add_storage_and_query_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_gauge("cbb_disk_available_bytes", "Free space on the data disk.", store.available_bytes as f64);
     metrics.add_gauge("cbb_stored_bytes", "Recorded data and indexes on the disk.", store.stored_bytes as f64);
     metrics.add_counter("cbb_disk_written_bytes", "Bytes written by the store.", store.written_bytes);
+    metrics.add_counter("cbb_kept_logs", "Logs that the disk was too slow to rewrite by robot.", store.kept_log_count);
     metrics.add_counter("cbb_disk_read_bytes", "Bytes read by the store.", store.read_bytes);
     let archive = node.history.archive.get_stats();
     metrics.add_counter("cbb_archive_written_bytes", "Bytes committed to the cold tier.", archive.totals.written_bytes);

@@ -17,6 +17,8 @@ const MAX_BLOCK_BYTES: usize = 256 << 10;
 pub(crate) struct RecordBytes {
     pub metadata: Bytes,
     pub segment: Bytes,
+    /// Where the write-ahead log has the record, if it is in a memtable.
+    pub log_offset: u64,
 }
 
 /// A block in memory.
@@ -38,7 +40,7 @@ impl Block {
             layer,
             metadata_length: metadata.len(),
             length: record.get_length(),
-            records: smallvec![RecordBytes { metadata, segment: record.segment }],
+            records: smallvec![RecordBytes { metadata, segment: record.segment, log_offset: 0 }],
             summary: record.metadata.summary,
         }
     }

@@ -3,8 +3,7 @@
 use bytes::Bytes;
 use cbb_format::{RecordMetadata, SequenceRange, Summary};
 
-use crate::directory::{FileKind, Location};
-use crate::index::{Node, Target};
+use crate::index::Node;
 use crate::{SearchInterrupt, StreamIndex};
 
 /// The outcome for one cited digest. Of the outcomes in several blocks, the greatest holds.
@@ -55,10 +54,7 @@ impl StreamIndex<'_> {
 
     pub(crate) fn read_unchecked_metadata(&self, node: &Node) -> Option<Bytes> {
         let (shared, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
-        let Target::Block { metadata_length: length, .. } = entry.target else {
-            return None;
-        };
-        (shared.metadata_cache.get(&entry.location))
-            .or_else(|| shared.directory.read(FileKind::Data, Location { length, ..entry.location }).ok())
+        let length = entry.get_metadata_length()?;
+        shared.metadata_cache.get(&entry.location).or_else(|| shared.directory.read_block_range(entry, 0..length).ok())
     }
 }

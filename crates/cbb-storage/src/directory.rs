@@ -68,6 +68,12 @@ impl WritableFile {
         (self.file.write_all_at(bytes, offset)).map_err(|error| StoreError::from_write(&self.path, error))
     }
 
+    /// Durably sets the file's length.
+    pub fn truncate(&self, length: u64) -> Result<(), StoreError> {
+        self.file.set_length(length).map_err(|error| StoreError::from_write(&self.path, error))?;
+        self.sync()
+    }
+
     pub fn sync(&self) -> Result<(), StoreError> {
         (self.file.sync()).map_err(|error| StoreError::from_sync(&self.path, error))
     }
@@ -132,6 +138,14 @@ impl Directory {
     /// Makes creations, renames and removals durable.
     pub fn sync(&self) -> Result<(), StoreError> {
         (self.file_system.sync_directory(&self.path)).map_err(|error| StoreError::from_sync(&self.path, error))
+    }
+
+    /// Renames a file, replacing any at `destination`. The change is not yet durable.
+    pub fn rename_file(&self, source: (FileId, FileKind), destination: (FileId, FileKind)) -> Result<(), StoreError> {
+        let paths = [source, destination].map(|(id, kind)| self.get_path(id, kind));
+        self.file_system.rename(&paths[0], &paths[1]).map_err(|error| StoreError::from_write(&paths[1], error))?;
+        [source, destination].iter().for_each(|file| self.open_files.remove(file));
+        Ok(())
     }
 
     /// Removes a file if it exists. After a failure, the next start removes it.

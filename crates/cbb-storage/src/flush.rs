@@ -13,7 +13,7 @@ use crate::catalog::Catalog;
 use crate::directory::{FileId, FileKind, WritableFile};
 use crate::frame::{TARGET_FRAME_BYTES, encode_frame};
 use crate::index::{Entry, IndexFile, Node, Target, write_index};
-use crate::shared::Shared;
+use crate::shared::{OpenLog, Shared};
 
 /// The number of indexes of one level that are merged into one of the next.
 const MERGE_FANOUT: usize = 8;
@@ -219,17 +219,11 @@ impl Shared {
             let entries = nodes.iter().filter_map(Node::get_entry).cloned().collect();
             return self.index_entries(id, log.length, entries);
         }
-        let blocks = nodes.iter().filter_map(|node| match node {
+        let blocks = nodes.into_iter().filter_map(|node| match node {
             Node::Memory(block) => Some(block),
             Node::Stored(..) => None,
         });
-        let mut writer = TableWriter::create(self, id)?;
-        blocks.clone().try_for_each(|block| writer.push(block.clone()))?;
-        let table = writer.finish()?;
-        for (block, entry) in blocks.zip(&table.entries) {
-            self.cache_metadata(entry.location, block.encode_metadata());
-        }
-        Ok(table)
+        self.write_memtable(id, &blocks.collect::<Vec<_>>())
     }
 
     /// Closes the current logs, and waits until every record inserted so far is in an indexed
@@ -247,21 +241,22 @@ impl Shared {
     }
 }
 
-/// Adds the closed log `id` to the catalog, and recycles it if it is a write-ahead log.
+/// Adds the closed log `id` to the catalog, and recycles it if it is a write-ahead log that was rewritten.
 pub(crate) async fn index_log(shared: Arc<Shared>, id: FileId) {
-    let kind = shared.state.lock().open_logs[&id].kind;
     let attempt = || async {
         let table = shared.try_write(move |shared| shared.write_table(id)).await?;
+        let log = shared.state.lock().open_logs[&id];
         let mut update = CatalogUpdate::begin(&shared).await;
         update.catalog.add_table(table.index, table.data_bytes, &table.entries);
         update.indexed_log = Some(id);
         update.merge_indexes().await?;
-        update.commit().await
+        update.commit().await.map(|()| log)
     };
-    if let Err(error) = shared.retry_while_full(attempt).await {
-        return shared.fail(error);
-    }
-    if kind == FileKind::Log {
+    let OpenLog { kind, is_renamed, .. } = match shared.retry_while_full(attempt).await {
+        Ok(log) => log,
+        Err(error) => return shared.fail(error),
+    };
+    if kind == FileKind::Log && !is_renamed {
         shared.directory.close_file(id, kind);
         let replaced = shared.state.lock().spare_log.replace(id);
         if let Some(spare) = replaced {

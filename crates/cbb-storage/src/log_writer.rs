@@ -180,7 +180,7 @@ impl LogWriter {
 
     async fn create_log(&self) -> Result<CurrentLog, StoreError> {
         let (shared, kind) = (&self.shared, self.kind);
-        let mut log = OpenLog { kind, is_created: false, length: 0 };
+        let mut log = OpenLog { kind, is_created: false, is_renamed: false, length: 0 };
         let (id, spare) = {
             let mut state = shared.state.lock();
             let id = shared.allocate_file_id(&mut state);
@@ -191,8 +191,7 @@ impl LogWriter {
             let directory = &shared.directory;
             if let Some(spare) = spare {
                 // If the rename fails, a new file is created, and the next start removes the spare.
-                let paths = [spare, id].map(|id| directory.get_path(id, kind));
-                let _ = directory.file_system.rename(&paths[0], &paths[1]);
+                let _ = directory.rename_file((spare, kind), (id, kind));
             }
             let file = directory.open_writable(id, kind)?;
             directory.sync()?;
@@ -269,6 +268,7 @@ impl Batch {
                 block.records[0] = RecordBytes {
                     metadata: frame.bytes.slice(start..middle),
                     segment: frame.bytes.slice(middle..start + block.length),
+                    log_offset: location.offset,
                 };
             } else {
                 shared.cache_metadata(location, block.encode_metadata());

@@ -10,9 +10,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::StoreError;
 use crate::block::{parse_metadata, parse_records};
-use crate::directory::{FileKind, Location};
 use crate::error::ReadError;
-use crate::index::{Entry, Interrupt, Node, Order, PinnedPages, Search, Target};
+use crate::index::{Entry, Interrupt, Node, Order, PinnedPages, Search};
 use crate::ranges::Branch;
 use crate::shared::Shared;
 
@@ -83,10 +82,7 @@ impl RecordPart for RecordMetadata {
 fn get_metadata_length(node: &Node) -> usize {
     match node {
         Node::Memory(block) => block.metadata_length,
-        Node::Stored(page, index) => match page[*index].target {
-            Target::Block { metadata_length, .. } => metadata_length as usize,
-            _ => 0,
-        },
+        Node::Stored(page, index) => page[*index].get_metadata_length().unwrap_or(0) as usize,
     }
 }
 
@@ -140,12 +136,11 @@ impl Shared {
         if let Some(bytes) = self.get_cached_bytes::<T>(node) {
             return decode_block(node, &bytes);
         }
-        let location = node.get_entry().expect("memtable blocks are cached").location;
-        let length = get_read_length::<T>(node) as u32;
-        let bytes = self.directory.read(FileKind::Data, Location { length, ..location })?;
+        let entry = node.get_entry().expect("memtable blocks are cached");
+        let bytes = self.directory.read_block_range(entry, 0..get_read_length::<T>(node) as u32)?;
         let rows = decode_block(node, &bytes)?;
         if T::IS_METADATA {
-            self.cache_metadata(location, Bytes::copy_from_slice(&bytes));
+            self.cache_metadata(entry.location, Bytes::copy_from_slice(&bytes));
         }
         Ok(rows)
     }

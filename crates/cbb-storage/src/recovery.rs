@@ -109,7 +109,7 @@ impl Shared {
                 &[FileKind::Data]
             };
             if let [kind] = *kept_kinds {
-                open_logs.insert(id, OpenLog { kind, is_created: true, length: 0 });
+                open_logs.insert(id, OpenLog { kind, is_created: true, is_renamed: false, length: 0 });
             }
             for kind in FileKind::ALL {
                 if exists(kind) && !kept_kinds.contains(&kind) {
@@ -185,6 +185,7 @@ impl Shared {
 
     fn replay_block(&self, scanned: ScannedBlock) {
         let mut block = Block::from_records(scanned.layer, scanned.records);
+        block.records[0].log_offset = scanned.location.offset;
         let streams = &mut self.state.lock().streams;
         (streams.get_or_create(&block.summary.stream)).add_live_block(scanned.location.file, &mut block, 1);
     }

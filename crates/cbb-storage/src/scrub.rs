@@ -42,17 +42,18 @@ fn verify_hashes(records: &[StoredRecord]) -> Result<(), ReadError> {
 }
 
 impl Shared {
-    /// Checks the blocks `page[start..end]`, which ascend in one file, with one read. It blocks.
+    /// Checks the blocks `page[start..end]`, which ascend in one file, with one read unless they are scattered. It blocks.
     fn check_blocks(&self, page: &Page, start: usize, end: usize, checks_hashes: bool) -> Vec<(Entry, ReadError)> {
         let (first, last) = (page[start].location, page[end - 1].location);
         let length = (last.offset - first.offset) as u32 + last.length;
-        let span = self.directory.read(FileKind::Data, Location { length, ..first });
+        let is_contiguous = matches!(page[start].target, Target::Block { .. });
+        let span = is_contiguous.then(|| self.directory.read(FileKind::Data, Location { length, ..first }));
         let check_block = |index: usize| {
             let (node, location) = (Node::Stored(page.clone(), index), page[index].location);
             let offset = (location.offset - first.offset) as usize;
             let result = match &span {
-                Ok(span) => decode_block(&node, &span.slice(offset..offset + location.length as usize)),
-                Err(_) => self.read_block::<StoredRecord>(&node),
+                Some(Ok(span)) => decode_block(&node, &span.slice(offset..offset + location.length as usize)),
+                _ => self.read_block::<StoredRecord>(&node),
             };
             let result = result.and_then(|records| match checks_hashes {
                 true => verify_hashes(&records),
@@ -88,9 +89,7 @@ impl Shared {
         };
         let catalog = self.get_catalog();
         entries.retain(|entry| {
-            matches!(entry.target, Target::Block { .. })
-                && entry.location.file == id
-                && catalog.manifest.is_present(entry)
+            entry.get_metadata_length().is_some() && entry.location.file == id && catalog.manifest.is_present(entry)
         });
         entries.sort_unstable_by_key(|entry| entry.location.offset);
         let (page, mut start, mut failures) = (Page::from(entries), 0, Vec::new());

@@ -5,7 +5,6 @@ use cbb_format::codec::Reader;
 use cbb_format::{RecordMetadata, Seal, Segment, SequenceRange, StreamKey};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::directory::{FileKind, Location};
 use crate::index::Node;
 use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
 
@@ -32,18 +31,17 @@ impl StreamIndex<'_> {
     fn read_segment_prefix(&self, node: &Node, sequence: u64) -> Option<Segment> {
         let (shared, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
         let metadata = self.read_unchecked_metadata(node)?;
-        let (mut offset, mut end) = (entry.location.offset + metadata.len() as u64, node.get_sequences().first);
+        let (mut offset, mut end) = (metadata.len() as u32, node.get_sequences().first);
         // Damage in the skipped records leads to a wrong record or offset, and so to no seal.
         for record in RecordMetadata::iter_unchecked(&metadata) {
             end += record.token_digests.len() as u64;
             if sequence < end {
                 let checked = RecordMetadata::parse(&metadata.slice_ref(record.bytes)).ok()?;
                 let length = (checked.get_length_without_payloads() - record.bytes.len()) as u32;
-                let prefix =
-                    shared.directory.read(FileKind::Data, Location { offset, length, ..entry.location }).ok()?;
+                let prefix = shared.directory.read_block_range(entry, offset..offset.checked_add(length)?).ok()?;
                 return checked.parse_segment_prefix(&Bytes::from([record.bytes, &prefix].concat())).ok();
             }
-            offset += record.segment_length as u64;
+            offset = offset.checked_add(record.segment_length.try_into().ok()?)?;
         }
         None
     }

@@ -17,6 +17,7 @@ use crate::cold::ColdTier;
 use crate::directory::{Directory, FileId, FileKind, Location};
 use crate::index::{Page, Snapshot};
 use crate::log_writer::{LANE_COUNT, LaneQueue};
+use crate::memtable::RewriteBackoff;
 use crate::stats::Counter;
 use crate::streams::Streams;
 use crate::{DamageReport, StoreConfig, StoreError, StoreStats};
@@ -31,6 +32,8 @@ const FULL_DISK_RETRY_INTERVAL: Duration = Duration::from_millis(250);
 pub(crate) struct OpenLog {
     pub kind: FileKind,
     pub is_created: bool,
+    /// Whether a write-ahead log has become the data file of its table.
+    pub is_renamed: bool,
     pub length: u64,
 }
 
@@ -43,6 +46,7 @@ pub(crate) struct State {
     pub version: u64,
     pub lanes: [LaneQueue; LANE_COUNT],
     pub bulk_throttle: BulkThrottle,
+    pub rewrite_backoff: RewriteBackoff,
     /// The bytes that are accepted and not yet durable, by priority.
     pub pending_bytes: [u64; 2],
     /// The numbers of the inserts that must read stored records before they are queued.

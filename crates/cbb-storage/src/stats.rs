@@ -40,6 +40,8 @@ pub struct StoreStats {
     pub refused_inserts: u64,
     /// Syncs of logs and bulk files.
     pub commit_count: u64,
+    /// Write-ahead logs that became data files, because the disk was too slow to rewrite them.
+    pub kept_log_count: u64,
     pub written_bytes: u64,
     pub read_bytes: u64,
     pub scrubbed_bytes: u64,

@@ -10,12 +10,13 @@ use crate::block::Block;
 use crate::cold::ObjectName;
 use crate::directory::{FileId, Location};
 use crate::ranges::Layer;
+use crate::scattered::RecordLocation;
 
 /// The children of one entry, or the roots of one index file.
 pub(crate) type Page = Arc<[Entry]>;
 
 /// What an entry points to.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) enum Target {
     /// A block in a data file.
     Block { layer: Layer, metadata_length: u32 },
@@ -27,6 +28,8 @@ pub(crate) enum Target {
     ColdPage { layer: Layer },
     /// A block of an extent, and where its token digests are in the object.
     ColdBlock { layer: Layer, digest_offset: Option<u64> },
+    /// A block in a data file that was a write-ahead log. Its location has the offset of its first record.
+    ScatteredBlock { layer: Layer, metadata_length: u32, records: Arc<[RecordLocation]> },
 }
 
 /// The summary and location of a block, or of everything below a page.
@@ -104,10 +107,21 @@ impl Entry {
         }
     }
 
+    /// Returns the size of the metadata, if this is a block in a data file.
+    pub fn get_metadata_length(&self) -> Option<u32> {
+        match self.target {
+            Target::Block { metadata_length, .. } | Target::ScatteredBlock { metadata_length, .. } => {
+                Some(metadata_length)
+            }
+            _ => None,
+        }
+    }
+
     /// Returns the layer, unless the entry may span several.
     pub fn get_layer(&self) -> Option<Layer> {
         match self.target {
             Target::Block { layer, .. }
+            | Target::ScatteredBlock { layer, .. }
             | Target::Extent { layer, .. }
             | Target::ColdPage { layer }
             | Target::ColdBlock { layer, .. } => Some(layer),
@@ -118,7 +132,7 @@ impl Entry {
     /// Returns the file of the manifest on which the entry depends, unless it is inside an extent.
     pub fn get_owner(&self) -> Option<FileId> {
         match self.target {
-            Target::Block { .. } | Target::Page => Some(self.location.file),
+            Target::Block { .. } | Target::ScatteredBlock { .. } | Target::Page => Some(self.location.file),
             Target::Extent { owner, .. } => Some(owner),
             Target::ColdPage { .. } | Target::ColdBlock { .. } => None,
         }

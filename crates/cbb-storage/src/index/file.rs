@@ -51,7 +51,8 @@ fn append_page(file: FileId, entries: &[Entry], output: &mut Vec<u8>) -> Locatio
 pub(crate) fn append_tree(file: FileId, mut nodes: Vec<Entry>, page_target: Target, output: &mut Vec<u8>) -> Entry {
     let page_length = if page_target == Target::Page { MAX_PAGE_ENTRIES } else { MAX_COLD_PAGE_ENTRIES };
     loop {
-        let create_parent = |page: &[Entry]| Entry::for_page(page, page_target, append_page(file, page, output));
+        let create_parent =
+            |page: &[Entry]| Entry::for_page(page, page_target.clone(), append_page(file, page, output));
         nodes = nodes.chunks(page_length).map(create_parent).collect();
         if nodes.len() == 1 {
             return nodes.remove(0);

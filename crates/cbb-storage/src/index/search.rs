@@ -216,7 +216,7 @@ impl<'a> Search<'a> {
         while missing_pages.len() < max_missing_pages
             && let Some(node) = queue.pop()
         {
-            let page = match node.get_entry().map(|entry| (entry, entry.target)) {
+            let page = match node.get_entry().map(|entry| (entry, &entry.target)) {
                 Some((entry, Target::Page)) => self.load_page(entry.location)?,
                 Some((entry, Target::Extent { .. } | Target::ColdPage { .. })) if self.reads_extents => {
                     let Some(page) = self.get_cold_page(entry.location) else {

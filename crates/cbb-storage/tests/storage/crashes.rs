@@ -49,8 +49,9 @@ async fn run_workload(
 
 #[tokio::test(start_paused = true)]
 async fn power_loss_keeps_every_confirmed_record_and_reports_no_damage() {
-    let seed_count = std::env::var("CBB_CRASH_SEEDS").map_or(40, |text| text.parse().unwrap());
+    let seed_count = std::env::var("CBB_CRASH_SEEDS").map_or(80, |text| text.parse().unwrap());
     let chains = [0, 1, 2].map(|robot| TestChain::generate(robot, ENTRY_COUNT));
+    let mut kept_log_count = 0;
     for seed in 0..seed_count {
         println!("seed={seed}");
         let mut random = StdRng::seed_from_u64(seed);
@@ -58,9 +59,11 @@ async fn power_loss_keeps_every_confirmed_record_and_reports_no_damage() {
         for _ in 0..4 {
             let max_count = if random.random() { 30 } else { 500 };
             disk.lock_faults().operations_until_power_loss = Some(random.random_range(0..max_count));
-            let platform = create_memory_platform(&disk, random.random());
+            let create_platform = if seed % 80 < 40 { create_memory_platform } else { create_slow_platform };
+            let platform = create_platform(&disk, random.random());
             if let Ok(store) = Store::open(platform, create_small_config()).await {
                 run_workload(&store, &chains, &mut random, &mut confirmed).await;
+                kept_log_count += store.get_stats().kept_log_count;
                 assert_eq!(take_damage_kinds(&store), []);
             }
             disk = disk.cut_power(random.random());
@@ -78,4 +81,5 @@ async fn power_loss_keeps_every_confirmed_record_and_reports_no_damage() {
             assert_eq!(take_damage_kinds(&store), []);
         }
     }
+    assert!(kept_log_count > 0 || seed_count <= 40);
 }

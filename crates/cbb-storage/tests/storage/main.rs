@@ -4,5 +4,6 @@ mod crashes;
 mod damage;
 mod disk_faults;
 mod inserts;
+mod kept_logs;
 mod reads;
 mod support;

@@ -1,7 +1,9 @@
 use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
 
 use cbb_format::StoredRecord;
-use cbb_platform::MemoryFileSystem;
+use cbb_platform::{Executor, Job, MemoryFileSystem, Platform, WorkClass};
 use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
 use cbb_storage::{DamageKind, InsertOutcome, Priority, Store, StoreConfig};
 
@@ -17,6 +19,30 @@ pub fn create_small_config() -> StoreConfig {
         reserved_disk_bytes: 0,
         ..StoreConfig::new("/store")
     }
+}
+
+/// Delays one job in three, so that others overtake it.
+struct SlowExecutor(Platform);
+
+impl Executor for SlowExecutor {
+    fn submit(&self, _class: WorkClass, job: Job) {
+        let delay_ms = if self.0.generate_random::<u32>().is_multiple_of(3) { 200 } else { 0 };
+        tokio::spawn(async move {
+            tokio::time::sleep(Duration::from_millis(delay_ms)).await;
+            job();
+        });
+    }
+
+    fn get_parallelism(&self) -> usize {
+        2
+    }
+}
+
+/// Returns a platform on which logs often fill faster than they are rewritten.
+pub fn create_slow_platform(disk: &MemoryFileSystem, seed: u64) -> Platform {
+    let mut platform = create_memory_platform(disk, seed);
+    platform.executor = Arc::new(SlowExecutor(platform.clone()));
+    platform
 }
 
 pub async fn open_store_with(disk: &MemoryFileSystem, config: StoreConfig) -> Store {

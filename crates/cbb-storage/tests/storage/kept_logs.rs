@@ -1,0 +1,61 @@
+//! Write-ahead logs that become data files, because they fill faster than they can be rewritten.
+
+use cbb_format::{Segment, SequenceRange};
+use cbb_platform::{FileSystem, MemoryFileSystem};
+use cbb_storage::testing::TestChain;
+use cbb_storage::{DamageKind, Priority, Store};
+
+use crate::support::*;
+
+async fn create_disk_with_kept_logs() -> (MemoryFileSystem, [TestChain; 3]) {
+    let disk = MemoryFileSystem::default();
+    let chains = [1, 2, 3].map(|robot| TestChain::generate(robot, 2000));
+    let store = Store::open(create_slow_platform(&disk, 1), create_small_config()).await.unwrap();
+    for first in (0..2000).step_by(10) {
+        let records = chains.iter().map(|chain| chain.build_record(first, first + 9));
+        store.insert(records.collect(), Priority::Live).await.unwrap();
+    }
+    store.close().await;
+    let (kept_count, table_count) = (store.get_stats().kept_log_count as usize, list_files(&disk, "data").len());
+    assert!(kept_count > table_count / 3 && kept_count < table_count, "{kept_count} of {table_count}");
+    (disk, chains)
+}
+
+#[tokio::test(start_paused = true)]
+async fn kept_logs_serve_every_record_its_metadata_and_its_seal() {
+    let (disk, chains) = create_disk_with_kept_logs().await;
+    let store = open_store(&disk.cut_power(1)).await;
+    assert_complete(&store, &chains).await;
+    let stream = chains[1].stream;
+    for record in chains[1].build_records(10) {
+        let last = record.get_summary().range.sequences.last;
+        let page = store.read_metadata(&stream, SequenceRange::new(last, last), usize::MAX).await.unwrap();
+        assert_eq!(page.records, [record.metadata]);
+        let expected = Segment::parse(record.segment).unwrap().seals.pop();
+        assert_eq!(store.read_seals(vec![(stream, last)]).await.unwrap(), [expected]);
+    }
+    assert_eq!(store.scrub(|_| ()).await.unwrap().damage, []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn indexes_of_kept_logs_are_rebuilt_without_loss() {
+    let (disk, chains) = create_disk_with_kept_logs().await;
+    list_files(&disk, "index").iter().for_each(|(path, _)| disk.remove_file(path).unwrap());
+    let store = open_store(&disk).await;
+    assert_complete(&store, &chains).await;
+    assert!(take_damage_kinds(&store).iter().all(|kind| *kind == DamageKind::Index));
+}
+
+#[tokio::test(start_paused = true)]
+async fn damage_in_each_table_is_found_and_can_be_refilled() {
+    let (disk, chains) = create_disk_with_kept_logs().await;
+    let files = list_files(&disk, "data");
+    files.iter().for_each(|(path, _)| disk.flip_bit(path, 1000));
+    let store = open_store(&disk).await;
+    assert_eq!(store.scrub(|_| ()).await.unwrap().damage.len(), files.len());
+    for chain in &chains {
+        assert_consistent(&store, chain).await;
+    }
+    insert_chains(&store, &chains).await;
+    assert_complete(&store, &chains).await;
+}
