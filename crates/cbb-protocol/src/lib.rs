@@ -2,7 +2,6 @@
 
 mod frame;
 mod mesh;
-mod read_ahead;
 pub mod robot;
 mod tls;
 

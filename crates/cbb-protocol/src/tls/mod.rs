@@ -1,5 +1,11 @@
 //! TLS 1.3 with raw Ed25519 public keys (RFC 7250). No certificate and no clock is involved.
 
+mod handshake;
+mod record;
+mod stream;
+#[cfg(test)]
+mod tests;
+
 use std::collections::BTreeMap;
 use std::io;
 use std::sync::{Arc, LazyLock};
@@ -8,25 +14,23 @@ use cbb_format::{PublicKey, Signature, SigningKey};
 use cbb_platform::BoxedStream;
 use parking_lot::RwLock;
 use rustls::client::danger::{HandshakeSignatureValid, ServerCertVerified, ServerCertVerifier};
-use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption};
+use rustls::client::{AlwaysResolvesClientRawPublicKeys, Resumption, UnbufferedClientConnection};
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, ServerName, UnixTime};
 use rustls::server::danger::{ClientCertVerified, ClientCertVerifier};
-use rustls::server::{ClientHello, ResolvesServerCert};
+use rustls::server::{ClientHello, ResolvesServerCert, UnbufferedServerConnection};
 use rustls::sign::CertifiedKey;
 use rustls::{
     CertificateError, ClientConfig, DigitallySignedStruct, DistinguishedName, Error, ServerConfig, SignatureScheme,
 };
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::read_ahead::ReadAheadStream;
+use self::handshake::run_handshake;
+pub use self::stream::TlsStream;
 
 /// The DER that precedes an Ed25519 seed in a PKCS#8 document (RFC 8410).
 const PRIVATE_KEY_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
 /// The DER that precedes an Ed25519 key in a SubjectPublicKeyInfo (RFC 8410).
 const PUBLIC_KEY_PREFIX: &[u8] = b"\x30\x2a\x30\x05\x06\x03\x2b\x65\x70\x03\x21\x00";
-/// Ciphertext that one connection may buffer, and so the size of one socket write.
-const WRITE_BUFFER_BYTES: usize = 256 << 10;
 
 static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
     Arc::new(CryptoProvider {
@@ -35,9 +39,6 @@ static PROVIDER: LazyLock<Arc<CryptoProvider>> = LazyLock::new(|| {
         ..aws_lc_rs::default_provider()
     })
 });
-
-/// An authenticated, encrypted connection.
-pub type TlsStream = tokio_rustls::TlsStream<ReadAheadStream>;
 
 fn parse_public_key(der: &CertificateDer<'_>) -> Result<PublicKey, Error> {
     let key = der.strip_prefix(PUBLIC_KEY_PREFIX).and_then(|key| key.try_into().ok());
@@ -138,7 +139,7 @@ impl TlsIdentity {
     /// Performs the client handshake for `protocol` with a server that holds one of `pinned_keys`.
     pub(crate) async fn connect(
         &self,
-        stream: BoxedStream,
+        mut socket: BoxedStream,
         protocol: &[u8],
         pinned_keys: &[PublicKey],
     ) -> io::Result<TlsStream> {
@@ -149,13 +150,14 @@ impl TlsIdentity {
             .with_custom_certificate_verifier(Arc::new(KeyVerifier { pinned_keys: pinned_keys.to_vec() }))
             .with_client_cert_resolver(Arc::new(AlwaysResolvesClientRawPublicKeys::new(self.0.clone())));
         config.alpn_protocols = vec![protocol.to_vec()];
+        config.enable_secret_extraction = true;
         config.resumption = Resumption::disabled();
         let name = pinned_keys.first().map(format_server_name).unwrap_or_default();
         let name = ServerName::try_from(name).map_err(|_| io::Error::other("no key of the node is pinned"))?;
-        let connecting = TlsConnector::from(Arc::new(config)).connect(name, ReadAheadStream::new(stream));
-        let mut stream = connecting.await.map_err(|error| explain_version_refusal(error, protocol))?;
-        stream.get_mut().1.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
-        Ok(stream.into())
+        let mut connection = UnbufferedClientConnection::new(Arc::new(config), name).map_err(io::Error::other)?;
+        let handshake = run_handshake(&mut socket, &mut connection, |client, input| client.process_tls_records(input));
+        handshake.await.map_err(|error| explain_version_refusal(error, protocol))?;
+        Ok(TlsStream::new(socket, connection.dangerous_into_kernel_connection().map_err(io::Error::other)?))
     }
 }
 
@@ -228,7 +230,8 @@ impl KeyRing {
             .with_cert_resolver(self.clone());
         config.alpn_protocols = protocols.iter().map(|protocol| protocol.to_vec()).collect();
         config.send_tls13_tickets = 0;
-        Acceptor(Arc::new(config).into())
+        config.enable_secret_extraction = true;
+        Acceptor(Arc::new(config))
     }
 }
 
@@ -244,34 +247,17 @@ fn explain_version_refusal(error: io::Error, protocol: &[u8]) -> io::Error {
 
 /// The server side of the handshake.
 #[derive(Clone)]
-pub(crate) struct Acceptor(TlsAcceptor);
+pub(crate) struct Acceptor(Arc<ServerConfig>);
 
 impl Acceptor {
     /// Returns the connection, the negotiated protocol and the key that the client proved to hold.
-    pub async fn accept(&self, stream: BoxedStream) -> io::Result<(TlsStream, Vec<u8>, PublicKey)> {
-        let mut stream = self.0.accept(ReadAheadStream::new(stream)).await?;
-        let connection = stream.get_mut().1;
-        connection.set_buffer_limit(Some(WRITE_BUFFER_BYTES));
+    pub async fn accept(&self, mut socket: BoxedStream) -> io::Result<(TlsStream, Vec<u8>, PublicKey)> {
+        let mut connection = UnbufferedServerConnection::new(self.0.clone()).map_err(io::Error::other)?;
+        run_handshake(&mut socket, &mut connection, |server, input| server.process_tls_records(input)).await?;
         let protocol = connection.alpn_protocol().unwrap_or_default().to_vec();
         let key = connection.peer_certificates().and_then(<[_]>::first).ok_or(Error::NoCertificatesPresented);
         let public_key = key.and_then(parse_public_key).map_err(io::Error::other)?;
-        Ok((stream.into(), protocol, public_key))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use cbb_format::NodeId;
-    use cbb_platform::Platform;
-
-    use super::*;
-
-    #[tokio::test]
-    async fn node_refuses_an_unknown_protocol_version_by_name() {
-        let (platform, key) = (Platform::system(), SigningKey::from_seed([1; 32]));
-        let mesh = crate::Mesh::start(platform.clone(), NodeId(1), key.clone(), "127.0.0.1:0").await.unwrap();
-        let stream = platform.network.connect(mesh.get_address()).await.unwrap();
-        let result = TlsIdentity::new(&key).connect(stream, b"cbb-robot/2", &[key.get_public_key()]).await;
-        assert_eq!(result.err().unwrap().to_string(), "the node does not support protocol version cbb-robot/2");
+        let keys = connection.dangerous_into_kernel_connection().map_err(io::Error::other)?;
+        Ok((TlsStream::new(socket, keys), protocol, public_key))
     }
 }
