@@ -213,6 +213,7 @@ impl Entry<'_> {
 
     /// Appends the hashed bytes that precede the previous hash, zero-padded to whole SHA-256
     /// blocks. They do not depend on other entries, so many can be compressed in parallel.
+    #[inline(always)]
     pub(crate) fn write_hash_prefix(&self, payload_digest: &Hash, output: &mut Vec<u8>) {
         let start = output.len();
         let Header { flags, pose, .. } = self.header;
@@ -224,15 +225,18 @@ impl Entry<'_> {
             !self.subjects.is_empty(),
             !self.citations.is_empty(),
         ];
-        output.put_u8(ENTRY_DOMAIN);
-        output.put_u8(bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit)));
-        output.put_u64_le(self.header.sequence);
-        output.put_u32_le(self.header.boot);
-        output.put_u64_le(self.header.monotonic_time);
-        output.put_i64_le(self.header.wall_time);
-        output.put_u64_le(self.header.hlc);
-        output.put_u64_le(self.header.durable_count);
-        output.put_slice(&payload_digest.0);
+        let mut fixed_fields = [0; 78];
+        let mut fields = &mut fixed_fields[..];
+        fields.put_u8(ENTRY_DOMAIN);
+        fields.put_u8(bits.iter().rev().fold(0, |byte, &bit| byte << 1 | u8::from(bit)));
+        fields.put_u64_le(self.header.sequence);
+        fields.put_u32_le(self.header.boot);
+        fields.put_u64_le(self.header.monotonic_time);
+        fields.put_i64_le(self.header.wall_time);
+        fields.put_u64_le(self.header.hlc);
+        fields.put_u64_le(self.header.durable_count);
+        fields.put_slice(&payload_digest.0);
+        output.put_slice(&fixed_fields);
         output.put_name(self.event_type);
         output.put_name(self.zone);
         output.put_name(self.source);
@@ -249,7 +253,10 @@ impl Entry<'_> {
             output.put_u16_le(self.citations.len() as u16);
             self.citations.iter().for_each(|citation| citation.write(output));
         }
-        output.resize(start + (output.len() - start).next_multiple_of(SHA256_BLOCK_BYTES), 0);
+        // A fixed length needs no call to `memset`.
+        let end = start + (output.len() - start).next_multiple_of(SHA256_BLOCK_BYTES);
+        output.put_slice(&[0; SHA256_BLOCK_BYTES]);
+        output.truncate(end);
     }
 
     /// Returns the entry's hash. `previous_hash` is [`Hash::ZERO`] for a genesis entry.

@@ -13,15 +13,17 @@ use crate::entry::{PAYLOAD_HEAD_BYTES, Salt, build_payload_head};
 
 /// Prefixes are written and compressed in runs of about this size, which stay in the cache. It also
 /// bounds memory, since dictionary-coded names can expand 256 times in a prefix.
-const PREFIX_RUN_BYTES: usize = 32 << 10;
+const PREFIX_RUN_BYTES: usize = 12 << 10;
+/// A run is a multiple of this many prefixes, so that they fill the widest backend.
+const LANE_COUNT: usize = 16;
 
 /// Appends the midstate of each entry of `segments` to `midstates`.
 pub(super) fn compute_midstates(segments: &[&DecodedSegment], midstates: &mut Vec<Midstate>) {
     let backend = HashBackend::detect();
     let entry_count = segments.iter().map(|segment| segment.rows.len()).sum();
     let mut payload_digests = compute_payload_digests(backend, segments, entry_count).into_iter();
-    let mut prefixes = Vec::with_capacity(PREFIX_RUN_BYTES.min(entry_count * 256) + 1024);
-    let mut prefix_ends = Vec::with_capacity(entry_count.min(PREFIX_RUN_BYTES / 128 + 1));
+    let mut prefixes = Vec::with_capacity(PREFIX_RUN_BYTES.min(entry_count * 256) + LANE_COUNT * 256);
+    let mut prefix_ends = Vec::with_capacity(entry_count.min(PREFIX_RUN_BYTES / 128 + LANE_COUNT));
     let mut flush_prefixes = |prefixes: &mut Vec<u8>, prefix_ends: &mut Vec<usize>| {
         let mut start = 0;
         let build_message = |end| Message { head: [], body: &prefixes[std::mem::replace(&mut start, end)..end] };
@@ -36,7 +38,7 @@ pub(super) fn compute_midstates(segments: &[&DecodedSegment], midstates: &mut Ve
             };
             segment.get_entry(index).write_hash_prefix(&payload_digest, &mut prefixes);
             prefix_ends.push(prefixes.len());
-            if prefixes.len() >= PREFIX_RUN_BYTES {
+            if prefixes.len() >= PREFIX_RUN_BYTES && prefix_ends.len().is_multiple_of(LANE_COUNT) {
                 flush_prefixes(&mut prefixes, &mut prefix_ends);
             }
         }
