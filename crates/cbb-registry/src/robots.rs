@@ -20,6 +20,7 @@ pub const MAX_KEYS_PER_ROBOT: usize = 4096;
 pub const MAX_CHAINS_PER_ROBOT: usize = 4096;
 /// The prefix of the names of recorder robots, which enrolment refuses.
 pub const RECORDER_NAME_PREFIX: &str = "cbb.";
+const SHARD_PAGE_LENGTH: u32 = 512;
 
 /// The start of a robot's placement in a site. It lasts until the next one, or until retirement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -137,6 +138,8 @@ pub struct Robots {
     by_chain: OrdMap<ChainId, RobotId>,
     by_shard: MultiIndex<ShardId, RobotId>,
     by_site: MultiIndex<SiteId, RobotId>,
+    /// The shard of each robot, in pages of consecutive ids. Unlike `by_id`, it fits a core's cache.
+    shard_pages: OrdMap<u32, Arc<[Option<ShardId>; SHARD_PAGE_LENGTH as usize]>>,
 }
 
 impl Serialize for Robots {
@@ -227,7 +230,7 @@ impl Robots {
         }
         self.by_key.extend(robot.keys.iter().map(|key| (key.id, id)));
         self.by_chain.extend(robot.chains.iter().map(|chain| (chain.id, id)));
-        self.by_shard.insert(robot.shard, id);
+        self.index_shard(id, robot.shard);
         robot.site_history.iter().for_each(|stay| self.by_site.insert(stay.site, id));
         self.by_id.insert(id, Arc::new(robot));
     }
@@ -255,8 +258,18 @@ impl Robots {
     pub(crate) fn set_shard(&mut self, id: RobotId, shard: ShardId) -> Result<(), CommandError> {
         let previous = std::mem::replace(&mut self.get_mut(id)?.shard, shard);
         self.by_shard.remove(&previous, &id);
-        self.by_shard.insert(shard, id);
+        self.index_shard(id, shard);
         Ok(())
+    }
+
+    fn index_shard(&mut self, id: RobotId, shard: ShardId) {
+        self.by_shard.insert(shard, id);
+        let page = self.shard_pages.entry(id.0 / SHARD_PAGE_LENGTH).or_insert_with(|| Arc::new([None; _]));
+        Arc::make_mut(page)[(id.0 % SHARD_PAGE_LENGTH) as usize] = Some(shard);
+    }
+
+    pub(crate) fn get_shard_id(&self, id: RobotId) -> Option<ShardId> {
+        self.shard_pages.get(&(id.0 / SHARD_PAGE_LENGTH))?[(id.0 % SHARD_PAGE_LENGTH) as usize]
     }
 
     pub(crate) fn register_chain(&mut self, id: RobotId, chain: ChainId, time: i64) -> Result<(), CommandError> {

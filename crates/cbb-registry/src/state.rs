@@ -106,7 +106,7 @@ impl ControlState {
 
     /// Returns the shard that stores the data of `robot`.
     pub fn get_robot_shard(&self, robot: RobotId) -> Option<&Arc<Shard>> {
-        self.shards.get(self.robots.get(robot)?.shard)
+        self.shards.get(self.robots.get_shard_id(robot)?)
     }
 
     /// Runs `command`. Handlers may fail halfway, because `apply_at` then discards the state.
