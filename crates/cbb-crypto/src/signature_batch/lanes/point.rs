@@ -23,10 +23,9 @@ impl TableEntry {
 
     /// Starts loading the entry into the cache.
     #[inline]
-    #[target_feature(enable = "avx512dq,avx512ifma")]
     pub fn prefetch(&self) {
-        _mm_prefetch::<_MM_HINT_T1>(self.0.as_ptr().cast());
-        _mm_prefetch::<_MM_HINT_T1>(self.0[8..].as_ptr().cast());
+        // The processor drops most of a long run of prefetch instructions, but no load.
+        std::hint::black_box(self.0[0] ^ self.0[8]);
     }
 }
 
