@@ -24,6 +24,9 @@ pub(crate) const LANE_COUNT: usize = 3;
 const LIVE_LANE: usize = 0;
 /// Bulk records wait this many commit intervals for a full frame.
 const BULK_INTERVAL_FACTOR: u32 = 6;
+/// A write-ahead log of this age has two full blocks of each stream. It is then closed at a sixth of
+/// its limit, because fresh memory and fresh disk blocks cost more than recycled ones.
+const FULL_BLOCKS_AGE: Duration = Duration::from_millis(6200);
 /// A live commit that takes this long is logged.
 const SLOW_COMMIT_DURATION: Duration = Duration::from_millis(150);
 
@@ -97,7 +100,7 @@ pub(crate) fn choose_lane(lanes: &[LaneQueue; LANE_COUNT], priority: Priority) -
 struct CurrentLog {
     file: Arc<WritableFile>,
     length: u64,
-    deadline: Instant,
+    created_at: Instant,
 }
 
 struct LogWriter {
@@ -142,12 +145,15 @@ impl LogWriter {
             (queue.is_empty(), queue.is_due(), state.flush_through)
         };
         let (now, config) = (Instant::now(), &self.shared.config);
+        let age = self.log.as_ref().map_or(Duration::ZERO, |log| now - log.created_at);
         let (max_length, interval) = match self.lane {
+            LIVE_LANE if age >= FULL_BLOCKS_AGE => (config.memtable_bytes / 6, config.commit_interval),
             LIVE_LANE => (config.memtable_bytes, config.commit_interval),
             _ => (config.bulk_file_bytes, config.commit_interval * BULK_INTERVAL_FACTOR),
         };
-        let is_finished =
-            |log: &mut CurrentLog| log.length >= max_length || now >= log.deadline || log.file.id <= flush_through;
+        let is_finished = |log: &mut CurrentLog| {
+            log.length >= max_length || age >= config.max_log_age || log.file.id <= flush_through
+        };
         if let Some(log) = self.log.take_if(is_finished) {
             (self.shared.tasks).spawn(index_log(self.shared.clone(), log.file.id));
         }
@@ -158,7 +164,7 @@ impl LogWriter {
         let wakeup = self.shared.lane_wakeups[self.lane].notified();
         match (is_empty, &self.log) {
             (true, None) => wakeup.await,
-            (true, Some(log)) => drop(tokio::time::timeout_at(log.deadline, wakeup).await),
+            (true, Some(log)) => drop(tokio::time::timeout_at(log.created_at + config.max_log_age, wakeup).await),
             (false, _) => drop(tokio::time::timeout_at(self.next_commit, wakeup).await),
         }
         Ok(())
@@ -200,7 +206,7 @@ impl LogWriter {
         let file = shared.retry_while_full(|| shared.try_write(create)).await?;
         log.is_created = true;
         shared.state.lock().open_logs.insert(id, log);
-        Ok(CurrentLog { file: Arc::new(file), length: 0, deadline: Instant::now() + shared.config.max_log_age })
+        Ok(CurrentLog { file: Arc::new(file), length: 0, created_at: Instant::now() })
     }
 
     async fn commit_batch(&mut self) -> Result<(), StoreError> {
