@@ -50,6 +50,10 @@ impl Stream {
         if let Some(index) = self.pending.iter().position(|row| *row == (branch, *range)) {
             self.pending.remove(index);
         }
+        // A list on the heap costs every later record a cache miss.
+        if self.pending.is_empty() {
+            self.pending.shrink_to_fit();
+        }
     }
 
     /// Adds the range of `summary`, and flags `summary` if `hlc` does not increase into it.
