@@ -28,7 +28,7 @@ impl ReplicaOptions {
     pub fn new(quarantine_directory: PathBuf) -> Self {
         Self {
             quarantine_directory,
-            clock_error_bound: Duration::from_millis(1),
+            clock_error_bound: Duration::from_millis(10),
             live_batch_interval: Duration::from_millis(12),
             live_budget_bytes: 32 << 20,
             backlog_budget_bytes: 64 << 20,
