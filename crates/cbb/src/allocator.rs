@@ -27,6 +27,20 @@ pub fn disable_page_retention() {
     }
 }
 
+/// Unmaps the executable's read-only pages, most of which only its start needed: relocations and
+/// the options of every command. Pages that are used again return from the page cache.
+pub fn release_executable_pages() {
+    unsafe extern "C" {
+        static __executable_start: u8;
+        static etext: u8;
+    }
+    let start = &raw const __executable_start;
+    let length = (&raw const etext).addr() - start.addr();
+    // SAFETY: the linker's symbols enclose segments that are mapped from the file and never
+    // written, so their contents do not change. A refusal only costs memory.
+    let _ = unsafe { rustix::mm::madvise(start.cast_mut().cast(), length, rustix::mm::Advice::LinuxDontNeed) };
+}
+
 /// Starts a thread that bounds the retained pages. After a few large queries, each arena would
 /// otherwise keep as much as one of them used.
 pub fn limit_page_retention() -> std::io::Result<()> {

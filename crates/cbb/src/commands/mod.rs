@@ -86,6 +86,7 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
         // A robot has few cores and little memory to spare.
         Command::Agent(_) | Command::Bridge(_) => {
             crate::allocator::disable_page_retention();
+            crate::allocator::release_executable_pages();
             initialize_logging("warn", false);
             // The allocator would round each thread's heap up to huge pages. A refusal only costs memory.
             let _ = rustix::thread::disable_transparent_huge_pages(true);
