@@ -15,11 +15,14 @@ use serde::Serialize;
 use crate::AgentError;
 use crate::lines::LineSplitter;
 use crate::messages::{Command, Response, append_line};
+use crate::socket::BURST_INTERVAL;
 
 /// The limit of requests that wait for a stalled or restarting agent.
 const SEND_BUFFER_BYTES: usize = 16 << 20;
 /// The interval at which buffered requests are retried and commands are polled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// How long a call in a burst polls for its response before it sleeps.
+const RESPONSE_POLL_DURATION: Duration = Duration::from_micros(50);
 
 struct Request {
     id: u64,
@@ -45,6 +48,7 @@ struct Connection {
     /// The events that were lost and not yet reported, and when the first of them happened.
     dropped_events: Option<(u64, Instant)>,
     has_retry_thread: bool,
+    last_call_end: Instant,
 }
 
 pub(crate) struct AgentClient {
@@ -67,6 +71,7 @@ impl AgentClient {
             awaited: Vec::new(),
             dropped_events: None,
             has_retry_thread: false,
+            last_call_end: Instant::now(),
         };
         Ok(Self { connection: Arc::new(Mutex::new(connection)), response_timeout })
     }
@@ -79,11 +84,15 @@ impl AgentClient {
         let can_wait = connection.is_idle();
         let id = connection.enqueue_request(request, 1)?;
         connection.awaited.push((id, None));
-        let deadline = Instant::now() + if can_wait { self.response_timeout } else { Duration::ZERO };
+        let start = Instant::now();
+        let deadline = start + if can_wait { self.response_timeout } else { Duration::ZERO };
+        let is_in_burst = start < connection.last_call_end + BURST_INTERVAL;
+        let poll_deadline = if is_in_burst { deadline.min(start + RESPONSE_POLL_DURATION) } else { start };
         connection.write_or_disconnect();
-        while !connection.is_idle() && connection.wait_for_socket(deadline) {
+        while !connection.is_idle() && (Instant::now() < poll_deadline || connection.wait_for_socket(deadline)) {
             connection.exchange_messages();
         }
+        connection.last_call_end = Instant::now();
         let response = connection.take_response(id);
         self.start_retry_thread(&mut connection)?;
         Ok(response)

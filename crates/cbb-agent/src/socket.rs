@@ -6,10 +6,10 @@ use std::net::Shutdown;
 use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use cbb_client::Robot;
-use rustix::event::{PollFd, PollFlags};
+use rustix::event::{PollFd, PollFlags, Timespec};
 use tokio::io::AsyncWriteExt;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::runtime::Handle;
@@ -24,6 +24,9 @@ const MAX_CONNECTION_COUNT: usize = 256;
 /// The agent's user and group may record.
 const SOCKET_MODE: u32 = 0o660;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// A request that follows a response within this time is part of a burst. Both ends then poll
+/// instead of sleeping, because a wake-up takes several times as long as the request.
+pub(crate) const BURST_INTERVAL: Duration = Duration::from_micros(250);
 
 /// A bound agent socket. Dropping it removes the socket file.
 pub struct SocketServer {
@@ -126,14 +129,27 @@ async fn serve_connection(stream: UnixStream, robot: Robot, mut is_stopped: watc
     }
 }
 
+/// Returns how long it waited. A thread that waits in `read` instead would also wake whenever the
+/// client reads a response.
+fn wait_for_request(stream: &std::os::unix::net::UnixStream, is_in_burst: bool) -> io::Result<Duration> {
+    let poll_stream = |timeout: Option<Timespec>| {
+        rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(stream, PollFlags::IN)], timeout.as_ref()))
+    };
+    let start = Instant::now();
+    while poll_stream((is_in_burst && start.elapsed() < BURST_INTERVAL).then(Timespec::default))? == 0 {
+        std::thread::yield_now();
+    }
+    Ok(start.elapsed())
+}
+
 /// Blocks its thread on `stream`.
 async fn serve_requests(mut stream: &std::os::unix::net::UnixStream, mut session: Session) -> io::Result<()> {
     let mut buffer = vec![0; READ_BUFFER_BYTES];
     let mut lines = Vec::new();
     let mut is_client_reading = true;
+    let mut is_in_burst = false;
     loop {
-        // Linux also wakes a thread that waits in `read` whenever the client reads a response.
-        rustix::io::retry_on_intr(|| rustix::event::poll(&mut [PollFd::new(stream, PollFlags::IN)], None))?;
+        is_in_burst = wait_for_request(stream, is_in_burst)? < BURST_INTERVAL;
         let length = stream.read(&mut buffer)?;
         let input = if length == 0 { b"\n" } else { &buffer[..length] };
         session.handle_input(input, &mut lines).await;
