@@ -7,8 +7,8 @@ A chain has one writer, but robot software is several processes in C++ and Pytho
 
 **The socket carries the same JSON Lines as standard input.** A caller needs its token before it sends its
 message, and only the chain's writer can compute that, so a call is a round trip. Its cost is two process wake-ups,
-not the encoding: on a shared machine the median was 45 to 120 µs at 5,000 events/s and about 300 µs at 150 events/s, where
-both sides run cold, against 1.4 µs and 25 µs embedded. A binary encoding or shared memory would keep the wake-ups, so
+not the encoding ([the figures](robot-spool.md#the-cost-of-a-call-and-of-the-library)).
+A binary encoding or shared memory would keep the wake-ups, so
 neither was built. A stalled agent costs a caller one 10 ms timeout; after that, events queue without tokens.
 
 **ROS 2 tokens travel on a side topic**, because message types cannot change. Matching by digest alone would link

@@ -31,22 +31,42 @@ an option. It protects as much as sealing every 25 ms, and costs the radio and t
 
 ## The cost of a call, and of the library
 
-The wrong guess was that hashing would decide these. It does in a loop, where a call takes 1.4 µs. At 150 events/s the
-caller sleeps between calls, and on our shared virtual machine the same call takes 25 µs. A control settled why:
-formatting a token, 0.25 µs in a loop, takes 17 µs after the same sleep, and an idle recorder with only that call
-already uses 0.9% of a core. The cost is per wake-up, about 70 µs of CPU each.
+The wrong guess was that hashing would decide these. It does in a loop, where a call takes 1 µs. At 150 events/s the
+caller sleeps between calls, and on our virtual machines a sleeping core loses its caches. `machine_floor.c` measures
+that without the library. After 6.6 ms of sleep:
 
-| Change | Wake-ups per second | Background CPU |
+| Step | Quiet machine | Shared, loaded machine |
 |---|---|---|
-| Writes handed to a thread pool | 193 to 233 | 2.2 to 2.8% |
-| the same, without tail writes | 105 | 1.8% |
-| A thread of the writer's own (495f548) | 128 to 132 | 2.2 to 2.3% |
+| A wake-up, in CPU time | 30 to 60 µs | 70 µs |
+| Reading one byte from each of 8 pages, p99 | 2.4 to 4.6 µs | 6 µs |
+| An echo over a Unix socket, median; p99 | 24 to 54 µs; 49 to 163 µs | 270 µs; 1.3 to 1.8 ms |
+| Appending and syncing 2.5 KB, in CPU time | 200 to 280 µs | 450 to 530 µs, and 5 wake-ups |
 
-The thread removes a third of the wake-ups; its gain in CPU is within the noise. Tail writes stay, because a killed
-process would otherwise lose four times as many events. The target of 1% is missed on this machine.
+A call that returns a token needs more than 8 pages of code and data. Its profile is flat over 35 functions, with no system
+call, so 5 µs is out of reach there. And ten seals a second need 70 wake-ups, not the 30 that we expected: five for the
+timer and the sync, one to send and one for the answer. Tail writes add 30.
 
-Over the socket, polling for the response for 100 µs before sleeping (6263b32, then removed) lowered the median from
-114–127 µs to 66–72 µs. The p99 stayed near 300 µs, and the caller pays the CPU.
+| Change | Its gain |
+|---|---|
+| A thread for the writer instead of a pool (495f548) | 193–233 to 128–132 wake-ups a second; CPU within the noise |
+| That thread without an async runtime, whose timer wheel wakes every 64 ms (31affb4) | To 110–122 wake-ups |
+| Replacing the hedge timer instead of postponing it, which leaves its wake-up in place | To 97–98 wake-ups. With the previous row, 1.15–1.38% of a core became 0.98–1.37%, which overlap |
+| Two resident segment buffers (75a1810). A fresh buffer costs one call in ten a page fault | p99 at 5,000 events/s from 5.2–7.4 µs to 3.9–5.2 µs, for 0.7 MB; measured with the next row |
+| Comparing the first 12 names instead of hashing; no allocation for C's token | Hashing was an eighth of a cold call's profile. The gain is within the noise |
+| A thread per socket connection instead of a task beside the upload (2b98636) | Median at 150 events/s from 95–135 µs to 66–187 µs: within the noise. Kept because polling needs it |
+| Both ends of the socket poll while calls are under 250 µs apart (f4c74e4) | At 5,000 events/s, on the loaded machine: median from 115 to 20 µs, p99 from 440–580 to 170–190 µs |
+
+Polling keeps the agent's thread busy above 4,000 events/s: a whole core instead of a third, while the caller's time in the
+call falls from 62% to 13%. At 150 events/s nothing polls. Polling in the client alone (6263b32, then removed) only halved
+the median, because the agent still slept.
+
+Measured without the library, or only reasoned, and not built:
+
+- Overwriting a preallocated journal, or writing it directly, saved up to a third of a sync's CPU, under 0.1% of a core
+  on the quiet machine. Preallocating writes every byte twice.
+- Without tail writes the library would be at about 0.9% (calculated), and a killed process would lose four times as many events.
+- A memory-mapped tail needs no wake-up, but a record call could then wait for the disk in a page fault.
+- A chain head in shared memory would remove the socket's round trip, and let one faulty process invalidate the others' tokens.
 
 ## Memory with a day of backlog
 
@@ -54,7 +74,19 @@ A day is 13 million events in over 20,000 segments. The agent first peaked at 43
 copied each frame's descriptor into B-tree nodes that ascending insertion leaves half empty, and the allocator kept the
 pages that rebatching had freed. Returning pages at once saved 3 MB by itself; with shared descriptors
 (ef83e3f) the private part is 13.3 MB. The peak is 32.8 MB, because 17 to 20 MB are mapped pages of the one large binary.
-A separate agent binary is the next step.
+Many of those are needed only to start: relocations, and the options of every command. The agent now unmaps the binary's
+read-only pages after parsing its arguments, which saved 5 MB of a development build's 37.
+
+## Wrong answers that the documentation had only described
+
+| Answer | Cause | Fix |
+|---|---|---|
+| An honest robot was blamed for a fork | Damage to the last write before a crash looked like a torn write, so its numbers were signed again | An unsynced commit frame follows each sync, before the seal leaves (b2cd919). Syncing it too would double the wear |
+| A bridge was covered for up to 10 s after its broker fell silent, and for as long as it was stopped | Its own heartbeats, anchors and shutdown entry gave coverage | Only a packet from the broker extends its chain (72d7e4a) |
+| A paused socket agent was covered, although its clients kept producing events | Its first heartbeat afterwards preceded their reports | An overdue heartbeat is preceded by `cbb.overflow` (26f80a3) |
+
+One case remains. A loss that a program reports late, with `age_ms`, marks only the span since the previous entry. The entry
+states the earlier time, but no index leads from an earlier window to it.
 
 ## Each fault's test
 
@@ -69,5 +101,6 @@ Tests are in `crates/cbb-client/tests/robot`; `crates/cbb/tests/end_to_end/robot
 | A boot in 1970, jumps of months | `bounds_true_time_whatever_the_wall_clock_shows` |
 | A peer's absurd `hlc` | `merges_a_plausible_token_and_only_cites_an_absurd_one` |
 | A restored or cloned image | `uploads_the_branch_of_a_restored_image_…` |
+| Damage to the last write before a crash | `starts_a_new_chain_instead_of_forking_when_the_last_write_…` |
 | A wiped spool | `starts_a_new_chain_on_a_wiped_spool` |
 | A wreck with an unsealed tail | `salvages_the_unsealed_tail_without_keys_or_writes` |
