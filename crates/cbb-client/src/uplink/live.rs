@@ -22,6 +22,8 @@ const STANDBY_PING_INTERVAL: Duration = Duration::from_secs(20);
 const HOLDINGS_INTERVAL: Duration = Duration::from_secs(3);
 /// A time request that is due within this time shares the write of a segment.
 const COALESCING_TIME: Duration = Duration::from_millis(50);
+/// A periodic anchor waits this long for a segment, so that an idle robot's shares the write of a heartbeat.
+const MAX_ANCHOR_DELAY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(75);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
 /// After a hedge, the lane returns to a more preferred replica no sooner than this.
@@ -66,6 +68,8 @@ struct LiveLane {
     latency: LatencyEstimate,
     placement_epoch: u64,
     anchor_at: Instant,
+    /// Whether `anchor_at` follows a recorded anchor, and not an outage or a failure.
+    is_anchor_periodic: bool,
     /// The first anchor after an outage is sealed at once, since it dates the backlog.
     should_seal_anchor: bool,
     probed_at: Instant,
@@ -83,6 +87,7 @@ pub(crate) async fn run_live_lane(shared: Arc<Shared>) {
         latency: LatencyEstimate { mean: Duration::from_millis(50), variation: Duration::from_millis(40) },
         placement_epoch: 0,
         anchor_at: now,
+        is_anchor_periodic: false,
         should_seal_anchor: true,
         probed_at: now,
         has_requested_final_anchor: false,
@@ -239,7 +244,7 @@ impl LiveLane {
         uplink.hedge_count += u64::from(is_hedge);
         uplink.index.live_queue.requeue_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
         if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none() {
-            (self.anchor_at, self.should_seal_anchor) = (now, true);
+            (self.anchor_at, self.is_anchor_periodic, self.should_seal_anchor) = (now, false, true);
         }
         uplink.should_send_holdings = true;
         drop(uplink);
@@ -311,8 +316,10 @@ impl LiveLane {
             let is_retry = self.has_requested_final_anchor;
             request_at = request_at.min(if is_retry { self.probed_at + ANCHOR_RETRY_DELAY } else { now });
         }
+        let max_delay =
+            if request_at == self.anchor_at && self.is_anchor_periodic { MAX_ANCHOR_DELAY } else { Duration::ZERO };
         let can_coalesce = has_sent_segment && now >= self.probed_at + FAST_PROBE_INTERVAL;
-        if (can_coalesce && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at) {
+        if (can_coalesce && request_at <= now + COALESCING_TIME) || deadline.is_due(request_at + max_delay) {
             primary.request_time(&self.shared, now);
             self.probed_at = now;
             self.has_requested_final_anchor = is_anchor_needed;
@@ -411,6 +418,7 @@ impl LiveLane {
             recording.chain.record_anchor(anchor, recording.spool_bytes).is_ok()
         });
         self.anchor_at = now + if is_recorded { ANCHOR_INTERVAL } else { ANCHOR_RETRY_DELAY };
+        self.is_anchor_periodic = is_recorded;
         if is_recorded && is_needed {
             self.shared.uplink.lock().anchor_needed_after = None;
             self.shared.progress.notify_waiters();

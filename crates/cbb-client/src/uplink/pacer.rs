@@ -18,11 +18,15 @@ const TARGET_DELAY: Duration = Duration::from_millis(70);
 const INITIAL_TARGET_DELAY: Duration = Duration::from_millis(15);
 const TARGET_GROWTH_DIVISOR: u32 = 100;
 /// The target while an investigation waits. It is higher, so the other robots' backlog yields.
-const PRIORITIZED_TARGET_DELAY: Duration = Duration::from_millis(200);
+const PRIORITIZED_TARGET_DELAY: Duration = Duration::from_millis(180);
 /// The factor by which the window changes at once when an investigation starts or stops waiting.
 const PRIORITIZED_WINDOW_FACTOR: f64 = 3.0;
 /// Below this queueing delay the link counts as not full.
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
+/// The target and the short queue grow by these shares of the base round trip. A long path has more
+/// jitter, and few rounds per second in which to recover from it.
+const TARGET_ROUND_TRIP_SHARE: f64 = 0.25;
+const SHORT_QUEUE_ROUND_TRIP_SHARE: f64 = 0.15;
 /// The least growth per round on a link that is not full, which matters if its round trip is long.
 const SHORT_QUEUE_GAIN: f64 = 1.25;
 const MIN_GAIN: f64 = 0.5;
@@ -48,6 +52,8 @@ const BASE_DELAY_PERIOD: Duration = Duration::from_secs(600);
 /// trip is limited to this, plus the time since its first sample divided by `BASE_GROWTH_DIVISOR`.
 const INITIAL_BASE_ROUND_TRIP: Duration = Duration::from_millis(20);
 const BASE_GROWTH_DIVISOR: u32 = 50;
+/// Other robots' backlog explains no more than this of a round trip.
+const MAX_UNSEEN_QUEUE_DELAY: Duration = Duration::from_millis(250);
 /// The interval between time requests while the window limits the upload, and so the shortest round.
 pub(super) const FAST_PROBE_INTERVAL: Duration = Duration::from_millis(50);
 const PRIORITIZED_PROBE_INTERVAL: Duration = Duration::from_millis(10);
@@ -79,8 +85,9 @@ impl BaseRoundTrip {
             (self.minimums, self.period_end) = ([self.minimums[1], Duration::MAX], now + BASE_DELAY_PERIOD);
         }
         self.minimums[1] = self.minimums[1].min(round_trip);
-        let limit = INITIAL_BASE_ROUND_TRIP + (now - *self.first_sample_at.get_or_insert(now)) / BASE_GROWTH_DIVISOR;
-        self.minimums.into_iter().fold(limit, Duration::min)
+        let minimum = self.minimums[0].min(self.minimums[1]);
+        let growth = (now - *self.first_sample_at.get_or_insert(now)) / BASE_GROWTH_DIVISOR;
+        minimum.min(minimum.saturating_sub(MAX_UNSEEN_QUEUE_DELAY).max(INITIAL_BASE_ROUND_TRIP) + growth)
     }
 }
 
@@ -192,9 +199,12 @@ impl Pacer {
             true => (PRIORITIZED_TARGET_DELAY, MAX_PRIORITIZED_GAIN),
             false => (TARGET_DELAY.min(INITIAL_TARGET_DELAY + (now - started_at) / TARGET_GROWTH_DIVISOR), MAX_GAIN),
         };
+        let long_path_delay = base_round_trip.saturating_sub(FAST_PROBE_INTERVAL);
+        let target = base_round_trip + target_delay + long_path_delay.mul_f64(TARGET_ROUND_TRIP_SHARE);
+        let short_queue_delay = SHORT_QUEUE_DELAY + long_path_delay.mul_f64(SHORT_QUEUE_ROUND_TRIP_SHARE);
         // The sample reflects the previous round's window, so a full correction would oscillate.
-        let gain = (base_round_trip + target_delay).div_duration_f64(round_trip).sqrt();
-        let min_gain = if self.queueing_delay < SHORT_QUEUE_DELAY { SHORT_QUEUE_GAIN } else { MIN_GAIN };
+        let gain = target.div_duration_f64(round_trip).sqrt();
+        let min_gain = if self.queueing_delay < short_queue_delay { SHORT_QUEUE_GAIN } else { MIN_GAIN };
         let window_bytes =
             self.window_bytes * gain.clamp(min_gain, max_gain) + WINDOW_INCREMENT_FACTOR * self.window_bytes.sqrt();
         self.was_window_limited = self.is_window_limited();
