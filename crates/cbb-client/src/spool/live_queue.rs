@@ -62,8 +62,8 @@ impl LiveQueue {
         self.byte_count
     }
 
-    /// Returns the unsent segments that must become backlog. Once one is too old, all are except
-    /// recent expedited ones: expired one by one, they could not be merged.
+    /// Returns the unsent segments that must become backlog. Under a throttle, once one is too old, all
+    /// are except recent expedited ones: expired one by one, they could not be merged.
     pub(super) fn list_expired_keys(&self, now: Instant) -> Vec<SegmentKey> {
         let is_expired = |segment: &LiveSegment| {
             self.byte_count > MAX_LIVE_BYTES || now > segment.sealed_at + MAX_LIVE_AGE + self.throttle_delay
@@ -72,7 +72,8 @@ impl LiveQueue {
         if !unsent.peek().is_some_and(|oldest| is_expired(oldest)) {
             return Vec::new();
         }
-        unsent.filter(|segment| !segment.is_expedited || is_expired(segment)).map(|segment| segment.key).collect()
+        let is_throttled = |segment: &LiveSegment| !segment.is_expedited && !self.throttle_delay.is_zero();
+        unsent.filter(|segment| is_throttled(segment) || is_expired(segment)).map(|segment| segment.key).collect()
     }
 
     /// Returns the oldest unsent segments, until they reach `byte_limit`, and marks them as in flight.

@@ -19,8 +19,9 @@ const INITIAL_TARGET_DELAY: Duration = Duration::from_millis(15);
 const TARGET_GROWTH_DIVISOR: u32 = 100;
 /// The target while an investigation waits. It is higher, so the other robots' backlog yields.
 const PRIORITIZED_TARGET_DELAY: Duration = Duration::from_millis(180);
-/// The factor by which the window changes at once when an investigation starts or stops waiting.
-const PRIORITIZED_WINDOW_FACTOR: f64 = 3.0;
+/// When an investigation starts waiting, the window grows at once by this multiple, up to the limit.
+const PRIORITIZED_WINDOW_FACTOR: f64 = 7.0;
+const MAX_PRIORITIZED_INCREASE_BYTES: f64 = 128e3;
 /// Below this queueing delay the link counts as not full.
 const SHORT_QUEUE_DELAY: Duration = Duration::from_millis(15);
 /// The target and the short queue grow by these shares of the base round trip. A long path has more
@@ -94,6 +95,8 @@ impl BaseRoundTrip {
 pub(crate) struct Pacer {
     /// The backlog that one round may write.
     window_bytes: f64,
+    /// The window before the latest investigation.
+    ordinary_window_bytes: f64,
     /// What the current round has written, and what the previous one wrote beyond its window.
     written_bytes: f64,
     written_at: Instant,
@@ -120,6 +123,7 @@ impl Pacer {
     pub fn new(limit: Option<NonZeroU64>, now: Instant) -> Self {
         Self {
             window_bytes: INITIAL_WINDOW_BYTES,
+            ordinary_window_bytes: INITIAL_WINDOW_BYTES,
             written_bytes: 0.0,
             written_at: now,
             was_window_limited: true,
@@ -161,8 +165,13 @@ impl Pacer {
     /// Sets whether an investigation waits for the segment that is being written, or for one behind it.
     pub fn set_prioritized(&mut self, is_prioritized: bool) {
         match (std::mem::replace(&mut self.is_prioritized, is_prioritized), is_prioritized) {
-            (false, true) => self.window_bytes *= PRIORITIZED_WINDOW_FACTOR,
-            (true, false) => self.window_bytes /= PRIORITIZED_WINDOW_FACTOR,
+            (false, true) => {
+                self.ordinary_window_bytes = self.window_bytes;
+                self.window_bytes +=
+                    (self.window_bytes * PRIORITIZED_WINDOW_FACTOR).min(MAX_PRIORITIZED_INCREASE_BYTES);
+            }
+            // Other robots may still be sending their part of the investigation.
+            (true, false) => self.window_bytes = self.window_bytes.min(self.ordinary_window_bytes),
             _ => {}
         }
     }
