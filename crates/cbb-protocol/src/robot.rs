@@ -116,7 +116,7 @@ pub enum NodeMessage {
     Prioritize { window: TimeInterval },
     /// The node is closing the connection.
     Rejected { cause: String },
-    /// Replaces the limit on this live connection. There is none at first.
+    /// Replaces the limit on this live connection. It follows each `Time`, and the first message after a change.
     Throttle(Option<Throttle>),
 }
 

@@ -7,7 +7,7 @@ use tokio::time::Instant;
 
 use super::{EncodedSegment, SegmentKey};
 
-/// A segment that has waited this much longer than a node asked for becomes backlog.
+/// A segment that has waited this long for the live lane becomes backlog.
 const MAX_LIVE_AGE: Duration = Duration::from_secs(2);
 const MAX_LIVE_BYTES: usize = 4 << 20;
 
@@ -40,8 +40,9 @@ struct LiveSegment {
 pub(crate) struct LiveQueue {
     segments: VecDeque<LiveSegment>,
     byte_count: usize,
-    /// How long a node's throttle can make a segment wait.
-    pub throttle_delay: Duration,
+    /// Segments do not expire by age while a node throttles them. As backlog they would cost it a
+    /// connection, probes and a hole to track, when it has the least CPU to spare.
+    pub is_throttled: bool,
 }
 
 impl LiveQueue {
@@ -62,18 +63,24 @@ impl LiveQueue {
         self.byte_count
     }
 
-    /// Returns the unsent segments that must become backlog. Under a throttle, once one is too old, all
-    /// are except recent expedited ones: expired one by one, they could not be merged.
+    /// Returns the unsent segments that are too old, or all of them if there are too many.
     pub(super) fn list_expired_keys(&self, now: Instant) -> Vec<SegmentKey> {
-        let is_expired = |segment: &LiveSegment| {
-            self.byte_count > MAX_LIVE_BYTES || now > segment.sealed_at + MAX_LIVE_AGE + self.throttle_delay
-        };
-        let mut unsent = self.segments.iter().filter(|segment| !segment.is_in_flight).peekable();
-        if !unsent.peek().is_some_and(|oldest| is_expired(oldest)) {
-            return Vec::new();
+        match (self.byte_count > MAX_LIVE_BYTES, self.is_throttled) {
+            (true, _) => self.iter_unsent().map(|segment| segment.key).collect(),
+            (false, true) => Vec::new(),
+            (false, false) => self.list_old_keys(now),
         }
-        let is_throttled = |segment: &LiveSegment| !segment.is_expedited && !self.throttle_delay.is_zero();
-        unsent.filter(|segment| is_throttled(segment) || is_expired(segment)).map(|segment| segment.key).collect()
+    }
+
+    pub(super) fn list_old_keys(&self, now: Instant) -> Vec<SegmentKey> {
+        self.iter_unsent()
+            .take_while(|segment| now > segment.sealed_at + MAX_LIVE_AGE)
+            .map(|segment| segment.key)
+            .collect()
+    }
+
+    fn iter_unsent(&self) -> impl Iterator<Item = &LiveSegment> {
+        self.segments.iter().filter(|segment| !segment.is_in_flight)
     }
 
     /// Returns the oldest unsent segments, until they reach `byte_limit`, and marks them as in flight.

@@ -173,7 +173,7 @@ impl Link {
             NodeMessage::Time { .. } => self.time_request = None,
             NodeMessage::Throttle(throttle) => self.throttle = *throttle,
             NodeMessage::Prioritize { window } => {
-                shared.uplink.lock().index.prioritize_window(*window);
+                shared.uplink.lock().index.prioritize_window(*window, now);
                 shared.pacer.lock().set_prioritized(true);
                 shared.wake_backlog_lane.notify_one();
             }

@@ -158,6 +158,10 @@ impl LiveLane {
         let mut deadline = Deadline { now, earliest: None };
         if self.should_change_primary(&mut deadline) {
             self.links.swap(0, 1);
+            // What a standby last heard is old. The answer to the time request below corrects this.
+            if let [Some(primary), Some(standby)] = &mut self.links {
+                primary.throttle = standby.throttle;
+            }
             self.return_at = now + RETURN_DELAY;
             self.announce_primary(now);
             // A node answers a time request at once, which tells a slow disk from a dead connection.
@@ -241,6 +245,7 @@ impl LiveLane {
         let mut uplink = self.shared.uplink.lock();
         let is_hedge =
             self.links[1].as_ref().is_some_and(|standby| standby.silent_since.is_some() || standby.retry_at > now);
+        uplink.index.live_queue.is_throttled &= primary.is_some();
         uplink.hedge_count += u64::from(is_hedge);
         uplink.index.live_queue.requeue_segments(|key| !primary.is_some_and(|link| link.has_sent(key)));
         if std::mem::replace(&mut uplink.live_node, primary.map(|link| link.node.clone())).is_none() {
@@ -256,7 +261,7 @@ impl LiveLane {
             return;
         };
         let mut uplink = self.shared.uplink.lock();
-        uplink.index.live_queue.throttle_delay = primary.get_throttle_interval().mul_f64(1.0 + THROTTLE_JITTER);
+        uplink.index.live_queue.is_throttled = primary.throttle.is_some();
         uplink.index.expire_live_segments(deadline.now);
         let has_backlog = uplink.index.get_backlog_bytes() > 0;
         let is_due = self.holdings_at.map_or(has_backlog, |holdings_at| deadline.is_due(holdings_at));

@@ -45,13 +45,17 @@ async fn merges_live_segments_but_sends_an_urgent_event_at_once() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn sends_what_exceeds_the_throttle_as_large_backlog_segments() {
+async fn buffers_what_exceeds_the_throttle_and_then_sends_it_as_large_backlog_segments() {
     let (cluster, machine, robot) = start_throttled_robot(10_000).await;
     record_for(&robot, 60 * SECOND).await;
     let live_bytes: usize = list_segment_lengths(&cluster, Lane::Live).iter().sum();
     assert!((150_000..350_000).contains(&live_bytes), "live_bytes={live_bytes}");
-    let backlog_count = list_segment_lengths(&cluster, Lane::Backlog).len();
-    assert!((5..25).contains(&backlog_count), "backlog_count={backlog_count}");
+    assert!(list_segment_lengths(&cluster, Lane::Backlog).iter().sum::<usize>() < 2000);
+
+    record_for(&robot, 300 * SECOND).await;
+    let lengths = list_segment_lengths(&cluster, Lane::Backlog);
+    assert!(lengths.len() < 40 && lengths.iter().sum::<usize>() > 3_000_000, "lengths={lengths:?}");
+    cluster.lock_store().throttle = None;
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
     cluster.lock_store().verify_chain(machine.chain);
 }

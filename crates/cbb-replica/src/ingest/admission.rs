@@ -76,6 +76,15 @@ pub(super) fn get_cost(length: usize) -> usize {
     length.max(MIN_SEGMENT_COST_BYTES)
 }
 
+/// What became of live segments during some time.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LiveProgress {
+    /// The lowest time from arrival to acknowledgement, if any segment was answered.
+    pub min_latency: Option<Duration>,
+    pub released_bytes: u64,
+    pub refused_bytes: u64,
+}
+
 pub(super) struct Admission {
     /// Backlog that is being verified or written.
     pub backlog: Budget,
@@ -91,7 +100,7 @@ pub(super) struct Admission {
     pub backlog_scheduler: Mutex<BacklogScheduler>,
     live_budget_bytes: usize,
     live_bytes: AtomicUsize,
-    live_progress: Mutex<(Option<Duration>, u64)>,
+    live_progress: Mutex<LiveProgress>,
     overload_limits: Mutex<Option<OverloadLimits>>,
     site_pacers: Mutex<BTreeMap<SiteId, Pacer>>,
     suspect_pacers: Mutex<BTreeMap<RobotId, Pacer>>,
@@ -136,6 +145,8 @@ impl Admission {
             total_bytes < budget || (total_bytes < 2 * budget && connection_bytes <= budget / connection_count.max(1));
         if is_admitted {
             self.live_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
+        } else {
+            self.live_progress.lock().refused_bytes += get_cost(length) as u64;
         }
         is_admitted
     }
@@ -144,13 +155,13 @@ impl Admission {
     pub fn release_live(&self, lengths: impl Iterator<Item = usize>, latency: Duration) {
         let cost = lengths.map(get_cost).sum();
         self.live_bytes.fetch_sub(cost, Ordering::Relaxed);
-        let (min_latency, released_bytes) = &mut *self.live_progress.lock();
+        let LiveProgress { min_latency, released_bytes, .. } = &mut *self.live_progress.lock();
         *min_latency = Some(min_latency.map_or(latency, |other| other.min(latency)));
         *released_bytes += cost as u64;
     }
 
-    /// Returns the lowest latency and the total cost of the live segments released since the last call.
-    pub fn take_live_progress(&self) -> (Option<Duration>, u64) {
+    /// Returns the progress since the last call.
+    pub fn take_live_progress(&self) -> LiveProgress {
         std::mem::take(&mut self.live_progress.lock())
     }
 

@@ -144,17 +144,18 @@ impl Connection {
         let mut announced_throttle = None;
         loop {
             self.session.has_outbound.notified().await;
-            let throttle = self.context.ingest.admission.get_throttle().filter(|_| self.session.lane == Lane::Live);
-            if std::mem::replace(&mut announced_throttle, throttle) != throttle {
-                writer.queue_frame(&NodeMessage::Throttle(throttle), None);
-            }
-            let mut released_bytes = 0;
+            let (mut released_bytes, mut has_time) = (0, false);
             for item in self.session.outbound.lock().drain(..) {
                 if let NodeMessage::Rejected { cause } = item.message {
                     return Err(create_error(io::ErrorKind::PermissionDenied, cause));
                 }
                 writer.queue_frame(&item.message, None);
                 released_bytes += item.released_bytes;
+                has_time |= matches!(item.message, NodeMessage::Time { .. });
+            }
+            let throttle = self.context.ingest.admission.get_throttle().filter(|_| self.session.lane == Lane::Live);
+            if std::mem::replace(&mut announced_throttle, throttle) != throttle || has_time {
+                writer.queue_frame(&NodeMessage::Throttle(throttle), None);
             }
             writer.flush().await?;
             if self.unanswered_bytes.fetch_sub(released_bytes, Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
