@@ -66,10 +66,33 @@ cost: on a link whose round trip really is 300 ms, a boot's backlog barely moves
 - **Narrowing the margin** around a prioritized window from 3 s to 0.75 s changed nothing in the test, whose
   segments span 13 s. It was kept because segments of 400-byte events span 4 s; it was not measured alone there.
 
+## Starting faster (`e7c1a49`, `456d2d3`)
+
+The report now separates the upload (`saved_seconds`) from the export, and has a second floor that respects the second over
+which robots reconnect: 1.00 s against 0.51. The upload took 2.95 s. A window of 640 KB needs about six round trips after the
+handshakes, so the time was the queue of the other robots, multiplied. One run each, on a shared, loaded machine:
+
+| Change | Window saved |
+|---|---|
+| Before | 2.95 s |
+| A new connection's target starts at 15 ms; prioritized rounds of 10 ms, with a gain of up to 3; no credit needed; the genesis entry is prioritized too | 2.35 s; 1.94 s with 70 s of backlog |
+| Eight times the window at the start; the old window back at the end; the genesis entry unmerged; a target of 180 ms | 1.88 s with 70 s of backlog |
+| The same, with the query made before the reconnect | 1.67 s |
+| The same, and only the 40 robots return | 1.30 s |
+
+On a virtual clock with a fifth of the robots, restoring the window gained nothing (1.51 to 1.52 s), and the larger start gave
+1.39 s. Merging the genesis entry with the 256 KiB after it had cost the staggered test 0.12 of its ratio.
+
+## Long paths (`9430f8b`)
+
+`scenarios/distant.toml`, with round trips of 300 to 800 ms, jitter and stalls, saved no backlog at all for 25 s, which the
+audit calls a stall, and then 15,000 events/s. The limit on the base round trip took the whole path for a queue, and jitter
+alone exceeded the target. Now at most 250 ms count as an unseen queue, and both thresholds grow with the base. It drains in
+41 s, at up to 62,000 events/s. Its links could carry six times that: a round is a whole round trip, and a stall halves the window.
+
 ## What remains
 
-- The incident target is missed in `uplink.toml`, and no pacer can meet it there: 1.5 times the floor is 0.77 s, but the
-  robots reconnect over a whole second, and the time includes exporting the 170,000 events.
+- 1.5 times the incident's link floor is 0.77 s, and the robots reconnect over a whole second, so no pacer can meet that.
 - Live latency is about 65 ms higher than with the rate controller, and the varying delay triggers hedges
   (83 in 35 s of 12 robots, against none).
 - Like any delay-based sender, backlog yields to a greedy TCP flow, down to 2 KB/s per robot.

@@ -71,15 +71,7 @@ for receiving, and takes the common budget only for whole frames (`0b79015`). In
 
 ## Overload
 
-With each node on one core (`--set servers.cores=1`) and three times the robots that it can serve, goodput
-fell to under 3,000 events/s. Live queues were seconds deep, so robots hedged, timed out and reconnected.
-Even at its capacity the cluster collapsed, to 63,000 events/s.
-
-| Step | Commit | Result |
-|---|---|---|
-| Refuse a share of live segments that grows with the latency beyond 200 ms, for 8 to 16 s | `040a958` | No collapse: 315,000 events/s at capacity. At about twice that, goodput decayed by half, because refused segments reached the backlog lane one by one |
-| The robot turns a whole journal of them into backlog, and rebatches it | `c9fdf80` | 60,000 to 230,000 events/s at three times the capacity. Each journal opened a new connection |
-| The robot keeps that connection while it is refused | | 110,000 to 360,000 events/s, still decaying. The cause was not found |
+See [overload.md](overload.md).
 
 ## What remains
 

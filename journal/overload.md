@@ -1,0 +1,69 @@
+# Overload
+
+At three times the cluster's capacity, goodput must stay above 90% of its peak. `docs/performance.md` has the current figures.
+
+## First design: shed robots to the backlog lane (the parent of `e7c1a49`)
+
+With each node on one core (`--set servers.cores=1`) and three times the robots that it can serve, goodput
+fell to under 3,000 events/s. Live queues were seconds deep, so robots hedged, timed out and reconnected.
+Even at its capacity the cluster collapsed, to 63,000 events/s.
+
+| Step | Commit | Result |
+|---|---|---|
+| Refuse a share of live segments that grows with the latency beyond 200 ms, for 8 to 16 s | `040a958` | No collapse: 315,000 events/s at capacity. At about twice that, goodput decayed by half, because refused segments reached the backlog lane one by one |
+| The robot turns a whole journal of them into backlog, and rebatches it | `c9fdf80` | 60,000 to 230,000 events/s at three times the capacity. Each journal opened a new connection |
+| The robot keeps that connection while it is refused | | 110,000 to 360,000 events/s, still decaying |
+
+## Why it decayed
+
+With three nodes on one core and 3,000 robots, a profile gave the live sockets' thread 33% of the CPU, and the verification
+of backlog 2.6%. Shedding had moved most robots to a lane that hardly ran, and had not made them cheap.
+
+The explanation comes from the code, not from a count of messages. Every shed robot became a backlog uploader, and stayed
+one. An uploader probes the round trip up to 20 times a second, on the live connection: twice the messages that shedding
+saved. The probes then queued in the node's sockets, and the pacer took that for a full radio. It shrank its window to a
+packet, and kept probing. So the cost grew with the number of robots that had ever been shed.
+
+## Second design: throttle and merge
+
+Most of a live segment's cost is per segment. So an overloaded node tells each robot an interval, and the robot merges
+what it sealed meanwhile into one segment, in memory. Seals and syncs on the robot are unchanged. This also replaced the
+early closing of journals, which rewrote each shed event on flash.
+
+Each row is one run of `scenarios/overload.toml` on a shared machine whose load average was 50 to 140, with data on tmpfs.
+One core's speed varied by a factor of two there, so the shape and the profile say more than the rates.
+
+| Step | Robots | Goodput per 5 s, in thousands | Verification; live sockets | What it showed |
+|---|---|---|---|---|
+| Shedding | 3,000 | 11, 84, 99, 103 | 18%; 33% | |
+| Throttle and merge | 3,000 | 24, 100, 102, 173, 153, 183 | 22%; 17% | Once the throttle ended, 3,000 uploaders probed: the drain fell to 12,000 events/s |
+| Credit for a few backlog connections at a time (`e7c1a49`) | 1,800 | 58, 102, 97, 83, 98, 121 | | The drain ran at 31,000 to 211,000 events/s |
+| The same with a slower release | 2,000 | 78, 132, 98, 107, 78, 66, 66 | 18%; 28% | Still a decay |
+| Throttled segments stay on the live lane; refusals absorb the error (`be81dae`) | 2,000 | 108, 122, 83, 128, 112, 131, 162 | 21%; 12% | No decay, and a drain of 142,000 to 170,000 |
+
+The last row has two changes, which were not timed apart:
+
+- What exceeded a robot's share used to expire into backlog. Soon every robot had a second connection, declared its holdings
+  every 3 s, and had a new hole every 10 s, which anti-entropy listed every 2 s. Now a robot just falls behind, up to 4 MiB.
+- A robot follows a new interval only one interval later, so the controller overshot to 6 s and then idled the node. Now
+  the interval stops at 1.5 s, and a short queue with refusals keeps the node busy. A refused batch costs only its socket
+  read. The interval grows further only while over a third of the bytes are refused, since those also waste the radio.
+
+## Options that were not built
+
+- **Robots that throttle themselves on their own latency** need no message, but cannot tell a full node from the queue that
+  backlog causes on a capped uplink, where they would break the 500 ms target.
+- **A fixed limit on backlog connections** would halve the drain of 800 robots that each have a slow link of their own.
+
+## Guards against throttling for the wrong reason
+
+The delay is measured above the lowest latency of the last 10 to 20 s, so a disk that stays slow stops counting. It must last
+five ticks, so one stall does not start it. And it is ignored while backlog is most of the load: otherwise a storm would
+throttle the live traffic that has precedence over it.
+
+## What remains
+
+- The live share is equal per robot, not per site. Only backlog is shared equally between sites.
+- No overload was run for longer than 35 s. After about three minutes a typical robot reaches 4 MiB, and from then on
+  backlog connections and holes return, at one hole per 4 MiB and one per urgent event or zone change.
+- Deferred work has a low scheduling weight, so stitching and the log fall behind until the overload ends.
