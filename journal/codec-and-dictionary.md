@@ -1,7 +1,7 @@
 # Codec, dictionaries and transposition
 
 Storage is the largest cost, so the question was whether anything beats plain zstd level 3 clearly on real robot data,
-and at what CPU. `cargo run --release -p cbb-sim --example cold_codec -- [FILE.mcap]` prints these figures. Sizes are
+and at what CPU. `cargo run --release -p cbb-fleet-simulator --example cold_codec -- [FILE.mcap]` prints these figures. Sizes are
 exact. The times were taken in the development profile (zstd optimized, our code at level 1) on a shared, loaded machine,
 so only their order means anything. Husky is a ground robot's odometry, IMU and GPS; Laser is laser scans.
 
@@ -54,7 +54,7 @@ The first version transposed only a type's most common length; a test with two l
 Decompression was the largest single cost of ingest, and only the robot's settings decide it. We tried 64 combinations of
 strategy, minimum match length and literal coding, then window sizes and search depths. Cells give the payload's bytes
 and its decompression time in ns per event, the minimum of 15 interleaved runs on a shared, loaded machine.
-`cargo run --release -p cbb-sim --example verification -- codecs [FILE.mcap]` repeats the main rows.
+`cargo run --release -p cbb-fleet-simulator --example verification -- codecs [FILE.mcap]` repeats the main rows.
 
 | 256 KiB of backlog | Reference | Husky | Laser | Compression of the reference |
 |---|---|---|---|---|

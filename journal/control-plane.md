@@ -1,6 +1,6 @@
 # The control plane with 1,000 nodes and 1,000,000 robots
 
-The figures are from `cargo bench -p cbb-control --bench scale` and from 48 node processes, on a shared, loaded
+The figures are from `cargo bench -p cbb-consensus --bench scale` and from 48 node processes, on a shared, loaded
 32-core machine. Counts and sizes are exact; times varied by up to a factor of two between the two runs.
 
 ## How to simulate it

@@ -90,7 +90,7 @@ states the earlier time, but no index leads from an earlier window to it.
 
 ## Each fault's test
 
-Tests are in `crates/cbb-client/tests/robot`; `crates/cbb/tests/end_to_end/robot_faults.rs` repeats the spool faults on a real cluster.
+Tests are in `crates/robot/client/tests/robot`; `crates/cbb/tests/end_to_end/robot_faults.rs` repeats the spool faults on a real cluster.
 
 | Fault | Test |
 |---|---|

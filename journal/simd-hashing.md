@@ -20,7 +20,7 @@ The backend is chosen at run time. Tests compare each with `sha2` and `ed25519-z
 
 ## Measurements
 
-`cargo run --release -p cbb-sim --example verification -- SUBJECT` prints the median of 41 runs, in ns.
+`cargo run --release -p cbb-fleet-simulator --example verification -- SUBJECT` prints the median of 41 runs, in ns.
 The first column is from an idle 32-core AMD EPYC virtual machine without AVX-512. The second is from
 one with AVX-512 (family 26) that was shared and loaded, so its figures are upper bounds.
 

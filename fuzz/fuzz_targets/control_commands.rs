@@ -2,11 +2,11 @@
 
 #![no_main]
 
+use cbb_control_state::ControlState;
+use cbb_control_state::placement::{ClusterHealth, plan_changes};
 use cbb_format::NodeId;
 use cbb_fuzz::control::{create_empty_state, list_example_commands};
 use cbb_fuzz::{join_parts, split_parts};
-use cbb_registry::ControlState;
-use cbb_registry::placement::{ClusterHealth, plan_changes};
 
 fn list_seeds() -> Vec<Vec<u8>> {
     vec![join_parts(list_example_commands().iter().map(|command| postcard::to_stdvec(command).unwrap()))]

@@ -3,15 +3,15 @@
 #![no_main]
 
 #[expect(dead_code, reason = "the target uses only the module's frames")]
-#[path = "../../crates/cbb-control/src/encoding.rs"]
+#[path = "../../crates/node/consensus/src/encoding.rs"]
 mod encoding;
-#[path = "../../crates/cbb-control/src/error.rs"]
+#[path = "../../crates/node/consensus/src/error.rs"]
 pub mod error;
 
 use std::path::Path;
 
+use cbb_control_state::ControlState;
 use cbb_fuzz::control::{create_empty_state, list_example_commands};
-use cbb_registry::ControlState;
 use cbb_server::operations::backup::Backup;
 use error::ControlError;
 

@@ -4,7 +4,7 @@
 
 use cbb_evidence::{Roster, Serial, read_bundle};
 use cbb_fuzz::bundle::{TRUST_ROOT, list_vector_bundles};
-use cbb_tlog::LogProofs;
+use cbb_merkle::LogProofs;
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let mut seeds = Vec::new();

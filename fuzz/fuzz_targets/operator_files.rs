@@ -7,8 +7,8 @@ mod roster;
 
 use std::path::Path;
 
+use cbb_control_state::SiteMap;
 use cbb_fuzz::read_repository_files;
-use cbb_registry::SiteMap;
 use cbb_server::config::NodeConfig;
 
 fn list_seeds() -> Vec<Vec<u8>> {

@@ -2,8 +2,8 @@
 
 #![no_main]
 
+use cbb_fleet_simulator::Scenario;
 use cbb_fuzz::read_repository_files;
-use cbb_sim::Scenario;
 
 fn list_seeds() -> Vec<Vec<u8>> {
     let remove_extends = |file: Vec<u8>| String::from_utf8(file).unwrap().replace("\nextends =", "\n#").into();

@@ -3,9 +3,9 @@
 #![no_main]
 
 use cbb_fuzz::check_text_round_trip;
-use cbb_tlog::merkle::{MerkleTree, hash_leaf};
-use cbb_tlog::witness::AddCheckpoint;
-use cbb_tlog::{Checkpoint, KeyKind, Note, NoteSignature, NoteSigner, VerifierKey};
+use cbb_merkle::merkle::{MerkleTree, hash_leaf};
+use cbb_merkle::witness::AddCheckpoint;
+use cbb_merkle::{Checkpoint, KeyKind, Note, NoteSignature, NoteSigner, VerifierKey};
 use std::sync::LazyLock;
 
 const ORIGIN: &str = "example.com/log";

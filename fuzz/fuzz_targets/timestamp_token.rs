@@ -3,7 +3,7 @@
 #![no_main]
 
 use cbb_fuzz::{join_parts, split_parts};
-use cbb_tlog::{TimestampAuthority, extract_timestamp_token};
+use cbb_merkle::{TimestampAuthority, extract_timestamp_token};
 
 /// The message that `openssl ts -reply` timestamped for the seed.
 const MESSAGE: &[u8] = b"message";

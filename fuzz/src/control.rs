@@ -1,7 +1,7 @@
 //! A small control state.
 
+use cbb_control_state::{Command, ControlState, Enrollment, Fleet, NewNode, NewSite, NodeStatus, SiteUpdate};
 use cbb_format::{ChainId, Finding, FindingKind, FleetId, NodeId, RobotId, ShardId, SigningKey, SiteId};
-use cbb_registry::{Command, ControlState, Enrollment, Fleet, NewNode, NewSite, NodeStatus, SiteUpdate};
 
 /// Returns the state of a cluster without nodes or sites.
 pub fn create_empty_state() -> ControlState {

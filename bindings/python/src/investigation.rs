@@ -29,7 +29,7 @@ impl Evaluation {
         let bundle = cbb_evidence::verify_bundle(bundle, &trust_root, options, &Threads);
         let answer = bundle.map_err(|error| VerificationError::new_err(error.to_string()))?.answer;
         Ok(Self {
-            batches: cbb_export::build_event_batches(&answer, &Threads).map_err(create_error)?,
+            batches: cbb_convert::build_event_batches(&answer, &Threads).map_err(create_error)?,
             summary_json: serde_json::to_string(answer.get_summary()).map_err(create_error)?,
         })
     }

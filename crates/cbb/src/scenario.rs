@@ -6,7 +6,7 @@ use std::num::NonZeroUsize;
 use std::path::PathBuf;
 
 use anyhow::Context;
-use cbb_sim::{Plan, Report, Scenario};
+use cbb_fleet_simulator::{Plan, Report, Scenario};
 
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::escape_control_characters;

@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::Context as _;
-use cbb_sim::{BenchOptions, run_bench};
+use cbb_fleet_simulator::{BenchOptions, run_bench};
 
 use crate::context::Context;
 use crate::exit::CommandResult;

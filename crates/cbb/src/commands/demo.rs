@@ -12,7 +12,7 @@ use cbb_api::query::{
 use cbb_api::{Client, Request};
 use cbb_cluster::{ClusterOptions, LocalCluster};
 use cbb_evidence::{DecodeOptions, Threads, TrustRoot, VerifiedBundle, VerifyError, verify_bundle};
-use cbb_sim::{Incident, Warehouse};
+use cbb_fleet_simulator::{Incident, Warehouse};
 use cbb_witness::{Witness, WitnessDirectory, serve_witness};
 use tokio::net::TcpListener;
 

@@ -84,7 +84,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     cbb_server::process::install_panic_hook();
     raise_open_file_limit()?;
     let fault_file = config.fault_injection_file.clone();
-    let platform = fault_file.map_or_else(Platform::system, cbb_sim::create_faulty_platform);
+    let platform = fault_file.map_or_else(Platform::system, cbb_fleet_simulator::create_faulty_platform);
     let data_directory = &config.data_directory;
     platform
         .file_system

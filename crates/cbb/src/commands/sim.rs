@@ -1,6 +1,6 @@
 //! `cbb sim`.
 
-use cbb_sim::{Partition, SimOptions, run_sim};
+use cbb_fleet_simulator::{Partition, SimOptions, run_sim};
 
 use crate::context::Context;
 use crate::exit::CommandResult;

@@ -5,7 +5,7 @@ use std::path::PathBuf;
 
 use anyhow::Context as _;
 use cbb_evidence::TrustRoot;
-use cbb_tlog::{LogPolicy, VerifierKey};
+use cbb_merkle::{LogPolicy, VerifierKey};
 use cbb_witness::{Witness, WitnessDirectory, serve_witness};
 use tokio::net::TcpListener;
 

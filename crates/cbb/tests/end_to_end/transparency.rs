@@ -1,6 +1,6 @@
 //! The transparency log, witnesses and timestamps on a running cluster.
 
-#[path = "../../../cbb-tlog/tests/tlog/openssl_authority.rs"]
+#[path = "../../../shared/merkle/tests/merkle/openssl_authority.rs"]
 mod openssl_authority;
 
 use std::collections::BTreeSet;
@@ -8,8 +8,8 @@ use std::sync::Arc;
 
 use axum::body::Bytes;
 use base64::prelude::{BASE64_STANDARD, Engine};
-use cbb_tlog::merkle::{compute_root, hash_leaf};
-use cbb_tlog::{Checkpoint, Note};
+use cbb_merkle::merkle::{compute_root, hash_leaf};
+use cbb_merkle::{Checkpoint, Note};
 use jiff::Timestamp;
 use serde_json::{Value, json};
 use tokio::io::{AsyncBufReadExt, BufReader};

@@ -13,7 +13,7 @@ mod tiers;
 use std::path::{Path, PathBuf};
 
 use cbb_api::status::{NODE_STATUS_PATH, NodeStatus};
-use cbb_sim::NodeFaults;
+use cbb_fleet_simulator::NodeFaults;
 use jiff::Timestamp;
 use serde_json::{Value, json};
 

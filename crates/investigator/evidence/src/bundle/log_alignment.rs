@@ -1,0 +1,166 @@
+//! Prepares a robot's evidence for export with proofs from the transparency log.
+//!
+//! A leaf commits to the hash and the seal at its end, so each run must end where a leaf ends.
+//! The exporter asks the log for [`DecodedRobot::list_runs`], fetches
+//! [`DecodedRobot::list_leaf_remainders`], and then calls [`DecodedRobot::align_with_log`].
+
+use cbb_format::{ChainId, FormatError, Seal, SequenceRange, StreamClass, StreamKey};
+use cbb_merkle::RangeLeaf;
+
+use super::log_junction::{LeafIndex, Run, get_class_code, get_leaf_sequences, get_min_receipt};
+use super::rebatch::slice_segment;
+use crate::coverage::assess_coverage;
+use crate::segment::LoadedSegment;
+use crate::{DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment};
+
+/// Entries of one stream.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct LogRange {
+    /// The stream's chain.
+    pub chain: ChainId,
+    /// The stream's class.
+    pub class: StreamClass,
+    /// The entries.
+    pub sequences: SequenceRange,
+}
+
+impl DecodedRobot {
+    /// Returns the runs for which a bundle needs proofs, as it does for each presence seal.
+    pub fn list_runs(&self, header: &EvidenceHeader) -> Vec<LogRange> {
+        let runs = if self.is_accountable(header) { Run::list(&self.segments) } else { Vec::new() };
+        let runs = runs.iter().map(|run| LogRange { chain: run.chain, class: run.class, sequences: run.sequences });
+        let outlined_runs = self.get_outline().into_iter().flat_map(|outline| {
+            let StreamKey { chain, class, .. } = outline.stream;
+            outline.runs.iter().map(move |run| LogRange { chain, class, sequences: run.sequences })
+        });
+        runs.chain(outlined_runs).collect()
+    }
+
+    /// Returns the entries between the end of each run and the end of the leaf that it ends in.
+    pub fn list_leaf_remainders(&self, header: &EvidenceHeader, leaves: &[RangeLeaf]) -> Vec<LogRange> {
+        let runs = self.list_runs(header).into_iter();
+        runs.filter_map(|run| {
+            let leaf_end = find_leaf_end(leaves, run.chain, run.class, run.sequences.last)?;
+            (leaf_end > run.sequences.last)
+                .then(|| LogRange { sequences: SequenceRange::new(run.sequences.last + 1, leaf_end), ..run })
+        })
+        .collect()
+    }
+
+    /// Returns the sequences of the seals that should replace presence seals which are inside a leaf.
+    pub fn list_leaf_end_seals(&self, leaves: &[RangeLeaf]) -> Vec<u64> {
+        self.list_standalone_seals().filter_map(|seal| find_later_leaf_end(leaves, seal)).collect()
+    }
+
+    /// Replaces presence seals with the `seals` at [`Self::list_leaf_end_seals`], if that gives the
+    /// same coverage. Returns whether every presence seal that is in a leaf now ends one.
+    pub fn replace_presence_seals(&mut self, header: &EvidenceHeader, leaves: &[RangeLeaf], seals: &[Seal]) -> bool {
+        let original = (self.presence_seals.clone(), self.reference_seal.clone());
+        for seal in self.presence_seals.iter_mut().chain(&mut self.reference_seal) {
+            let leaf_end = find_later_leaf_end(leaves, seal);
+            if let Some(replacement) = seals.iter().find(|replacement| Some(replacement.body.sequence) == leaf_end) {
+                *seal = replacement.clone();
+            }
+        }
+        if self.create_decoder(header).verify_seals(self.list_standalone_seals()).is_err()
+            || !assess_coverage(self, header).is_ok_and(|coverage| coverage == self.coverage)
+        {
+            (self.presence_seals, self.reference_seal) = original;
+        }
+        self.list_leaf_end_seals(leaves).is_empty()
+    }
+
+    /// Makes the robot's coverage depend on its segments, which the caller then adds.
+    pub fn discard_presence_seals(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
+        (self.presence_seals, self.reference_seal, self.is_continuous) = (Vec::new(), None, false);
+        self.apply_selection(header)
+    }
+
+    /// Adds the `remainders`, cut at the end of their leaves, and raises each receipt that is
+    /// earlier than the log allows. Replicas can hold different receipts of a resent segment.
+    pub fn align_with_log(
+        &mut self,
+        header: &EvidenceHeader,
+        leaves: &[RangeLeaf],
+        remainders: Vec<EvidenceSegment>,
+    ) -> Result<(), EvidenceError> {
+        let is_changed = !remainders.is_empty() || self.get_clock_error_bound() != header.site.clock_error_bound_ns;
+        let missing = self.list_leaf_remainders(header, leaves);
+        let decoded = self.create_decoder(header).decode_all(remainders, &crate::Serial)?;
+        let mut cut = Vec::new();
+        for loaded in decoded {
+            let (chain, sequences) = (loaded.segment.chain, loaded.segment.sequences);
+            let is_needed = |range: &&LogRange| {
+                (range.chain, range.class) == (chain, loaded.class) && range.sequences.intersect(&sequences).is_some()
+            };
+            match missing.iter().filter(is_needed).map(|range| range.sequences.last).max() {
+                Some(leaf_end) if leaf_end < sequences.last => {
+                    let result = truncate_segment(&loaded, leaf_end);
+                    cut.push(
+                        result.map_err(|cause| EvidenceError::InvalidSegment {
+                            robot: self.record.name.clone(),
+                            cause,
+                        })?,
+                    );
+                }
+                Some(_) => self.segments.push(loaded),
+                None => {}
+            }
+        }
+        let cut = self.create_decoder(header).decode_all(cut, &crate::Serial)?;
+        self.segments.extend(cut);
+        if is_changed {
+            self.relink(header)?;
+        }
+        // A raised receipt can change the time basis of an entry, and with it the earliest allowed receipt.
+        while self.raise_receipts(leaves) {
+            self.relink(header)?;
+        }
+        Ok(())
+    }
+
+    /// Returns whether a receipt was earlier than `leaves` allow.
+    fn raise_receipts(&mut self, leaves: &[RangeLeaf]) -> bool {
+        let mut changes = Vec::new();
+        for run in Run::list(&self.segments) {
+            let matched = Vec::from_iter(leaves.iter().filter(|leaf| run.is_matched_by(leaf)));
+            let leaf_index = LeafIndex::new(matched.iter().copied());
+            for (&segment_index, loaded) in run.indexes.iter().zip(run.iter()) {
+                for (receipt_index, receipt) in loaded.receipts.iter().enumerate() {
+                    let covering = leaf_index.find_leaves(receipt.sequence).map(|index| matched[index]);
+                    let time = covering.map(|leaf| get_min_receipt(self, loaded, receipt.sequence, leaf)).max();
+                    if let Some(time) = time.filter(|&time| time > receipt.received_at) {
+                        changes.push((segment_index, receipt_index, time));
+                    }
+                }
+            }
+        }
+        for &(segment_index, receipt_index, time) in &changes {
+            self.segments[segment_index].receipts[receipt_index].received_at = time;
+        }
+        !changes.is_empty()
+    }
+}
+
+fn find_later_leaf_end(leaves: &[RangeLeaf], seal: &Seal) -> Option<u64> {
+    find_leaf_end(leaves, seal.body.chain, StreamClass::Sealed, seal.body.sequence)
+        .filter(|&end| end > seal.body.sequence)
+}
+
+/// Returns the nearest end of a leaf that contains `sequence`.
+fn find_leaf_end(leaves: &[RangeLeaf], chain: ChainId, class: StreamClass, sequence: u64) -> Option<u64> {
+    let stream = (chain.0, get_class_code(class));
+    let covering =
+        leaves.iter().filter(|leaf| get_leaf_sequences(leaf).contains(sequence) && (leaf.chain, leaf.class) == stream);
+    covering.map(|leaf| leaf.last_sequence).min()
+}
+
+/// Returns the entries of `loaded` up to `last_sequence`. Archived segments span several leaves.
+fn truncate_segment(loaded: &LoadedSegment, last_sequence: u64) -> Result<EvidenceSegment, FormatError> {
+    let segment = &loaded.segment;
+    let bytes =
+        slice_segment(segment, SequenceRange::new(segment.sequences.first, last_sequence), segment.previous_hash)?;
+    let mut truncated = EvidenceSegment { bytes, ..loaded.to_evidence() };
+    truncated.earlier_receipts.retain(|receipt| receipt.sequence < last_sequence);
+    Ok(truncated)
+}

@@ -1,0 +1,334 @@
+//! Checks the junction of the chains and the transparency log: that the leaves which the proofs
+//! authenticate commit to the very entries, seals and receipts that the answer depends on.
+
+use std::collections::BTreeMap;
+
+use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
+use cbb_merkle::{LoggedRange, RangeLeaf};
+use serde::{Deserialize, Serialize};
+
+use crate::chain::{Branch, Position, find_entry};
+use crate::segment::LoadedSegment;
+use crate::summary::serialize_optional_time;
+use crate::{Answer, DecodedRobot, Reason, TimeBasis, VerifyError};
+
+/// When a run of hash-linked entries, or one presence seal, entered the transparency log.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize)]
+pub struct RangeStatus {
+    /// The robot's name.
+    pub robot: String,
+    /// The chain.
+    pub chain: ChainId,
+    /// The first entry.
+    pub first_sequence: u64,
+    /// The last entry.
+    pub last_sequence: u64,
+    /// Whether a signed checkpoint commits to the entries, their last seal and their receipts.
+    #[serde(rename = "logged")]
+    pub is_logged: bool,
+    /// When the recorder began to receive the last leaf's entries, according to the log.
+    #[serde(serialize_with = "serialize_optional_time")]
+    pub received_at: Option<i64>,
+    /// The time by which enough trusted witnesses had cosigned all of it.
+    #[serde(serialize_with = "serialize_optional_time")]
+    pub witnessed_before: Option<i64>,
+    /// The time by which a trusted RFC 3161 authority had timestamped all of it.
+    #[serde(serialize_with = "serialize_optional_time")]
+    pub timestamped_before: Option<i64>,
+}
+
+impl RangeStatus {
+    /// Returns the status of this range if it also depends on `part`.
+    fn require(self, part: Self) -> Self {
+        let get_later = |left: Option<i64>, right: Option<i64>| Some(left?.max(right?));
+        Self {
+            is_logged: self.is_logged && part.is_logged,
+            witnessed_before: get_later(self.witnessed_before, part.witnessed_before),
+            timestamped_before: get_later(self.timestamped_before, part.timestamped_before),
+            ..self
+        }
+    }
+}
+
+/// Returns the code of `class` in leaves and in segments sections.
+pub(super) fn get_class_code(class: StreamClass) -> u8 {
+    match class {
+        StreamClass::Sealed => 0,
+        StreamClass::AfterRevocation => 1,
+        StreamClass::Unsealed => 2,
+    }
+}
+
+/// Returns whether `leaf` ends with `seal`.
+pub(super) fn is_seal_logged(leaf: &RangeLeaf, seal: &Seal) -> bool {
+    (leaf.last_sequence, leaf.last_hash) == (seal.body.sequence, seal.body.hash.0)
+        && leaf.seal_digest == cbb_crypto::sha256(&[&seal.get_signed_message()]).0
+}
+
+pub(super) fn get_leaf_sequences(leaf: &RangeLeaf) -> SequenceRange {
+    SequenceRange::new(leaf.first_sequence, leaf.last_sequence)
+}
+
+/// Returns the earliest receipt that `leaf` allows for the entry at `sequence` of `loaded`.
+///
+/// The true receipt lies between the leaf's first and last. An estimated entry has a lower bound
+/// that a receipt before its true time would contradict. Nothing refutes that for any other entry.
+pub(super) fn get_min_receipt(robot: &DecodedRobot, loaded: &LoadedSegment, sequence: u64, leaf: &RangeLeaf) -> i64 {
+    let hash = loaded.decoded.get_hashes()[(sequence - loaded.segment.sequences.first) as usize];
+    let position = find_entry(&robot.branches, &robot.segments, loaded.segment.chain, sequence, hash);
+    let Position { branch, index } = position.expect("every entry is in a branch");
+    let timeline = &robot.branches[branch].timeline;
+    let is_estimated = timeline.times[index].basis == TimeBasis::Estimated
+        && !timeline.anomalies.iter().any(|anomaly| anomaly.indexes.contains(&index));
+    if is_estimated { leaf.first_received_ns } else { leaf.last_received_ns }
+}
+
+/// Finds the leaves that contain a sequence, in logarithmic time.
+pub(super) struct LeafIndex {
+    /// The sequences and the index of each leaf by last sequence, and the lowest first sequence from it on.
+    rows: Vec<(SequenceRange, usize, u64)>,
+}
+
+impl LeafIndex {
+    pub fn new<'a>(leaves: impl Iterator<Item = &'a RangeLeaf>) -> Self {
+        let mut rows = Vec::from_iter(leaves.enumerate().map(|(index, leaf)| (get_leaf_sequences(leaf), index, 0)));
+        rows.sort_by_key(|(sequences, ..)| sequences.last);
+        let mut lowest_first = u64::MAX;
+        for row in rows.iter_mut().rev() {
+            lowest_first = lowest_first.min(row.0.first);
+            row.2 = lowest_first;
+        }
+        Self { rows }
+    }
+
+    /// Returns the indexes of the leaves that contain `sequence`.
+    pub fn find_leaves(&self, sequence: u64) -> impl Iterator<Item = usize> {
+        let later = self.rows[self.rows.partition_point(|row| row.0.last < sequence)..].iter();
+        later.take_while(move |row| row.2 <= sequence).filter(move |row| row.0.first <= sequence).map(|row| row.1)
+    }
+}
+
+/// Consecutive segments of one chain and class, each of which continues or overlaps an earlier one.
+pub(super) struct Run<'a> {
+    pub chain: ChainId,
+    pub class: StreamClass,
+    pub sequences: SequenceRange,
+    /// Indexes into `all_segments`, in ascending order of last sequence.
+    pub indexes: Vec<usize>,
+    all_segments: &'a [LoadedSegment],
+}
+
+impl<'a> Run<'a> {
+    /// Groups `segments` so that the last hash of each run commits to all of the run's entries.
+    pub fn list(segments: &'a [LoadedSegment]) -> Vec<Self> {
+        let mut indexes: Vec<usize> = (0..segments.len()).collect();
+        indexes.sort_by_key(|&index| {
+            (segments[index].segment.chain, segments[index].class, segments[index].segment.sequences.last)
+        });
+        let mut runs: Vec<Self> = Vec::new();
+        for index in indexes.into_iter().rev() {
+            let LoadedSegment { segment, decoded, class, .. } = &segments[index];
+            let last_hash = segment.get_sealed_range().unwrap_or_else(|| decoded.get_range()).last_hash;
+            let same_stream = runs.iter_mut().rev().take_while(|run| (run.chain, run.class) == (segment.chain, *class));
+            let mut successors = same_stream.filter(|run| run.sequences.first <= segment.sequences.last + 1);
+            match successors
+                .find(|run| run.iter().rev().any(|later| later.commits_to(segment.sequences.last, last_hash)))
+            {
+                Some(run) => {
+                    run.sequences.first = run.sequences.first.min(segment.sequences.first);
+                    run.indexes.push(index);
+                }
+                None => runs.push(Self {
+                    chain: segment.chain,
+                    class: *class,
+                    sequences: segment.sequences,
+                    indexes: vec![index],
+                    all_segments: segments,
+                }),
+            }
+        }
+        runs.iter_mut().for_each(|run| run.indexes.reverse());
+        runs.reverse();
+        runs
+    }
+
+    pub fn iter(&self) -> impl DoubleEndedIterator<Item = &'a LoadedSegment> {
+        self.indexes.iter().map(|&index| &self.all_segments[index])
+    }
+
+    /// Returns whether the last entry of `leaf` is an entry of this run.
+    pub fn is_matched_by(&self, leaf: &RangeLeaf) -> bool {
+        let segments = self.all_segments;
+        let start = self.indexes.partition_point(|&index| segments[index].segment.sequences.last < leaf.last_sequence);
+        (leaf.chain, leaf.class) == (self.chain.0, get_class_code(self.class))
+            && self.sequences.contains(leaf.last_sequence)
+            && self.indexes[start..]
+                .iter()
+                .any(|&index| segments[index].commits_to(leaf.last_sequence, Hash(leaf.last_hash)))
+    }
+}
+
+/// Returns the status of every range that the answer depends on.
+pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Vec<RangeStatus>, VerifyError> {
+    let mut by_robot: BTreeMap<usize, Vec<&LoggedRange>> = BTreeMap::new();
+    for range in logged {
+        let chain = ChainId(range.leaf.chain);
+        let robot_index = answer.table.find_robot(&chain);
+        let robot_index = robot_index
+            .ok_or_else(|| VerifyError::LogMismatch(format!("a proof is for chain {chain}, which the bundle lacks")))?;
+        by_robot.entry(robot_index).or_default().push(range);
+    }
+    let mut statuses = Vec::new();
+    for (robot_index, robot) in answer.robots.iter().enumerate() {
+        let logged = by_robot.remove(&robot_index).unwrap_or_default();
+        if let Some(outline) = robot.get_outline() {
+            statuses.extend(outline.runs.iter().map(|run| run.get_status(robot, outline.stream.chain, &logged)));
+            continue;
+        }
+        logged.iter().try_for_each(|range| check_leaf(robot, &range.leaf))?;
+        for seal in robot.list_standalone_seals() {
+            let sequences = SequenceRange::new(seal.body.sequence, seal.body.sequence);
+            let at_seal = logged.iter().filter(|range| (range.leaf.chain, range.leaf.class) == (seal.body.chain.0, 0));
+            let head = (seal.body.sequence, seal.body.hash.0);
+            let at_seal: Vec<_> =
+                at_seal.filter(|range| (range.leaf.last_sequence, range.leaf.last_hash) == head).copied().collect();
+            statuses.push(create_status(robot, seal.body.chain, sequences, &select_by_seal(robot, at_seal, seal)?));
+        }
+        if robot.is_accountable(&answer.header) {
+            for run in Run::list(&robot.segments) {
+                statuses.push(check_run(robot, &run, &logged)?);
+            }
+        }
+    }
+    Ok(statuses)
+}
+
+/// A run of an outline, as it was checked against its leaves.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct OutlinedRun {
+    pub sequences: SequenceRange,
+    is_logged: bool,
+    received_at: Option<i64>,
+}
+
+impl OutlinedRun {
+    /// The run counts as witnessed once all of its leaves are.
+    fn get_status(&self, robot: &DecodedRobot, chain: ChainId, logged: &[&LoggedRange]) -> RangeStatus {
+        let mut leaves: BTreeMap<SequenceRange, Vec<&LoggedRange>> = BTreeMap::new();
+        logged.iter().for_each(|range| leaves.entry(get_leaf_sequences(&range.leaf)).or_default().push(range));
+        leaves.retain(|sequences, _| self.is_logged && sequences.intersect(&self.sequences).is_some());
+        let statuses = leaves.values().map(|ranges| create_status(robot, chain, self.sequences, ranges));
+        let status =
+            statuses.reduce(RangeStatus::require).unwrap_or_else(|| create_status(robot, chain, self.sequences, &[]));
+        RangeStatus { received_at: self.received_at, ..status }
+    }
+}
+
+/// Checks the runs of `robot` against `leaves`, whose inclusion in the log is checked later.
+pub(crate) fn outline_runs(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Result<Vec<OutlinedRun>, VerifyError> {
+    leaves.iter().try_for_each(|leaf| check_leaf(robot, leaf))?;
+    let logged = Vec::from_iter(leaves.iter().map(|&leaf| LoggedRange {
+        leaf,
+        logged_at_ns: 0,
+        attestation: Default::default(),
+    }));
+    let outline_run = |run: Run<'_>| {
+        let RangeStatus { is_logged, received_at, .. } = check_run(robot, &run, &Vec::from_iter(&logged))?;
+        Ok(OutlinedRun { sequences: run.sequences, is_logged, received_at })
+    };
+    Run::list(&robot.segments).into_iter().map(outline_run).collect()
+}
+
+/// Rejects a leaf that is about other entries than the bundle's, or that contradicts them.
+fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError> {
+    let (chain, name) = (ChainId(leaf.chain), &robot.record.name);
+    let (first, last) = (leaf.first_sequence, leaf.last_sequence);
+    let branches = || robot.branches.iter().filter(|branch| branch.chain == chain);
+    let count_before = |branch: &Branch, end: u64| branch.entries.partition_point(|entry| entry.sequence < end);
+    let seals = || robot.list_standalone_seals().map(|seal| &seal.body).filter(|seal| seal.chain == chain);
+    let is_relevant = branches()
+        .any(|branch| count_before(branch, first) < count_before(branch, last.saturating_add(1)))
+        || seals().any(|seal| get_leaf_sequences(leaf).contains(seal.sequence));
+    if !is_relevant {
+        return Err(VerifyError::LogMismatch(format!(
+            "a proof is for entries {first} to {last} of robot {name:?}, which the bundle lacks"
+        )));
+    }
+    let at_end = || branches().filter_map(|branch| Some(branch.get_hash(branch.search(last)?, &robot.segments)));
+    let has_entry = at_end().next().is_some() || seals().any(|seal| seal.sequence == last);
+    let is_equal = at_end().any(|hash| hash.0 == leaf.last_hash)
+        || seals().any(|seal| (seal.sequence, seal.hash.0) == (last, leaf.last_hash));
+    let is_forked = robot.record.defects.iter().any(|defect| (defect.chain, defect.reason) == (chain, Reason::Fork));
+    if has_entry && !is_equal && !is_forked && leaf.class == 0 {
+        return Err(VerifyError::LogMismatch(format!(
+            "entry {last} of robot {name:?} was logged with another hash, so its history was rewritten"
+        )));
+    }
+    Ok(())
+}
+
+fn check_run(robot: &DecodedRobot, run: &Run<'_>, logged: &[&LoggedRange]) -> Result<RangeStatus, VerifyError> {
+    let matched: Vec<&LoggedRange> = logged.iter().filter(|range| run.is_matched_by(&range.leaf)).copied().collect();
+    let mut at_end: Vec<_> =
+        matched.iter().filter(|range| range.leaf.last_sequence == run.sequences.last).copied().collect();
+    let (mut groups, leaf_index) = (Vec::new(), LeafIndex::new(matched.iter().map(|range| &range.leaf)));
+    for loaded in run.iter() {
+        if let Some(seal) = loaded.segment.get_final_seal().filter(|seal| seal.body.sequence == run.sequences.last) {
+            at_end = select_by_seal(robot, at_end, seal)?;
+        }
+        for receipt in &loaded.receipts {
+            let covering = || leaf_index.find_leaves(receipt.sequence).map(|index| &matched[index]);
+            let is_allowed = |leaf| get_min_receipt(robot, loaded, receipt.sequence, leaf) <= receipt.received_at;
+            let agreeing: Vec<_> = covering().filter(|range| is_allowed(&range.leaf)).copied().collect();
+            if agreeing.is_empty() && covering().next().is_some() {
+                let (sequence, name) = (receipt.sequence, &robot.record.name);
+                return Err(VerifyError::LogMismatch(format!(
+                    "entry {sequence} of robot {name:?} was received later than the bundle states"
+                )));
+            }
+            if groups.last() != Some(&agreeing) {
+                groups.push(agreeing);
+            }
+        }
+    }
+    let parts = groups.iter().map(|group| create_status(robot, run.chain, run.sequences, group));
+    Ok(parts.fold(create_status(robot, run.chain, run.sequences, &at_end), RangeStatus::require))
+}
+
+/// Keeps the `ranges`, which all end at the entry of `seal`, that were logged with that very seal.
+fn select_by_seal<'a>(
+    robot: &DecodedRobot,
+    mut ranges: Vec<&'a LoggedRange>,
+    seal: &Seal,
+) -> Result<Vec<&'a LoggedRange>, VerifyError> {
+    let was_logged = !ranges.is_empty();
+    ranges.retain(|range| is_seal_logged(&range.leaf, seal));
+    if was_logged && ranges.is_empty() {
+        let (sequence, name) = (seal.body.sequence, &robot.record.name);
+        return Err(VerifyError::LogMismatch(format!(
+            "the seal at entry {sequence} of robot {name:?} is not the one that was logged"
+        )));
+    }
+    Ok(ranges)
+}
+
+/// Describes something that any one of `alternatives` proves.
+fn create_status(
+    robot: &DecodedRobot,
+    chain: ChainId,
+    sequences: SequenceRange,
+    alternatives: &[&LoggedRange],
+) -> RangeStatus {
+    let get_earliest =
+        |get_time: fn(&LoggedRange) -> Option<i64>| alternatives.iter().filter_map(|range| get_time(range)).min();
+    RangeStatus {
+        robot: robot.record.name.clone(),
+        chain,
+        first_sequence: sequences.first,
+        last_sequence: sequences.last,
+        is_logged: !alternatives.is_empty(),
+        received_at: get_earliest(|range| Some(range.leaf.first_received_ns).filter(|&time| time != i64::MAX)),
+        witnessed_before: get_earliest(|range| range.attestation.witnessed_before_ns),
+        timestamped_before: get_earliest(|range| range.attestation.timestamped_before_ns),
+    }
+}

@@ -1,0 +1,126 @@
+//! The offline verifier. It trusts the trust root and recomputes everything else.
+
+use bytes::Bytes;
+use cbb_crypto::sha256;
+use cbb_format::PublicKey;
+use cbb_merkle::{LogPolicy, LogProofs};
+
+use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
+use super::log_junction::check_ranges;
+use super::robot_section::{decode_excerpts, decode_registry, decode_segments};
+use super::roster::check_rosters;
+use super::{Claims, Manifest, RangeStatus, RosterStatus};
+use crate::{Answer, DecodeOptions, Evidence, Executor, TrustRoot, VerifyError, evaluate};
+
+/// What a recorder signed. Nothing in it has been evaluated.
+#[derive(Clone, Debug)]
+pub struct BundleContents {
+    /// The robots' data and the registry's state.
+    pub evidence: Evidence,
+    /// The proofs from the transparency log.
+    pub log_proofs: LogProofs,
+    /// The recorder's statement.
+    pub manifest: Manifest,
+    /// The recorder key that signed the manifest.
+    pub signer: PublicKey,
+}
+
+/// An authentic bundle.
+#[derive(Clone, Debug)]
+pub struct VerifiedBundle {
+    /// The answer that the evidence gives.
+    pub answer: Answer,
+    /// The recorder's signed statement.
+    pub manifest: Manifest,
+    /// The recorder key that signed the manifest.
+    pub signer: PublicKey,
+    /// When each range that the answer depends on was logged and witnessed.
+    pub ranges: Vec<RangeStatus>,
+    /// The logged roster, if the bundle has one that is recent enough.
+    pub roster: Option<RosterStatus>,
+}
+
+/// Checks the manifest's signature and the digests of the sections, and decodes the sections.
+pub fn read_bundle(
+    file: &Bytes,
+    trust_root: &TrustRoot,
+    executor: &impl Executor,
+) -> Result<BundleContents, VerifyError> {
+    let mut sections = split_sections(file)?;
+    let (manifest, signer) = Manifest::verify(&pop_body(&mut sections, SectionKind::Manifest)?, trust_root)?;
+    let digests = executor.map(sections.iter().collect(), |section| sha256(&[section]));
+    if digests != manifest.sections {
+        let index = digests.iter().zip(&manifest.sections).take_while(|(actual, expected)| actual == expected).count();
+        return Err(VerifyError::SectionMismatch { index });
+    }
+    let log_proofs =
+        LogProofs::decode(&read_compressed("the log proofs", &pop_body(&mut sections, SectionKind::LogProofs)?)?)?;
+    let mut evidence = decode_registry(&pop_body(&mut sections, SectionKind::Registry)?)?;
+    if evidence.header.fleet != trust_root.fleet {
+        return Err(VerifyError::WrongFleet { expected: trust_root.fleet, actual: evidence.header.fleet });
+    }
+    for section in &sections {
+        match get_body(section, SectionKind::Excerpts) {
+            Ok(body) => decode_excerpts(&body, &mut evidence.robots)?,
+            Err(_) => decode_segments(&get_body(section, SectionKind::Segments)?, &mut evidence.robots)?,
+        }
+    }
+    Ok(BundleContents { evidence, log_proofs, manifest, signer })
+}
+
+/// Verifies the bundle in `file`. Seals are checked whatever `options.verify_seals` is.
+pub fn verify_bundle(
+    file: Bytes,
+    trust_root: &TrustRoot,
+    options: DecodeOptions,
+    executor: &impl Executor,
+) -> Result<VerifiedBundle, VerifyError> {
+    let BundleContents { evidence, log_proofs, manifest, signer } = read_bundle(&file, trust_root, executor)?;
+    let answer = evaluate(evidence, DecodeOptions { verify_seals: true, ..options }, executor)?;
+    answer.check_excerpts()?;
+    manifest.claims.check(&Claims::new(answer.get_summary()))?;
+
+    let (ranges, roster) = answer.check_log(&log_proofs, &trust_root.log, manifest.export.exported_at)?;
+    let redaction = &manifest.export.redaction;
+    if let Some(event) = answer
+        .iter_by_chain()
+        .find(|event| event.is_redacted() && !redaction.applies_to(event.robot(), event.event_type()))
+    {
+        return Err(VerifyError::UndeclaredRedaction { robot: event.robot().to_owned(), sequence: event.sequence() });
+    }
+    Ok(VerifiedBundle { answer, manifest, signer, ranges, roster })
+}
+
+impl Answer {
+    /// Checks the evidence against `proofs`, and returns when its ranges and roster were witnessed.
+    ///
+    /// With a threshold, nothing may be unwitnessed: a forger would otherwise just drop the proofs.
+    pub fn check_log(
+        &self,
+        proofs: &LogProofs,
+        policy: &LogPolicy,
+        exported_at: i64,
+    ) -> Result<(Vec<RangeStatus>, Option<RosterStatus>), VerifyError> {
+        let log = proofs.verify(policy)?;
+        let ranges = check_ranges(self, &log.ranges)?;
+        // A roster from before the end of the window lacks the robots that came later. If the
+        // window had not ended at export, the roster must at least be as recent as the data.
+        let last_receipt = ranges.iter().filter_map(|range| range.received_at).max();
+        let roster =
+            check_rosters(self, &log.rosters, self.header.selection.to.min(last_receipt.unwrap_or(exported_at)))?;
+
+        let threshold = policy.witness_threshold;
+        let has_roster =
+            !self.header.path.is_empty() || roster.as_ref().is_some_and(|roster| roster.witnessed_before.is_some());
+        let subject = match ranges.iter().find(|range| range.witnessed_before.is_none()) {
+            Some(range) => {
+                Some(format!("range {} to {} of robot {:?}", range.first_sequence, range.last_sequence, range.robot))
+            }
+            None => (!has_roster).then(|| "the list of the site's robots at the end of the window".to_owned()),
+        };
+        match subject {
+            Some(subject) if threshold > 0 => Err(VerifyError::Unwitnessed { subject, threshold }),
+            _ => Ok((ranges, roster)),
+        }
+    }
+}

@@ -1,0 +1,134 @@
+//! Writes an answer's evidence as a bundle.
+
+use bytes::Bytes;
+use cbb_format::{Hash, SigningKey};
+use cbb_merkle::LogProofs;
+
+use super::container::{Section, SectionKind, get_preamble, write_compressed};
+use super::rebatch::rebatch_segments;
+use super::robot_section::{encode_excerpts, encode_registry, encode_segments};
+use super::{BundleContents, Claims, ExportInfo, Manifest, Redaction};
+use crate::{Answer, EvidenceError, EvidenceSegment, Executor, RobotEvidence};
+
+/// Encodes the segments of the robot at `robot_index` of [`Answer::get_robots`], if it has any.
+///
+/// The section has the payloads of the listed events that `redaction` does not apply to.
+pub fn encode_robot_section(
+    answer: &Answer,
+    robot_index: usize,
+    redaction: &Redaction,
+) -> Result<Option<Section>, EvidenceError> {
+    let is_excerpted = answer.excerpted_robots.get_or_init(|| answer.choose_excerpted_robots())[robot_index];
+    let segments = if is_excerpted {
+        answer.extract_excerpts(robot_index, redaction)
+    } else {
+        rebatch_segments(answer, robot_index, redaction)
+    };
+    let segments = segments.map_err(|cause| EvidenceError::InvalidSegment {
+        robot: answer.robots[robot_index].record.name.clone(),
+        cause,
+    })?;
+    Ok(encode_section(robot_index, &segments))
+}
+
+fn encode_section(robot_index: usize, segments: &[EvidenceSegment]) -> Option<Section> {
+    let encode = if segments.first()?.attested_time.is_some() { encode_excerpts } else { encode_segments };
+    Some(encode(robot_index, segments))
+}
+
+/// Encodes everything of `answer` except its segments.
+pub fn encode_registry_section(answer: &Answer) -> Section {
+    let robots = answer.robots.iter().map(|robot| RobotEvidence {
+        presence_seals: robot.presence_seals.clone(),
+        reference_seal: robot.reference_seal.clone(),
+        is_continuous: robot.is_continuous,
+        is_available: robot.is_available,
+        findings: robot.findings.clone(),
+        ..RobotEvidence::new(robot.record.clone())
+    });
+    encode_registry(&answer.header, &robots.collect::<Vec<_>>())
+}
+
+/// Encodes the proofs from the transparency log.
+pub fn encode_proofs_section(log_proofs: &LogProofs) -> Section {
+    Section::new(SectionKind::LogProofs, 0, |output| write_compressed(&log_proofs.encode(), output))
+}
+
+/// Produces a bundle in pieces: [`start`](Self::start), [`add`](Self::add) for each robot's sections
+/// in any order, then for the registry and then for the proofs, and [`finish`](Self::finish). The
+/// bundle is their concatenation.
+#[derive(Debug, Default)]
+pub struct BundleWriter {
+    digests: Vec<Hash>,
+}
+
+impl BundleWriter {
+    /// Creates a writer.
+    pub fn new() -> Self {
+        Self::default()
+    }
+
+    /// Returns the first bytes of the bundle.
+    pub fn start(&self) -> Bytes {
+        get_preamble()
+    }
+
+    /// Lists `section` in the manifest, and returns its bytes.
+    pub fn add(&mut self, section: Section) -> Bytes {
+        self.digests.push(section.digest);
+        section.bytes
+    }
+
+    /// Returns the last bytes of the bundle. `export.redaction` must be the one that the sections
+    /// were encoded with.
+    pub fn finish(self, answer: &Answer, mut export: ExportInfo, key: &SigningKey) -> Bytes {
+        for name in answer.withheld.iter().map(|&id| answer.get_event_by_id(id).robot().to_owned()) {
+            if !export.redaction.robots.contains(&name) {
+                export.redaction.robots.push(name);
+            }
+        }
+        // Retention may have removed payloads before the export.
+        for event in answer.iter_by_chain().filter(|event| event.is_redacted()) {
+            if !export.redaction.applies_to(event.robot(), event.event_type()) {
+                export.redaction.types.push(event.event_type().to_owned());
+            }
+        }
+        self.finish_with_claims(Claims::new(answer.get_summary()), export, key)
+    }
+
+    fn finish_with_claims(self, claims: Claims, export: ExportInfo, key: &SigningKey) -> Bytes {
+        Manifest { export, claims, sections: self.digests }.sign(key).bytes
+    }
+}
+
+/// Returns the whole bundle of `answer`, signed with the recorder's `key`.
+pub fn write_bundle(
+    answer: &Answer,
+    export: ExportInfo,
+    log_proofs: &LogProofs,
+    key: &SigningKey,
+    executor: &impl Executor,
+) -> Result<Vec<u8>, EvidenceError> {
+    let robot_indexes = (0..answer.robots.len()).collect();
+    let sections = executor.try_map(robot_indexes, |index| encode_robot_section(answer, index, &export.redaction))?;
+    let mut writer = BundleWriter::new();
+    let mut pieces = vec![writer.start()];
+    let last_sections = [encode_registry_section(answer), encode_proofs_section(log_proofs)];
+    pieces.extend(sections.into_iter().flatten().chain(last_sections).map(|section| writer.add(section)));
+    pieces.push(writer.finish(answer, export, key));
+    Ok(pieces.concat())
+}
+
+/// Signs `contents` as they are, without evaluating them. This is what a forger who holds the
+/// recorder's `key` can do, so it serves to test verifiers.
+pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Vec<u8> {
+    let BundleContents { evidence, log_proofs, manifest, .. } = contents;
+    let mut writer = BundleWriter::new();
+    let mut pieces = vec![writer.start()];
+    let sections =
+        evidence.robots.iter().enumerate().filter_map(|(index, robot)| encode_section(index, &robot.segments));
+    let last_sections = [encode_registry(&evidence.header, &evidence.robots), encode_proofs_section(log_proofs)];
+    pieces.extend(sections.chain(last_sections).map(|section| writer.add(section)));
+    pieces.push(writer.finish_with_claims(manifest.claims.clone(), manifest.export.clone(), key));
+    pieces.concat()
+}

@@ -1,0 +1,76 @@
+//! Reads the records of the evidence from the control state.
+
+use cbb_control_state::{ControlState, Robot, Site};
+use cbb_format::RobotId;
+
+use crate::{
+    ChainRecord, DefectRecord, EvidenceHeader, FindingRecord, Placement, RobotEvidence, RobotRecord, Selection,
+    SiteRecord,
+};
+
+impl From<&Site> for SiteRecord {
+    fn from(site: &Site) -> Self {
+        Self {
+            name: site.name.clone(),
+            time_zone: site.time_zone.clone(),
+            clock_error_bound_ns: site.clock_error_bound_ns,
+        }
+    }
+}
+
+impl EvidenceHeader {
+    /// Creates the header of `selection` on `site`, with a context depth of 1 and nothing confirmed.
+    pub fn from_registry(state: &ControlState, site: &Site, selection: Selection) -> Self {
+        Self {
+            fleet: state.fleet.id,
+            selection,
+            site: site.into(),
+            node_keys: state.nodes.iter().flat_map(|node| node.iter_keys()).map(|key| key.public_key).collect(),
+            registry_version: state.registry_version,
+            is_registry_confirmed: false,
+            is_fork_absence_confirmed: false,
+            context_depth: 1,
+            omitted_targets: Default::default(),
+            attested_holes: Default::default(),
+            path: Vec::new(),
+        }
+    }
+}
+
+impl RobotRecord {
+    /// Describes `robot`, with the defects that its recorded findings report.
+    pub fn from_registry(state: &ControlState, robot: &Robot) -> Self {
+        let ends = robot.site_history.iter().skip(1).map(|next| Some(next.since)).chain([robot.retired_at]);
+        let placements = robot.site_history.iter().zip(ends).map(|(stay, to)| Placement {
+            site: state.sites.get(stay.site).map(|site| site.name.clone()).unwrap_or_default(),
+            from: stay.since,
+            to,
+        });
+        Self {
+            name: robot.name.clone(),
+            placements: placements.collect(),
+            keys: robot.keys.iter().map(|key| key.public_key).collect(),
+            chains: robot
+                .chains
+                .iter()
+                .map(|chain| ChainRecord { id: chain.id, registered_at: chain.registered_at })
+                .collect(),
+            defects: state
+                .findings
+                .iter_robot(robot.id)
+                .filter_map(|record| DefectRecord::from_finding(&record.finding))
+                .collect(),
+        }
+    }
+}
+
+impl RobotEvidence {
+    /// Creates the evidence of `robot` with its recorded findings, and without any data yet.
+    pub fn from_registry(state: &ControlState, robot: &Robot) -> Self {
+        let get_name = |id: Option<RobotId>| Some(state.robots.get(id?)?.name.as_str());
+        let findings = state.findings.iter_robot(robot.id).map(|record| &record.finding).map(|finding| {
+            FindingRecord::new(finding, get_name(finding.robot).unwrap_or(&robot.name), get_name(finding.other_robot))
+        });
+        Self { findings: findings.collect(), ..Self::new(RobotRecord::from_registry(state, robot)) }
+    }
+}

@@ -1,0 +1,73 @@
+//! The published bundle vectors. Run with `CBB_UPDATE_VECTORS=1` to rewrite them after a
+//! deliberate change of format.
+
+use std::fs;
+use std::path::Path;
+
+use cbb_evidence::{DecodeOptions, Serial, TrustRoot, VerifiedBundle, verify_bundle};
+use serde_json::{Value, json};
+
+use crate::recorder::{create_trust_root, verify};
+use crate::tampering::list_cases;
+
+const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles");
+
+/// Returns what any verifier must compute. An event is `[robot, sequence, context, earliest, latest]`.
+fn describe_answer(bundle: &VerifiedBundle) -> Value {
+    let summary = bundle.answer.get_summary();
+    let incomplete = summary.incomplete.iter().map(|span| json!([span.robot, span.reason, span.from, span.to]));
+    let events = bundle.answer.events().map(|event| {
+        json!([event.robot(), event.sequence(), event.is_context(), event.interval().earliest, event.interval().latest])
+    });
+    json!({
+        "covered": summary.covered,
+        "selected": summary.selected,
+        "incomplete": incomplete.collect::<Value>(),
+        "events": events.collect::<Value>(),
+    })
+}
+
+fn write_vectors(directory: &Path) {
+    fs::create_dir_all(directory).unwrap();
+    let mut lines = Vec::new();
+    for case in list_cases() {
+        let (file, trust_root) =
+            (format!("{}.cbb", case.name), format!("trust-root-{}-witnesses.json", case.witness_threshold));
+        fs::write(directory.join(&file), &case.file).unwrap();
+        fs::write(directory.join(&trust_root), create_trust_root(case.witness_threshold).to_json()).unwrap();
+        let result = verify(&case.file, case.witness_threshold);
+        if let Ok(bundle) = &result {
+            fs::write(directory.join(format!("{}.answer.json", case.name)), format!("{}\n", describe_answer(bundle)))
+                .unwrap();
+        }
+        let error = result.err().map(|error| error.to_string());
+        let vector = json!({"name": case.name, "description": case.description, "trust_root": trust_root, "authentic": case.expected_error.is_none(), "error": error});
+        lines.push(format!("  {vector}"));
+    }
+    fs::write(directory.join("index.json"), format!("[\n{}\n]\n", lines.join(",\n"))).unwrap();
+}
+
+#[test]
+fn published_vectors_give_their_stated_results() {
+    let directory = Path::new(DIRECTORY);
+    if std::env::var_os("CBB_UPDATE_VECTORS").is_some() {
+        write_vectors(directory);
+    }
+    let read = |name: &str| fs::read(directory.join(name)).unwrap();
+    let vectors: Vec<Value> = serde_json::from_slice(&read("index.json")).unwrap();
+    let names: Vec<&str> = vectors.iter().map(|vector| vector["name"].as_str().unwrap()).collect();
+    assert_eq!(names, list_cases().iter().map(|case| case.name).collect::<Vec<_>>());
+    for (name, vector) in names.iter().zip(&vectors) {
+        let trust_root = TrustRoot::from_json(&read(vector["trust_root"].as_str().unwrap())).unwrap();
+        let result = verify_bundle(read(&format!("{name}.cbb")).into(), &trust_root, DecodeOptions::default(), &Serial);
+        assert_eq!(vector["authentic"], result.is_ok(), "{name}");
+        match result {
+            Ok(bundle) => assert_eq!(
+                describe_answer(&bundle),
+                serde_json::from_slice::<Value>(&read(&format!("{name}.answer.json"))).unwrap(),
+                "{name}"
+            ),
+            Err(error) => assert_eq!(vector["error"], error.to_string(), "{name}"),
+        }
+    }
+}

@@ -1,0 +1,95 @@
+//! The addresses and keys with which a node reaches the others.
+//!
+//! The node's own state may be so old that none of its members is left, or has the key that it
+//! lists. Until the node has caught up, it therefore also uses its seeds and the members of the
+//! newest state that a peer has reported.
+
+use std::collections::BTreeMap;
+
+use cbb_control_state::{ControlState, Node, NodeStatus};
+use cbb_protocol::Peer;
+
+use crate::member::Member;
+
+/// Returns the address of `node` and the keys with which it may authenticate.
+pub fn get_contact(node: &Node) -> Peer {
+    Peer {
+        id: node.id,
+        address: node.address.clone(),
+        public_keys: std::iter::once(&node.key).chain(&node.next_key).map(|key| key.public_key).collect(),
+    }
+}
+
+/// The contacts that may be newer than the node's state.
+pub(crate) struct ContactHints {
+    seeds: Vec<Peer>,
+    reported_version: u64,
+    /// The members at `reported_version`.
+    reported_members: Vec<Peer>,
+}
+
+impl ContactHints {
+    pub fn new(seeds: Vec<Peer>) -> Self {
+        Self { seeds, reported_version: 0, reported_members: Vec::new() }
+    }
+
+    /// Iterates over the hints for a state at `version`, the most reliable last.
+    fn iter_at(&self, version: u64) -> impl Iterator<Item = &Peer> {
+        self.seeds.iter().chain(self.reported_members.iter().filter(move |_| self.reported_version > version))
+    }
+}
+
+/// Returns the members of `state`, extended by `hints`. A hint never restores a node that `state`
+/// has removed, or a key that it has retired.
+pub(crate) fn merge_contacts<'a>(state: &ControlState, hints: impl IntoIterator<Item = &'a Peer>) -> Vec<Peer> {
+    let mut contacts: BTreeMap<_, _> = state.nodes.iter_members().map(|node| (node.id, get_contact(node))).collect();
+    for hint in hints {
+        let node = state.nodes.get(hint.id);
+        if node.is_some_and(|node| node.status == NodeStatus::Removed) {
+            continue;
+        }
+        let contact = contacts.entry(hint.id).or_insert_with(|| hint.clone());
+        contact.address.clone_from(&hint.address);
+        for key in &hint.public_keys {
+            let is_in_state = node.is_some_and(|node| node.iter_keys().any(|known| known.public_key == *key));
+            if !is_in_state && !contact.public_keys.contains(key) {
+                contact.public_keys.push(*key);
+            }
+        }
+    }
+    contacts.into_values().collect()
+}
+
+impl Member {
+    /// Passes the present contacts to the transport.
+    pub fn update_contacts(&self) {
+        // The lock orders concurrent updates, so the last one has the newest state.
+        let hints = self.contact_hints.lock();
+        let state = self.get_state();
+        self.transport.set_contacts(merge_contacts(&state, hints.iter().flat_map(|it| it.iter_at(state.version))));
+    }
+
+    /// Notes that a peer's state at `version` has `members`.
+    pub fn add_reported_members(&self, version: u64, members: &[Peer]) {
+        match self.contact_hints.lock().as_mut() {
+            Some(hints) if version > hints.reported_version && !members.is_empty() => {
+                (hints.reported_version, hints.reported_members) = (version, members.to_vec());
+            }
+            _ => return,
+        }
+        self.update_contacts();
+    }
+
+    /// Waits until the state is as new as every hint, and discards the hints.
+    pub async fn discard_contact_hints(&self) {
+        let version = self.contact_hints.lock().as_ref().map_or(0, |hints| hints.reported_version);
+        self.store.wait_for_version(version).await;
+        *self.contact_hints.lock() = None;
+        self.update_contacts();
+    }
+
+    /// Whether the node has recovered, and has the state that its peers had at that time.
+    pub fn has_caught_up(&self) -> bool {
+        self.contact_hints.lock().is_none()
+    }
+}

@@ -1,0 +1,317 @@
+//! The handle through which the rest of a node uses the control plane.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use cbb_control_state::{Command, ControlState, FindingRecord, Outcome};
+use cbb_format::{Finding, FindingKind, NodeId, RobotId};
+use cbb_platform::{Platform, TaskGroup};
+use cbb_protocol::Peer;
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
+
+use crate::ControlError;
+use crate::contacts::ContactHints;
+use crate::journal::Journal;
+use crate::member::Member;
+use crate::outbox::OUTBOX_FILE_NAME;
+use crate::raft::log_store::{LOG_FILE_NAME, LogStore};
+use crate::raft::network::Network;
+use crate::raft::state_machine::{StateMachine, StateStore};
+use crate::raft::{Raft, build_config, seed_random};
+use crate::recovery::VotingGate;
+use crate::transport::Transport;
+
+const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// The settings of a node's control plane.
+#[derive(Clone, Debug)]
+pub struct ControlOptions {
+    /// The id of this node.
+    pub node_id: NodeId,
+    /// The directory of the log, the snapshot and the outbox.
+    pub directory: PathBuf,
+    /// The nodes to ask for the state when `directory` is empty or very old. It may include this node.
+    pub seeds: Vec<Peer>,
+}
+
+impl ControlOptions {
+    /// Collects the settings.
+    pub fn new(node_id: NodeId, directory: impl Into<PathBuf>, seeds: Vec<Peer>) -> Self {
+        Self { node_id, directory: directory.into(), seeds }
+    }
+}
+
+/// One node's view of the control plane.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ControlStatus {
+    /// The version of the node's state.
+    pub version: u64,
+    /// The node's Raft term.
+    pub term: u64,
+    /// The leader, if one is elected and answers. Without one the node serves its cached state.
+    pub leader: Option<NodeId>,
+    /// The nodes that vote in Raft.
+    pub voters: Vec<NodeId>,
+    /// Whether every quorum needs one particular node, as in a cluster that has just been created.
+    pub has_sole_voter: bool,
+    /// Whether the node has recovered after its start and can write its log.
+    pub can_vote: bool,
+    /// The voters whose answer the node's recovery is waiting for.
+    pub awaited_peers: Vec<NodeId>,
+    /// The findings in the node's outbox.
+    pub pending_finding_count: usize,
+    /// Whether the last write to the control directory failed.
+    pub is_disk_failing: bool,
+    /// Why Raft has stopped on the node. Its state then no longer changes.
+    pub stop_reason: Option<String>,
+}
+
+/// The findings of a cluster.
+#[derive(Clone, Debug)]
+pub struct FindingList {
+    /// The findings in the control state, oldest first.
+    pub recorded: Vec<Arc<FindingRecord>>,
+    /// The findings that are so far only in the outboxes of nodes.
+    pub pending: Vec<Finding>,
+    /// The nodes whose outboxes could not be read, or whose control state this node has not reached.
+    pub unreachable_nodes: Vec<NodeId>,
+}
+
+/// Counters since the node's start.
+#[derive(Debug, Default)]
+pub struct Stats {
+    /// Commands of this node that were committed, whether accepted or refused.
+    pub commands_committed: AtomicU64,
+    /// Commands of this node for which no majority answered.
+    pub commands_timed_out: AtomicU64,
+    /// New findings that entered the outbox.
+    pub findings_reported: AtomicU64,
+    /// Reports that were dropped because their robot and kind were over the quota.
+    pub findings_suppressed: AtomicU64,
+    /// Snapshots downloaded from other nodes.
+    pub snapshots_received: AtomicU64,
+}
+
+/// A node's control plane. Clones share it, and its tasks end with the last clone.
+#[derive(Clone)]
+pub struct Control {
+    member: Arc<Member>,
+    tasks: Arc<TaskGroup>,
+}
+
+impl Control {
+    /// Starts the control plane, and returns once it has a state. With an initialized directory that
+    /// needs no other node; with an empty one it waits, without a timeout, for a seed.
+    pub async fn start(
+        platform: Platform,
+        transport: impl Transport,
+        options: ControlOptions,
+    ) -> Result<Self, ControlError> {
+        let transport: Arc<dyn Transport> = Arc::new(transport);
+        let tasks = Arc::new(TaskGroup::default());
+        let log = Journal::open(&platform, options.directory.join(LOG_FILE_NAME)).await?;
+        let outbox = Journal::open(&platform, options.directory.join(OUTBOX_FILE_NAME)).await?;
+        let store = StateStore::open(&platform, &options.directory, log.clone()).await?;
+        tasks.spawn(log.clone().run_writer());
+        tasks.spawn(outbox.clone().run_writer());
+
+        let gate = Arc::new(VotingGate::new(log.clone()));
+        let raft = Raft::new(
+            options.node_id,
+            Arc::new(build_config()),
+            Network { transport: transport.clone(), gate: gate.clone() },
+            LogStore(log.clone()),
+            StateMachine(store.clone()),
+        );
+        let raft = seed_random(&platform, Box::pin(raft)).await;
+        let member = Arc::new(Member {
+            id: options.node_id,
+            seeds: options.seeds.iter().map(|seed| seed.id).collect(),
+            contact_hints: Some(ContactHints::new(options.seeds)).into(),
+            raft: raft.map_err(|error| ControlError::storage(&options.directory, error))?,
+            platform,
+            transport,
+            log,
+            store,
+            gate,
+            outbox,
+            liveness: Default::default(),
+            proposals: Default::default(),
+            snapshot_download: Default::default(),
+            stats: Default::default(),
+        });
+        member.update_contacts();
+        let control = Self { member, tasks };
+        control.start_tasks();
+        control.wait_for_version(1).await;
+        control.member.update_contacts();
+        control.report_damage();
+        Ok(control)
+    }
+
+    fn start_tasks(&self) {
+        let member = &self.member;
+        let weak_member = Arc::downgrade(member);
+        member.transport.set_handler(Arc::new(move |sender, request| {
+            let member = weak_member.upgrade();
+            Box::pin(async move {
+                match member {
+                    Some(member) => member.handle_encoded_request(sender, request).await,
+                    None => bytes::Bytes::new(),
+                }
+            })
+        }));
+        self.spawn(member.clone().watch_state());
+        self.spawn(member.clone().recover());
+        self.spawn(member.clone().follow_deltas());
+        self.spawn(member.clone().run_proposer());
+        self.spawn(member.clone().ping_peers());
+        self.spawn(member.clone().drain_outbox());
+        self.spawn(member.clone().manage_placement());
+        self.spawn(member.clone().manage_voters());
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        self.tasks.spawn(seed_random(&self.member.platform, task));
+    }
+
+    fn report_damage(&self) {
+        let member = &self.member;
+        let files = [
+            ("Raft log", member.log.was_damaged),
+            ("snapshot", member.store.was_damaged),
+            ("findings outbox", member.outbox.was_damaged),
+        ];
+        for (file, _) in files.into_iter().filter(|(_, was_damaged)| *was_damaged) {
+            let detail = format!("node {} found its control plane's {file} damaged at its start", member.id);
+            let time = member.platform.clock.get_wall_time();
+            let discriminator = member.platform.generate_random();
+            member.queue_finding(Finding {
+                discriminator,
+                ..Finding::new(FindingKind::StorageDamage, member.id, time, detail)
+            });
+        }
+    }
+
+    /// Returns the id of this node.
+    pub fn get_node_id(&self) -> NodeId {
+        self.member.id
+    }
+
+    /// Returns the node's latest state. It is durable on this node, and may be stale.
+    pub fn get_state(&self) -> Arc<ControlState> {
+        self.member.get_state()
+    }
+
+    /// Returns a receiver of the states that [`Control::get_state`] returns.
+    pub fn subscribe(&self) -> watch::Receiver<Arc<ControlState>> {
+        self.member.store.published.subscribe()
+    }
+
+    /// Waits, without a timeout, until the node's state has at least `version`.
+    pub async fn wait_for_version(&self, version: u64) {
+        self.member.store.wait_for_version(version).await;
+    }
+
+    /// Brings the node's state up to everything that was committed before the call, and returns that
+    /// version. Without a majority it fails within 2 s, and usually at once.
+    pub async fn confirm_version(&self) -> Result<u64, ControlError> {
+        self.member.confirm_version().await
+    }
+
+    /// Returns whether the voters' logs show that this node has everything committed before the call.
+    /// It works during an election, unless the last leader left an entry undecided.
+    pub async fn confirm_version_without_leader(&self) -> bool {
+        self.member.confirm_version_without_leader().await
+    }
+
+    /// Commits `command` at most once, and returns when the node's state shows it. Concurrent calls
+    /// share a log entry. Without a majority it fails after 10 s.
+    pub async fn propose(&self, command: Command) -> Result<Outcome, ControlError> {
+        self.member.proposals.submit(&command).await
+    }
+
+    /// Commits `commands` in order. Each succeeds or fails by itself.
+    pub async fn propose_all(&self, commands: Vec<Command>) -> Vec<Result<Outcome, ControlError>> {
+        let results: Vec<_> = commands.iter().map(|command| self.member.proposals.submit(command)).collect();
+        join_all(results).await
+    }
+
+    /// Records `finding` unless it is known or over the quota. Returns when it is durable on this
+    /// node, which needs no majority.
+    pub async fn report_finding(&self, finding: Finding) -> Result<(), ControlError> {
+        self.member.queue_finding(finding);
+        self.member.sync_outbox().await
+    }
+
+    /// Returns the findings in this node's outbox, or those that concern `robot`.
+    pub fn list_pending_findings(&self, robot: Option<RobotId>) -> Vec<Finding> {
+        self.member.outbox.lock().list_findings(robot)
+    }
+
+    /// Returns the recorded findings and those in the outboxes of all reachable nodes, or those that
+    /// concern `robot`.
+    pub async fn list_findings(&self, robot: Option<RobotId>) -> FindingList {
+        self.member.list_findings(robot).await
+    }
+
+    /// Whether this node has, since its start, reached the state that its peers had.
+    pub fn has_caught_up(&self) -> bool {
+        self.member.has_caught_up()
+    }
+
+    /// Whether this node is the leader. Two nodes may briefly both believe so.
+    pub fn is_leader(&self) -> bool {
+        self.member.is_leader()
+    }
+
+    /// Whether `node` is believed to be running. For a node that shares a shard with this one, the
+    /// answer is at most 2 s old and needs no majority.
+    pub fn is_node_live(&self, node: NodeId) -> bool {
+        self.member.is_node_live(node)
+    }
+
+    /// Whether an operator has declared `node` lost or has removed it, so that recovery need not
+    /// wait for it. Unlike the state, this includes declarations that no majority has recorded yet.
+    pub fn is_declared_lost(&self, node: NodeId) -> bool {
+        self.member.is_declared_lost(node)
+    }
+
+    /// Fails as [`Control::declare_lost`] does if `node` is unknown or is running.
+    pub async fn check_stopped(&self, node: NodeId) -> Result<(), ControlError> {
+        self.member.check_stopped(node).await
+    }
+
+    /// Declares in the name of `actor` that the data of the stopped `node` is gone. Needs no
+    /// majority, and returns the nodes that have stored the declaration.
+    pub async fn declare_lost(&self, node: NodeId, actor: String) -> Result<Vec<NodeId>, ControlError> {
+        self.member.declare_lost(node, actor).await
+    }
+
+    /// Returns this node's view of the control plane.
+    pub fn get_status(&self) -> ControlStatus {
+        self.member.get_status()
+    }
+
+    /// Returns the counters.
+    pub fn get_stats(&self) -> &Stats {
+        &self.member.stats
+    }
+
+    /// Hands over the leadership if this node has it, and stops the control plane.
+    pub async fn shutdown(&self) {
+        let member = &self.member;
+        let shutdown = async {
+            member.transfer_leadership(|_| true).await;
+            member.outbox.sync().await;
+            let _ = member.raft.shutdown().await;
+        };
+        let _ = tokio::time::timeout(SHUTDOWN_TIMEOUT, seed_random(&member.platform, shutdown)).await;
+        self.tasks.stop();
+        member.proposals.clear();
+    }
+}

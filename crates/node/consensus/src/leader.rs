@@ -1,0 +1,198 @@
+//! The leader's periodic work: marking nodes down, placing shards and choosing the voters.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::placement::{ClusterHealth, choose_voters, plan_changes};
+use cbb_control_state::{Command, ControlState, NodeStatus};
+use cbb_format::NodeId;
+use cbb_platform::WorkClass;
+use futures::future::join_all;
+use openraft::{ChangeMembers, EmptyNode};
+use tokio::time::Instant;
+
+use crate::member::Member;
+use crate::messages::RpcError;
+
+const ROUND_INTERVAL: Duration = Duration::from_millis(250);
+/// A node that has been silent for this long is marked down in the control state.
+const DOWN_TIMEOUT: Duration = Duration::from_secs(5);
+const MEMBERSHIP_TIMEOUT: Duration = Duration::from_secs(30);
+/// The actor recorded when a node that was declared lost returns.
+const LEADER_ACTOR: &str = "cbb.leader";
+
+/// The start of the period in which this node has been the leader without a pause. Silence before
+/// that says nothing about another node.
+struct Tenure {
+    since: Instant,
+}
+
+impl Tenure {
+    /// Waits for the next round in which `member` is the leader.
+    async fn wait_for_round(&mut self, member: &Member) {
+        loop {
+            let start = Instant::now();
+            tokio::time::sleep(ROUND_INTERVAL).await;
+            let was_paused = start.elapsed() > DOWN_TIMEOUT / 2;
+            if member.is_leader() && !was_paused {
+                return;
+            }
+            self.since = Instant::now();
+        }
+    }
+
+    fn get_silence(&self, member: &Member, node: NodeId) -> Duration {
+        match node == member.id {
+            true => Duration::ZERO,
+            false => member.liveness.get_last_contact(node).map_or(self.since, |time| time.max(self.since)).elapsed(),
+        }
+    }
+
+    fn assess_health(&self, member: &Member, state: &ControlState) -> ClusterHealth {
+        let grace = Duration::from_secs(state.settings.replacement_grace_seconds).max(DOWN_TIMEOUT);
+        let nodes = || state.nodes.iter_members().map(|node| node.id);
+        ClusterHealth {
+            live: nodes().filter(|node| *node == member.id || member.liveness.has_heard_recently(*node)).collect(),
+            dead: nodes().filter(|node| self.get_silence(member, *node) > grace).collect(),
+        }
+    }
+}
+
+impl Member {
+    /// Proposes node state and placement changes while this node is the leader.
+    pub async fn manage_placement(self: Arc<Self>) {
+        let mut tenure = Tenure { since: Instant::now() };
+        // The inputs for which the planner last found nothing to do.
+        let mut settled: Option<(Arc<ControlState>, ClusterHealth)> = None;
+        let mut lost_since = BTreeMap::new();
+        loop {
+            tenure.wait_for_round(&self).await;
+            let state = self.get_state();
+            let health = tenure.assess_health(&self, &state);
+            let mut commands = self.list_node_changes(&tenure, &state, &health);
+            commands.extend(self.list_reactivations(&tenure, &state, &mut lost_since));
+            let is_settled = settled.as_ref().is_some_and(|(old_state, old_health)| {
+                old_state.shards.ptr_eq(&state.shards)
+                    && old_state.registry_version == state.registry_version
+                    && old_state.settings == state.settings
+                    && *old_health == health
+            });
+            if commands.is_empty() && !is_settled {
+                let inputs = (state.clone(), health.clone());
+                commands = self.platform.run_blocking(WorkClass::Repair, move || plan_changes(&state, &health)).await;
+                settled = commands.is_empty().then_some(inputs);
+            }
+            let results = join_all(commands.iter().map(|command| self.proposals.submit(command))).await;
+            for (command, result) in commands.iter().zip(results) {
+                match result {
+                    Ok(_) => tracing::info!(?command, "changed the cluster layout"),
+                    Err(error) => {
+                        tracing::warn!(?command, %error, "cannot change the cluster layout")
+                    }
+                }
+            }
+        }
+    }
+
+    fn list_node_changes(&self, tenure: &Tenure, state: &ControlState, health: &ClusterHealth) -> Vec<Command> {
+        let time = self.platform.clock.get_wall_time();
+        let mut commands = Vec::new();
+        for node in state.nodes.iter_members() {
+            let is_live = health.live.contains(&node.id);
+            if is_live && node.down_since.is_some() {
+                commands.push(Command::SetNodeDown { node: node.id, down_since: None });
+            } else if node.down_since.is_none() && tenure.get_silence(self, node.id) > DOWN_TIMEOUT {
+                let down_since = Some(time.saturating_sub(DOWN_TIMEOUT.as_nanos() as i64));
+                commands.push(Command::SetNodeDown { node: node.id, down_since });
+            }
+        }
+        commands
+    }
+
+    /// Reactivates each lost node that has made contact since `lost_since`, the time at which this
+    /// leader first saw its status. Earlier contact can precede the declaration.
+    fn list_reactivations(
+        &self,
+        tenure: &Tenure,
+        state: &ControlState,
+        lost_since: &mut BTreeMap<NodeId, Instant>,
+    ) -> Vec<Command> {
+        let mut commands = Vec::new();
+        let previous = std::mem::take(lost_since);
+        for node in state.nodes.iter_members().filter(|node| node.status == NodeStatus::Lost) {
+            let since =
+                previous.get(&node.id).copied().filter(|&since| since > tenure.since).unwrap_or_else(Instant::now);
+            lost_since.insert(node.id, since);
+            if node.id == self.id || self.liveness.get_last_contact(node.id) > Some(since) {
+                let (time, actor) = (self.platform.clock.get_wall_time(), LEADER_ACTOR.to_owned());
+                commands.push(Command::SetNodeStatus { node: node.id, status: NodeStatus::Active, time, actor });
+            }
+        }
+        commands
+    }
+
+    /// Moves the votes to healthy nodes while this node is the leader.
+    pub async fn manage_voters(self: Arc<Self>) {
+        let mut tenure = Tenure { since: Instant::now() };
+        loop {
+            tenure.wait_for_round(&self).await;
+            let state = self.get_state();
+            // A former voter whose vote is higher than the leader's refuses deltas. An election overtakes it.
+            let own_vote = self.log.lock().vote;
+            if self
+                .liveness
+                .get_highest_vote()
+                .zip(own_vote)
+                .is_some_and(|(other, own)| other.leader_id > own.leader_id)
+            {
+                self.transfer_leadership(|_| true).await;
+                continue;
+            }
+            let mut health = tenure.assess_health(&self, &state);
+            health.live.retain(|node| *node == self.id || self.liveness.can_vote(*node));
+            let membership = self.get_membership();
+            let configs = membership.get_joint_config();
+            let voters = choose_voters(&state, &health, &configs.last().cloned().unwrap_or_default());
+            let is_unchanged = configs[..] == [voters.clone()] && membership.nodes().count() == voters.len();
+            if is_unchanged || voters.intersection(&health.live).count() <= voters.len() / 2 {
+                continue;
+            }
+            let result = tokio::time::timeout(MEMBERSHIP_TIMEOUT, self.change_voters(&voters)).await;
+            match result.unwrap_or_else(|error| Err(RpcError::new(error))) {
+                Ok(()) => tracing::info!(?voters, "changed the voters"),
+                Err(error) => tracing::warn!(?voters, %error, "cannot change the voters"),
+            }
+        }
+    }
+
+    async fn change_voters(&self, voters: &BTreeSet<NodeId>) -> Result<(), RpcError> {
+        if !voters.contains(&self.id) && self.transfer_leadership(|node| voters.contains(&node)).await {
+            return Ok(());
+        }
+        let membership = self.get_membership();
+        for node in voters.iter().filter(|node| membership.get_node(node).is_none()) {
+            // The node follows by deltas already, so it need not catch up first.
+            self.raft.add_learner(*node, EmptyNode {}, false).await.map_err(RpcError::new)?;
+        }
+        self.raft.change_membership(voters.clone(), false).await.map_err(RpcError::new)?;
+        let learners: BTreeSet<NodeId> = self.get_membership().membership().non_write_voter_ids().collect();
+        if !learners.is_empty() {
+            self.raft.change_membership(ChangeMembers::RemoveNodes(learners), false).await.map_err(RpcError::new)?;
+        }
+        Ok(())
+    }
+
+    /// Asks a live voter that `is_eligible` accepts to take over, and returns whether one did.
+    pub async fn transfer_leadership(&self, is_eligible: impl Fn(NodeId) -> bool) -> bool {
+        let successor = self.list_other_voters().into_iter().find(|node| {
+            is_eligible(*node) && self.liveness.has_heard_recently(*node) && self.liveness.can_vote(*node)
+        });
+        let Some(successor) = successor.filter(|_| self.is_leader()) else {
+            return false;
+        };
+        let wait = self.raft.wait(Some(Duration::from_secs(1)));
+        self.raft.trigger().transfer_leader(successor).await.is_ok()
+            && wait.current_leader(successor, "leadership transfer").await.is_ok()
+    }
+}

@@ -1,0 +1,267 @@
+//! What a node must record even without a majority: findings, and declarations that a peer is lost.
+//! Both are durable on the node at once, and are proposed until the control state has them.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cbb_control_state::{
+    Command, CommandError, ControlState, MAX_FINDINGS_PER_ROBOT_AND_KIND, MAX_NOTE_BYTES, NodeStatus, validate_name,
+};
+use cbb_format::{Finding, FindingId, FindingKind, NodeId, RobotId};
+use futures::future::join_all;
+use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
+
+use crate::journal::JournalState;
+use crate::member::Member;
+use crate::messages::{Probe, ReadOutbox};
+use crate::{ControlError, FindingList};
+
+/// The name of the outbox's file in the control directory.
+pub(crate) const OUTBOX_FILE_NAME: &str = "outbox.log";
+/// From this many pending findings on, only the first one of each robot and kind is kept.
+const PENDING_FINDING_SOFT_LIMIT: usize = 16_384;
+/// The most findings in one round of proposals or in one response.
+const MAX_FINDINGS_PER_MESSAGE: usize = 1024;
+const DRAIN_INTERVAL: Duration = Duration::from_millis(100);
+const PEER_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a report waits for a failing disk. The finding is still proposed from memory.
+const SYNC_TIMEOUT: Duration = Duration::from_secs(5);
+/// How many nodes an operator's request contacts at a time.
+const MAX_CONCURRENT_PEERS: usize = 64;
+
+/// An operator's statement that a node's data is gone.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct LossDeclaration {
+    pub node: NodeId,
+    pub time: i64,
+    pub actor: String,
+}
+
+impl LossDeclaration {
+    fn is_recorded(&self, state: &ControlState) -> bool {
+        state.nodes.get(self.node).is_some_and(|node| {
+            node.status.is_gone()
+                || node
+                    .status_history
+                    .iter()
+                    .any(|change| change.status == NodeStatus::Lost && change.time == self.time)
+        })
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) enum OutboxRecord {
+    AddFinding(Finding),
+    RemoveFinding(FindingId),
+    AddDeclaration(LossDeclaration),
+    RemoveDeclaration(NodeId),
+}
+
+/// The findings and declarations that the control state does not have yet.
+#[derive(Default)]
+pub(crate) struct Outbox {
+    findings: BTreeMap<FindingId, Finding>,
+    finding_counts: BTreeMap<(Option<RobotId>, FindingKind), u64>,
+    declarations: BTreeMap<NodeId, LossDeclaration>,
+}
+
+impl Outbox {
+    pub fn count_findings(&self) -> usize {
+        self.findings.len()
+    }
+
+    /// Returns the first findings, or the first ones that concern `robot`.
+    pub fn list_findings(&self, robot: Option<RobotId>) -> Vec<Finding> {
+        let concerns_robot =
+            |finding: &&Finding| robot.is_none() || [finding.robot, finding.other_robot].contains(&robot);
+        self.findings.values().filter(concerns_robot).take(MAX_FINDINGS_PER_MESSAGE).cloned().collect()
+    }
+
+    pub fn list_declarations(&self) -> Vec<LossDeclaration> {
+        self.declarations.values().cloned().collect()
+    }
+
+    fn has_room_for(&self, finding: &Finding) -> bool {
+        let quota = if self.findings.len() < PENDING_FINDING_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 };
+        self.finding_counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < quota)
+    }
+}
+
+impl JournalState for Outbox {
+    type Record = OutboxRecord;
+
+    const HAS_INDEPENDENT_RECORDS: bool = true;
+
+    fn apply(&mut self, record: OutboxRecord) {
+        match record {
+            OutboxRecord::AddFinding(finding) => {
+                let key = (finding.robot, finding.kind);
+                if self.findings.insert(finding.get_id(), finding).is_none() {
+                    *self.finding_counts.entry(key).or_default() += 1;
+                }
+            }
+            OutboxRecord::RemoveFinding(id) => {
+                if let Some(finding) = self.findings.remove(&id) {
+                    *self.finding_counts.entry((finding.robot, finding.kind)).or_default() -= 1;
+                }
+            }
+            OutboxRecord::AddDeclaration(declaration) => drop(self.declarations.insert(declaration.node, declaration)),
+            OutboxRecord::RemoveDeclaration(node) => drop(self.declarations.remove(&node)),
+        }
+    }
+
+    fn list_records(&self) -> Vec<OutboxRecord> {
+        let findings = self.findings.values().cloned().map(OutboxRecord::AddFinding);
+        findings.chain(self.list_declarations().into_iter().map(OutboxRecord::AddDeclaration)).collect()
+    }
+}
+
+impl Member {
+    /// Adds `finding` to the outbox unless it is known or over the quota.
+    pub fn queue_finding(&self, mut finding: Finding) {
+        for text in [&mut finding.detail, &mut finding.submitted_by] {
+            text.truncate(text.floor_char_boundary(MAX_NOTE_BYTES));
+        }
+        finding.evidence.truncate(Finding::MAX_EVIDENCE_BYTES);
+        let id = finding.get_id();
+        // A finding enters the state before it leaves the outbox, so read in this order.
+        if self.outbox.lock().findings.contains_key(&id) || self.get_state().findings.get(&id).is_some() {
+            return;
+        }
+        if !self.outbox.lock().has_room_for(&finding) || !self.get_state().findings.has_room_for(&finding) {
+            self.stats.findings_suppressed.fetch_add(1, Ordering::Relaxed);
+            return;
+        }
+        tracing::warn!(%id, kind = ?finding.kind, robot = ?finding.robot, detail = ?finding.detail, "new finding");
+        self.stats.findings_reported.fetch_add(1, Ordering::Relaxed);
+        self.outbox.append(OutboxRecord::AddFinding(finding));
+    }
+
+    pub async fn sync_outbox(&self) -> Result<(), ControlError> {
+        let result = tokio::time::timeout(SYNC_TIMEOUT, self.outbox.sync()).await;
+        result.map_err(|_| ControlError::storage(OUTBOX_FILE_NAME, format!("no sync within {SYNC_TIMEOUT:?}")))
+    }
+
+    /// Proposes the contents of the outbox, and removes what the state has.
+    pub async fn drain_outbox(self: Arc<Self>) {
+        loop {
+            tokio::time::sleep(DRAIN_INTERVAL).await;
+            let state = self.get_state();
+            let (findings, declarations) = {
+                let outbox = self.outbox.lock();
+                (outbox.list_findings(None), outbox.list_declarations())
+            };
+            let mut pending = Vec::new();
+            for declaration in declarations {
+                let removal = OutboxRecord::RemoveDeclaration(declaration.node);
+                if declaration.is_recorded(&state) {
+                    self.outbox.append(removal);
+                } else {
+                    let LossDeclaration { node, time, actor } = declaration;
+                    pending.push((Command::SetNodeStatus { node, status: NodeStatus::Lost, time, actor }, removal));
+                }
+            }
+            pending.extend(findings.into_iter().map(|finding| {
+                let removal = OutboxRecord::RemoveFinding(finding.get_id());
+                (Command::ReportFinding(Box::new(finding)), removal)
+            }));
+            if !self.has_leader() {
+                continue;
+            }
+            let results = join_all(pending.iter().map(|(command, _)| self.proposals.submit(command))).await;
+            for ((_, removal), result) in pending.into_iter().zip(results) {
+                if matches!(result, Ok(_) | Err(ControlError::Refused(_))) {
+                    self.outbox.append(removal);
+                }
+            }
+        }
+    }
+
+    /// Sends the message that `create_message` returns to every member, this node included.
+    async fn call_members<M: crate::messages::Message>(
+        &self,
+        create_message: impl Fn() -> M,
+        is_included: impl Fn(NodeId) -> bool,
+    ) -> Vec<(NodeId, Option<M::Response>)> {
+        let state = self.get_state();
+        let calls: Vec<_> = (state.nodes.iter_members().map(|node| node.id))
+            .filter(|node| is_included(*node))
+            .map(|node| {
+                let call = self.call(node, create_message(), PEER_TIMEOUT);
+                async move { (node, call.await.ok()) }
+            })
+            .collect();
+        stream::iter(calls).buffered(MAX_CONCURRENT_PEERS).collect().await
+    }
+
+    pub async fn list_findings(&self, robot: Option<RobotId>) -> FindingList {
+        let responses = self.call_members(|| ReadOutbox { robot }, |node| self.is_node_live(node)).await;
+        let (mut version, mut pending, mut node_versions) = (0, BTreeMap::new(), BTreeMap::new());
+        for (node, response) in responses {
+            let Some((node_version, findings)) = response else {
+                continue;
+            };
+            version = version.max(node_version);
+            pending.extend(findings.into_iter().map(|finding| (finding.get_id(), finding)));
+            node_versions.insert(node, node_version);
+        }
+        // A finding that has just left a peer's outbox is in that peer's version of the state.
+        let _ = tokio::time::timeout(PEER_TIMEOUT, self.store.wait_for_version(version)).await;
+        let state = self.get_state();
+        pending.retain(|id, _| state.findings.get(id).is_none());
+        FindingList {
+            recorded: match robot {
+                Some(robot) => state.findings.iter_robot(robot).cloned().collect(),
+                None => state.findings.iter().cloned().collect(),
+            },
+            pending: pending.into_values().collect(),
+            unreachable_nodes: state
+                .nodes
+                .iter_members()
+                .map(|node| node.id)
+                .filter(|id| node_versions.get(id).is_none_or(|version| *version > state.version))
+                .collect(),
+        }
+    }
+
+    /// Whether the control state or a pending declaration says that the data of `node` is gone.
+    pub fn is_declared_lost(&self, node: NodeId) -> bool {
+        self.outbox.lock().declarations.contains_key(&node)
+            || self.get_state().nodes.get(node).is_some_and(|node| node.status.is_gone())
+    }
+
+    pub async fn save_loss_declaration(&self, declaration: LossDeclaration) {
+        let is_known = self.outbox.lock().declarations.contains_key(&declaration.node);
+        if !is_known && !declaration.is_recorded(&self.get_state()) {
+            tracing::warn!(node = %declaration.node, actor = ?declaration.actor, "an operator declared a node lost");
+            self.outbox.append(OutboxRecord::AddDeclaration(declaration));
+        }
+        // A node whose disk fails does not vote, so it cannot act on an unsynced declaration.
+        let _ = self.sync_outbox().await;
+    }
+
+    /// Fails if `node` is unknown or answers.
+    pub async fn check_stopped(&self, node: NodeId) -> Result<(), ControlError> {
+        let state = self.get_state();
+        let name = &state.nodes.get(node).ok_or_else(|| CommandError::not_found("node", node))?.name;
+        if self.call(node, Probe { version: state.version }, PEER_TIMEOUT).await.is_ok() {
+            let message = format!("node {name} is running; drain it, or stop it before declaring it lost");
+            return Err(CommandError::Conflict(message).into());
+        }
+        Ok(())
+    }
+
+    /// Delivers a declaration to all reachable members, and returns those that stored it.
+    pub async fn declare_lost(&self, node: NodeId, actor: String) -> Result<Vec<NodeId>, ControlError> {
+        validate_name("actor", &actor)?;
+        self.check_stopped(node).await?;
+        let declaration = LossDeclaration { node, time: self.platform.clock.get_wall_time(), actor };
+        self.save_loss_declaration(declaration.clone()).await;
+        self.sync_outbox().await?;
+        let responses = self.call_members(|| declaration.clone(), |member| member != node).await;
+        Ok(responses.into_iter().filter_map(|(member, response)| response.map(|()| member)).collect())
+    }
+}

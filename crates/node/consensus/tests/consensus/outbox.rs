@@ -1,0 +1,60 @@
+//! Findings with and without a majority.
+
+use std::sync::atomic::Ordering;
+
+use cbb_control_state::MAX_FINDINGS_PER_ROBOT_AND_KIND;
+use cbb_format::{Finding, FindingKind, NodeId, RobotId};
+
+use crate::cluster::*;
+
+fn build_finding(kind: FindingKind, robot: u32, discriminator: u64) -> Finding {
+    Finding { robot: Some(RobotId(robot)), discriminator, ..Finding::new(kind, NodeId(1), 0, "detail".into()) }
+}
+
+#[tokio::test(start_paused = true)]
+async fn finding_without_a_majority_is_durable_listed_and_recorded_later() {
+    let mut cluster = Cluster::start(5, 1).await;
+    (3..=5).for_each(|id| cluster.crash_node(id));
+    let finding = build_finding(FindingKind::Fork, 7, 0);
+    cluster.get_control(1).report_finding(finding.clone()).await.unwrap();
+    cluster.restart_node(1);
+    sleep_seconds(3).await;
+    let list = cluster.get_control(2).list_findings(Some(RobotId(7))).await;
+    assert_eq!((list.pending, list.recorded.len()), (vec![finding.clone()], 0));
+    assert_eq!(list.unreachable_nodes, [NodeId(3), NodeId(4), NodeId(5)]);
+    assert!(cluster.get_control(2).list_findings(Some(RobotId(8))).await.pending.is_empty());
+
+    cluster.get_control(2).report_finding(Finding { reported_by: NodeId(2), ..finding }).await.unwrap();
+    (3..=5).for_each(|id| cluster.start_node(id));
+    sleep_seconds(15).await;
+    let list = cluster.get_control(5).list_findings(None).await;
+    assert_eq!((list.pending.len(), list.recorded.len(), list.unreachable_nodes.len()), (0, 1, 0));
+    assert!(cluster.iter_controls().all(|control| control.get_status().pending_finding_count == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn stale_node_reports_that_its_findings_are_incomplete() {
+    let cluster = Cluster::start(3, 3).await;
+    let [leader, stale, _] = cluster.get_roles();
+    cluster.disks[&stale].lock_faults().fail_sync = true;
+    cluster.get_control(leader).report_finding(build_finding(FindingKind::Gap, 7, 0)).await.unwrap();
+    sleep_seconds(5).await;
+    let list = cluster.get_control(leader).list_findings(None).await;
+    assert_eq!((list.recorded.len(), list.unreachable_nodes.len()), (1, 0));
+    let list = cluster.get_control(stale).list_findings(None).await;
+    assert_eq!((list.recorded.len(), list.pending.len(), list.unreachable_nodes.len()), (0, 0, 2));
+}
+
+#[tokio::test(start_paused = true)]
+async fn flood_of_one_kind_hides_no_other_finding() {
+    let cluster = Cluster::start(3, 2).await;
+    let control = cluster.get_control(1);
+    for discriminator in 0..MAX_FINDINGS_PER_ROBOT_AND_KIND + 50 {
+        control.report_finding(build_finding(FindingKind::InvalidSegment, 7, discriminator)).await.unwrap();
+    }
+    control.report_finding(build_finding(FindingKind::Fork, 7, 0)).await.unwrap();
+    control.report_finding(build_finding(FindingKind::InvalidSegment, 8, 0)).await.unwrap();
+    sleep_seconds(2).await;
+    assert_eq!(cluster.assert_convergence().await.findings.len() as u64, MAX_FINDINGS_PER_ROBOT_AND_KIND + 2);
+    assert_eq!(control.get_stats().findings_suppressed.load(Ordering::Relaxed), 50);
+}

@@ -1,0 +1,111 @@
+//! The transitions of the control state.
+
+use cbb_format::PublicKey;
+use cbb_format::{ChainId, Finding, FindingId, KeyId, NodeId, RobotId, ShardId, SiteId};
+use serde::{Deserialize, Serialize};
+
+use crate::placement::PlacementSettings;
+use crate::*;
+
+/// A change of the control state. Variants are encoded by position, so add new ones at the end.
+///
+/// A variant is also the version of its rule. Nodes replay stored commands, so the effect of a released
+/// variant must never change; a new rule needs a new variant. `tests/control_state/replay.rs` pins placement.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum Command {
+    /// Applies all commands in order, or none of them.
+    Atomic(Vec<Command>),
+    /// Registers a site. Repeating it with equal values returns the same id.
+    CreateSite(NewSite),
+    /// Changes the settings or the map of a site.
+    UpdateSite(SiteUpdate),
+    /// Adds the zones that events of `site` have named, up to [`MAX_ZONES_PER_SITE`]. Idempotent.
+    ObserveZones { site: SiteId, zones: Vec<String> },
+    /// Registers a robot and assigns it to a shard. Repeating it with the same name, site and key
+    /// returns the same id.
+    EnrollRobot(Enrollment),
+    /// Records that `chain` belongs to `robot`. Idempotent.
+    RegisterChain { robot: RobotId, chain: ChainId, time: i64 },
+    /// Adds a key to a robot; its other keys stay valid until they are revoked. Idempotent.
+    AddRobotKey { robot: RobotId, public_key: PublicKey, time: i64 },
+    /// Revokes one key of a robot, or all of them if `key` is `None`. The first revocation stands.
+    RevokeRobotKey { robot: RobotId, key: Option<KeyId>, time: i64, reason: String },
+    /// Places a robot in `site` from `time` on. The robot keeps its shard.
+    MoveRobot { robot: RobotId, site: SiteId, time: i64 },
+    /// Ends the service of a robot at `time`. Its data stays, and its backlog is still accepted.
+    RetireRobot { robot: RobotId, time: i64 },
+    /// Sets the expected load of a robot in events per second.
+    SetRobotLoad { robot: RobotId, load: u32 },
+    /// Adds a member to the cluster. Repeating it with the same name and key returns the same id.
+    AddNode(NewNode),
+    /// Changes the addresses, the failure domain or the labels of a node.
+    UpdateNode(NodeUpdate),
+    /// Lets a node authenticate with `public_key` besides its current key. Idempotent.
+    AnnounceNodeKey { node: NodeId, public_key: PublicKey, time: i64 },
+    /// Makes the announced `public_key` the current key of a node, and retires the old one. Idempotent.
+    RotateNodeKey { node: NodeId, public_key: PublicKey },
+    /// Changes the status of a node, and records who changed it.
+    SetNodeStatus { node: NodeId, status: NodeStatus, time: i64, actor: String },
+    /// Records that a node stopped reporting to the leader or, with `None`, that it reports again.
+    SetNodeDown { node: NodeId, down_since: Option<i64> },
+    /// Replaces the parameters of shard placement.
+    SetPlacementSettings(PlacementSettings),
+    /// Sets the replicas of a shard whose epoch is `expected_epoch`. A different set starts a new
+    /// epoch; the same set in another order only changes the steward.
+    SetShardReplicas { shard: ShardId, expected_epoch: u64, replicas: ReplicaSet },
+    /// Reports that `node` holds everything that was saved before `epoch`. A stale report is ignored.
+    ShardCopied { shard: ShardId, epoch: u64, node: NodeId },
+    /// Moves half of the load of `shard` to a new shard with the same replicas.
+    SplitShard { shard: ShardId },
+    /// Records a finding. Idempotent.
+    ReportFinding(Box<Finding>),
+    /// Attaches a note to a finding.
+    AnnotateFinding { finding: FindingId, annotation: Annotation },
+    /// Changes the holds.
+    Hold(HoldCommand),
+    /// Changes the retention policy.
+    Retention(RetentionCommand),
+    /// Changes the transparency log's state.
+    Transparency(TransparencyCommand),
+    /// Changes the tokens or the heads of the audit log.
+    Access(AccessCommand),
+}
+
+impl Command {
+    /// Whether the command changes a site, a robot or a node. `Atomic` itself does not.
+    pub fn changes_registry(&self) -> bool {
+        matches!(
+            self,
+            Self::CreateSite(_)
+                | Self::UpdateSite(_)
+                | Self::EnrollRobot(_)
+                | Self::RegisterChain { .. }
+                | Self::AddRobotKey { .. }
+                | Self::RevokeRobotKey { .. }
+                | Self::MoveRobot { .. }
+                | Self::RetireRobot { .. }
+                | Self::AddNode(_)
+                | Self::UpdateNode(_)
+                | Self::AnnounceNodeKey { .. }
+                | Self::RotateNodeKey { .. }
+                | Self::SetNodeStatus { .. }
+        )
+    }
+}
+
+/// The result of an accepted command.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    /// The command has no result value.
+    Done,
+    /// The site that `CreateSite` registered.
+    Site(SiteId),
+    /// The robot that `EnrollRobot` registered.
+    Robot(RobotId),
+    /// The node that `AddNode` added.
+    Node(NodeId),
+    /// The shard that `SplitShard` created.
+    Shard(ShardId),
+    /// The outcomes of the parts of `Atomic`, in order.
+    Atomic(Vec<Outcome>),
+}

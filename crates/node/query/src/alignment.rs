@@ -1,0 +1,220 @@
+//! Gets the log proofs of the loaded evidence, and makes its runs end where their leaves do.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_evidence::{DecodedRobot, EvidenceSegment};
+use cbb_format::{ChainId, RobotId, SequenceSet};
+use cbb_merkle::{LogProofs, RangeLeaf};
+use cbb_platform::WorkClass;
+use cbb_transparency::{ProofRequest, RangeRequest, Transparency};
+use futures::{StreamExt, TryStreamExt};
+use tokio::time::Instant;
+
+use crate::QueryError;
+use crate::context::confirm_new_targets;
+use crate::early_proofs::{EarlyProofs, start_reading_clock_bound};
+use crate::loader::Loader;
+use crate::messages::{ChainNeed, Need};
+use crate::outlines::OutlineOutcome;
+use crate::plan::RobotPlan;
+use crate::session::Session;
+
+/// How long the proofs of what is already logged may take to assemble.
+const ASSEMBLY_TIMEOUT: Duration = Duration::from_secs(5);
+const MAX_CONCURRENT_READS: usize = 32;
+const MAX_ALIGNMENT_ROUNDS: usize = 32;
+
+/// Where one attempt of an export gets its proofs.
+#[derive(Clone)]
+pub(crate) struct ProofSource {
+    pub(crate) transparency: Transparency,
+    /// The roster is not from before this time, even if the window ended earlier.
+    pub(crate) min_roster_time: i64,
+}
+
+/// Returns the proofs of the loaded evidence, once every citation of its result has been looked up.
+///
+/// Alignment can add entries to the result, such as those saved since the survey. Their citations
+/// can need more entries, which need proofs in turn.
+pub(crate) async fn prove_evidence(
+    loader: &mut Loader<'_>,
+    log: &ProofSource,
+    mut early_proofs: Option<EarlyProofs>,
+    timeout: Duration,
+) -> Result<LogProofs, QueryError> {
+    let count_entries = |loader: &Loader<'_>| {
+        (loader.count_entries(), loader.robots.values().map(DecodedRobot::count_selected_entries).sum::<usize>())
+    };
+    let (initial_counts, deadline) = (count_entries(loader), Instant::now() + timeout);
+    for _ in 0..MAX_ALIGNMENT_ROUNDS {
+        let timeout = deadline.saturating_duration_since(Instant::now());
+        let proofs = align_evidence(loader, log, early_proofs.take(), timeout).await?;
+        let has_same_result = !loader.header.path.is_empty() || count_entries(loader) == initial_counts;
+        if has_same_result || !confirm_new_targets(loader).await? {
+            return Ok(proofs);
+        }
+    }
+    Err(QueryError::Interrupted(format!("new citations needed more entries in each of {MAX_ALIGNMENT_ROUNDS} rounds")))
+}
+
+/// Requests the proofs of the loaded ranges, and makes the evidence end where their leaves do.
+async fn align_evidence(
+    loader: &mut Loader<'_>,
+    log: &ProofSource,
+    early_proofs: Option<EarlyProofs>,
+    timeout: Duration,
+) -> Result<LogProofs, QueryError> {
+    let session = loader.session;
+    let ranges = list_loaded_runs(loader);
+    let (proofs, logged_bound) = match early_proofs.and_then(|early_proofs| early_proofs.restrict(&ranges)) {
+        Some(EarlyProofs { proofs, clock_bound, .. }) => (proofs, clock_bound),
+        None => {
+            let proofs = log.request_proofs(log.create_request(loader, ranges, timeout)).await;
+            let clock_bound = start_reading_clock_bound(session, &proofs);
+            (proofs, clock_bound)
+        }
+    };
+    session.timer.end_phase("proofs");
+    // A bound that was lowered after the window must not narrow the window's intervals.
+    if let Some(bound) = logged_bound.await.filter(|&bound| bound > loader.header.site.clock_error_bound_ns) {
+        Arc::make_mut(&mut loader.header).site.clock_error_bound_ns = bound;
+    }
+    align_runs(loader, &proofs).await?;
+    session.timer.end_phase("align");
+    Ok(proofs)
+}
+
+impl Session {
+    pub(crate) fn get_time(&self) -> i64 {
+        self.engine.platform.clock.get_wall_time()
+    }
+}
+
+fn list_loaded_runs(loader: &Loader<'_>) -> Vec<RangeRequest> {
+    let requests = loader.robots.iter().flat_map(|(&robot, loaded)| {
+        let runs = loaded.list_runs(&loader.header).into_iter();
+        runs.map(move |run| RangeRequest { robot, chain: run.chain, sequences: run.sequences })
+    });
+    requests.collect()
+}
+
+impl ProofSource {
+    /// Asks for the proofs of `ranges`, and of the roster unless the evidence is a hash path.
+    pub(crate) fn create_request(
+        &self,
+        loader: &Loader<'_>,
+        ranges: Vec<RangeRequest>,
+        timeout: Duration,
+    ) -> ProofRequest {
+        let (session, header) = (loader.session, &loader.header);
+        let site = session.state.sites.get_by_name(&header.selection.site).filter(|_| header.path.is_empty());
+        let window_end_ns = header.selection.to.min(session.get_time()).max(self.min_roster_time);
+        ProofRequest { site: site.map(|site| site.id), window_end_ns, ranges, timeout }
+    }
+
+    /// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
+    pub(crate) async fn request_proofs(&self, request: ProofRequest) -> LogProofs {
+        let result = tokio::time::timeout(request.timeout + ASSEMBLY_TIMEOUT, self.transparency.prove(&request)).await;
+        let result = result.map_err(|error| error.to_string()).and_then(|it| it.map_err(|error| error.to_string()));
+        result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default()
+    }
+}
+
+pub(crate) fn group_leaves(session: &Session, proofs: &LogProofs) -> BTreeMap<RobotId, Vec<RangeLeaf>> {
+    let mut leaves: BTreeMap<RobotId, Vec<RangeLeaf>> = BTreeMap::new();
+    for leaf in proofs.iter_leaves() {
+        if let Some(robot) = session.state.robots.get_by_chain(&ChainId(leaf.chain)) {
+            leaves.entry(robot.id).or_default().push(*leaf);
+        }
+    }
+    leaves
+}
+
+/// Extends each run to the end of its last leaf.
+async fn align_runs(loader: &mut Loader<'_>, proofs: &LogProofs) -> Result<(), QueryError> {
+    let (session, header) = (loader.session, &loader.header.clone());
+    let mut leaves = group_leaves(session, proofs);
+    let needs = leaves.iter().filter_map(|(id, leaves)| {
+        let mut chains: BTreeMap<ChainId, SequenceSet> = BTreeMap::new();
+        for range in loader.robots.get(id)?.list_leaf_remainders(header, leaves) {
+            chains.entry(range.chain).or_default().insert(range.sequences);
+        }
+        let needs: Vec<_> =
+            chains.into_iter().map(|(chain, sequences)| ChainNeed { chain, sequences, min_boot: u32::MAX }).collect();
+        (!needs.is_empty()).then_some((session.state.robots.get(*id)?.clone(), Need::Entries(needs)))
+    });
+    let plans = session.plan_reads(&loader.scope, needs.collect()).await?;
+    let mut plans: BTreeMap<RobotId, _> = plans.into_iter().map(|plan| (plan.robot.id, plan)).collect();
+    align_outlines(loader, &leaves, &plans).await?;
+
+    let with_entries = loader.robots.extract_if(.., |_, robot| robot.get_entry_count() > 0);
+    let jobs: Vec<_> = with_entries
+        .map(|(id, robot)| (id, robot, leaves.remove(&id).unwrap_or_default(), plans.remove(&id)))
+        .collect();
+    let align = |(id, mut robot, leaves, plan): (RobotId, DecodedRobot, Vec<RangeLeaf>, _)| async move {
+        let remainders: Vec<EvidenceSegment> = match &plan {
+            Some(plan) => session.fetch_segments(plan).await?.segments,
+            None => Vec::new(),
+        };
+        if leaves.is_empty() && robot.get_clock_error_bound() == header.site.clock_error_bound_ns {
+            return Ok((id, robot));
+        }
+        let header = header.clone();
+        let job = move || robot.align_with_log(&header, &leaves, remainders).map(|()| (id, robot));
+        Ok::<_, QueryError>(session.engine.platform.run_blocking(WorkClass::Query, job).await?)
+    };
+    let aligned: Vec<_> =
+        futures::stream::iter(jobs).map(align).buffer_unordered(MAX_CONCURRENT_READS).try_collect().await?;
+    loader.robots.extend(aligned);
+    Ok(())
+}
+
+/// Replaces the outlines that were not fitted to `leaves`, with ones that have the entries up to the
+/// ends of those. `remainders` has the plans of these entries. A robot for which that fails is decoded.
+async fn align_outlines(
+    loader: &mut Loader<'_>,
+    leaves: &BTreeMap<RobotId, Vec<RangeLeaf>>,
+    remainders: &BTreeMap<RobotId, RobotPlan>,
+) -> Result<(), QueryError> {
+    let Some(outlining) = &mut loader.outlining else {
+        return Ok(());
+    };
+    let (mut original_plans, mut plans, mut expected_sequences) = (BTreeMap::new(), Vec::new(), BTreeMap::new());
+    let is_outdated = |id: &RobotId| {
+        remainders.contains_key(id)
+            || outlining.leaves.get(id) != leaves.get(id)
+            || loader.robots[id].get_clock_error_bound() != loader.header.site.clock_error_bound_ns
+    };
+    for (id, source) in Vec::from_iter(outlining.sources.extract_if(.., |id, _| is_outdated(id))) {
+        let robot = loader.robots.remove(&id).expect("every source has a robot");
+        outlining.leaves.remove(&id);
+        outlining.leaves.extend(leaves.get(&id).map(|leaves| (id, leaves.clone())));
+        let added = robot.list_leaf_remainders(&loader.header, leaves.get(&id).map_or(&[], Vec::as_slice));
+        let ranges = robot.list_runs(&loader.header).into_iter().chain(added);
+        let (sequences, mut plan) = (SequenceSet::from_iter(ranges.map(|range| range.sequences)), source.plan.clone());
+        remainders.get(&id).into_iter().for_each(|remainder| plan.extend(remainder.clone()));
+        // The survey adds the time anchors around a remainder, which the run has already.
+        plan.portions.retain_mut(|(_, portion)| {
+            portion.sequences = portion.sequences.intersect(&sequences);
+            !portion.sequences.is_empty()
+        });
+        plans.push(plan);
+        expected_sequences.insert(id, sequences);
+        original_plans.insert(id, source.plan);
+    }
+    plans.retain(|plan| loader.can_outline(plan));
+    for outcome in loader.request_outlines(plans).await? {
+        // A record can extend past the end of the leaf, and only a decoded one can be cut there.
+        if let OutlineOutcome::Outlined(source, robot) = &outcome
+            && robot.get_outline().map(|it| it.get_sequences()) == expected_sequences.get(&source.plan.robot.id)
+        {
+            original_plans.remove(&source.plan.robot.id);
+            loader.add_outline(outcome);
+        }
+    }
+    let robots = loader.decode_plans(original_plans.into_values().collect()).await?;
+    loader.add_robots(robots);
+    Ok(())
+}

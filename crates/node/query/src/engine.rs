@@ -1,0 +1,347 @@
+//! The query engine of one node: its limits, and the attempts of each query.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use cbb_causality::Window;
+use cbb_consensus::Control;
+use cbb_evidence::{Answer, EvidenceError, Selection};
+use cbb_format::{ChainId, NodeId, RobotId, TimeInterval};
+use cbb_platform::Platform;
+use cbb_protocol::Mesh;
+use cbb_replica::Replica;
+use cbb_storage::Store;
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+
+use crate::holders::HolderClient;
+use crate::memory::{MemoryBudget, Reservation};
+use crate::render::estimate_encoding_bytes;
+use crate::response::Responder;
+use crate::service::Service;
+use crate::session::Session;
+use crate::timing::PhaseTimer;
+use crate::{EventList, QueryError, QueryResult, Question, Search};
+
+/// A query starts again when a replica set changes or a replica fails under it.
+const MAX_ATTEMPTS: usize = 3;
+/// How long a query waits for the Raft leader before it uses the cached state and says so, if no
+/// majority of the voters is live.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
+/// The same with a live majority, which soon elects a leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
+/// How long a query waits for the registration of a saved chain. It covers an election.
+const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
+/// The timeout of a call to a live node. It allows for reads from the archive.
+const CALL_TIMEOUT: Duration = Duration::from_secs(10);
+/// The timeout of a call to a node that the failure detector reports as down.
+const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
+/// How long a query waits for its turn to gather evidence.
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
+
+/// The limits of a node's queries.
+#[derive(Clone, Debug)]
+pub struct QueryOptions {
+    /// Where the responses of slow readers are spilled.
+    pub spill_directory: PathBuf,
+    /// The memory of all answers together, and so the largest answer.
+    pub memory_bytes: u64,
+    /// The size of all spill files together.
+    pub spill_bytes: u64,
+    /// The most queries that gather evidence at once.
+    pub max_running_queries: usize,
+    /// The most queries that wait, run or send their response.
+    pub max_open_queries: usize,
+}
+
+impl QueryOptions {
+    /// The default of `memory_bytes`.
+    pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
+
+    /// Returns the default limits.
+    pub fn new(spill_directory: impl Into<PathBuf>) -> Self {
+        Self {
+            spill_directory: spill_directory.into(),
+            memory_bytes: Self::DEFAULT_MEMORY_BYTES,
+            spill_bytes: 16 << 30,
+            max_running_queries: 8,
+            max_open_queries: 128,
+        }
+    }
+}
+
+/// Counters since the node started.
+#[derive(Debug, Default)]
+pub struct QueryStats {
+    /// Queries, exports, explanations and searches that were answered.
+    pub answered_count: AtomicU64,
+    /// Those that were refused for overload.
+    pub refused_count: AtomicU64,
+    /// Attempts that started again.
+    pub retried_count: AtomicU64,
+    /// Bytes of records read from replicas.
+    pub read_bytes: AtomicU64,
+    /// Records that a query found on one replica and wrote to a quorum.
+    pub repaired_record_count: AtomicU64,
+}
+
+pub(crate) struct Engine {
+    pub(crate) platform: Platform,
+    pub(crate) mesh: Mesh,
+    pub(crate) control: Control,
+    pub(crate) replica: Replica,
+    pub(crate) options: QueryOptions,
+    pub(crate) stats: QueryStats,
+    pub(crate) responder: Arc<Responder>,
+    running_slots: Semaphore,
+    open_slots: Arc<Semaphore>,
+    /// For each robot name, the last chain that was not registered in time. While it is still
+    /// unregistered, no query waits for that robot.
+    overdue_chains: Mutex<BTreeMap<String, ChainId>>,
+}
+
+impl Engine {
+    /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest.
+    async fn confirm_state(&self) -> bool {
+        let ask_voters = async {
+            loop {
+                tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+                let confirmation = self.control.confirm_version_without_leader();
+                if tokio::time::timeout(CONFIRMATION_TIMEOUT, confirmation).await == Ok(true) {
+                    return true;
+                }
+            }
+        };
+        tokio::select! {
+            biased;
+            is_confirmed = self.confirm_state_with_leader() => is_confirmed,
+            is_confirmed = ask_voters => is_confirmed,
+        }
+    }
+
+    async fn confirm_state_with_leader(&self) -> bool {
+        let start = tokio::time::Instant::now();
+        loop {
+            let timeout = CONFIRMATION_TIMEOUT + start.elapsed() / 2;
+            if matches!(tokio::time::timeout(timeout, self.control.confirm_version()).await, Ok(Ok(_))) {
+                return true;
+            }
+            let status = self.control.get_status();
+            let live_count = status.voters.iter().filter(|&&node| self.control.is_node_live(node)).count();
+            if !status.can_vote || live_count <= status.voters.len() / 2 || start.elapsed() >= ELECTION_TIMEOUT {
+                return false;
+            }
+            tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;
+        }
+    }
+
+    /// Returns whether the registry has `chain` within [`REGISTRATION_TIMEOUT`]. This node's state can
+    /// lag, and a chain that was saved during an outage is registered after it.
+    async fn wait_for_registration(&self, robot: &str, chain: ChainId) -> bool {
+        let is_unregistered = |chain: &ChainId| self.control.get_state().robots.get_by_chain(chain).is_none();
+        if self.overdue_chains.lock().get(robot).is_some_and(is_unregistered) {
+            return false;
+        }
+        let mut states = self.control.subscribe();
+        let registration =
+            states.wait_for(|state| state.robots.get_by_chain(&chain).is_some_and(|it| it.name == robot));
+        let is_registered = tokio::time::timeout(REGISTRATION_TIMEOUT, registration).await.is_ok_and(|it| it.is_ok());
+        if !is_registered {
+            self.overdue_chains.lock().insert(robot.to_owned(), chain);
+        }
+        is_registered
+    }
+
+    /// Sorts `nodes` so that this node comes first, and nodes that are down come last.
+    pub(crate) fn sort_by_preference(&self, nodes: &mut [NodeId]) {
+        let (local_node, control) = (self.mesh.get_node_id(), &self.control);
+        nodes.sort_by_cached_key(|&node| (node != local_node, !control.is_node_live(node)));
+    }
+
+    pub(crate) fn get_call_timeout(&self, node: NodeId) -> Duration {
+        let is_live = node == self.mesh.get_node_id() || self.control.is_node_live(node);
+        if is_live { CALL_TIMEOUT } else { SUSPECT_CALL_TIMEOUT }
+    }
+
+    pub(crate) fn prioritize(&self, robots: Vec<RobotId>, window: Window) {
+        self.replica.prioritize(&robots, TimeInterval { earliest: window.from, latest: window.to });
+    }
+}
+
+/// Answers queries, and serves this node's data to the queries of others. Clones share one engine.
+#[derive(Clone)]
+pub struct QueryEngine(pub(crate) Arc<Engine>);
+
+impl QueryEngine {
+    /// Creates the engine and registers its handlers with `mesh`.
+    pub fn start(
+        platform: Platform,
+        mesh: Mesh,
+        control: Control,
+        store: Store,
+        replica: Replica,
+        options: QueryOptions,
+    ) -> Self {
+        let budget = MemoryBudget::new(options.memory_bytes);
+        Service::register(platform.clone(), &mesh, control.clone(), store, replica.clone(), budget.clone());
+        let responder = Arc::new(Responder {
+            platform: platform.clone(),
+            budget,
+            spill_directory: options.spill_directory.clone(),
+            spill_limit_bytes: options.spill_bytes,
+            spilled_bytes: AtomicU64::new(0),
+        });
+        Self(Arc::new(Engine {
+            platform,
+            mesh,
+            control,
+            replica,
+            stats: QueryStats::default(),
+            responder,
+            running_slots: Semaphore::new(options.max_running_queries),
+            open_slots: Arc::new(Semaphore::new(options.max_open_queries)),
+            overdue_chains: Mutex::default(),
+            options,
+        }))
+    }
+
+    /// Answers `selection`. Dropping the future or the result cancels the work.
+    pub async fn run_query(&self, selection: Selection) -> Result<QueryResult, QueryError> {
+        let selection = &selection;
+        let gather = |session: Session| async move {
+            (session.gather_answer(selection).await.map(|answer| (answer, ())), session)
+        };
+        Ok(self.run_attempts(gather).await?.0)
+    }
+
+    /// Answers `question`. The list refers to the events of the result.
+    pub async fn explain(&self, question: Question) -> Result<(QueryResult, EventList), QueryError> {
+        let question = &question;
+        self.run_attempts(|session| async move { (session.explain(question).await, session) }).await
+    }
+
+    /// Runs `search`. The list refers to the events of the result.
+    pub async fn search(&self, search: Search) -> Result<(QueryResult, EventList), QueryError> {
+        let search = &search;
+        self.run_attempts(|session| async move { (session.search(search).await, session) }).await
+    }
+
+    /// Returns the counters.
+    pub fn get_stats(&self) -> &QueryStats {
+        &self.0.stats
+    }
+
+    /// Returns the memory that queries hold.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.0.responder.budget.get_reserved_bytes()
+    }
+
+    /// Returns the size of the spill files.
+    pub fn get_spilled_bytes(&self) -> u64 {
+        self.0.responder.spilled_bytes.load(Ordering::Relaxed)
+    }
+
+    /// Admits a query, and counts its outcome.
+    pub(crate) async fn run_attempts<T, F>(
+        &self,
+        attempt: impl Fn(Session) -> F,
+    ) -> Result<(QueryResult, T), QueryError>
+    where
+        F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
+    {
+        let result = async {
+            let (open_slot, _running_slot) = self.acquire_slots().await?;
+            self.retry_if_interrupted(attempt, open_slot).await
+        };
+        let result = result.await;
+        let stats = &self.0.stats;
+        match &result {
+            Ok(_) => stats.answered_count.fetch_add(1, Ordering::Relaxed),
+            Err(QueryError::Unavailable(_)) => stats.refused_count.fetch_add(1, Ordering::Relaxed),
+            Err(_) => 0,
+        };
+        result
+    }
+
+    /// Returns a slot among the open queries.
+    pub(crate) fn acquire_open_slot(&self) -> Result<OwnedSemaphorePermit, QueryError> {
+        self.0.open_slots.clone().try_acquire_owned().map_err(|_| {
+            let limit = self.0.options.max_open_queries;
+            QueryError::Unavailable(format!("this node has {limit} open queries, which is its limit; retry"))
+        })
+    }
+
+    /// Returns a slot among the open queries and one among the running queries.
+    async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, SemaphorePermit<'_>), QueryError> {
+        let Engine { running_slots, options, .. } = &*self.0;
+        let open_slot = self.acquire_open_slot()?;
+        match tokio::time::timeout(QUEUE_TIMEOUT, running_slots.acquire()).await {
+            Ok(Ok(running_slot)) => Ok((open_slot, running_slot)),
+            _ => Err(QueryError::Unavailable(format!(
+                "{} other queries ran on this node for {QUEUE_TIMEOUT:?}; retry",
+                options.max_running_queries
+            ))),
+        }
+    }
+
+    async fn retry_if_interrupted<T, F>(
+        &self,
+        attempt: impl Fn(Session) -> F,
+        slot: OwnedSemaphorePermit,
+    ) -> Result<(QueryResult, T), QueryError>
+    where
+        F: Future<Output = (Result<(Answer, T), QueryError>, Session)>,
+    {
+        let (mut remaining_attempts, mut reservation) =
+            (MAX_ATTEMPTS, Reservation::new(self.0.responder.budget.clone()));
+        let start = tokio::time::Instant::now();
+        loop {
+            remaining_attempts -= 1;
+            let (result, session) = attempt(self.start_session(reservation, remaining_attempts == 0).await).await;
+            if let Err(QueryError::Evidence(EvidenceError::UnregisteredChain { robot, chain })) = &result
+                && self.0.wait_for_registration(robot, *chain).await
+                && start.elapsed() < REGISTRATION_TIMEOUT
+            {
+                remaining_attempts += 1;
+            }
+            let mut result = result.map_err(|error| error.account_for_registry(session.is_state_confirmed));
+            if let Ok(encoding_bytes) = result.as_ref().map(|(answer, _)| estimate_encoding_bytes(answer)) {
+                result = session.reservation.reserve(0, encoding_bytes).await.and(result);
+            }
+            if let Err(QueryError::Interrupted(cause)) = &result
+                && remaining_attempts > 0
+            {
+                tracing::debug!(cause, "starting a query again");
+                self.0.stats.retried_count.fetch_add(1, Ordering::Relaxed);
+                reservation = session.reservation.restart();
+                continue;
+            }
+            let (answer, output) = result?;
+            return Ok((QueryResult::new(session, answer, slot), output));
+        }
+    }
+
+    /// Starts a session that reads only indexes, and takes whatever replicas answer.
+    pub(crate) async fn start_survey_session(&self) -> Session {
+        self.start_session(Reservation::new(self.0.responder.budget.clone()), true).await
+    }
+
+    async fn start_session(&self, reservation: Reservation, is_last_attempt: bool) -> Session {
+        let (engine, timer) = (self.0.clone(), Arc::new(PhaseTimer::new()));
+        let is_state_confirmed = engine.confirm_state().await;
+        timer.end_phase("registry");
+        Session {
+            timer,
+            holders: Arc::new(HolderClient::new(engine.clone())),
+            is_state_confirmed,
+            state: engine.control.get_state(),
+            reservation: Arc::new(reservation),
+            is_last_attempt,
+            engine,
+        }
+    }
+}

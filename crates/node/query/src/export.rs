@@ -1,0 +1,212 @@
+//! Gathers the evidence of a bundle, together with its proofs from the transparency log.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_evidence::{Answer, DecodeOptions, EventId, Evidence, Selection, VerifyError, decode_robot};
+use cbb_format::{NodeId, RobotId};
+use cbb_merkle::LogProofs;
+use cbb_platform::WorkClass;
+use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
+use tokio::time::Instant;
+
+use crate::alignment::{ProofSource, group_leaves, prove_evidence};
+use crate::context::{MAX_ENTRIES_FOR_DEEPER_CONTEXT, confirm_new_targets};
+use crate::early_proofs::EarlyProofs;
+use crate::fetch::DECODED_ENTRY_BYTES;
+use crate::loader::{Loader, estimate_plan_memory};
+use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
+use crate::plan::RobotPlan;
+use crate::seal_proofs::SealProofs;
+use crate::session::Session;
+use crate::{QueryEngine, QueryError, QueryResult};
+
+/// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers
+/// an election, and another replica's takeover of a shard's trees.
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
+const MAX_EXPORT_RETRIES: usize = 5;
+
+/// What a bundle needs beside its answer.
+#[derive(Default)]
+pub struct BundleSources {
+    pub(crate) proofs: LogProofs,
+    /// Whether the answer has been checked against the rosters in `proofs`.
+    pub(crate) are_rosters_checked: bool,
+    /// The replicas to ask for the sections of each outlined robot.
+    pub(crate) section_nodes: BTreeMap<RobotId, Vec<NodeId>>,
+    /// The memory that decoding the outlined robots would take.
+    pub(crate) outlined_bytes: u64,
+    /// Why the bundle will not verify with the cluster's present trust root.
+    pub warning: Option<String>,
+    /// Whether the cause of `warning` can be that this node is cut off from the log.
+    pub is_degraded: bool,
+    /// Whether the cause of `warning` can be a change of the registry or the log during the export.
+    is_retryable: bool,
+}
+
+impl QueryEngine {
+    /// Answers `selection` for a bundle.
+    ///
+    /// Without witnesses, the bundle has proofs of what is logged already, and nothing waits.
+    pub async fn run_export(
+        &self,
+        selection: Selection,
+        log: &Transparency,
+    ) -> Result<(QueryResult, BundleSources), QueryError> {
+        let selection = &selection;
+        let export = self.retry_export(log, |session, log| async move {
+            (export_selection(&session, selection, &log).await, session)
+        });
+        // In the archive, each step through the log is a request, so they start beside the gathering.
+        let prefetch = async {
+            log.prefetch_records(&selection.site, selection.to).await;
+            std::future::pending().await
+        };
+        tokio::select! {
+            biased;
+            result = export => result,
+            result = prefetch => result,
+        }
+    }
+
+    /// Reduces `result` to the hash path between two of its events, for a bundle.
+    pub async fn export_path(
+        &self,
+        result: QueryResult,
+        [first, second]: [EventId; 2],
+        log: &Transparency,
+    ) -> Result<(QueryResult, BundleSources), QueryError> {
+        let extract = move || result.get_answer().extract_path(first, second);
+        let evidence = self.0.platform.run_blocking(WorkClass::Query, extract).await;
+        let evidence = &evidence.map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        self.retry_export(log, |session, log| async move {
+            let result = async {
+                finish_export(load_path(&session, evidence.clone()).await?, &log, None, async { SealProofs::default() })
+                    .await
+            }
+            .await;
+            (result, session)
+        })
+        .await
+    }
+
+    /// Repeats `attempt` while its bundle disagrees with the log. The first retry reads a registry
+    /// that is at least as new as the roster. Further retries also take a new roster, because a
+    /// change can be committed after a roster that is dated later.
+    async fn retry_export<F>(
+        &self,
+        transparency: &Transparency,
+        attempt: impl Fn(Session, ProofSource) -> F,
+    ) -> Result<(QueryResult, BundleSources), QueryError>
+    where
+        F: Future<Output = (Result<(Answer, BundleSources), QueryError>, Session)>,
+    {
+        let (mut log, mut retry_count) =
+            (ProofSource { transparency: transparency.clone(), min_roster_time: i64::MIN }, 0);
+        loop {
+            let (result, evidence) = self.run_attempts(|session| attempt(session, log.clone())).await?;
+            if !evidence.is_retryable || retry_count == MAX_EXPORT_RETRIES {
+                return Ok((result, evidence));
+            }
+            if retry_count > 0 {
+                log.min_roster_time = self.0.platform.clock.get_wall_time();
+                if !transparency.wait_for_rosters(log.min_roster_time, WITNESS_TIMEOUT).await {
+                    return Ok((result, evidence));
+                }
+            }
+            retry_count += 1;
+        }
+    }
+}
+
+async fn export_selection(
+    session: &Session,
+    selection: &Selection,
+    log: &ProofSource,
+) -> Result<(Answer, BundleSources), QueryError> {
+    let entry_bytes = if selection.include_all_context { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
+    let (mut loader, mut plans) = session.survey_selection(selection, entry_bytes).await?;
+    let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
+    session.reservation.check_limit(entry_count.saturating_mul(entry_bytes))?;
+    let timeout = get_log_timeout(session);
+    let seal_proofs = SealProofs::start(&loader, &plans, log, timeout);
+    let early_proofs = EarlyProofs::request(&loader, &plans, log).await;
+    early_proofs.align_plans(&mut plans);
+    if entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT && !selection.include_all_context {
+        loader.outlining =
+            Some(Outlining { leaves: group_leaves(session, &early_proofs.proofs), ..Outlining::default() });
+    }
+    session.timer.end_phase("proofs");
+    let loader = session.load_evidence(loader, plans).await?;
+    // With witnesses the proofs are awaited, and that must follow the saving of what only one replica has.
+    finish_export(loader, log, timeout.is_zero().then_some(early_proofs), seal_proofs).await
+}
+
+/// Returns how long an export waits for the log.
+fn get_log_timeout(session: &Session) -> Duration {
+    if session.state.transparency.settings.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT }
+}
+
+async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
+    let Evidence { header, robots } = evidence;
+    let first_robot = session.find_robot(robots.first().map_or("", |robot| &robot.record.name))?;
+    let site = first_robot.site_history.last().and_then(|stay| session.state.sites.get(stay.site));
+    let site = site.ok_or_else(|| QueryError::NotFound(format!("robot {:?} has no site", first_robot.name)))?;
+    let mut loader = Loader::new(session, site, header.selection.clone());
+    loader.header = Arc::new(header);
+    for robot in robots {
+        let (id, header) = (session.find_robot(&robot.record.name)?.id, loader.header.clone());
+        let decode = move || decode_robot(&header, robot, DecodeOptions::default());
+        loader.robots.insert(id, session.engine.platform.run_blocking(WorkClass::Query, decode).await?);
+    }
+    Ok(loader)
+}
+
+async fn finish_export(
+    mut loader: Loader<'_>,
+    log: &ProofSource,
+    early_proofs: Option<EarlyProofs>,
+    seal_proofs: impl Future<Output = SealProofs>,
+) -> Result<(Answer, BundleSources), QueryError> {
+    let (session, started_at) = (loader.session, Instant::now());
+    let policy = session.state.transparency.settings.build_policy();
+    let timeout = get_log_timeout(session);
+    let mut proofs = prove_evidence(&mut loader, log, early_proofs, timeout).await?;
+    let mut seal_proofs = seal_proofs.await;
+    let unaligned_robots = seal_proofs.replace_seals(&mut loader).await;
+    if !unaligned_robots.is_empty() && !policy.witnesses.is_empty() {
+        // No logged seal proves what these robots' seals do, so their entries must.
+        seal_proofs.replace_with_entries(&mut loader, &unaligned_robots).await?;
+        confirm_new_targets(&mut loader).await?;
+        proofs = prove_evidence(&mut loader, log, None, timeout.saturating_sub(started_at.elapsed())).await?;
+    }
+    proofs.merge(seal_proofs.proofs);
+    session.timer.end_phase("seals");
+    let sources = loader.outlining.take().unwrap_or_default().sources;
+    let outlined_bytes = estimate_plan_memory(sources.values().map(|source| &source.plan)).iter().sum();
+    let section_nodes = sources.into_iter().map(|(id, source)| (id, source.nodes)).collect();
+    let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
+    session.prioritize_backlog(&answer);
+    let sources = BundleSources { proofs, section_nodes, outlined_bytes, ..BundleSources::default() };
+    if policy.witnesses.is_empty() {
+        return Ok((answer, sources));
+    }
+    let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout.min(COSIGNATURE_TIMEOUT));
+    let is_log_unavailable = sources.proofs.checkpoints.is_empty()
+        || started_at.elapsed() >= timeout
+        || session.engine.control.get_status().leader.is_none();
+    let check = move || {
+        let error = answer.check_log(&sources.proofs, &policy, now).err();
+        let is_retryable = match error {
+            Some(VerifyError::Unwitnessed { .. }) => !has_timed_out,
+            Some(VerifyError::LogMismatch(_)) => true,
+            _ => false,
+        };
+        let (is_degraded, warning) = (error.is_some() && is_log_unavailable, error.map(|error| error.to_string()));
+        (answer, BundleSources { are_rosters_checked: true, warning, is_degraded, is_retryable, ..sources })
+    };
+    let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
+    session.timer.end_phase("check");
+    Ok(checked)
+}

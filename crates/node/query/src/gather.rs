@@ -1,0 +1,148 @@
+//! Gathers the evidence of a selection.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cbb_control_state::{Robot, Site};
+use cbb_evidence::{Answer, Selection};
+use cbb_format::{FindingKind, NameHash};
+use futures::future::try_join_all;
+
+use crate::QueryError;
+use crate::context::load_context;
+use crate::fetch::DECODED_ENTRY_BYTES;
+use crate::loader::Loader;
+use crate::messages::{FindZone, Need, Scope};
+use crate::plan::RobotPlan;
+use crate::session::Session;
+
+/// The most entries that are read of all robots whose holes the recorder could attest instead.
+const MAX_ENTRIES_READ_ELSEWHERE: u64 = 20_000;
+
+impl Session {
+    /// Checks that the cluster knows every name in `selection`, and returns its site.
+    pub(crate) async fn resolve_selection(&self, selection: &Selection) -> Result<&Site, QueryError> {
+        selection.validate().map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        let site = self.state.sites.get_by_name(&selection.site);
+        let site = site.ok_or_else(|| QueryError::NotFound(format!("unknown site {:?}", selection.site)))?;
+        for name in &selection.robots {
+            let robot = self.find_robot(name)?;
+            if !robot.site_history.iter().any(|stay| stay.site == site.id) {
+                return Err(QueryError::NotFound(format!("robot {name:?} has never been in site {:?}", site.name)));
+            }
+        }
+        for zone in selection.zones.iter().filter(|zone| !site.zones.contains(*zone)) {
+            if !self.can_have_zone(site, zone).await? {
+                return Err(QueryError::NotFound(format!(
+                    "unknown zone {zone:?}: neither the map of site {:?} nor any saved event names it",
+                    site.name
+                )));
+            }
+        }
+        Ok(site)
+    }
+
+    pub(crate) fn find_robot(&self, name: &str) -> Result<&Arc<Robot>, QueryError> {
+        let robot = self.state.robots.get_by_name(name);
+        robot.ok_or_else(|| QueryError::NotFound(format!("unknown robot {name:?}; `cbb robot list` shows the robots")))
+    }
+
+    /// Returns false only if a quorum of every shard confirms that no entry names `zone`.
+    async fn can_have_zone(&self, site: &Site, zone: &str) -> Result<bool, QueryError> {
+        let robots = self.state.robots.iter_site(site.id).map(|robot| (robot.clone(), ()));
+        let reads = self.group_by_shard(robots).into_iter().map(|(shard, robots)| {
+            let robots = robots.iter().map(|(robot, ())| robot.id).collect();
+            self.read_quorum(shard, FindZone { robots, zone: NameHash::new(zone) })
+        });
+        let quorums = try_join_all(reads).await?;
+        Ok(quorums.iter().any(|quorum| !quorum.is_quorum || quorum.replies.iter().any(|(_, is_found)| *is_found)))
+    }
+
+    /// Answers `selection`.
+    pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
+        let (loader, plans) = self.survey_selection(selection, DECODED_ENTRY_BYTES).await?;
+        let answer = self.load_evidence(loader, plans).await?.finish(cbb_evidence::assemble).await?;
+        self.prioritize_backlog(&answer);
+        Ok(answer)
+    }
+
+    /// Returns an empty loader, and the plans for the window of `selection`, unless its entries
+    /// exceed the query memory at `entry_bytes` each.
+    pub(crate) async fn survey_selection(
+        &self,
+        selection: &Selection,
+        entry_bytes: u64,
+    ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
+        let site = self.resolve_selection(selection).await?;
+        let mut loader = Loader::new(self, site, selection.clone());
+        let needs = self.list_window_needs(site, selection);
+        let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
+        let scope = Scope {
+            max_entry_count: self.engine.options.memory_bytes / entry_bytes,
+            min_attested_entries: loader.scope.min_attested_entries.min(entries_per_robot),
+            ..loader.scope.clone()
+        };
+        let mut plans = self.plan_reads(&scope, needs).await?;
+        self.timer.end_phase("survey");
+        // An unavailable shard can hide entries whose subjects name a selected robot.
+        Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);
+        let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
+        plans.retain(|plan| {
+            !plan.portions.is_empty() || named_robots.is_empty() || named_robots.contains(&plan.robot.name)
+        });
+        Ok((loader, plans))
+    }
+
+    /// Loads `plans`, and everything else that the answer then turns out to need.
+    pub(crate) async fn load_evidence<'a>(
+        &self,
+        mut loader: Loader<'a>,
+        plans: Vec<RobotPlan>,
+    ) -> Result<Loader<'a>, QueryError> {
+        let spanning_robots: BTreeSet<_> =
+            plans.iter().filter(|plan| plan.spans_window).map(|plan| plan.robot.id).collect();
+        loader.load_window(plans).await?;
+
+        // Summaries show only some clock readings, and the replica that was read can have later receipts
+        // than the one that was surveyed. So decoding can widen the intervals past the chosen brackets.
+        let widened = loader.robots.iter().filter(|(id, robot)| {
+            (robot.has_clock_anomaly() && !robot.is_covered())
+                || (robot.is_incomplete() && spanning_robots.contains(id))
+        });
+        let widened = widened.filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));
+        let plans = self.plan_reads(&loader.scope, widened.collect()).await?;
+        loader.load_plans(plans).await?;
+        self.timer.end_phase("decode");
+
+        load_context(&mut loader).await?;
+        self.timer.end_phase("context");
+        Ok(loader)
+    }
+
+    pub(crate) fn list_window_needs(&self, site: &Site, selection: &Selection) -> Vec<(Arc<Robot>, Need)> {
+        let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
+        let get_need = |robot: &Robot| {
+            if !named_robots.is_empty() && !named_robots.contains(&robot.name) {
+                return Need::Bystander;
+            }
+            let is_forked =
+                self.state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork);
+            Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked }
+        };
+        let robots = self.state.robots.iter_site(site.id);
+        let robots = robots.filter(|robot| robot.was_in_site(site.id, selection.from, selection.to));
+        robots.map(|robot| (robot.clone(), get_need(robot))).collect()
+    }
+
+    /// Asks the robots that still hold a part of the window to upload it first.
+    pub(crate) fn prioritize_backlog(&self, answer: &Answer) {
+        use cbb_evidence::Reason::{BacklogPending, NotSealed};
+        let summary = answer.get_summary();
+        let spans = summary.incomplete.iter().filter(|span| matches!(span.reason, BacklogPending | NotSealed));
+        let robots: BTreeSet<_> =
+            spans.filter_map(|span| Some(self.state.robots.get_by_name(&span.robot)?.id)).collect();
+        if !robots.is_empty() {
+            self.engine.prioritize(robots.into_iter().collect(), answer.get_header().selection.window());
+        }
+    }
+}

@@ -1,0 +1,339 @@
+//! Accumulates decoded evidence over the rounds of one query.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cbb_control_state::{Robot, Site};
+use cbb_evidence::{
+    Answer, CitedEntry, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, EvidenceSegment,
+    FindingRecord, RobotEvidence, SegmentBatch, Selection, decode_robot,
+};
+use cbb_format::{ChainId, CitationDigest, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
+use cbb_platform::WorkClass;
+use futures::channel::mpsc::{UnboundedSender, unbounded};
+use futures::{StreamExt, TryStreamExt};
+
+use crate::QueryError;
+use crate::context::HandledTokens;
+use crate::context::get_context_budget;
+use crate::expiry::list_expiry_defects;
+use crate::fetch::DECODED_ENTRY_BYTES;
+use crate::messages::{ChainNeed, Need, Scope};
+use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
+use crate::plan::RobotPlan;
+use crate::session::Session;
+use crate::targets::TargetStatus;
+
+/// The most jobs of one query that read or decode at once.
+const MAX_CONCURRENT_JOBS: usize = 48;
+/// A robot's segments are decoded in batches of about this many compressed bytes, some at once.
+const BATCH_BYTES: usize = 384 << 10;
+const MAX_CONCURRENT_BATCHES: usize = 4;
+/// Seals were checked at ingest, and the records have checksums.
+const DECODE_OPTIONS: DecodeOptions = DecodeOptions { keep_payloads: false, verify_seals: false };
+/// An entry's usual share of citations, segments and stored headers.
+const LIKELY_ENTRY_BYTES: u64 = 120;
+/// An incomplete robot that was elsewhere is read if it has fewer entries, and then proves its own holes.
+const MIN_ATTESTED_ENTRIES: u64 = 500;
+/// Robots that need no records are decoded in jobs of this many.
+const ROBOTS_PER_EMPTY_JOB: usize = 256;
+
+/// Returns the memory that `plans` certainly need, and what they probably need beyond that.
+pub(crate) fn estimate_plan_memory<'a>(plans: impl IntoIterator<Item = &'a RobotPlan>) -> [u64; 2] {
+    let add_plan = |(count, bytes), plan: &RobotPlan| (count + plan.count_entries(), bytes + plan.payload_bytes);
+    let (entry_count, payload_bytes) = plans.into_iter().fold((0, 0), add_plan);
+    [entry_count * DECODED_ENTRY_BYTES, entry_count * LIKELY_ENTRY_BYTES + payload_bytes / 2]
+}
+
+/// Plans, each with what is already loaded of its robot.
+type Job = Vec<(RobotPlan, Option<DecodedRobot>)>;
+/// A robot, and whether a quorum served it.
+type LoadedRobot = (RobotId, DecodedRobot, bool);
+
+/// Single entries of any robots.
+#[derive(Default)]
+pub(crate) struct EntrySet(BTreeMap<ChainId, ChainNeed>);
+
+impl EntrySet {
+    /// Adds `sequences` of `chain`, which are expected in `boot`.
+    pub(crate) fn insert(&mut self, chain: ChainId, sequences: SequenceRange, boot: u32) {
+        let create = || ChainNeed { chain, sequences: SequenceSet::default(), min_boot: boot };
+        let need = self.0.entry(chain).or_insert_with(create);
+        need.sequences.insert(sequences);
+        need.min_boot = need.min_boot.min(boot);
+    }
+}
+
+/// The evidence that a query has read so far.
+pub(crate) struct Loader<'a> {
+    pub(crate) session: &'a Session,
+    pub(crate) header: Arc<EvidenceHeader>,
+    pub(crate) scope: Scope,
+    pub(crate) robots: BTreeMap<RobotId, DecodedRobot>,
+    /// What the replicas said of some cited entries while the window was decoded, in ascending order.
+    pub(crate) target_statuses: Vec<(CitedEntry, TargetStatus)>,
+    pub(crate) handled_tokens: HandledTokens,
+    /// Set for a large export.
+    pub(crate) outlining: Option<Outlining>,
+    /// The findings that this node has reported and the registry does not have yet.
+    pending_findings: Vec<Finding>,
+}
+
+impl<'a> Loader<'a> {
+    pub(crate) fn new(session: &'a Session, site: &Site, selection: Selection) -> Self {
+        let scope = Scope {
+            window: selection.window(),
+            zones: selection.zones.clone(),
+            circle: selection.near,
+            subjects: selection.robots.iter().map(|name| NameHash::new(name)).collect(),
+            clock_error_bound_ns: site.clock_error_bound_ns,
+            max_entry_count: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES,
+            min_attested_entries: MIN_ATTESTED_ENTRIES,
+        };
+        let header = EvidenceHeader {
+            is_registry_confirmed: session.is_state_confirmed,
+            is_fork_absence_confirmed: true,
+            ..EvidenceHeader::from_registry(&session.state, site, selection)
+        };
+        let mut pending_findings = session.engine.control.list_pending_findings(None);
+        pending_findings.retain(|finding| session.state.findings.get(&finding.get_id()).is_none());
+        Self {
+            session,
+            header: Arc::new(header),
+            scope,
+            robots: BTreeMap::new(),
+            handled_tokens: HandledTokens::default(),
+            outlining: None,
+            target_statuses: Vec::new(),
+            pending_findings,
+        }
+    }
+
+    /// Reads `entries`. Those of unregistered chains are skipped.
+    pub(crate) async fn load_entries(&mut self, entries: EntrySet) -> Result<(), QueryError> {
+        let mut needs: BTreeMap<RobotId, (Arc<Robot>, Vec<ChainNeed>)> = BTreeMap::new();
+        for need in entries.0.into_values() {
+            if let Some(robot) = self.session.find_cited_robot(&need.chain) {
+                needs.entry(robot.id).or_insert_with(|| (robot.clone(), Vec::new())).1.push(need);
+            }
+        }
+        let needs = needs.into_values().map(|(robot, chains)| (robot, Need::Entries(chains)));
+        let plans = self.session.plan_reads(&self.scope, needs.collect()).await?;
+        self.load_plans(plans).await
+    }
+
+    /// Loads the registry's records of the robots that have `chains`, which name the citations of those.
+    pub(crate) async fn load_records(&mut self, chains: BTreeSet<ChainId>) -> Result<(), QueryError> {
+        let robots = chains.iter().filter_map(|chain| self.session.find_cited_robot(chain));
+        let new_robots = robots.filter(|robot| !self.robots.contains_key(&robot.id));
+        let plans: BTreeMap<_, _> = new_robots.map(|robot| (robot.id, RobotPlan::new(robot.clone(), true))).collect();
+        self.load_plans(plans.into_values().collect()).await
+    }
+
+    /// Loads the record of every robot that a loaded entry cites.
+    pub(crate) async fn load_cited_records(&mut self) -> Result<(), QueryError> {
+        let chains =
+            self.inspect_robots(|_, robots| robots.iter().flat_map(DecodedRobot::iter_cited_chains).collect()).await;
+        self.load_records(chains).await
+    }
+
+    /// Reads and decodes what `plans` name, adding to the robots that are already loaded.
+    pub(crate) async fn load_plans(&mut self, plans: Vec<RobotPlan>) -> Result<(), QueryError> {
+        self.run_plans(plans, unbounded().0).await
+    }
+
+    /// Like [`Self::load_plans`], and meanwhile checks what the records cite of other robots.
+    pub(crate) async fn load_window(&mut self, plans: Vec<RobotPlan>) -> Result<(), QueryError> {
+        let (session, (sender, receiver)) = (self.session, unbounded());
+        let read_chains = plans.iter().flat_map(|plan| &plan.portions).map(|(stream, _)| stream.chain).collect();
+        let entry_count = plans.iter().map(RobotPlan::count_entries).sum();
+        // With a type filter, most citations in the records are not those of the result.
+        let budget = match self.header.selection.types.is_empty() && self.outlining.is_none() {
+            true => get_context_budget(&self.scope, entry_count),
+            false => u64::MAX,
+        };
+        let check = async { session.check_indexed_targets(receiver.concat().await, &read_chains, budget).await };
+        ((), self.target_statuses) = futures::try_join!(self.run_plans(plans, sender), check)?;
+        Ok(())
+    }
+
+    /// Sends the citations of each plan to `citations` as soon as its records have been read.
+    async fn run_plans(
+        &mut self,
+        plans: Vec<RobotPlan>,
+        citations: UnboundedSender<Vec<CitationDigest>>,
+    ) -> Result<(), QueryError> {
+        let mut plans = Vec::from_iter(plans.into_iter().filter_map(|plan| self.merge_with_outline(plan)));
+        // The longest job bounds the latency, so it starts first.
+        plans.sort_by_key(|plan| std::cmp::Reverse(plan.payload_bytes));
+        let outlined_plans = Vec::from_iter(plans.extract_if(.., |plan| self.can_outline(plan)));
+        let outlined_count: u64 = outlined_plans.iter().map(RobotPlan::count_entries).sum();
+        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
+        let [certain_outline_bytes, likely_outline_bytes] = OUTLINED_ENTRY_BYTES.map(|bytes| bytes * outlined_count);
+        self.session
+            .reservation
+            .reserve(certain_bytes + certain_outline_bytes, likely_bytes + likely_outline_bytes)
+            .await?;
+
+        let jobs = self.create_jobs(plans);
+        let (outcomes, mut robots) =
+            futures::try_join!(self.request_outlines(outlined_plans), self.run_jobs(jobs, citations))?;
+        let declined_plans = Vec::from_iter(outcomes.into_iter().filter_map(|outcome| self.add_outline(outcome)));
+        robots.extend(self.decode_plans(declined_plans).await?);
+        self.add_robots(robots);
+        Ok(())
+    }
+
+    /// Decodes `plans` on this node.
+    pub(crate) async fn decode_plans(&mut self, plans: Vec<RobotPlan>) -> Result<Vec<LoadedRobot>, QueryError> {
+        let [certain_bytes, likely_bytes] = estimate_plan_memory(&plans);
+        self.session.reservation.reserve(certain_bytes, likely_bytes).await?;
+        let jobs = self.create_jobs(plans);
+        self.run_jobs(jobs, unbounded().0).await
+    }
+
+    pub(crate) fn add_robots(&mut self, robots: Vec<LoadedRobot>) {
+        for (id, robot, is_available) in robots {
+            self.robots.insert(id, robot);
+            if !is_available {
+                Arc::make_mut(&mut self.header).is_fork_absence_confirmed = false;
+            }
+        }
+    }
+
+    /// Moves the loaded robots that `plans` add to into the jobs.
+    fn create_jobs(&mut self, plans: Vec<RobotPlan>) -> Vec<Job> {
+        let (mut jobs, mut empty_job) = (Vec::new(), Vec::new());
+        for plan in plans {
+            if let Some(proof) = plan.presence.as_ref().filter(|proof| !proof.holes.is_empty()) {
+                Arc::make_mut(&mut self.header).attested_holes.insert(plan.robot.name.clone(), proof.holes.clone());
+            }
+            let (is_empty, loaded) = (plan.portions.is_empty(), self.robots.remove(&plan.robot.id));
+            if !is_empty {
+                jobs.push(vec![(plan, loaded)]);
+                continue;
+            }
+            empty_job.push((plan, loaded));
+            if empty_job.len() == ROBOTS_PER_EMPTY_JOB {
+                jobs.push(std::mem::take(&mut empty_job));
+            }
+        }
+        jobs.extend((!empty_job.is_empty()).then_some(empty_job));
+        jobs
+    }
+
+    async fn run_jobs(
+        &self,
+        jobs: Vec<Job>,
+        citations: UnboundedSender<Vec<CitationDigest>>,
+    ) -> Result<Vec<LoadedRobot>, QueryError> {
+        let senders = vec![citations; jobs.len()];
+        let results =
+            futures::stream::iter(jobs.into_iter().zip(senders)).map(|(job, sender)| self.run_job(job, sender));
+        results.buffer_unordered(MAX_CONCURRENT_JOBS).try_concat().await
+    }
+
+    async fn run_job(
+        &self,
+        job: Job,
+        citations: UnboundedSender<Vec<CitationDigest>>,
+    ) -> Result<Vec<LoadedRobot>, QueryError> {
+        let (mut inputs, mut fetched_segments) = (Vec::with_capacity(job.len()), Vec::new());
+        for (plan, mut loaded) in job {
+            let fetched = self.session.fetch_segments(&plan).await?;
+            // A caller that needs no citations has closed the channel.
+            let _ = citations.unbounded_send(fetched.citations);
+            let mut evidence = self.create_evidence(&plan.robot);
+            (evidence.record.defects).extend(list_expiry_defects(fetched.expired, &self.header.selection));
+            match &mut loaded {
+                Some(robot) => robot.add_defects(fetched.revoked),
+                None => evidence.record.defects.extend(fetched.revoked),
+            }
+            evidence.is_available = fetched.is_available;
+            fetched_segments.push(fetched.segments);
+            if let Some(proof) = plan.presence {
+                proof.add_to(&mut evidence);
+            }
+            inputs.push((plan.robot.id, evidence, Vec::new(), loaded));
+        }
+        drop(citations);
+        for ((_, evidence, batches, _), segments) in inputs.iter_mut().zip(fetched_segments) {
+            *batches = self.decode_segments(segments, evidence).await?;
+        }
+        let header = self.header.clone();
+        let link = move |(id, evidence, batches, loaded): (RobotId, RobotEvidence, Vec<_>, Option<DecodedRobot>)| {
+            let is_available = evidence.is_available;
+            let mut robot = loaded.map_or_else(|| decode_robot(&header, evidence, DECODE_OPTIONS), Ok)?;
+            if !batches.is_empty() {
+                robot.add_batches(&header, batches)?;
+            }
+            Ok::<_, EvidenceError>((id, robot, is_available))
+        };
+        let link_all = move || inputs.into_iter().map(link).collect::<Result<_, _>>();
+        Ok(self.session.engine.platform.run_blocking(WorkClass::Query, link_all).await?)
+    }
+
+    /// Decodes in small jobs, so that a busy robot neither bounds the latency nor delays other queries.
+    async fn decode_segments(
+        &self,
+        segments: Vec<EvidenceSegment>,
+        robot: &RobotEvidence,
+    ) -> Result<Vec<SegmentBatch>, EvidenceError> {
+        let byte_count: usize = segments.iter().map(|segment| segment.bytes.len()).sum();
+        let batch_length = segments.len() / (byte_count / BATCH_BYTES + 1) + 1;
+        let decode = |start: usize| {
+            let batch = segments[start..segments.len().min(start + batch_length)].to_vec();
+            let (header, record) = (self.header.clone(), robot.record.clone());
+            let job = move || SegmentBatch::decode(&header, &record, batch, DECODE_OPTIONS);
+            self.session.engine.platform.run_blocking(WorkClass::Query, job)
+        };
+        let starts = (0..segments.len()).step_by(batch_length);
+        futures::stream::iter(starts).map(decode).buffered(MAX_CONCURRENT_BATCHES).try_collect().await
+    }
+
+    pub(crate) fn create_evidence(&self, robot: &Robot) -> RobotEvidence {
+        let state = &self.session.state;
+        let mut evidence = RobotEvidence::from_registry(state, robot);
+        for finding in self.pending_findings.iter().filter(|finding| finding.robot == Some(robot.id)) {
+            let other_robot = finding.other_robot.and_then(|id| state.robots.get(id));
+            evidence.findings.push(FindingRecord::new(
+                finding,
+                &robot.name,
+                other_robot.map(|other| other.name.as_str()),
+            ));
+            evidence.record.defects.extend(DefectRecord::from_finding(finding));
+        }
+        evidence
+    }
+
+    /// Returns the number of decoded and outlined entries.
+    pub(crate) fn count_entries(&self) -> u64 {
+        let count_outlined = |robot: &DecodedRobot| robot.get_outline().map_or(0, |it| it.get_sequences().get_count());
+        self.robots.values().map(|robot| robot.get_entry_count() as u64 + count_outlined(robot)).sum()
+    }
+
+    /// Runs `inspect` over all loaded robots on the query pool.
+    pub(crate) async fn inspect_robots<T: Send + 'static>(
+        &mut self,
+        inspect: impl FnOnce(&EvidenceHeader, &[DecodedRobot]) -> T + Send + 'static,
+    ) -> T {
+        let (ids, robots): (Vec<_>, Vec<_>) = std::mem::take(&mut self.robots).into_iter().unzip();
+        let header = self.header.clone();
+        let job = move || (inspect(&header, &robots), robots);
+        let (result, robots) = self.session.engine.platform.run_blocking(WorkClass::Query, job).await;
+        self.robots = ids.into_iter().zip(robots).collect();
+        result
+    }
+
+    /// Turns the loaded robots into an answer with `assemble`.
+    pub(crate) async fn finish(
+        self,
+        assemble: fn(EvidenceHeader, Vec<DecodedRobot>) -> Result<Answer, EvidenceError>,
+    ) -> Result<Answer, QueryError> {
+        let (header, robots) = (Arc::unwrap_or_clone(self.header), self.robots);
+        let job = move || assemble(header, robots.into_values().collect());
+        let answer = self.session.engine.platform.run_blocking(WorkClass::Query, job).await?;
+        self.session.timer.end_phase("order");
+        Ok(answer)
+    }
+}

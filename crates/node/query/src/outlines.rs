@@ -1,0 +1,147 @@
+//! Has the replicas evaluate the robots of a large export, so that no entry of theirs is in this node's memory.
+//!
+//! A robot that has no [`Outline`], such as one that has forked, is decoded as for a query.
+
+use std::collections::BTreeMap;
+
+use bytes::Bytes;
+use cbb_evidence::{DecodedRobot, EvidenceHeader, Outline, Selection};
+use cbb_format::{NodeId, RobotId, StreamClass};
+use cbb_merkle::RangeLeaf;
+use futures::{StreamExt, TryStreamExt};
+
+use crate::QueryError;
+use crate::loader::{Loader, estimate_plan_memory};
+use crate::outline_service::OutlineRobot;
+use crate::plan::RobotPlan;
+use crate::revocation::Revocations;
+
+/// The memory that an outlined entry needs at least, and usually.
+pub(crate) const OUTLINED_ENTRY_BYTES: [u64; 2] = [4, 24];
+/// The memory of one log leaf with its proof.
+const LEAF_BYTES: usize = 1000;
+const MAX_CONCURRENT_OUTLINES: u64 = 48;
+
+/// The state of an export that uses outlines.
+#[derive(Default)]
+pub(crate) struct Outlining {
+    /// The log leaves that each robot's outline is fitted to.
+    pub(crate) leaves: BTreeMap<RobotId, Vec<RangeLeaf>>,
+    pub(crate) sources: BTreeMap<RobotId, OutlineSource>,
+}
+
+/// Where an outlined robot's entries are.
+pub(crate) struct OutlineSource {
+    pub(crate) plan: RobotPlan,
+    /// The replicas to ask for its sections, starting with the one that made the outline.
+    pub(crate) nodes: Vec<NodeId>,
+}
+
+/// The result of asking for one outline.
+pub(crate) enum OutlineOutcome {
+    Outlined(OutlineSource, Box<DecodedRobot>),
+    Declined(RobotPlan),
+}
+
+fn estimate_evaluation_bytes(plan: &RobotPlan) -> u64 {
+    estimate_plan_memory([plan]).iter().sum()
+}
+
+impl Loader<'_> {
+    /// Adds to `plan` the entries of its robot's outline, if there is one, which it then replaces.
+    /// Returns `None` if that outline has all of `plan`.
+    pub(crate) fn merge_with_outline(&mut self, plan: RobotPlan) -> Option<RobotPlan> {
+        let Some(outline) = self.robots.get(&plan.robot.id).and_then(DecodedRobot::get_outline) else {
+            return Some(plan);
+        };
+        let sources = &mut self.outlining.as_mut()?.sources;
+        let is_outlined = plan.portions.iter().all(|(stream, portion)| {
+            *stream == sources[&plan.robot.id].plan.portions[0].0
+                && portion.sequences.subtract(outline.get_sequences()).is_empty()
+        });
+        (!is_outlined || !plan.is_available).then_some(())?;
+        self.robots.remove(&plan.robot.id);
+        let mut merged = sources.remove(&plan.robot.id)?.plan;
+        merged.extend(plan);
+        Some(merged)
+    }
+
+    /// Returns false if `plan` itself shows that its robot has no outline.
+    pub(crate) fn can_outline(&self, plan: &RobotPlan) -> bool {
+        let (selection, [(stream, _), others @ ..]) = (&self.header.selection, &plan.portions[..]) else {
+            return false;
+        };
+        self.outlining.is_some()
+            // A plan for a robot that is loaded already only adds context to it.
+            && !self.robots.contains_key(&plan.robot.id)
+            && plan.is_available
+            && stream.class == StreamClass::Sealed
+            && others.iter().all(|(other, _)| other == stream)
+            && (!plan.has_subjects || selection.area().is_unrestricted())
+            && selection.accepts_robot(&plan.robot.name)
+            && estimate_evaluation_bytes(plan) <= self.session.engine.options.memory_bytes / 2
+    }
+
+    /// Asks for the outline of each of `plans`, which [`Self::can_outline`] accepts.
+    pub(crate) async fn request_outlines(&self, plans: Vec<RobotPlan>) -> Result<Vec<OutlineOutcome>, QueryError> {
+        let Some(largest_bytes) = plans.iter().map(estimate_evaluation_bytes).max() else {
+            return Ok(Vec::new());
+        };
+        let header = EvidenceHeader {
+            fleet: self.header.fleet,
+            selection: Selection { robots: Vec::new(), ..self.header.selection.clone() },
+            site: self.header.site.clone(),
+            node_keys: self.header.node_keys.clone(),
+            ..EvidenceHeader::default()
+        };
+        let header_json = &Bytes::from(serde_json::to_vec(&header).expect("a header has only string keys"));
+        let concurrency =
+            (self.session.engine.options.memory_bytes / 3 / largest_bytes.max(1)).clamp(1, MAX_CONCURRENT_OUTLINES);
+        let requests = futures::stream::iter(plans).map(|plan| self.request_outline(plan, header_json.clone()));
+        requests.buffer_unordered(concurrency as usize).try_collect().await
+    }
+
+    async fn request_outline(&self, plan: RobotPlan, header_json: Bytes) -> Result<OutlineOutcome, QueryError> {
+        let (session, stream) = (self.session, plan.portions[0].0);
+        let portions = || plan.portions.iter().map(|(_, portion)| portion);
+        let mut holders = plan.portions[0].1.holders.clone();
+        holders.retain(|node| portions().all(|portion| portion.holders.contains(node)));
+        let unsaved_portions = Vec::from_iter(portions().filter(|portion| !portion.is_saved).cloned());
+        if holders.is_empty() || !session.save_portions(stream, &unsaved_portions).await {
+            return Ok(OutlineOutcome::Declined(plan));
+        }
+        let evidence = self.create_evidence(&plan.robot);
+        let leaves = self.outlining.as_ref().and_then(|outlining| outlining.leaves.get(&plan.robot.id));
+        let request = OutlineRobot {
+            header_json,
+            record: evidence.record.clone(),
+            revocations: Revocations::new(&plan.robot),
+            stream,
+            sequences: portions().flat_map(|portion| portion.sequences.get_ranges()).copied().collect(),
+            leaves: leaves.cloned().unwrap_or_default(),
+            required_bytes: estimate_evaluation_bytes(&plan),
+        };
+        let mut nodes = session.holders.rank_holders(&stream, &holders);
+        let accept = |outline: Option<Outline>, _| std::future::ready(Ok(outline));
+        let Some(outline) = session.holders.call(&mut nodes, &request, accept).await.flatten() else {
+            return Ok(OutlineOutcome::Declined(plan));
+        };
+        session.reservation.consume((outline.estimate_memory() + request.leaves.len() * LEAF_BYTES) as u64).await?;
+        let replicas = session.state.shards.get(plan.robot.shard).into_iter().flat_map(|shard| shard.list_nodes());
+        nodes.extend(replicas.filter(|node| !holders.contains(node)));
+        let robot = DecodedRobot::from_outline(&self.header, evidence, outline)?;
+        Ok(OutlineOutcome::Outlined(OutlineSource { plan, nodes }, Box::new(robot)))
+    }
+
+    /// Adds the robot of `outcome`, or returns the plan by which it must be decoded.
+    pub(crate) fn add_outline(&mut self, outcome: OutlineOutcome) -> Option<RobotPlan> {
+        match outcome {
+            OutlineOutcome::Outlined(source, robot) => {
+                self.robots.insert(source.plan.robot.id, *robot);
+                self.outlining.get_or_insert_default().sources.insert(source.plan.robot.id, source);
+                None
+            }
+            OutlineOutcome::Declined(plan) => Some(plan),
+        }
+    }
+}

@@ -1,0 +1,320 @@
+//! Searches backwards through the replicas' index of citations for a path between two events.
+//!
+//! Reaching an entry reaches all earlier entries of its chain, so the search keeps only the latest
+//! entry reached in each chain. It stops where `hlc` or a receipt shows that entries precede the goal.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cbb_evidence::{Answer, Event};
+use cbb_format::{ChainId, DecodedSegment, RobotId, Segment, SequenceRange, SequenceSet, StreamKey, Summary};
+use cbb_platform::WorkClass;
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+use crate::QueryError;
+use crate::messages::QuorumRead;
+use crate::service::{Service, ServiceError};
+use crate::session::Session;
+
+/// The entries of each chain that the first round searches. Each later round searches twice as many.
+const FIRST_ROUND_ENTRIES: u64 = 1024;
+const MAX_ROUND_ENTRIES: u64 = 1 << 16;
+/// The search gives up after this many entries.
+const MAX_SEARCHED_ENTRIES: u64 = 20_000_000;
+const MAX_ROUNDS: usize = 1000;
+const METADATA_PAGE_BYTES: usize = 1 << 20;
+const MAX_CONCURRENT_CHAINS: usize = 8;
+
+/// Entries below either bound cannot come after the goal.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Floor {
+    hlc: u64,
+    received_at: i64,
+}
+
+impl Floor {
+    fn admits(&self, summary: &Summary) -> bool {
+        summary.last.hlc >= self.hlc && summary.received_at >= self.received_at
+    }
+}
+
+/// A citation as the index has it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct Edge {
+    source_sequence: u64,
+    chain_prefix: [u8; 8],
+    target_sequence: u64,
+}
+
+/// Asks, for some entries of each chain, for the latest citation of every other chain.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct ReadEdges {
+    floor: Floor,
+    chains: Vec<(RobotId, ChainId, SequenceRange)>,
+    /// Citing entries to ignore.
+    excluded: BTreeSet<(ChainId, u64)>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub(crate) struct ChainEdges {
+    edges: Vec<Edge>,
+    /// Whether entries before the requested ones are above the floor.
+    has_earlier: bool,
+}
+
+impl QuorumRead for ReadEdges {
+    const METHOD: &'static str = "query.read_edges";
+    type Reply = Vec<ChainEdges>;
+
+    fn list_robots(&self) -> Vec<RobotId> {
+        self.chains.iter().map(|(robot, ..)| *robot).collect()
+    }
+}
+
+impl Service {
+    pub(crate) async fn read_edges(&self, request: ReadEdges) -> Result<Vec<ChainEdges>, ServiceError> {
+        let reads = futures::stream::iter(0..request.chains.len()).map(|index| self.read_chain_edges(&request, index));
+        reads.buffered(MAX_CONCURRENT_CHAINS).try_collect().await
+    }
+
+    async fn read_chain_edges(&self, request: &ReadEdges, index: usize) -> Result<ChainEdges, ServiceError> {
+        let ((robot, chain, sequences), floor) = (request.chains[index], request.floor);
+        let (mut latest_edges, mut has_earlier) = (BTreeMap::<[u8; 8], Edge>::new(), false);
+        for status in self.store.list_streams(robot).into_iter().filter(|status| status.key.chain == chain) {
+            let all_earlier = SequenceRange::new(0, sequences.last);
+            let Some(block) =
+                self.store.find_first_block(&status.key, all_earlier, move |summary| floor.admits(summary)).await?
+            else {
+                continue;
+            };
+            has_earlier |= block.range.sequences.first < sequences.first;
+            let mut next_sequence = Some(sequences.first.max(block.range.sequences.first));
+            while let Some(first) = next_sequence {
+                let edges;
+                (edges, next_sequence) =
+                    self.read_edge_page(&status.key, SequenceRange::new(first, sequences.last), floor).await?;
+                let is_included = |edge: &Edge| {
+                    sequences.contains(edge.source_sequence)
+                        && !request.excluded.contains(&(chain, edge.source_sequence))
+                };
+                for edge in edges.into_iter().filter(is_included) {
+                    let latest = latest_edges.entry(edge.chain_prefix).or_insert(edge);
+                    if edge.target_sequence > latest.target_sequence {
+                        *latest = edge;
+                    }
+                }
+            }
+        }
+        Ok(ChainEdges { edges: latest_edges.into_values().collect(), has_earlier })
+    }
+
+    async fn read_edge_page(
+        &self,
+        stream: &StreamKey,
+        sequences: SequenceRange,
+        floor: Floor,
+    ) -> Result<(Vec<Edge>, Option<u64>), ServiceError> {
+        let page = self.store.read_metadata(stream, sequences, METADATA_PAGE_BYTES).await?;
+        let is_indexed = page
+            .records
+            .iter()
+            .all(|record| record.iter_citation_digests().len() as u64 == record.summary.citation_count);
+        if is_indexed {
+            let edges = page.records.iter().filter(|record| floor.admits(&record.summary)).flat_map(|record| {
+                record.iter_citation_digests().map(|citation| Edge {
+                    source_sequence: record.summary.range.sequences.first + u64::from(citation.entry_index),
+                    chain_prefix: citation.chain_prefix,
+                    target_sequence: citation.target_sequence,
+                })
+            });
+            return Ok((edges.collect(), page.next_sequence));
+        }
+        // Compacted records have no citation index, so their headers are decoded.
+        let page = self.store.read_records(stream, sequences, METADATA_PAGE_BYTES).await?;
+        let decode = move || {
+            let (mut edges, mut decoded) = (Vec::new(), DecodedSegment::default());
+            for record in page.records.into_iter().filter(|record| floor.admits(record.get_summary())) {
+                decoded.decode_headers(&Segment::parse(record.segment)?)?;
+                for entry in decoded.iter_entries() {
+                    edges.extend(entry.citations.iter().map(|citation| Edge {
+                        source_sequence: entry.header.sequence,
+                        chain_prefix: get_prefix(&citation.token.chain),
+                        target_sequence: citation.token.sequence,
+                    }));
+                }
+            }
+            Ok((edges, page.next_sequence))
+        };
+        self.platform.run_blocking(WorkClass::Query, decode).await
+    }
+}
+
+fn get_prefix(chain: &ChainId) -> [u8; 8] {
+    *chain.0.first_chunk().expect("a chain id has 32 bytes")
+}
+
+/// A part of a chain that a path runs along.
+pub(crate) type Span = (ChainId, SequenceRange);
+
+pub(crate) enum SearchOutcome {
+    /// The spans from the earlier event to the later. Each after the first starts with a citation.
+    Found(Vec<Span>),
+    NotFound {
+        is_exhaustive: bool,
+    },
+}
+
+/// An entry that the search has reached.
+struct Visit {
+    chain: ChainId,
+    sequence: u64,
+    /// The visit that the citing entry precedes, and that entry's sequence.
+    successor: Option<(usize, u64)>,
+}
+
+#[derive(Default)]
+struct ChainProgress {
+    /// Indexes of visits, in ascending order of sequence.
+    visits: Vec<usize>,
+    unsearched: SequenceSet,
+}
+
+/// The search for a path from one event to a later one.
+pub(crate) struct PathSearch {
+    goal: (ChainId, u64),
+    start: (ChainId, u64),
+    floor: Floor,
+    excluded: BTreeSet<(ChainId, u64)>,
+}
+
+/// The state of one run.
+#[derive(Default)]
+struct Frontier {
+    visits: Vec<Visit>,
+    chains: BTreeMap<ChainId, ChainProgress>,
+}
+
+impl Frontier {
+    fn add_visit(&mut self, visit: Visit) {
+        let progress = self.chains.entry(visit.chain).or_default();
+        let first_new = progress.visits.last().map_or(0, |index| self.visits[*index].sequence + 1);
+        if visit.sequence >= first_new {
+            progress.unsearched.insert(SequenceRange::new(first_new, visit.sequence));
+            progress.visits.push(self.visits.len());
+            self.visits.push(visit);
+        }
+    }
+
+    /// Returns the earliest visit of `chain` at or after `sequence`.
+    fn find_visit(&self, chain: &ChainId, sequence: u64) -> Option<usize> {
+        self.chains.get(chain)?.visits.iter().copied().find(|index| self.visits[*index].sequence >= sequence)
+    }
+
+    fn find_path(&self, (chain, mut sequence): (ChainId, u64)) -> Option<Vec<Span>> {
+        let (mut visit, mut spans) = (&self.visits[self.find_visit(&chain, sequence)?], Vec::new());
+        loop {
+            spans.push((visit.chain, SequenceRange::new(sequence, visit.sequence)));
+            let Some((index, source_sequence)) = visit.successor else {
+                return Some(spans);
+            };
+            (visit, sequence) = (&self.visits[index], source_sequence);
+        }
+    }
+}
+
+impl PathSearch {
+    pub(crate) fn new(earlier: Event<'_>, later: Event<'_>) -> Self {
+        let hlc = if earlier.hlc() < cbb_format::limits::HLC_MERGE_LIMIT { earlier.hlc() } else { 0 };
+        Self {
+            goal: (earlier.chain(), earlier.sequence()),
+            start: (later.chain(), later.sequence()),
+            floor: Floor { hlc, received_at: earlier.proven_interval().earliest },
+            excluded: BTreeSet::new(),
+        }
+    }
+
+    pub(crate) async fn run(&self, session: &Session) -> Result<SearchOutcome, QueryError> {
+        let mut frontier = Frontier::default();
+        frontier.add_visit(Visit { chain: self.start.0, sequence: self.start.1, successor: None });
+        let (mut round_entries, mut searched_count, mut is_exhaustive) = (FIRST_ROUND_ENTRIES, 0, true);
+        for _ in 0..MAX_ROUNDS {
+            if let Some(spans) = frontier.find_path(self.goal) {
+                return Ok(SearchOutcome::Found(spans));
+            }
+            let mut reads = Vec::new();
+            // What precedes the goal in its own chain cannot come after it.
+            for (chain, progress) in frontier.chains.iter_mut().filter(|(chain, _)| **chain != self.goal.0) {
+                if let Some(&SequenceRange { first, last }) = progress.unsearched.get_ranges().last()
+                    && let Some(robot) = session.state.robots.get_by_chain(chain)
+                {
+                    let sequences = SequenceRange::new(first.max(last.saturating_sub(round_entries)), last);
+                    progress.unsearched.remove(sequences);
+                    searched_count += sequences.get_count();
+                    reads.push((robot.clone(), (robot.id, *chain, sequences)));
+                }
+            }
+            if reads.is_empty() {
+                return Ok(SearchOutcome::NotFound { is_exhaustive });
+            }
+            if searched_count > MAX_SEARCHED_ENTRIES {
+                break;
+            }
+            is_exhaustive &= self.expand(session, &mut frontier, reads).await?;
+            round_entries = (round_entries * 2).min(MAX_ROUND_ENTRIES);
+        }
+        Ok(SearchOutcome::NotFound { is_exhaustive: false })
+    }
+
+    /// Visits what `reads` cite, and returns whether a quorum answered for all of them.
+    async fn expand(
+        &self,
+        session: &Session,
+        frontier: &mut Frontier,
+        reads: Vec<(std::sync::Arc<cbb_control_state::Robot>, (RobotId, ChainId, SequenceRange))>,
+    ) -> Result<bool, QueryError> {
+        let calls = session.group_by_shard(reads).into_iter().map(|(shard, reads)| async move {
+            let chains: Vec<_> = reads.into_iter().map(|(_, read)| read).collect();
+            let request = ReadEdges { floor: self.floor, chains: chains.clone(), excluded: self.excluded.clone() };
+            Ok::<_, QueryError>((chains, session.read_quorum(shard, request).await?))
+        });
+        let (mut visits, mut is_quorum) = (Vec::new(), true);
+        for (chains, quorum) in try_join_all(calls).await? {
+            is_quorum &= quorum.is_quorum;
+            for (index, (_, chain, sequences)) in chains.iter().enumerate() {
+                let replies = || quorum.replies.iter().filter_map(|(_, reply)| reply.get(index));
+                if !replies().any(|reply| reply.has_earlier) {
+                    frontier.chains.entry(*chain).or_default().unsearched.remove(SequenceRange::new(0, sequences.last));
+                }
+                for edge in replies()
+                    .flat_map(|reply| &reply.edges)
+                    .filter(|edge| SequenceRange::ALL.contains(edge.target_sequence))
+                {
+                    let successor =
+                        frontier.find_visit(chain, edge.source_sequence).map(|index| (index, edge.source_sequence));
+                    let target = session.state.robots.find_chain_by_prefix(edge.chain_prefix);
+                    visits.extend(target.map(|(chain, _)| Visit { chain, sequence: edge.target_sequence, successor }));
+                }
+            }
+        }
+        // In ascending order every visit is kept, so a path can take the nearest one.
+        visits.sort_by_key(|visit| visit.sequence);
+        visits.into_iter().for_each(|visit| frontier.add_visit(visit));
+        Ok(is_quorum)
+    }
+
+    /// Excludes the citing entries on `spans` whose citation is not resolved in `answer`, and
+    /// returns whether there was a new one.
+    pub(crate) fn exclude_unresolved(&mut self, answer: &Answer, spans: &[Span]) -> bool {
+        let excluded_count = self.excluded.len();
+        for pair in spans.windows(2) {
+            let (cited, citing) = ((pair[0].0, pair[0].1.last), (pair[1].0, pair[1].1.first));
+            let entries = answer.loaded_events().filter(|event| (event.chain(), event.sequence()) == citing);
+            let mut citations = entries.flat_map(|event| event.citations());
+            if !citations.any(|it| it.target.is_some() && (it.token.chain, it.token.sequence) == cited) {
+                self.excluded.insert(citing);
+            }
+        }
+        self.excluded.len() > excluded_count
+    }
+}

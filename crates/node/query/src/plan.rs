@@ -1,0 +1,201 @@
+//! Turns the replicas' surveys of each shard into read plans.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{ReplicaSet, Robot, Shard};
+use cbb_format::{NodeId, SequenceSet, StreamKey};
+use futures::StreamExt;
+use futures::future::{join_all, try_join_all};
+
+use crate::QueryError;
+use crate::messages::{ContainsEntries, Need, ReadPresence, RobotNeed, Scope, ShardResponse, Survey};
+use crate::presence::PresenceProof;
+use crate::reconcile::{Portion, list_branch_checks};
+use crate::revocation::Revocations;
+use crate::session::{Session, list_replica_sets};
+use crate::views::{StreamViews, group_by_stream};
+
+/// The timeout of a comparison of branches. Past it, both replicas are read.
+const BRANCH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+/// The timeout of the survey of a third replica. Past it, the query saves what only one replica was seen to hold.
+const SPARE_SURVEY_TIMEOUT: Duration = Duration::from_millis(300);
+const MAX_CONCURRENT_REPAIRS: usize = 32;
+
+type Streams = BTreeMap<StreamKey, StreamViews>;
+
+/// Where to read what a query needs of one robot.
+#[derive(Clone)]
+pub(crate) struct RobotPlan {
+    pub(crate) robot: Arc<Robot>,
+    pub(crate) portions: Vec<(StreamKey, Portion)>,
+    pub(crate) presence: Option<Box<PresenceProof>>,
+    pub(crate) is_available: bool,
+    pub(crate) payload_bytes: u64,
+    pub(crate) has_subjects: bool,
+    /// For each stream, the entries that all holders of its portions have, if they are on one branch.
+    pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
+    /// Whether a replica holds one unbroken run from before the window to after it.
+    pub(crate) spans_window: bool,
+}
+
+impl RobotPlan {
+    /// Creates a plan that reads nothing.
+    pub(crate) fn new(robot: Arc<Robot>, is_available: bool) -> Self {
+        Self {
+            robot,
+            portions: Vec::new(),
+            presence: None,
+            is_available,
+            payload_bytes: 0,
+            has_subjects: false,
+            common_sequences: Vec::new(),
+            spans_window: false,
+        }
+    }
+
+    /// Adds the entries of a later plan for the same robot.
+    pub(crate) fn extend(&mut self, later: Self) {
+        self.portions.extend(later.portions);
+        self.is_available &= later.is_available;
+        self.payload_bytes += later.payload_bytes;
+    }
+
+    pub(crate) fn count_entries(&self) -> u64 {
+        self.portions.iter().map(|(_, portion)| portion.sequences.get_count()).sum()
+    }
+}
+
+impl Session {
+    /// Returns a plan for each robot of `needs`, ordered by shard.
+    pub(crate) async fn plan_reads(
+        &self,
+        scope: &Scope,
+        needs: Vec<(Arc<Robot>, Need)>,
+    ) -> Result<Vec<RobotPlan>, QueryError> {
+        let start_shard = |(shard, needs): (&Shard, _)| {
+            let (scope, shard) = (scope.clone(), shard.clone());
+            self.spawn(async move |session| session.plan_shard(&scope, &shard, needs).await)
+        };
+        let plans = try_join_all(Vec::from_iter(self.group_by_shard(needs).into_iter().map(start_shard))).await?;
+        Ok(plans.into_iter().flatten().collect())
+    }
+
+    async fn plan_shard(
+        &self,
+        scope: &Scope,
+        shard: &Shard,
+        needs: Vec<(Arc<Robot>, Need)>,
+    ) -> Result<Vec<RobotPlan>, QueryError> {
+        let (robots, needs): (Vec<_>, Vec<_>) = (needs.into_iter())
+            .map(|(robot, need)| {
+                let need = RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, need };
+                (robot, need)
+            })
+            .unzip();
+        let survey = Survey { scope: scope.clone(), robots: needs };
+        let quorum = self.read_quorum(shard, survey.clone()).await?;
+        let is_spare = |node: &NodeId| {
+            quorum.replies.iter().all(|(sender, _)| sender != node) && self.engine.control.is_node_live(*node)
+        };
+        let spare_node = shard.replicas.into_iter().find(is_spare);
+        let mut streams = group_by_stream(quorum.replies);
+        if let Some(node) = spare_node {
+            self.survey_spare_replica(shard, node, survey, &mut streams).await;
+        }
+        self.compare_branches(&mut streams).await;
+
+        let mut plans: Vec<_> = robots.into_iter().map(|robot| RobotPlan::new(robot, quorum.is_quorum)).collect();
+        let replica_sets = list_replica_sets(shard);
+        self.read_presence(scope, &streams, &replica_sets, &mut plans).await;
+        for (stream, views) in &streams {
+            let plan = &mut plans[views.robot_index];
+            if plan.presence.is_none() {
+                let portions = views.split(&views.get_needed_sequences(), &replica_sets);
+                plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
+                plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
+                plan.spans_window |= views.iter_surveys().any(|view| view.spans_window);
+                plan.has_subjects |= views.iter_surveys().any(|view| view.has_subjects);
+                plan.payload_bytes += views.iter_surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
+            }
+        }
+        Ok(plans)
+    }
+
+    /// Sets `is_same_branch` of the streams on which all replicas agree.
+    async fn compare_branches(&self, streams: &mut Streams) {
+        let mut requests: BTreeMap<NodeId, Vec<_>> = BTreeMap::new();
+        for (stream, views) in streams.iter_mut() {
+            let checks = list_branch_checks(&views.list_holdings());
+            views.is_same_branch = checks.is_some();
+            for check in checks.into_iter().flatten() {
+                requests.entry(check.node).or_default().push((*stream, check.sequence, check.hash));
+            }
+        }
+        let calls = requests.into_iter().map(|(node, entries)| async move {
+            let request = ContainsEntries(entries);
+            let response = self.engine.mesh.call(node, &request, BRANCH_CHECK_TIMEOUT).await;
+            let answers = response.ok().and_then(Result::ok).unwrap_or_default();
+            let entries = request.0.into_iter().enumerate();
+            let unconfirmed = entries.filter(|(index, _)| answers.get(*index) != Some(&true));
+            unconfirmed.map(|(_, (stream, ..))| stream).collect::<Vec<_>>()
+        });
+        for stream in join_all(calls).await.into_iter().flatten() {
+            streams.entry(stream).and_modify(|views| views.is_same_branch = false);
+        }
+    }
+
+    /// Adds the views of a replica outside the quorum to the streams of which only a part of the
+    /// quorum holds something needed. That is usually on the other replica too, and needs no saving.
+    async fn survey_spare_replica(&self, shard: &Shard, node: NodeId, mut survey: Survey, streams: &mut Streams) {
+        let differing = streams.values().filter(|views| views.has_needed_difference());
+        survey.robots = differing.map(|views| survey.robots[views.robot_index].clone()).collect();
+        survey.robots.dedup_by_key(|need| need.robot);
+        if !survey.robots.is_empty()
+            && let Ok(ShardResponse::Answered { reply, .. }) =
+                self.engine.mesh.call(node, &self.address_shard(shard, survey), SPARE_SURVEY_TIMEOUT).await
+        {
+            for survey in reply.into_iter().flatten() {
+                streams.entry(survey.stream).and_modify(|views| views.add_spare_view(node, survey));
+            }
+        }
+    }
+
+    /// Gives presence seals to the robots that have one stream and need no entry of it. A robot
+    /// whose seals cannot be read, or stand for entries that cannot be saved, is read in full.
+    async fn read_presence(
+        &self,
+        scope: &Scope,
+        streams: &Streams,
+        replica_sets: &[ReplicaSet],
+        plans: &mut [RobotPlan],
+    ) {
+        let mut stream_counts = vec![0; plans.len()];
+        streams.values().for_each(|views| stream_counts[views.robot_index] += 1);
+        let candidates = streams.iter().filter(|(_, views)| stream_counts[views.robot_index] == 1);
+        let candidates = candidates
+            .filter_map(|(stream, views)| Some((*stream, views.robot_index, views.choose_presence(replica_sets)?)));
+        let (mut saved, mut unsaved): (Vec<_>, Vec<_>) =
+            candidates.partition(|(.., it)| it.unsaved_portions.is_empty());
+        unsaved.retain(|(_, robot_index, _)| plans[*robot_index].is_available);
+        let repairs = unsaved.iter().map(|(stream, _, choice)| self.save_portions(*stream, &choice.unsaved_portions));
+        let repairs = futures::stream::iter(Vec::from_iter(repairs)).buffered(MAX_CONCURRENT_REPAIRS);
+        let saved_count = repairs.take_while(|&is_saved| std::future::ready(is_saved)).count().await;
+        saved.extend(unsaved.into_iter().take(saved_count));
+
+        let mut requests: BTreeMap<Vec<NodeId>, (Vec<usize>, Vec<_>)> = BTreeMap::new();
+        for (stream, robot_index, choice) in saved {
+            let (robot, request) = (&plans[robot_index].robot, requests.entry(choice.holders).or_default());
+            request.extend([(robot_index, (stream, robot.enrolled_at, Revocations::new(robot), choice.plan.clone()))]);
+        }
+        let reads = requests.into_iter().map(|(mut nodes, (robot_indexes, streams))| async move {
+            self.engine.sort_by_preference(&mut nodes);
+            let proofs = self.call_any_node(&nodes, &ReadPresence { scope: scope.clone(), streams }).await;
+            robot_indexes.into_iter().zip(proofs.unwrap_or_default())
+        });
+        for (robot_index, proof) in join_all(reads).await.into_iter().flatten() {
+            plans[robot_index].presence = proof;
+        }
+    }
+}

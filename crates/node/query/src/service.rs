@@ -1,0 +1,236 @@
+//! The replica's side of queries.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_consensus::Control;
+use cbb_format::{NodeId, RobotId, SequenceRange, SequenceSet, ShardId, StoredRecord, StreamKey};
+use cbb_platform::{Platform, WorkClass};
+use cbb_protocol::{Mesh, Rpc};
+use cbb_replica::Replica;
+use cbb_storage::{RecordPage, Store, StoreError};
+use tokio::sync::Semaphore;
+
+use crate::memory::MemoryBudget;
+use crate::messages::{
+    ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
+};
+use crate::outline_service::{EncodeSection, OutlineRobot};
+use crate::page_cache::PageCache;
+use crate::path_search::ReadEdges;
+use crate::scan::Scan;
+use crate::seal_proofs::ReadSeals;
+use crate::targets::CheckTargets;
+
+/// The size at which a page of records ends.
+const PAGE_BYTES: usize = 2 << 20;
+/// Ranges closer than this are read together, since they probably share a block.
+const COALESCED_GAP_ENTRIES: u64 = 512;
+/// The most reads that run at once. It bounds their memory and their share of the disk.
+const MAX_CONCURRENT_READS: usize = 32;
+/// How long a read waits for its turn, or for the control state that its sender has.
+pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The page cache takes up to one part in this many of the query memory, in addition to it.
+const PAGE_CACHE_SHARE: u64 = 8;
+
+/// Why a replica did not serve a read.
+#[derive(Debug, thiserror::Error)]
+pub(crate) enum ServiceError {
+    #[error(transparent)]
+    Store(#[from] StoreError),
+    #[error(transparent)]
+    Format(#[from] cbb_format::FormatError),
+    #[error("{MAX_CONCURRENT_READS} other reads ran for {QUEUE_TIMEOUT:?}")]
+    Overloaded,
+    #[error("{required_bytes} bytes of query memory were unavailable for {QUEUE_TIMEOUT:?}")]
+    OutOfMemory { required_bytes: u64 },
+    #[error("the stream has forked")]
+    Forked,
+    #[error("the read needs at least {entry_count} entries")]
+    TooLarge { entry_count: u64 },
+}
+
+/// Serves reads from the local store.
+pub(crate) struct Service {
+    pub(crate) platform: Platform,
+    pub(crate) store: Store,
+    node: NodeId,
+    pub(crate) control: Control,
+    pub(crate) budget: Arc<MemoryBudget>,
+    pub(crate) page_cache: PageCache,
+    replica: Replica,
+    read_slots: Semaphore,
+}
+
+impl Service {
+    /// Registers the handlers with `mesh`.
+    pub(crate) fn register(
+        platform: Platform,
+        mesh: &Mesh,
+        control: Control,
+        store: Store,
+        replica: Replica,
+        budget: Arc<MemoryBudget>,
+    ) {
+        let service = Arc::new(Self {
+            platform,
+            store,
+            node: mesh.get_node_id(),
+            control,
+            page_cache: PageCache::new(budget.get_limit_bytes() / PAGE_CACHE_SHARE),
+            budget,
+            replica,
+            read_slots: Semaphore::new(MAX_CONCURRENT_READS),
+        });
+        service.register_quorum_read(mesh, |service, read: Survey| async move { service.survey(read).await });
+        service.register_quorum_read(mesh, |service, read: FindZone| async move { service.find_zone(read).await });
+        service.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
+        service.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
+        service
+            .register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+        service.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+        service.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
+        service.register_read(mesh, |service, read: ReadPresence| async move { service.read_presence(read).await });
+        service
+            .register_read(mesh, |service, ReadSeals(read)| async move { Ok(service.store.read_seals(read).await?) });
+        service.register_read(mesh, |service, read: OutlineRobot| async move { service.outline_robot(read).await });
+        service.register_transfer(mesh, |service, read: ReadRecords| async move { service.read_page(read).await });
+        service
+            .register_transfer(mesh, |service, EncodeSection(read)| async move { service.encode_section(read).await });
+    }
+
+    /// Like [`Self::register_read`], for a reply with an attachment.
+    fn register_transfer<R, T: Send, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Self>, R) -> F)
+    where
+        R: Rpc<Response = Result<T, String>>,
+        F: Future<Output = Result<(T, Bytes), ServiceError>> + Send + 'static,
+    {
+        let service = self.clone();
+        mesh.register_with_attachment(move |_, read: R, _| {
+            let service = service.clone();
+            async move {
+                match service.admit(serve(service.clone(), read)).await {
+                    Ok((response, attachment)) => (Ok(response), vec![attachment]),
+                    Err(error) => (Err(error.to_string()), Vec::new()),
+                }
+            }
+        });
+    }
+
+    /// Registers a read that any one replica can answer.
+    fn register_read<R, T: Send, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Self>, R) -> F)
+    where
+        R: Rpc<Response = Result<T, String>>,
+        F: Future<Output = Result<T, ServiceError>> + Send + 'static,
+    {
+        let service = self.clone();
+        mesh.register(move |_, read: R| {
+            let service = service.clone();
+            async move { service.admit(serve(service.clone(), read)).await.map_err(|error| error.to_string()) }
+        });
+    }
+
+    fn register_quorum_read<R: QuorumRead, F>(self: &Arc<Self>, mesh: &Mesh, serve: fn(Arc<Self>, R) -> F)
+    where
+        F: Future<Output = Result<R::Reply, ServiceError>> + Send + 'static,
+    {
+        let service = self.clone();
+        mesh.register(move |_, request: ShardRequest<R>| {
+            let service = service.clone();
+            async move {
+                let ShardRequest { shard, epoch, state_version, read } = request;
+                let catch_up = service.control.wait_for_version(epoch);
+                if tokio::time::timeout(QUEUE_TIMEOUT, catch_up).await.is_err() {
+                    return ShardResponse::Failed(format!("it has not seen epoch {epoch} of shard {shard}"));
+                }
+                // Catching up must precede the read, and the check of the epoch must follow it:
+                // a replica drops a shard's data only after it has seen the next epoch.
+                let was_up_to_date = service.replica.is_up_to_date(shard);
+                let robots = read.list_robots();
+                let result = service.admit(serve(service.clone(), read)).await;
+                if let Some(state_version) = service.find_newer_version(shard, epoch, state_version, &robots) {
+                    return ShardResponse::NewerEpoch { state_version };
+                }
+                let is_up_to_date = was_up_to_date && service.replica.is_up_to_date(shard);
+                match result {
+                    Ok(reply) => ShardResponse::Answered { is_up_to_date, reply },
+                    Err(ServiceError::TooLarge { entry_count }) => ShardResponse::TooLarge { entry_count },
+                    Err(error) => ShardResponse::Failed(error.to_string()),
+                }
+            }
+        });
+    }
+
+    /// Returns the local state's version if it contradicts the coordinator's older shard map.
+    fn find_newer_version(&self, shard: ShardId, epoch: u64, state_version: u64, robots: &[RobotId]) -> Option<u64> {
+        let state = self.control.get_state();
+        if state.version <= state_version {
+            return None;
+        }
+        let is_member = (state.shards.get(shard))
+            .is_some_and(|shard| shard.epoch == epoch && shard.list_nodes().contains(&self.node));
+        let is_in_shard = |robot: &RobotId| state.robots.get(*robot).is_some_and(|robot| robot.shard == shard);
+        (!is_member || !robots.iter().all(is_in_shard)).then_some(state.version)
+    }
+
+    async fn admit<T>(&self, read: impl Future<Output = Result<T, ServiceError>>) -> Result<T, ServiceError> {
+        let slot = tokio::time::timeout(QUEUE_TIMEOUT, self.read_slots.acquire()).await;
+        let _slot = slot.map_err(|_| ServiceError::Overloaded)?;
+        read.await
+    }
+
+    async fn find_zone(&self, FindZone { robots, zone }: FindZone) -> Result<bool, ServiceError> {
+        for status in robots.into_iter().flat_map(|robot| self.store.list_streams(robot)) {
+            let has_zone = move |summary: &cbb_format::Summary| summary.zones.contains(&zone);
+            if self.store.find_last_block(&status.key, SequenceRange::ALL, has_zone).await?.is_some() {
+                return Ok(true);
+            }
+        }
+        Ok(false)
+    }
+
+    async fn check_entries(&self, request: ContainsEntries) -> Result<Vec<bool>, ServiceError> {
+        let checks = request.0.iter().map(|(stream, sequence, hash)| self.store.contains(stream, *sequence, hash));
+        Ok(futures::future::try_join_all(checks).await?)
+    }
+
+    /// Returns about `max_bytes` of the records that overlap `sequences`.
+    pub(crate) async fn read_records(
+        &self,
+        stream: &StreamKey,
+        sequences: &SequenceSet,
+        max_bytes: usize,
+    ) -> Result<RecordPage, ServiceError> {
+        let is_near = |left: &SequenceRange, right: &SequenceRange| right.first - left.last <= COALESCED_GAP_ENTRIES;
+        let mut records: Vec<StoredRecord> = Vec::new();
+        let (mut read_bytes, mut next_sequence) = (0, None);
+        for group in sequences.get_ranges().chunk_by(is_near) {
+            let range = SequenceRange::new(group[0].first, group[group.len() - 1].last);
+            if read_bytes >= max_bytes {
+                next_sequence = Some(range.first);
+                break;
+            }
+            let page = self.store.read_records(stream, range, max_bytes).await?;
+            read_bytes += page.records.iter().map(StoredRecord::get_length).sum::<usize>();
+            let is_needed = |record: &StoredRecord| sequences.overlaps(record.get_summary().range.sequences);
+            records.extend(page.records.into_iter().filter(is_needed));
+            next_sequence = page.next_sequence;
+            if next_sequence.is_some() {
+                break;
+            }
+        }
+        Ok(RecordPage { records, next_sequence })
+    }
+
+    async fn read_page(&self, request: ReadRecords) -> Result<(Option<u64>, Bytes), ServiceError> {
+        let RecordPage { records, next_sequence } =
+            self.read_records(&request.stream, &request.sequences, PAGE_BYTES).await?;
+        let concatenate = move || {
+            let mut page = Vec::with_capacity(records.iter().map(StoredRecord::get_length).sum());
+            records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));
+            Bytes::from(page)
+        };
+        Ok((next_sequence, self.platform.run_blocking(WorkClass::Disk, concatenate).await))
+    }
+}

@@ -1,0 +1,255 @@
+//! Asks replicas whether cited tokens match their entries, without transferring the entries.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use cbb_control_state::{Robot, Shard};
+use cbb_evidence::CitedEntry;
+use cbb_format::{
+    ChainId, CitationDigest, DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary,
+};
+use cbb_platform::WorkClass;
+use cbb_protocol::{MeshLane, Rpc};
+use cbb_storage::{DigestMatch, StreamIndex};
+use futures::future::try_join_all;
+use futures::{StreamExt, TryStreamExt};
+use serde::{Deserialize, Serialize};
+
+use crate::QueryError;
+use crate::context::estimate_read_entries;
+use crate::messages::QuorumRead;
+use crate::service::{Service, ServiceError};
+use crate::session::Session;
+
+/// Entries in one aligned run of this many are hashed from one read.
+const REHASHED_RUN_ENTRIES: u64 = 2048;
+const MAX_CONCURRENT_COLD_CHECKS: usize = 64;
+const MAX_CONCURRENT_REHASHES: usize = 8;
+
+/// What a replica knows of a cited token. Of several replicas' answers, the greatest holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum TargetStatus {
+    Absent,
+    /// The chain has another entry at the sequence, or restarted before it.
+    Contradicted,
+    Confirmed,
+}
+
+/// Cited entries of one chain.
+#[derive(Clone, Serialize, Deserialize)]
+struct CitedChain {
+    robot: RobotId,
+    chain: ChainId,
+    min_boot: u32,
+    /// The sequence and the digest of each token, in ascending order.
+    digests: Vec<(u64, u32)>,
+}
+
+/// Asks for the status of each digest of each chain.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct CheckTargets(Vec<CitedChain>);
+
+impl Rpc for CheckTargets {
+    const METHOD: &'static str = "query.confirm_targets";
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = Result<Vec<Vec<TargetStatus>>, String>;
+}
+
+impl QuorumRead for CheckTargets {
+    const METHOD: &'static str = "query.check_targets";
+    type Reply = Vec<Vec<TargetStatus>>;
+
+    fn list_robots(&self) -> Vec<RobotId> {
+        self.0.iter().map(|cited| cited.robot).collect()
+    }
+}
+
+impl Session {
+    /// Checks those of `citations` that are not of `read_chains`, unless their targets can be loaded
+    /// within `budget` entries.
+    pub(crate) async fn check_indexed_targets(
+        &self,
+        citations: Vec<CitationDigest>,
+        read_chains: &BTreeSet<ChainId>,
+        budget: u64,
+    ) -> Result<Vec<(CitedEntry, TargetStatus)>, QueryError> {
+        let read_prefixes: BTreeSet<u64> = read_chains.iter().map(CitedEntry::get_chain_prefix).collect();
+        let sort = move || {
+            let entries = citations.into_iter().map(CitedEntry::from);
+            let mut entries: Vec<_> = entries.filter(|entry| !read_prefixes.contains(&entry.chain_prefix)).collect();
+            entries.sort_unstable();
+            entries.dedup();
+            entries
+        };
+        // On the query pool it would wait for the decoding that it is meant to overlap.
+        let entries = self.engine.platform.run_blocking(WorkClass::Disk, sort).await;
+        if estimate_read_entries(entries.iter().map(|entry| (entry.chain_prefix, entry.sequence))) <= budget {
+            return Ok(Vec::new());
+        }
+        let statuses = self.check_entries(&entries).await?;
+        Ok(entries.into_iter().zip(statuses).collect())
+    }
+
+    /// Returns the status of each of the sorted `entries`. Replicas are asked only for those not in `known`.
+    pub(crate) async fn check_targets(
+        &self,
+        entries: &[CitedEntry],
+        known: &[(CitedEntry, TargetStatus)],
+    ) -> Result<Vec<TargetStatus>, QueryError> {
+        let find_status = |entry| Some(known[known.binary_search_by_key(entry, |(entry, _)| *entry).ok()?].1);
+        let statuses = Vec::from_iter(entries.iter().map(find_status));
+        let unknown = entries.iter().zip(&statuses).filter(|(_, status)| status.is_none());
+        let unknown = Vec::from_iter(unknown.map(|(entry, _)| *entry));
+        let mut checked = self.check_entries(&unknown).await?.into_iter();
+        Ok(statuses.into_iter().filter_map(|status| status.or_else(|| checked.next())).collect())
+    }
+
+    /// Returns the registered chain that `entry` is of, and its robot.
+    pub(crate) fn find_cited_chain(&self, entry: &CitedEntry) -> Option<(ChainId, &Arc<Robot>)> {
+        let (chain, _) = self.state.robots.find_chain_by_prefix(entry.chain_prefix.to_be_bytes())?;
+        Some((chain, self.find_cited_robot(&chain)?))
+    }
+
+    /// Returns the status of each of `entries`, which are sorted by chain and sequence.
+    async fn check_entries(&self, entries: &[CitedEntry]) -> Result<Vec<TargetStatus>, QueryError> {
+        let mut end = 0;
+        let chains = entries.chunk_by(|left, right| left.chain_prefix == right.chain_prefix).filter_map(|run| {
+            end += run.len();
+            let (chain, robot) = self.find_cited_chain(&run[0])?;
+            Some((robot.clone(), ((robot.id, chain), Vec::from_iter(end - run.len()..end))))
+        });
+        let checks = self.group_by_shard(chains).into_iter().map(|(shard, chains)| {
+            self.check_shard(shard, entries, chains.into_iter().map(|(_, chain)| chain).collect())
+        });
+        let mut statuses = vec![TargetStatus::Absent; entries.len()];
+        for (index, status) in try_join_all(Vec::from_iter(checks)).await?.into_iter().flatten() {
+            statuses[index] = statuses[index].max(status);
+        }
+        Ok(statuses)
+    }
+
+    /// Checks the entries at the indexes in `chains`. One replica can confirm a token; only a quorum
+    /// can tell that none does.
+    async fn check_shard(
+        &self,
+        shard: &Shard,
+        entries: &[CitedEntry],
+        mut chains: Vec<((RobotId, ChainId), Vec<usize>)>,
+    ) -> Result<Vec<(usize, TargetStatus)>, QueryError> {
+        let describe_chain = |&((robot, chain), ref indexes): &(_, Vec<usize>)| CitedChain {
+            robot,
+            chain,
+            min_boot: indexes.iter().map(|&index| entries[index].boot).fold(u32::MAX, u32::min),
+            digests: indexes.iter().map(|&index| (entries[index].sequence, entries[index].digest)).collect(),
+        };
+        let mut statuses = Vec::new();
+        let reply = self.call_any_replica(shard, &CheckTargets(chains.iter().map(describe_chain).collect())).await;
+        for ((_, indexes), chain_statuses) in chains.iter_mut().zip(reply.unwrap_or_default()) {
+            let mut chain_statuses = chain_statuses.into_iter();
+            let confirmed = indexes.extract_if(.., |_| chain_statuses.next() == Some(TargetStatus::Confirmed));
+            statuses.extend(confirmed.map(|index| (index, TargetStatus::Confirmed)));
+        }
+        chains.retain(|(_, indexes)| !indexes.is_empty());
+        if !chains.is_empty() {
+            let request = CheckTargets(chains.iter().map(describe_chain).collect());
+            for (_, reply) in self.read_quorum(shard, request).await?.replies {
+                let indexes = chains.iter().flat_map(|(_, indexes)| indexes).copied();
+                statuses.extend(indexes.zip(reply.into_iter().flatten()));
+            }
+        }
+        Ok(statuses)
+    }
+}
+
+impl Service {
+    pub(crate) async fn check_targets(&self, request: CheckTargets) -> Result<Vec<Vec<TargetStatus>>, ServiceError> {
+        let mut statuses: Vec<_> =
+            request.0.iter().map(|cited| vec![TargetStatus::Absent; cited.digests.len()]).collect();
+        let mut streams = Vec::new();
+        for (chain_index, cited) in request.0.iter().enumerate() {
+            let keys = self.store.list_streams(cited.robot).into_iter().map(|status| status.key);
+            streams.extend(keys.filter(|key| key.chain == cited.chain).map(|key| (key, chain_index)));
+        }
+        let chains = request.0.clone();
+        let compare = move |index: &StreamIndex<'_>, chain_index: &usize| {
+            let cited = &chains[*chain_index];
+            let matches = index.compare_digests(&cited.digests)?;
+            let has_later_boot = |summary: &Summary| summary.last.boot > cited.min_boot;
+            let restarted_head = match matches.last() {
+                Some(DigestMatch::Absent) => index.find_last_block(SequenceRange::ALL, has_later_boot)?,
+                _ => None,
+            };
+            Ok((matches, restarted_head.map_or(u64::MAX, |head| head.range.sequences.last)))
+        };
+        let results = self.store.search_streams(streams.clone(), compare).await?;
+
+        let mut cold_checks = Vec::new();
+        for ((stream, chain_index), (matches, restarted_head)) in streams.into_iter().zip(results) {
+            let digests = &request.0[chain_index].digests;
+            let mut unconfirmed = Vec::new();
+            for (index, (outcome, status)) in matches.into_iter().zip(&mut statuses[chain_index]).enumerate() {
+                match outcome {
+                    DigestMatch::Equal => *status = TargetStatus::Confirmed,
+                    DigestMatch::Unconfirmed => unconfirmed.push((index, digests[index])),
+                    DigestMatch::Absent if digests[index].0 > restarted_head => {
+                        *status = TargetStatus::Contradicted.max(*status)
+                    }
+                    DigestMatch::Absent => {}
+                }
+            }
+            cold_checks.extend((!unconfirmed.is_empty()).then_some(async move {
+                let cited: Vec<_> = unconfirmed.iter().map(|(_, row)| *row).collect();
+                let results = self.store.confirm_cold_digests(&stream, &cited).await;
+                results.map(|results| (stream, chain_index, unconfirmed, results))
+            }));
+        }
+        let mut rehashes = Vec::new();
+        let mut cold_checks = futures::stream::iter(cold_checks).buffer_unordered(MAX_CONCURRENT_COLD_CHECKS);
+        while let Some((stream, chain_index, mut unconfirmed, results)) = cold_checks.try_next().await? {
+            let mut results = results.into_iter();
+            for (index, _) in unconfirmed.extract_if(.., |_| results.next() == Some(true)) {
+                statuses[chain_index][index] = TargetStatus::Confirmed;
+            }
+            let get_run = |(_, (sequence, _)): &(usize, (u64, u32))| sequence / REHASHED_RUN_ENTRIES;
+            let runs = unconfirmed.chunk_by(|left, right| get_run(left) == get_run(right));
+            rehashes.extend(runs.map(|run| (stream, chain_index, run.to_vec())));
+        }
+        let rehash = |(stream, chain_index, run)| async move {
+            self.rehash_targets(stream, run).await.map(|found| (chain_index, found))
+        };
+        let mut results = futures::stream::iter(rehashes).map(rehash).buffer_unordered(MAX_CONCURRENT_REHASHES);
+        while let Some((chain_index, found)) = results.try_next().await? {
+            let statuses: &mut Vec<TargetStatus> = &mut statuses[chain_index];
+            found.into_iter().for_each(|(index, status)| statuses[index] = statuses[index].max(status));
+        }
+        Ok(statuses)
+    }
+
+    /// Compares the indexed digests of `run` with recomputed ones.
+    async fn rehash_targets(
+        &self,
+        stream: StreamKey,
+        run: Vec<(usize, (u64, u32))>,
+    ) -> Result<Vec<(usize, TargetStatus)>, ServiceError> {
+        let sequences = SequenceRange::new(run[0].1.0, run[run.len() - 1].1.0);
+        let records = self.store.read_records(&stream, sequences, usize::MAX).await?.records;
+        let secret = self.control.get_state().fleet.get_digest_secret();
+        let compare = move || {
+            let (mut statuses, mut decoded) = (Vec::new(), DecodedSegment::default());
+            for StoredRecord { metadata, segment } in records.into_iter().filter(|record| !record.is_tombstone()) {
+                let sequences = metadata.summary.range.sequences;
+                let mut cited = run.iter().filter(|(_, (sequence, _))| sequences.contains(*sequence)).peekable();
+                if cited.peek().is_some() {
+                    decoded.decode(&Segment::parse(segment)?)?;
+                }
+                statuses.extend(cited.map(|&(index, (sequence, digest))| {
+                    let is_equal =
+                        decoded.get_token((sequence - sequences.first) as usize).compute_digest(secret) == digest;
+                    (index, if is_equal { TargetStatus::Confirmed } else { TargetStatus::Contradicted })
+                }));
+            }
+            Ok(statuses)
+        };
+        self.platform.run_blocking(WorkClass::Query, compare).await
+    }
+}

@@ -1,0 +1,163 @@
+//! Decides which writes this node still accepts, and which peers' confirmations still count.
+//!
+//! A node is fenced for an epoch once its durable control state has reached that version: from then
+//! on it refuses writes from a coordinator that does not know the epoch.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{ControlState, QUORUM_SIZE, Shard};
+use cbb_format::{NodeId, RobotId, StoredRecord};
+use cbb_protocol::{MeshLane, Rpc};
+use cbb_storage::{InsertOutcome, Priority, StoreError};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+/// How long a request waits for this node's control state to reach the caller's version.
+const VERSION_TIMEOUT: Duration = Duration::from_secs(1);
+const FENCE_TIMEOUT: Duration = Duration::from_millis(1500);
+
+/// Asks a node to reach `version`, and voids what earlier incarnations of the caller confirmed.
+#[derive(Serialize, Deserialize)]
+struct Fence {
+    version: u64,
+    incarnation: u64,
+}
+
+impl Rpc for Fence {
+    const METHOD: &'static str = "replica.fence";
+    const LANE: MeshLane = MeshLane::Control;
+    /// The node's durable version.
+    type Response = u64;
+}
+
+#[derive(Default)]
+pub(crate) struct Fencing {
+    /// Robots whose data is being removed. Writers hold the lock from their epoch check until they
+    /// have submitted to the store, so taking it exclusively waits for every write of an old epoch.
+    removed_robots: RwLock<BTreeSet<RobotId>>,
+    peer_versions: Mutex<BTreeMap<NodeId, u64>>,
+    peer_incarnations: Mutex<BTreeMap<NodeId, u64>>,
+}
+
+/// What one replica did with one record.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Placement {
+    Durable,
+    /// The node is not a replica, or it knows a later epoch than the coordinator.
+    Fenced,
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, caller, request: Fence| async move {
+        context.fencing.peer_incarnations.lock().insert(caller, request.incarnation);
+        context.wait_for_version(request.version).await.version
+    });
+}
+
+impl Fencing {
+    /// Returns the incarnation that `peer` last announced.
+    pub fn get_incarnation(&self, peer: NodeId) -> Option<u64> {
+        self.peer_incarnations.lock().get(&peer).copied()
+    }
+}
+
+impl Context {
+    /// Returns the control state once it has reached `version`, or an earlier one after a timeout.
+    pub async fn wait_for_version(&self, version: u64) -> Arc<ControlState> {
+        if self.control.get_state().version < version {
+            let _ = tokio::time::timeout(VERSION_TIMEOUT, self.control.wait_for_version(version)).await;
+        }
+        self.control.get_state()
+    }
+
+    /// Announces this incarnation to `peer`, and returns the version at which it is fenced.
+    pub async fn fence_peer(&self, peer: NodeId, version: u64) -> Option<u64> {
+        let request = Fence { version, incarnation: self.incarnation };
+        let peer_version = self.mesh.call(peer, &request, FENCE_TIMEOUT).await.ok()?;
+        self.fencing.peer_versions.lock().insert(peer, peer_version);
+        Some(peer_version)
+    }
+
+    /// Whether a quorum of each previous replica set is known to be fenced. Until then, a reader
+    /// that knows only an old epoch could miss a write of the new one.
+    pub fn is_shard_fenced(&self, shard: &Shard) -> bool {
+        shard.previous.iter().all(|replicas| {
+            let peer_versions = self.fencing.peer_versions.lock();
+            let is_fenced = |node: &&NodeId| {
+                **node == self.node_id
+                    || self.control.is_declared_lost(**node)
+                    || peer_versions.get(node) >= Some(&shard.epoch)
+            };
+            replicas.iter().filter(is_fenced).count() >= QUORUM_SIZE
+        })
+    }
+
+    /// Tries to make [`Context::is_shard_fenced`] true.
+    pub async fn fence_shard(&self, shard: &Shard) {
+        let mut calls: FuturesUnordered<_> =
+            shard.list_nodes().into_iter().map(|peer| self.fence_peer(peer, shard.epoch)).collect();
+        while !self.is_shard_fenced(shard) && calls.next().await.is_some() {}
+    }
+
+    /// Waits until every write that was accepted under an earlier control state is durable.
+    pub async fn wait_for_accepted_writes(&self) -> Result<(), StoreError> {
+        drop(self.fencing.removed_robots.write());
+        self.store.barrier().await
+    }
+
+    /// Submits the records that this node may store for a coordinator whose control state has
+    /// `coordinator_version`. The future resolves once they are durable.
+    pub fn insert_records(
+        self: &Arc<Self>,
+        coordinator_version: u64,
+        mut records: Vec<StoredRecord>,
+        priority: Priority,
+    ) -> impl Future<Output = Result<Vec<Placement>, StoreError>> + Send + use<> {
+        let removed_robots = self.fencing.removed_robots.read();
+        let state = self.control.get_state();
+        let mut placements = Vec::with_capacity(records.len());
+        records.retain(|record| {
+            let robot = record.get_summary().stream.robot;
+            let is_accepted = !removed_robots.contains(&robot)
+                && state.get_robot_shard(robot).is_some_and(|shard| {
+                    shard.epoch <= coordinator_version
+                        && shard.replicas.contains(&self.node_id)
+                        && self.has_recovered_fences(&state, shard)
+                });
+            placements.push(if is_accepted { Placement::Durable } else { Placement::Fenced });
+            is_accepted
+        });
+        let insertion = self.store.insert(records, priority);
+        let context = self.clone();
+        async move {
+            context.report_forks(&insertion.await?).await;
+            Ok(placements)
+        }
+    }
+
+    /// Stores records that were fetched from a peer. They count towards no quorum, so no epoch applies.
+    pub async fn insert_copies(self: &Arc<Self>, records: Vec<StoredRecord>) -> Result<Vec<InsertOutcome>, StoreError> {
+        let outcomes = self.store.insert(records, Priority::Bulk).await?;
+        self.report_forks(&outcomes).await;
+        Ok(outcomes)
+    }
+
+    /// Removes the data of `robot` if `is_removable` holds at a moment when no write is being accepted.
+    pub async fn remove_robot(&self, robot: RobotId, is_removable: impl FnOnce() -> bool) -> Result<(), StoreError> {
+        {
+            let mut removed_robots = self.fencing.removed_robots.write();
+            if !is_removable() {
+                return Ok(());
+            }
+            removed_robots.insert(robot);
+        }
+        let result = self.store.remove_robot(robot).await;
+        self.fencing.removed_robots.write().remove(&robot);
+        result
+    }
+}

@@ -1,0 +1,280 @@
+//! Serves one connection of a robot.
+
+use std::convert::Infallible;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use cbb_control_state::Robot;
+use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
+use cbb_platform::EventLoopKind;
+use cbb_protocol::RobotConnection;
+use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
+use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::time::Instant;
+
+use super::admission::{MAX_UNRESERVED_FRAME_BYTES, get_cost};
+use super::holes::HoleChecker;
+use super::pipeline::{Upload, UploadClass};
+use super::session_table::Session;
+use crate::context::Context;
+use crate::stats;
+
+const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
+/// How long a connection waits for its key to reach this node's copy of the registry.
+const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(2);
+/// A connection is not read while this many of its bytes are unanswered.
+const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+
+pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
+    let RobotConnection { stream, public_key, remote_address } = connection;
+    let (mut reader, mut writer) = robot::split_connection(stream);
+    let (robot, lane) = match authenticate(&context, &mut reader, public_key, &remote_address).await {
+        Ok(identity) => identity,
+        Err(error) => return close_connection(writer, &error, &remote_address).await,
+    };
+    let kind = if lane == Lane::Live { EventLoopKind::LiveUploads } else { EventLoopKind::BacklogUploads };
+    let session = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
+    let connection = Connection::new(context.clone(), session);
+    context.tasks.spawn_on(&context.platform.executor.select_event_loop(kind), async move {
+        let Connection { context, session, .. } = &connection;
+        context.ingest.sessions.insert(session.clone());
+        session.update_placement(&context.control.get_state());
+        let scheduler = (lane == Lane::Backlog).then_some(&context.ingest.admission.backlog_scheduler);
+        if let Some(scheduler) = scheduler {
+            scheduler.lock().add_session(session.clone(), robot.get_site());
+        }
+        let Err(error) = tokio::select! {
+            biased;
+            result = connection.write_messages(&mut writer) => result,
+            result = connection.read_messages(&mut reader) => result,
+            result = connection.detect_silence() => result,
+        };
+        context.ingest.sessions.remove(session);
+        if let Some(scheduler) = scheduler {
+            scheduler.lock().remove_session(session);
+        }
+        close_connection(writer, &error, &remote_address).await;
+    });
+}
+
+async fn close_connection(mut writer: Writer, error: &io::Error, remote_address: &str) {
+    tracing::debug!(%error, remote_address, "robot connection ended");
+    if matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::PermissionDenied) {
+        writer.queue_frame(&NodeMessage::Rejected { cause: error.to_string() }, None);
+        let _ = tokio::time::timeout(HELLO_TIMEOUT, writer.flush()).await;
+    }
+}
+
+fn create_error(kind: io::ErrorKind, message: String) -> io::Error {
+    io::Error::new(kind, message)
+}
+
+async fn authenticate(
+    context: &Arc<Context>,
+    reader: &mut Reader,
+    public_key: PublicKey,
+    remote_address: &str,
+) -> io::Result<(Arc<Robot>, Lane)> {
+    let mut states = context.control.subscribe();
+    let _ = tokio::time::timeout(
+        ENROLMENT_TIMEOUT,
+        states.wait_for(|state| state.robots.get_by_public_key(&public_key).is_some()),
+    )
+    .await;
+    let state = context.control.get_state();
+    let Some(robot) = state.robots.get_by_public_key(&public_key) else {
+        stats::add(&context.stats.unknown_key_connections, 1);
+        let detail = format!("a connection used public_key={public_key}, which is not enrolled");
+        let finding = Finding {
+            discriminator: u64::from_le_bytes(public_key.get_id().0),
+            submitted_by: remote_address.to_owned(),
+            evidence: public_key.0.to_vec().into(),
+            ..context.create_finding(FindingKind::UnknownKey, detail.clone())
+        };
+        context.report_unless_enrolled(public_key, finding);
+        return Err(create_error(io::ErrorKind::PermissionDenied, detail));
+    };
+    match tokio::time::timeout(HELLO_TIMEOUT, reader.read_frame()).await??.decode()? {
+        RobotMessage::Hello { fleet, lane } if fleet == state.fleet.id => Ok((robot.clone(), lane)),
+        RobotMessage::Hello { fleet, .. } => Err(create_error(
+            io::ErrorKind::PermissionDenied,
+            format!("the robot belongs to fleet {fleet}, not {}", state.fleet.id),
+        )),
+        _ => Err(create_error(io::ErrorKind::InvalidData, "the first message must be Hello".to_owned())),
+    }
+}
+
+/// The state that a connection's reading and writing halves share. Both run in one task.
+struct Connection {
+    context: Arc<Context>,
+    session: Arc<Session>,
+    unanswered_bytes: AtomicUsize,
+    has_answered: Notify,
+    /// Whether a frame has arrived since `detect_silence` last looked.
+    has_received: AtomicBool,
+    /// Whether the node, and not the robot, is the reason that no frame is being read.
+    is_throttled: AtomicBool,
+}
+
+impl Connection {
+    fn new(context: Arc<Context>, session: Arc<Session>) -> Self {
+        Self {
+            context,
+            session,
+            unanswered_bytes: 0.into(),
+            has_answered: Notify::new(),
+            has_received: false.into(),
+            is_throttled: false.into(),
+        }
+    }
+
+    /// One periodic timer is cheaper than a timeout for each frame.
+    async fn detect_silence(&self) -> io::Result<Infallible> {
+        loop {
+            tokio::time::sleep(IDLE_TIMEOUT).await;
+            if !self.has_received.swap(false, Ordering::Relaxed) && !self.is_throttled.load(Ordering::Relaxed) {
+                return Err(io::ErrorKind::TimedOut.into());
+            }
+        }
+    }
+
+    async fn write_messages(&self, writer: &mut Writer) -> io::Result<Infallible> {
+        let mut announced_throttle = None;
+        loop {
+            self.session.has_outbound.notified().await;
+            let (mut released_bytes, mut has_time) = (0, false);
+            for item in self.session.outbound.lock().drain(..) {
+                if let NodeMessage::Rejected { cause } = item.message {
+                    return Err(create_error(io::ErrorKind::PermissionDenied, cause));
+                }
+                writer.queue_frame(&item.message, None);
+                released_bytes += item.released_bytes;
+                has_time |= matches!(item.message, NodeMessage::Time { .. });
+            }
+            let throttle = self.context.ingest.admission.get_throttle().filter(|_| self.session.lane == Lane::Live);
+            if std::mem::replace(&mut announced_throttle, throttle) != throttle || has_time {
+                writer.queue_frame(&NodeMessage::Throttle(throttle), None);
+            }
+            writer.flush().await?;
+            if self.unanswered_bytes.fetch_sub(released_bytes, Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
+                self.has_answered.notify_one();
+            }
+        }
+    }
+
+    /// Waits until the node has memory for a frame of `length` bytes.
+    async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Vec<OwnedSemaphorePermit> {
+        if length <= MAX_UNRESERVED_FRAME_BYTES {
+            return Vec::new();
+        }
+        let admission = &self.context.ingest.admission;
+        self.is_throttled.store(true, Ordering::Relaxed);
+        if self.session.lane == Lane::Backlog
+            && let Some(delay) = admission.charge_site(&self.context.control.get_state(), self.session.robot, length)
+            && !is_prioritized
+        {
+            tokio::time::sleep(delay).await;
+        }
+        let permits = match self.session.lane {
+            Lane::Live => vec![admission.large_live.reserve(length).await],
+            Lane::Backlog if is_prioritized => vec![admission.prioritized.reserve(length).await],
+            Lane::Backlog => {
+                admission.reserve_backlog_frame(self.context.get_robot_site(self.session.robot), length).await
+            }
+        };
+        self.is_throttled.store(false, Ordering::Relaxed);
+        permits
+    }
+
+    async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
+        let Self { context, session, .. } = self;
+        let mut hole_checker = HoleChecker::default();
+        let (mut segment_count, mut is_prioritized) = (0, false);
+        loop {
+            while self.unanswered_bytes.load(Ordering::Relaxed) >= MAX_UNANSWERED_BYTES {
+                self.has_answered.notified().await;
+            }
+            let permits = self.reserve_frame(reader.peek_length().await?, is_prioritized).await;
+            let frame = reader.read_frame().await?;
+            self.has_received.store(true, Ordering::Relaxed);
+            match frame.decode()? {
+                RobotMessage::Segment { is_expedited } => {
+                    let bytes = frame.attachment;
+                    is_prioritized = is_expedited;
+                    self.submit_upload(
+                        Upload {
+                            session: session.clone(),
+                            index: segment_count,
+                            bytes,
+                            arrived_at: Instant::now(),
+                            permits,
+                        },
+                        is_expedited,
+                    )
+                    .await;
+                    segment_count += 1;
+                }
+                RobotMessage::TimeRequest { monotonic_time } => {
+                    self.unanswered_bytes.fetch_add(get_cost(0), Ordering::Relaxed);
+                    session.send(
+                        NodeMessage::Time { request_monotonic_time: monotonic_time, time: context.issue_time() },
+                        get_cost(0),
+                    );
+                }
+                RobotMessage::Holdings(holdings) => hole_checker.check_holdings(context, session, holdings),
+                RobotMessage::Hello { .. } => {
+                    return Err(create_error(io::ErrorKind::InvalidData, "Hello was sent twice".to_owned()));
+                }
+            }
+        }
+    }
+
+    fn admit_live_segment(&self, length: usize, unanswered_bytes: usize, is_expedited: bool) -> Result<(), Refusal> {
+        let ingest = &self.context.ingest;
+        if ingest.admission.admit_live(length, is_expedited, unanswered_bytes, ingest.sessions.get_count(Lane::Live)) {
+            return Ok(());
+        }
+        let cause = "the node is overloaded".to_owned();
+        Err(match ingest.admission.get_throttle().filter(|_| !is_expedited) {
+            Some(throttle) => Refusal::Unavailable { cause, retry_after_ms: throttle.interval_ms.into() },
+            None => self.context.create_unavailable_refusal(cause),
+        })
+    }
+
+    async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
+        let ingest = &self.context.ingest;
+        let length = upload.bytes.len();
+        let unanswered_bytes = self.unanswered_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
+        let class = match self.session.lane {
+            Lane::Live => match self.admit_live_segment(length, unanswered_bytes, is_expedited) {
+                Ok(()) => UploadClass::Live,
+                Err(refusal) => return upload.refuse(&self.context, refusal),
+            },
+            Lane::Backlog if is_expedited => UploadClass::Prioritized,
+            Lane::Backlog => UploadClass::Backlog,
+        };
+        self.is_throttled.store(true, Ordering::Relaxed);
+        match class {
+            UploadClass::Backlog => upload.permits.push(ingest.admission.backlog.reserve(length).await),
+            UploadClass::Prioritized if upload.permits.is_empty() => {
+                upload.permits.push(ingest.admission.prioritized.reserve(length).await);
+            }
+            _ => {}
+        }
+        self.is_throttled.store(false, Ordering::Relaxed);
+        ingest.pipelines.submit(class, upload, is_expedited);
+    }
+}
+
+impl Context {
+    pub(super) fn get_robot_site(&self, robot: RobotId) -> Option<SiteId> {
+        self.control.get_state().robots.get(robot)?.get_site()
+    }
+
+    /// The retry time is random, so that refused robots do not return together.
+    pub(super) fn create_unavailable_refusal(&self, cause: String) -> Refusal {
+        Refusal::Unavailable { cause, retry_after_ms: 100 + self.platform.generate_random::<u32>() % 200 }
+    }
+}

@@ -1,0 +1,210 @@
+//! The robots that are connected to this node, and the messages that the node sends them unasked.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::time::Duration;
+
+use cbb_control_state::ControlState;
+use cbb_format::{NodeId, RobotId, TimeInterval};
+use cbb_protocol::robot::{Lane, NodeMessage};
+use cbb_protocol::{MeshLane, Rpc};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+use crate::context::Context;
+
+/// A further connection of a robot closes its oldest one, which is probably half-open.
+const MAX_SESSIONS_PER_ROBOT: usize = 8;
+const MAX_WINDOWS_PER_ROBOT: usize = 4;
+/// How long a prioritized window is kept for a robot that is not connected.
+const WINDOW_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const PRIORITIZE_TIMEOUT: Duration = Duration::from_secs(2);
+/// A site's enrolment changes the shard table many times a second.
+const PLACEMENT_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+
+/// A robot with a connection to this node.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub struct ConnectedRobot {
+    pub robot: RobotId,
+    /// The backlog that the robot last declared to this node.
+    pub backlog_entries: u64,
+    pub backlog_bytes: u64,
+}
+
+/// A message for a robot. An answer to a segment releases that segment's cost from the connection.
+pub(super) struct Outbound {
+    pub message: NodeMessage,
+    pub released_bytes: usize,
+}
+
+/// One connection, as other tasks see it.
+pub(super) struct Session {
+    pub robot: RobotId,
+    pub lane: Lane,
+    /// Names the connection in findings.
+    pub description: String,
+    /// Bounded by the connection's limit on unanswered segments and by its write timeout.
+    pub outbound: Mutex<Vec<Outbound>>,
+    pub has_outbound: Notify,
+    placement: Mutex<Option<NodeMessage>>,
+    pub backlog_entries: AtomicU64,
+    pub backlog_bytes: AtomicU64,
+}
+
+impl Session {
+    pub fn new(robot: RobotId, lane: Lane, description: String) -> Arc<Self> {
+        Arc::new(Self {
+            robot,
+            lane,
+            description,
+            outbound: Mutex::default(),
+            has_outbound: Notify::new(),
+            placement: Mutex::default(),
+            backlog_entries: 0.into(),
+            backlog_bytes: 0.into(),
+        })
+    }
+
+    /// Queues `message`. It is never sent if the connection has closed.
+    pub fn send(&self, message: NodeMessage, released_bytes: usize) {
+        self.outbound.lock().push(Outbound { message, released_bytes });
+        self.has_outbound.notify_one();
+    }
+
+    /// Tells the robot its replicas if they have changed. Robots start at different replicas, which
+    /// spreads the work of coordinating.
+    pub fn update_placement(&self, state: &ControlState) {
+        let Some(shard) = state.get_robot_shard(self.robot) else {
+            return;
+        };
+        let mut nodes = shard.replicas;
+        nodes.sort_unstable();
+        // Consecutive ids alternate between shards, so the id itself would not be uniform within one.
+        let rotation = (u64::from(self.robot.0).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 32) as usize % nodes.len();
+        nodes.rotate_left(rotation);
+        let replicas = nodes.iter().filter_map(|id| state.nodes.get(*id)).map(|node| cbb_consensus::get_contact(node));
+        let message = NodeMessage::Placement { epoch: shard.epoch, replicas: replicas.collect() };
+        if self.placement.lock().replace(message.clone()).as_ref() != Some(&message) {
+            self.send(message, 0);
+        }
+    }
+}
+
+#[derive(Default)]
+struct RobotSessions {
+    sessions: Vec<Arc<Session>>,
+    prioritized_windows: Vec<(TimeInterval, Instant)>,
+}
+
+#[derive(Default)]
+pub(crate) struct SessionTable {
+    robots: Mutex<BTreeMap<RobotId, RobotSessions>>,
+    counts: [AtomicUsize; 2],
+}
+
+impl SessionTable {
+    pub(super) fn insert(&self, session: Arc<Session>) {
+        self.counts[session.lane as usize].fetch_add(1, Ordering::Relaxed);
+        let mut robots = self.robots.lock();
+        let robot = robots.entry(session.robot).or_default();
+        robot.prioritized_windows.retain(|(_, requested_at)| requested_at.elapsed() < WINDOW_LIFETIME);
+        robot.prioritized_windows.iter().for_each(|&(window, _)| session.send(NodeMessage::Prioritize { window }, 0));
+        robot.sessions.push(session);
+        if robot.sessions.len() > MAX_SESSIONS_PER_ROBOT {
+            let cause = format!("the robot has more than {MAX_SESSIONS_PER_ROBOT} connections to this node");
+            robot.sessions.remove(0).send(NodeMessage::Rejected { cause }, 0);
+        }
+    }
+
+    pub(super) fn remove(&self, session: &Arc<Session>) {
+        self.counts[session.lane as usize].fetch_sub(1, Ordering::Relaxed);
+        if let Some(robot) = self.robots.lock().get_mut(&session.robot) {
+            robot.sessions.retain(|other| !Arc::ptr_eq(other, session));
+        }
+    }
+
+    pub(super) fn get_count(&self, lane: Lane) -> usize {
+        self.counts[lane as usize].load(Ordering::Relaxed)
+    }
+
+    pub fn list_connected_robots(&self) -> Vec<ConnectedRobot> {
+        let robots = self.robots.lock();
+        let summarize = |(robot, RobotSessions { sessions, .. }): (&RobotId, &RobotSessions)| {
+            Some(ConnectedRobot {
+                robot: *robot,
+                backlog_entries: sessions
+                    .iter()
+                    .map(|session| session.backlog_entries.load(Ordering::Relaxed))
+                    .max()?,
+                backlog_bytes: sessions.iter().map(|session| session.backlog_bytes.load(Ordering::Relaxed)).max()?,
+            })
+        };
+        robots.iter().filter_map(summarize).collect()
+    }
+
+    fn prioritize(&self, robot: RobotId, window: TimeInterval) {
+        let mut robots = self.robots.lock();
+        let robot = robots.entry(robot).or_default();
+        robot.prioritized_windows.retain(|(other, _)| *other != window);
+        if robot.prioritized_windows.len() == MAX_WINDOWS_PER_ROBOT {
+            robot.prioritized_windows.remove(0);
+        }
+        robot.prioritized_windows.push((window, Instant::now()));
+        robot.sessions.iter().for_each(|session| session.send(NodeMessage::Prioritize { window }, 0));
+    }
+}
+
+#[derive(Serialize, Deserialize)]
+struct Prioritize {
+    robots: Vec<RobotId>,
+    window: TimeInterval,
+}
+
+impl Rpc for Prioritize {
+    const METHOD: &'static str = "replica.prioritize";
+    const LANE: MeshLane = MeshLane::Control;
+    type Response = ();
+}
+
+pub(super) fn start(context: &Arc<Context>) {
+    context.register(|context, _, request: Prioritize| async move {
+        request.robots.into_iter().for_each(|robot| context.ingest.sessions.prioritize(robot, request.window));
+    });
+    context.tasks.spawn(announce_placements(context.clone()));
+}
+
+async fn announce_placements(context: Arc<Context>) {
+    let mut states = context.control.subscribe();
+    let mut announced = context.control.get_state();
+    while states.changed().await.is_ok() {
+        let state = context.control.get_state();
+        if state.shards.ptr_eq(&announced.shards) && state.nodes.ptr_eq(&announced.nodes) {
+            continue;
+        }
+        let sessions: Vec<_> =
+            context.ingest.sessions.robots.lock().values().flat_map(|robot| &robot.sessions).cloned().collect();
+        sessions.iter().for_each(|session| session.update_placement(&state));
+        announced = state;
+        tokio::time::sleep(PLACEMENT_CHECK_INTERVAL).await;
+    }
+}
+
+impl Context {
+    /// Passes the request to every replica of each robot, since the robot may connect to any of them.
+    pub fn prioritize(&self, robots: &[RobotId], window: TimeInterval) {
+        let state = self.control.get_state();
+        let mut robots_by_node = BTreeMap::<NodeId, Vec<RobotId>>::new();
+        for &robot in robots {
+            for node in state.get_robot_shard(robot).into_iter().flat_map(|shard| shard.replicas) {
+                robots_by_node.entry(node).or_default().push(robot);
+            }
+        }
+        for (node, robots) in robots_by_node {
+            // The request is already queued. If it is lost, the backlog only arrives later.
+            drop(self.mesh.call(node, &Prioritize { robots, window }, PRIORITIZE_TIMEOUT));
+        }
+    }
+}

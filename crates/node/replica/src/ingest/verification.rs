@@ -1,0 +1,227 @@
+//! Verifies a batch of segments against the registry. It does no I/O.
+
+use std::cell::RefCell;
+
+use bytes::Bytes;
+use cbb_control_state::{ControlState, Robot};
+use cbb_crypto::{SignedMessage, verify_batch};
+use cbb_format::system::SystemEvent;
+use cbb_format::{
+    DecodedSegment, FormatError, KeyId, PublicKey, RobotId, Segment, SiteId, StoredRecord, StreamClass, StreamKey,
+    Summary, Timestamp, decode_batch,
+};
+use cbb_platform::prefetch_value;
+
+use crate::context::Context;
+
+/// Segments are decoded in groups of about this size, so that hashing finds them in the L2 cache.
+const MAX_GROUP_BYTES: usize = 192 << 10;
+/// Buffers that held a larger segment are freed instead of reused.
+const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
+
+pub(super) struct Candidate {
+    /// The robot that the connection or the submitting user names.
+    pub robot: RobotId,
+    pub bytes: Bytes,
+    /// Whether a segment without any seal is accepted, as the tail of a salvaged spool.
+    pub may_be_unsealed: bool,
+}
+
+pub(super) struct VerifiedSegment {
+    pub record: StoredRecord,
+    /// The keys that its `cbb.key` entries introduce and the registry lacks.
+    pub new_keys: Vec<PublicKey>,
+    /// The zones that its entries name and the registry lacks.
+    pub new_zones: Vec<(SiteId, String)>,
+    pub is_chain_registered: bool,
+}
+
+pub(super) enum Defect {
+    Invalid {
+        cause: String,
+        /// Whether the robot's own valid signature covers the defect.
+        is_signed: bool,
+    },
+    UnknownKey(KeyId),
+}
+
+impl Defect {
+    fn invalid(cause: impl ToString) -> Self {
+        Self::Invalid { cause: cause.to_string(), is_signed: false }
+    }
+}
+
+pub(super) type Verdict = Result<VerifiedSegment, Defect>;
+
+/// A signature that the verdict at `index` depends on.
+struct SealCheck {
+    index: usize,
+    sequence: u64,
+    public_key: PublicKey,
+    message: Vec<u8>,
+    signature: cbb_format::Signature,
+}
+
+/// Returns the verdict on each candidate. `received_at` bounds the time of their arrival.
+pub(super) fn verify_segments(context: &Context, candidates: &[Candidate], received_at: Timestamp) -> Vec<Verdict> {
+    thread_local!(static BUFFERS: RefCell<Vec<DecodedSegment>> = const { RefCell::new(Vec::new()) });
+    candidates.iter().for_each(|candidate| prefetch_value(&*candidate.bytes));
+    let state = context.control.get_state();
+    let mut verifier =
+        Verifier { context, state: &state, received_at, seal_checks: Vec::with_capacity(candidates.len()) };
+    let mut verdicts: Vec<Option<Verdict>> = Vec::with_capacity(candidates.len());
+    let mut parsed = Vec::with_capacity(candidates.len());
+    for (index, candidate) in candidates.iter().enumerate() {
+        let result = verifier.parse_candidate(candidate).map(|(robot, segment)| parsed.push((index, robot, segment)));
+        verdicts.push(result.err().map(Err));
+    }
+    BUFFERS.with_borrow_mut(|buffers| {
+        let mut group_bytes = 0;
+        let groups = parsed.split_inclusive(|(_, _, segment)| {
+            group_bytes += segment.get_uncompressed_length();
+            group_bytes >= MAX_GROUP_BYTES && std::mem::take(&mut group_bytes) > 0
+        });
+        for group in groups {
+            buffers.resize_with(buffers.len().max(group.len()), DecodedSegment::default);
+            let segments: Vec<_> = group.iter().map(|(_, _, segment)| segment).collect();
+            let results = decode_batch(&segments, buffers);
+            for (((index, robot, segment), decoded), result) in group.iter().zip(buffers.iter_mut()).zip(results) {
+                verdicts[*index] = Some(match result {
+                    Ok(()) => verifier.build_record(*index, robot, segment, decoded),
+                    Err(error) => Err(classify_error(robot, segment, &error)),
+                });
+                if segment.get_uncompressed_length() > MAX_RETAINED_BUFFER_BYTES / group.len() {
+                    *decoded = DecodedSegment::default();
+                }
+            }
+        }
+    });
+    let checks = verifier.seal_checks;
+    let messages: Vec<_> = checks
+        .iter()
+        .map(|check| SignedMessage {
+            public_key: check.public_key,
+            message: &check.message,
+            signature: check.signature,
+        })
+        .collect();
+    for (check, _) in checks.iter().zip(verify_batch(&messages)).filter(|(_, is_valid)| !is_valid) {
+        verdicts[check.index] =
+            Some(Err(Defect::invalid(format!("bad signature on the seal at sequence={}", check.sequence))));
+    }
+    verdicts.into_iter().map(|verdict| verdict.expect("each candidate was either refused or decoded")).collect()
+}
+
+/// An order violation is found only after the hashes matched the seals, so a valid seal proves it.
+fn classify_error(robot: &Robot, segment: &Segment, error: &FormatError) -> Defect {
+    let is_signed = matches!(error, FormatError::BadOrder { .. })
+        && segment.get_final_seal().is_some_and(|seal| {
+            robot.get_key(seal.key_id).is_some_and(|key| key.revocation.is_none() && seal.verify(&key.public_key))
+        });
+    Defect::Invalid { cause: error.to_string(), is_signed }
+}
+
+struct Verifier<'a> {
+    context: &'a Context,
+    state: &'a ControlState,
+    received_at: Timestamp,
+    seal_checks: Vec<SealCheck>,
+}
+
+impl<'a> Verifier<'a> {
+    fn parse_candidate(&self, candidate: &Candidate) -> Result<(&'a Robot, Segment), Defect> {
+        let robot =
+            self.state.robots.get(candidate.robot).ok_or_else(|| Defect::invalid("the robot is not enrolled"))?;
+        let segment = Segment::parse(candidate.bytes.clone()).map_err(Defect::invalid)?;
+        if segment.get_final_seal().is_none() && !(candidate.may_be_unsealed && segment.seals.is_empty()) {
+            return Err(Defect::invalid("the last entry of the segment has no seal"));
+        }
+        Ok((robot, segment))
+    }
+
+    fn build_record(&mut self, index: usize, robot: &Robot, segment: &Segment, decoded: &DecodedSegment) -> Verdict {
+        let is_chain_registered = robot.chains.iter().any(|chain| chain.id == segment.chain);
+        if !is_chain_registered && self.state.robots.get_by_chain(&segment.chain).is_some() {
+            return Err(Defect::invalid(format!("chain {} belongs to another robot", segment.chain)));
+        }
+        if decoded.has_redaction() {
+            return Err(Defect::invalid("the segment has a redacted payload"));
+        }
+        let mut introduced_keys = Vec::new();
+        for (entry_index, event) in decoded.get_system_events() {
+            match event {
+                SystemEvent::Genesis(genesis)
+                    if genesis.fleet != self.state.fleet.id || genesis.robot != robot.name.as_str() =>
+                {
+                    return Err(Defect::invalid(format!(
+                        "the genesis entry names robot {:?} of fleet {}",
+                        genesis.robot, genesis.fleet
+                    )));
+                }
+                SystemEvent::Key { public_key } if public_key.is_weak() => {
+                    return Err(Defect::invalid(format!("a key entry introduces the weak public_key={public_key}")));
+                }
+                SystemEvent::Key { public_key } if robot.get_key(public_key.get_id()).is_none() => {
+                    introduced_keys.push((decoded.get_header(*entry_index).sequence, *public_key));
+                }
+                _ => {}
+            }
+        }
+        let class = self.queue_seal_checks(index, robot, segment, &introduced_keys)?;
+        let stream = StreamKey { robot: robot.id, chain: segment.chain, class };
+        let (context, state) = (self.context, self.state);
+        let summary = Summary::extract(stream, segment, decoded, self.received_at, |anchor| {
+            context.is_beacon_valid(state, &anchor.beacon)
+        });
+        if class != StreamClass::Sealed {
+            introduced_keys.clear();
+        }
+        let site = robot.get_site().and_then(|site| state.sites.get(site));
+        let find_new_zone = |zone: &str| {
+            site.filter(|site| !zone.is_empty() && !site.zones.contains(zone)).map(|site| (site.id, zone.to_owned()))
+        };
+        Ok(VerifiedSegment {
+            new_zones: decoded.list_zones().filter_map(find_new_zone).collect(),
+            record: StoredRecord::new(summary, segment, decoded, Some(context.digest_secret)),
+            new_keys: introduced_keys.into_iter().map(|(_, key)| key).collect(),
+            is_chain_registered,
+        })
+    }
+
+    /// Finds the key of each seal: in the registry, or in a key entry that an earlier seal covers.
+    fn queue_seal_checks(
+        &mut self,
+        index: usize,
+        robot: &Robot,
+        segment: &Segment,
+        introduced_keys: &[(u64, PublicKey)],
+    ) -> Result<StreamClass, Defect> {
+        let mut class = if segment.seals.is_empty() { StreamClass::Unsealed } else { StreamClass::Sealed };
+        let mut sealed_sequence = None;
+        for seal in &segment.seals {
+            let public_key = match robot.get_key(seal.key_id) {
+                Some(key) => {
+                    if key.revocation.is_some() {
+                        class = StreamClass::AfterRevocation;
+                    }
+                    key.public_key
+                }
+                None => {
+                    let introduced = introduced_keys
+                        .iter()
+                        .find(|(sequence, key)| Some(*sequence) <= sealed_sequence && key.get_id() == seal.key_id);
+                    introduced.ok_or(Defect::UnknownKey(seal.key_id))?.1
+                }
+            };
+            let sequence = *sealed_sequence.insert(seal.body.sequence);
+            self.seal_checks.push(SealCheck {
+                index,
+                sequence,
+                public_key,
+                message: seal.get_signed_message(),
+                signature: seal.signature,
+            });
+        }
+        Ok(class)
+    }
+}

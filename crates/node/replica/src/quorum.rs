@@ -1,0 +1,304 @@
+//! Writes verified records to the replicas of their shards, and waits for two of three.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet};
+use cbb_format::{NodeId, StoredRecord};
+use cbb_protocol::{MeshLane, Rpc};
+use cbb_storage::Priority;
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use futures::stream::{FuturesUnordered, StreamExt};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+use crate::fencing::Placement;
+
+const LIVE_TIMEOUT: Duration = Duration::from_secs(3);
+const BULK_TIMEOUT: Duration = Duration::from_secs(20);
+const FORWARD_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Why a record is not known to be durable on two replicas.
+#[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum WriteError {
+    #[error("node {0} is not a replica of the robot's shard")]
+    NotReplica(NodeId),
+    #[error("the shard's previous replicas are not fenced yet")]
+    NotFenced,
+    #[error("fewer than {QUORUM_SIZE} replicas saved the segment: {0}")]
+    NoQuorum(String),
+}
+
+/// Stores the attached records. `IS_LIVE` selects the connection and the store's priority.
+#[derive(Serialize, Deserialize)]
+struct Replicate<const IS_LIVE: bool> {
+    coordinator_version: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Confirmation {
+    incarnation: u64,
+    placements: Vec<Placement>,
+}
+
+impl<const IS_LIVE: bool> Rpc for Replicate<IS_LIVE> {
+    const METHOD: &'static str = if IS_LIVE { "replica.live" } else { "replica.bulk" };
+    const LANE: MeshLane = if IS_LIVE { MeshLane::Live } else { MeshLane::Backlog };
+    type Response = Result<Confirmation, String>;
+}
+
+/// Asks a replica to coordinate the write of the attached records.
+#[derive(Serialize, Deserialize)]
+struct Coordinate {
+    version: u64,
+}
+
+impl Rpc for Coordinate {
+    const METHOD: &'static str = "replica.coordinate";
+    const LANE: MeshLane = MeshLane::Repair;
+    type Response = Result<(), WriteError>;
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    register_replicate::<true>(context, Priority::Live);
+    register_replicate::<false>(context, Priority::Bulk);
+    let handler_context = context.clone();
+    context.mesh.register_with_attachment(move |_, request: Coordinate, attachment| {
+        let context = handler_context.clone();
+        async move {
+            context.wait_for_version(request.version).await;
+            let records =
+                StoredRecord::parse_all(&attachment).map_err(|error| WriteError::NoQuorum(error.to_string()))?;
+            let write = context.write_records(records, Priority::Live).await;
+            let mut result = Ok(());
+            let stragglers = write.wait_for_quorums(|_, outcome| result = result.clone().and(outcome)).await;
+            context.tasks.spawn(stragglers);
+            result
+        }
+        .map(|result| (result, Vec::new()))
+    });
+}
+
+fn register_replicate<const IS_LIVE: bool>(context: &Arc<Context>, priority: Priority) {
+    let handler_context = context.clone();
+    context.mesh.register_with_attachment(move |_, request: Replicate<IS_LIVE>, attachment| {
+        let context = handler_context.clone();
+        async move {
+            let records = StoredRecord::parse_all(&attachment).map_err(|error| error.to_string())?;
+            let state = context.control.get_state();
+            let is_replica = |record: &StoredRecord| {
+                get_replicas(&state, record).is_some_and(|replicas| replicas.contains(&context.node_id))
+            };
+            if state.version < request.coordinator_version && !records.iter().all(is_replica) {
+                context.wait_for_version(request.coordinator_version).await;
+            }
+            context.confirm_records(request.coordinator_version, records, priority).await
+        }
+        .map(|result| (result, Vec::new()))
+    });
+}
+
+fn get_replicas(state: &ControlState, record: &StoredRecord) -> Option<ReplicaSet> {
+    state.get_robot_shard(record.get_summary().stream.robot).map(|shard| shard.replicas)
+}
+
+/// Returns the parts whose concatenation encodes `records`.
+pub(crate) fn encode_records<'a>(records: impl IntoIterator<Item = &'a StoredRecord>) -> Vec<Bytes> {
+    records.into_iter().flat_map(StoredRecord::get_parts).cloned().collect()
+}
+
+/// The records that one replica was sent, and what it has confirmed.
+struct Target {
+    node: NodeId,
+    record_indexes: Vec<usize>,
+    /// The incarnation that the node had announced when the write started.
+    announced_incarnation: Option<u64>,
+    confirmation: Option<Confirmation>,
+}
+
+/// A write that has been sent to all replicas.
+pub(crate) struct PendingWrite {
+    context: Arc<Context>,
+    targets: Vec<Target>,
+    replies: FuturesUnordered<BoxFuture<'static, (usize, Result<Confirmation, String>)>>,
+    /// For each record, `Ok` while it waits for a quorum, or the reason that it was not sent.
+    admissions: Vec<Result<(), WriteError>>,
+}
+
+impl PendingWrite {
+    /// Calls `on_outcome` once for each record, with its index, as soon as the outcome is known.
+    /// Returns a future of the remaining replies, which must be polled so that forks are reported.
+    pub async fn wait_for_quorums(
+        mut self,
+        mut on_outcome: impl FnMut(usize, Result<(), WriteError>),
+    ) -> impl Future<Output = ()> + Send + 'static {
+        let mut is_waiting: Vec<bool> = self.admissions.iter().map(Result::is_ok).collect();
+        for (index, admission) in std::mem::take(&mut self.admissions).into_iter().enumerate() {
+            if admission.is_err() {
+                on_outcome(index, admission);
+            }
+        }
+        let mut causes = Vec::new();
+        while is_waiting.contains(&true)
+            && let Some((target_index, reply)) = self.replies.next().await
+        {
+            let target = &mut self.targets[target_index];
+            match reply {
+                Ok(confirmation) => target.confirmation = Some(confirmation),
+                Err(cause) => causes.push(format!("node {}: {cause}", target.node)),
+            }
+            for (index, copy_count) in self.count_copies(is_waiting.len()).into_iter().enumerate() {
+                if copy_count >= QUORUM_SIZE && std::mem::take(&mut is_waiting[index]) {
+                    on_outcome(index, Ok(()));
+                }
+            }
+        }
+        for index in (0..is_waiting.len()).filter(|index| is_waiting[*index]) {
+            let cause =
+                if causes.is_empty() { "its replicas changed or restarted".to_owned() } else { causes.join("; ") };
+            on_outcome(index, Err(WriteError::NoQuorum(cause)));
+        }
+        self.replies.for_each(|_| async {})
+    }
+
+    /// Counts the durable copies of each record. A node that has restarted since it confirmed may
+    /// have lost its disk and already listed its peers, so that confirmation no longer counts.
+    fn count_copies(&self, record_count: usize) -> Vec<usize> {
+        let mut copy_counts = vec![0; record_count];
+        for target in &self.targets {
+            let Some(confirmation) = &target.confirmation else {
+                continue;
+            };
+            let announced = self.context.fencing.get_incarnation(target.node);
+            if announced == target.announced_incarnation || announced == Some(confirmation.incarnation) {
+                for (index, placement) in target.record_indexes.iter().zip(&confirmation.placements) {
+                    copy_counts[*index] += usize::from(*placement == Placement::Durable);
+                }
+            }
+        }
+        copy_counts
+    }
+}
+
+impl Context {
+    fn confirm_records(
+        self: &Arc<Self>,
+        version: u64,
+        records: Vec<StoredRecord>,
+        priority: Priority,
+    ) -> BoxFuture<'static, Result<Confirmation, String>> {
+        let incarnation = self.incarnation;
+        let insertion = self.insert_records(version, records, priority);
+        Box::pin(async move {
+            Ok(Confirmation { incarnation, placements: insertion.await.map_err(|error| error.to_string())? })
+        })
+    }
+
+    fn replicate<const IS_LIVE: bool>(
+        &self,
+        peer: NodeId,
+        coordinator_version: u64,
+        attachment: Vec<Bytes>,
+    ) -> BoxFuture<'static, Result<Confirmation, String>> {
+        let timeout = if IS_LIVE { LIVE_TIMEOUT } else { BULK_TIMEOUT };
+        let call =
+            self.mesh.call_with_attachment(peer, &Replicate::<IS_LIVE> { coordinator_version }, attachment, timeout);
+        Box::pin(async move { call.await.map_err(|error| error.to_string())?.0 })
+    }
+
+    /// Sends each record to its three replicas, of which this node must be one.
+    pub async fn write_records(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> PendingWrite {
+        let state = self.control.get_state();
+        let get_shard = |record: &StoredRecord| {
+            state
+                .get_robot_shard(record.get_summary().stream.robot)
+                .filter(|shard| shard.replicas.contains(&self.node_id))
+        };
+        let shards: Vec<_> = records.iter().map(get_shard).collect();
+        let unfenced_shards: BTreeMap<_, _> = shards
+            .iter()
+            .flatten()
+            .filter(|shard| !self.is_shard_fenced(shard))
+            .map(|shard| (shard.id, *shard))
+            .collect();
+        futures::future::join_all(unfenced_shards.values().map(|shard| self.fence_shard(shard))).await;
+
+        let mut indexes_by_node = BTreeMap::<NodeId, Vec<usize>>::new();
+        let admit_record = |(index, shard): (usize, &Option<&Arc<cbb_control_state::Shard>>)| {
+            let shard = shard.ok_or(WriteError::NotReplica(self.node_id))?;
+            if !self.is_shard_fenced(shard) {
+                return Err(WriteError::NotFenced);
+            }
+            shard.replicas.iter().for_each(|node| indexes_by_node.entry(*node).or_default().push(index));
+            Ok(())
+        };
+        let admissions: Vec<_> = shards.iter().enumerate().map(admit_record).collect();
+
+        let mut write =
+            PendingWrite { context: self.clone(), targets: Vec::new(), replies: FuturesUnordered::new(), admissions };
+        let local_indexes = indexes_by_node.remove(&self.node_id).unwrap_or_default();
+        for (peer, record_indexes) in indexes_by_node {
+            let attachment = encode_records(record_indexes.iter().map(|index| &records[*index]));
+            write.add_target(peer, record_indexes, || match priority {
+                Priority::Live => self.replicate::<true>(peer, state.version, attachment),
+                Priority::Bulk => self.replicate::<false>(peer, state.version, attachment),
+            });
+        }
+        let admitted_records = records
+            .into_iter()
+            .zip(&write.admissions)
+            .filter_map(|(record, admission)| admission.is_ok().then_some(record))
+            .collect();
+        write.add_target(self.node_id, local_indexes, || {
+            self.confirm_records(state.version, admitted_records, priority)
+        });
+        write
+    }
+
+    /// Saves verified records of any shards, through one replica of each.
+    pub async fn save_records(&self, records: Vec<StoredRecord>) -> Result<(), WriteError> {
+        let state = self.control.get_state();
+        let mut groups = BTreeMap::<ReplicaSet, Vec<StoredRecord>>::new();
+        for record in records {
+            let replicas = get_replicas(&state, &record).ok_or(WriteError::NotReplica(self.node_id))?;
+            groups.entry(replicas).or_default().push(record);
+        }
+        let version = state.version;
+        let save_group = |(mut replicas, records): (ReplicaSet, Vec<StoredRecord>)| async move {
+            replicas.sort_by_key(|node| (*node != self.node_id, !self.control.is_node_live(*node)));
+            let mut result = Ok(());
+            for node in replicas {
+                let call = self.mesh.call_with_attachment(
+                    node,
+                    &Coordinate { version },
+                    encode_records(&records),
+                    FORWARD_TIMEOUT,
+                );
+                result =
+                    call.await.map_or_else(|error| Err(WriteError::NoQuorum(error.to_string())), |(result, _)| result);
+                if result.is_ok() {
+                    break;
+                }
+            }
+            result
+        };
+        futures::future::try_join_all(groups.into_iter().map(save_group)).await.map(drop)
+    }
+}
+
+impl PendingWrite {
+    fn add_target(
+        &mut self,
+        node: NodeId,
+        record_indexes: Vec<usize>,
+        send: impl FnOnce() -> BoxFuture<'static, Result<Confirmation, String>>,
+    ) {
+        let target_index = self.targets.len();
+        let announced_incarnation = self.context.fencing.get_incarnation(node);
+        self.targets.push(Target { node, record_indexes, announced_incarnation, confirmation: None });
+        self.replies.push(send().map(move |reply| (target_index, reply)).boxed());
+    }
+}

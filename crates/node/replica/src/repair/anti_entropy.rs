@@ -1,0 +1,143 @@
+//! Continuously fetches the third copies that this node missed, and counts those that peers miss.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cbb_control_state::{ControlState, Shard};
+use cbb_format::{ChainRange, NodeId, SequenceSet, ShardId, StreamKey};
+use parking_lot::Mutex;
+
+use super::inventory::{Inventory, list_robots};
+use crate::context::Context;
+
+/// A range that is still growing is compared by hash in one round of this many. Writes reach every
+/// replica and reveal forks themselves, so this is only a second line of detection.
+const GROWING_RANGE_COMPARISON_PERIOD: u32 = 64;
+
+/// Saved or partly saved entries that fewer than three replicas hold.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub struct MissingCopies {
+    /// The number of maximal runs of such entries.
+    pub range_count: u64,
+    pub entry_count: u64,
+}
+
+/// The last inventory that each peer gave of each shard.
+#[derive(Default)]
+pub(super) struct InventoryCache(Mutex<BTreeMap<(ShardId, NodeId), Arc<Inventory>>>);
+
+pub(super) fn start(context: &Arc<Context>) {
+    context.tasks.spawn(run_rounds(context.clone()));
+}
+
+fn has_range(inventory: Option<&Arc<Inventory>>, key: &StreamKey, range: &ChainRange) -> bool {
+    inventory.and_then(|inventory| inventory.find_stream(key)).is_some_and(|stream| stream.ranges.contains(range))
+}
+
+async fn run_rounds(context: Arc<Context>) {
+    let mut history: [BTreeMap<(ShardId, NodeId), Arc<Inventory>>; 2] = Default::default();
+    for round in 0_u32.. {
+        let state = context.control.get_state();
+        let mut shards = context.list_current_shards(&state);
+        shards.retain(|shard| !context.needs_recovery(&state, shard));
+        let inventories = context.refresh_inventories(&state, &shards).await;
+        // What a peer listed may still be on its way here, so it is compared an interval later.
+        tokio::time::sleep(context.options.anti_entropy_interval).await;
+        let mut compared = BTreeMap::new();
+        for ((shard, peer), inventory) in inventories {
+            // A range is compared once, in the round in which it has stopped growing.
+            let [previous, earlier] = history.each_ref().map(|inventories| inventories.get(&(shard, peer)));
+            let should_compare = |key: &StreamKey, range: &ChainRange| match has_range(previous, key, range) {
+                true => !has_range(earlier, key, range),
+                false => key.robot.0.wrapping_add(round).is_multiple_of(GROWING_RANGE_COMPARISON_PERIOD),
+            };
+            match context.fetch_inventory(peer, &inventory, should_compare).await {
+                Ok(()) => drop(compared.insert((shard, peer), inventory)),
+                Err(error) => tracing::info!(%error, %peer, %shard, "cannot repair from a peer"),
+            }
+        }
+        history.swap(0, 1);
+        history[0] = compared;
+        context.report_stored_streams(&state, &shards).await;
+    }
+}
+
+impl Context {
+    fn list_current_shards<'a>(&self, state: &'a ControlState) -> Vec<&'a Arc<Shard>> {
+        state.shards.iter_node(self.node_id).filter(|shard| shard.replicas.contains(&self.node_id)).collect()
+    }
+
+    /// Returns and caches the inventories of the other replicas that answer.
+    async fn refresh_inventories(
+        &self,
+        state: &ControlState,
+        shards: &[&Arc<Shard>],
+    ) -> Vec<((ShardId, NodeId), Arc<Inventory>)> {
+        let mut fetches = Vec::new();
+        for shard in shards {
+            fetches.push(async move {
+                let peers: Vec<_> = shard.replicas.into_iter().filter(|node| *node != self.node_id).collect();
+                let inventories = self.fetch_inventories(&peers, state, &list_robots(state, shard)).await;
+                inventories
+                    .into_iter()
+                    .map(|(peer, inventory)| ((shard.id, peer), Arc::new(inventory)))
+                    .collect::<Vec<_>>()
+            });
+        }
+        let inventories = futures::future::join_all(fetches).await.concat();
+        let mut cache = self.repair.last_inventories.0.lock();
+        cache.retain(|(shard, peer), _| {
+            state
+                .shards
+                .get(*shard)
+                .is_some_and(|shard| [*peer, self.node_id].iter().all(|node| shard.replicas.contains(node)))
+        });
+        cache.extend(inventories.iter().cloned());
+        inventories
+    }
+
+    /// Reports the forks and new chains whose report was lost to a crash after the write.
+    async fn report_stored_streams(&self, state: &ControlState, shards: &[&Arc<Shard>]) {
+        let robots = shards.iter().flat_map(|shard| list_robots(state, shard));
+        let streams: Vec<_> = robots.flat_map(|robot| self.store.list_streams(robot)).collect();
+        for stream in streams {
+            self.register_held_chain(state, &stream);
+            if stream.is_forked
+                && !self.reporter.is_chain_forked(&stream.key.chain)
+                && let Ok(Some(fork)) = self.store.find_fork(&stream.key).await
+            {
+                self.report_fork(&fork).await;
+            }
+        }
+    }
+
+    /// Counts the entries that this node holds and another replica lacks. A peer that does not
+    /// answer is judged by its last inventory. Each entry is counted by its lowest answering holder.
+    pub async fn count_missing_copies(&self) -> MissingCopies {
+        let state = self.control.get_state();
+        let shards = self.list_current_shards(&state);
+        let local_streams: Vec<_> = shards.iter().map(|shard| self.list_streams(&list_robots(&state, shard))).collect();
+        let answers: BTreeMap<_, _> = self.refresh_inventories(&state, &shards).await.into_iter().collect();
+        let cache = self.repair.last_inventories.0.lock().clone();
+        let mut missing = MissingCopies::default();
+        for (shard, streams) in shards.iter().zip(local_streams) {
+            for stream in streams {
+                let mut counted = stream.list_sequences();
+                let mut everywhere = counted.clone();
+                for peer in shard.replicas.into_iter().filter(|node| *node != self.node_id) {
+                    let peer_stream =
+                        cache.get(&(shard.id, peer)).and_then(|inventory| inventory.find_stream(&stream.key));
+                    let held = peer_stream.map_or_else(SequenceSet::default, |stream| stream.list_sequences());
+                    everywhere = everywhere.intersect(&held);
+                    if peer < self.node_id && answers.contains_key(&(shard.id, peer)) {
+                        counted = counted.subtract(&held);
+                    }
+                }
+                let counted = counted.subtract(&everywhere);
+                missing.range_count += counted.get_ranges().len() as u64;
+                missing.entry_count += counted.get_count();
+            }
+        }
+        missing
+    }
+}

@@ -1,0 +1,88 @@
+//! Drops the data of shards that have moved away, once all their current replicas hold it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{ControlState, Shard};
+use cbb_format::{RobotId, ShardId};
+use cbb_protocol::{MeshLane, Rpc};
+use serde::{Deserialize, Serialize};
+
+use super::inventory::Inventory;
+use crate::context::Context;
+
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+const ADOPTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Asks a replica to fetch whatever it lacks of the caller's inventory.
+#[derive(Serialize, Deserialize)]
+struct Adopt {
+    inventory: Inventory,
+}
+
+impl Rpc for Adopt {
+    const METHOD: &'static str = "replica.adopt";
+    const LANE: MeshLane = MeshLane::Background;
+    type Response = Result<(), String>;
+}
+
+pub(super) fn start(context: &Arc<Context>) {
+    context.register(|context, caller, Adopt { inventory }| async move {
+        context.fetch_inventory(caller, &inventory, |_, _| true).await.map_err(|error| error.to_string())
+    });
+    let task_context = context.clone();
+    context.tasks.spawn(async move {
+        loop {
+            tokio::time::sleep(CHECK_INTERVAL).await;
+            task_context.hand_off_shards().await;
+        }
+    });
+}
+
+impl Context {
+    /// Returns the shard of `robot` if this node has no part in it and its move is finished.
+    fn get_foreign_shard<'a>(&self, state: &'a ControlState, robot: RobotId) -> Option<&'a Arc<Shard>> {
+        state.get_robot_shard(robot).filter(|shard| shard.is_fully_copied() && !shard.replicas.contains(&self.node_id))
+    }
+
+    async fn hand_off_shards(&self) {
+        let state = self.control.get_state();
+        let mut foreign_robots = BTreeMap::<ShardId, (&Shard, Vec<RobotId>)>::new();
+        for robot in self.store.list_robots() {
+            if let Some(shard) = self.get_foreign_shard(&state, robot) {
+                foreign_robots.entry(shard.id).or_insert_with(|| (shard, Vec::new())).1.push(robot);
+            }
+        }
+        for (shard, robots) in foreign_robots.into_values() {
+            if let Err(error) = self.hand_off_robots(shard, &robots).await {
+                tracing::info!(%error, shard = %shard.id, "cannot hand off a shard yet");
+            }
+        }
+    }
+
+    async fn hand_off_robots(
+        &self,
+        shard: &Shard,
+        robots: &[RobotId],
+    ) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+        self.wait_for_accepted_writes().await?;
+        let versions: Vec<_> = robots.iter().map(|robot| self.store.get_robot_version(*robot)).collect();
+        let request = Adopt { inventory: Inventory { is_up_to_date: false, streams: self.list_streams(robots) } };
+        for replica in shard.replicas {
+            self.mesh.call(replica, &request, ADOPTION_TIMEOUT).await??;
+        }
+        self.control.confirm_version().await?;
+        for (&robot, version) in robots.iter().zip(versions) {
+            let is_removable = || {
+                let state = self.control.get_state();
+                let current = self.get_foreign_shard(&state, robot).filter(|current| current.epoch == shard.epoch);
+                current.inspect(|current| self.forget_shard(&state, current.id)).is_some()
+                    && self.store.get_robot_version(robot) == version
+            };
+            self.remove_robot(robot, is_removable).await?;
+        }
+        self.repair.branches.clear();
+        Ok(())
+    }
+}

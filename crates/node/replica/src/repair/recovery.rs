@@ -1,0 +1,251 @@
+//! Decides when this node may answer "absent" for a shard, and when it has copied a moved shard.
+//!
+//! A node cannot tell from its disk that the disk is old. So after each start, and after any damage,
+//! it fetches from enough peers to cover every write quorum that it could have been part of.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{Command, ControlState, QUORUM_SIZE, ReplicaSet, Shard};
+use cbb_format::{Finding, FindingKind, NodeId, ShardId};
+use cbb_storage::DiskHealth;
+use futures::StreamExt;
+
+use super::inventory::list_robots;
+use crate::context::Context;
+
+const MIN_RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const MAX_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+const CONCURRENT_SHARD_COUNT: usize = 4;
+
+#[derive(Default)]
+pub(super) struct RecoveryState {
+    /// Counts the losses of local data, so that a recovery that overlaps one is discarded.
+    generation: u64,
+    /// The control state version whose robots each shard was recovered for, or `None` once its data
+    /// has been handed off.
+    shards: BTreeMap<ShardId, Option<u64>>,
+    /// A version that was current after the start. Nothing of a later shard can have been forgotten.
+    confirmed_version: Option<u64>,
+}
+
+impl RecoveryState {
+    /// A shard that was split off inherits the recovery that its parent had at the time of the split.
+    fn is_recovered<'a>(&self, state: &'a ControlState, mut shard: &'a Shard) -> bool {
+        let mut split_version = u64::MAX;
+        loop {
+            if let Some(recovered_version) = self.shards.get(&shard.id) {
+                return recovered_version.is_some_and(|version| version < split_version);
+            }
+            split_version = shard.created_version;
+            match shard.parent.and_then(|parent| state.shards.get(parent)) {
+                Some(parent) => shard = parent,
+                None => {
+                    return self.confirmed_version.is_some_and(|version| version < shard.created_version);
+                }
+            }
+        }
+    }
+}
+
+pub(super) fn start(context: &Arc<Context>) {
+    context.tasks.spawn(confirm_version(context.clone()));
+    context.tasks.spawn(handle_damage(context.clone()));
+    context.tasks.spawn(recover_shards(context.clone()));
+}
+
+async fn confirm_version(context: Arc<Context>) {
+    loop {
+        let generation = context.repair.recovery.read().generation;
+        if let Ok(version) = context.control.confirm_version().await {
+            let mut recovery = context.repair.recovery.write();
+            if recovery.generation == generation {
+                recovery.confirmed_version.get_or_insert(version);
+                return;
+            }
+        }
+        tokio::time::sleep(MIN_RETRY_INTERVAL * 4).await;
+    }
+}
+
+async fn handle_damage(context: Arc<Context>) {
+    let mut reports = context.store.take_damage_reports();
+    while let Some(report) = reports.recv().await {
+        {
+            let mut recovery = context.repair.recovery.write();
+            *recovery = RecoveryState { generation: recovery.generation + 1, ..RecoveryState::default() };
+        }
+        context.repair.branches.clear();
+        context.repair.needs_recovery.notify_one();
+        context.tasks.spawn(confirm_version(context.clone()));
+        let detail = format!("node {} found damage in {}: {}", context.node_id, report.path, report.reason);
+        let discriminator = cbb_format::codec::compute_checksum(detail.as_bytes()).into();
+        let finding = Finding { discriminator, ..context.create_finding(FindingKind::StorageDamage, detail) };
+        let task_context = context.clone();
+        context.tasks.spawn(async move {
+            task_context.report_finding(finding).await;
+        });
+    }
+}
+
+async fn recover_shards(context: Arc<Context>) {
+    let mut states = context.control.subscribe();
+    let mut retry_interval = MIN_RETRY_INTERVAL;
+    loop {
+        let state = context.mark_joined_shards();
+        let peers: BTreeSet<_> =
+            context.list_unrecovered_shards(&state).iter().flat_map(|shard| shard.list_nodes()).collect();
+        if peers.is_empty() {
+            retry_interval = MIN_RETRY_INTERVAL;
+            tokio::select! {
+                biased;
+                () = context.repair.needs_recovery.notified() => {}
+                result = states.changed() => if result.is_err() { return },
+            }
+            continue;
+        }
+        context.recover_from_peers(peers).await;
+        tokio::time::sleep(retry_interval).await;
+        retry_interval = (retry_interval * 2).min(MAX_RETRY_INTERVAL);
+    }
+}
+
+impl Context {
+    /// Whether this node holds everything of `shard` that it ever confirmed.
+    pub fn is_up_to_date(&self, state: &ControlState, shard: ShardId) -> bool {
+        let is_recovered = |shard: &Arc<Shard>| self.repair.recovery.read().is_recovered(state, shard);
+        self.store.get_health() != DiskHealth::Failed && state.shards.get(shard).is_some_and(is_recovered)
+    }
+
+    /// Marks the shards that this node has joined since its start as up to date: it has forgotten no
+    /// write of their epoch, and every read quorum includes a node that holds the earlier epochs.
+    /// Returns the state that it used.
+    pub(crate) fn mark_joined_shards(&self) -> Arc<ControlState> {
+        let mut recovery = self.repair.recovery.write();
+        // Under the lock, the state is not older than that of any `forget_shard`.
+        let state = self.control.get_state();
+        for shard in state.shards.iter_node(self.node_id) {
+            let is_new = !shard.previous.iter().flatten().chain(&shard.copied_by).any(|node| *node == self.node_id);
+            if is_new && recovery.confirmed_version.is_some_and(|version| version < shard.epoch) {
+                recovery.shards.entry(shard.id).or_default().get_or_insert(state.version);
+            }
+        }
+        state
+    }
+
+    /// Makes `shard` unknown here before its data is removed. Shards that were split from it keep
+    /// the recovery that they inherited.
+    pub(super) fn forget_shard(&self, state: &ControlState, shard: ShardId) {
+        let mut recovery = self.repair.recovery.write();
+        if recovery.shards.get(&shard) != Some(&None) {
+            let recovered_shards =
+                state.shards.iter_node(self.node_id).filter(|shard| recovery.is_recovered(state, shard));
+            let recovered_shards: Vec<_> = recovered_shards.map(|shard| (shard.id, Some(state.version))).collect();
+            recovery.shards.extend(recovered_shards);
+            recovery.shards.insert(shard, None);
+        }
+        recovery.generation += 1;
+        self.repair.needs_recovery.notify_one();
+    }
+
+    /// Whether `state` has every epoch of `shard` for which this node was ever fenced. An old disk has
+    /// an old control state, under which the node would confirm the writes of a superseded epoch. The
+    /// other replicas may not know that epoch yet, so only a Raft majority can tell. A
+    /// cluster of three nodes has no other epoch, and keeps recording while two of them restart.
+    pub(crate) fn has_recovered_fences(&self, state: &ControlState, shard: &Shard) -> bool {
+        state.nodes.count_members() <= shard.replicas.len()
+            || self.repair.recovery.read().confirmed_version.is_some_and(|version| version <= state.version)
+    }
+
+    pub(super) fn needs_recovery(&self, state: &ControlState, shard: &Shard) -> bool {
+        let needs_copy = shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id);
+        needs_copy || !self.is_up_to_date(state, shard.id)
+    }
+
+    fn list_unrecovered_shards<'a>(&self, state: &'a ControlState) -> Vec<&'a Arc<Shard>> {
+        state.shards.iter_node(self.node_id).filter(|shard| self.needs_recovery(state, shard)).collect()
+    }
+
+    /// Announces this incarnation to every peer before it lists any. A coordinator then either has
+    /// acknowledged a write, so that its other copy is listed, or no longer counts the lost copy.
+    async fn recover_from_peers(self: &Arc<Self>, mut peers: BTreeSet<NodeId>) {
+        peers.remove(&self.node_id);
+        let generation = self.repair.recovery.read().generation;
+        let versions = futures::future::join_all(peers.iter().map(|peer| self.fence_peer(*peer, 0))).await;
+        // An old disk has an old registry too, which lacks robots and epochs.
+        let latest_version = versions.iter().flatten().copied().max().unwrap_or(0);
+        let state = self.wait_for_version(latest_version).await;
+        if state.version < latest_version {
+            return;
+        }
+        let announced_peers: BTreeSet<_> =
+            peers.iter().zip(versions).filter_map(|(peer, version)| version.map(|_| *peer)).collect();
+        let recoveries: Vec<_> = self
+            .list_unrecovered_shards(&state)
+            .into_iter()
+            .map(|shard| self.recover_shard(&state, shard, &announced_peers, generation))
+            .collect();
+        futures::stream::iter(recoveries).buffer_unordered(CONCURRENT_SHARD_COUNT).count().await;
+    }
+
+    async fn recover_shard(
+        self: &Arc<Self>,
+        state: &ControlState,
+        shard: &Shard,
+        announced_peers: &BTreeSet<NodeId>,
+        generation: u64,
+    ) {
+        let was_up_to_date = self.is_up_to_date(state, shard.id);
+        let has_recovered_fences = self.has_recovered_fences(state, shard);
+        // After a restore from a backup, no peer knows what the archive holds.
+        if let Err(error) = self.store.catch_up_with_archive(&[]).await {
+            return tracing::warn!(%error, "cannot recover without the archive's catalogue");
+        }
+        if self.wait_for_accepted_writes().await.is_err() {
+            return;
+        }
+        let mut peers: Vec<_> = shard.list_nodes().intersection(announced_peers).copied().collect();
+        let mut inventories = self.fetch_inventories(&peers, state, &list_robots(state, shard)).await;
+        // Shards start with different peers, which spreads the reads.
+        let rotation = shard.id.0 as usize % peers.len().max(1);
+        peers.rotate_left(rotation);
+        let mut sources = BTreeMap::new();
+        for (peer, inventory) in peers.into_iter().filter_map(|peer| inventories.remove_entry(&peer)) {
+            match self.fetch_inventory(peer, &inventory, |_, _| true).await {
+                Ok(()) => drop(sources.insert(peer, inventory.is_up_to_date)),
+                Err(error) => {
+                    tracing::info!(%error, %peer, shard = %shard.id, "cannot recover from a peer")
+                }
+            }
+        }
+        if !has_recovered_fences {
+            return;
+        }
+        sources.insert(self.node_id, was_up_to_date);
+
+        // A set is covered by a quorum that has forgotten nothing, or else by all that remain of it.
+        let is_covered = |replicas: &ReplicaSet| {
+            replicas.iter().filter(|node| sources.get(node) == Some(&true)).count() >= QUORUM_SIZE
+                || replicas.iter().all(|node| sources.contains_key(node) || self.control.is_declared_lost(*node))
+        };
+        let is_past_covered = shard.previous.iter().all(is_covered);
+        let is_present_covered = is_covered(&shard.replicas);
+        {
+            let mut recovery = self.repair.recovery.write();
+            if recovery.generation != generation {
+                return;
+            }
+            if !was_up_to_date && is_past_covered && is_present_covered {
+                recovery.shards.insert(shard.id, Some(state.version));
+            }
+        }
+        let is_copied = if shard.previous.is_empty() { is_present_covered } else { is_past_covered };
+        if is_copied && shard.replicas.contains(&self.node_id) && !shard.copied_by.contains(&self.node_id) {
+            let command = Command::ShardCopied { shard: shard.id, epoch: shard.epoch, node: self.node_id };
+            if let Err(error) = self.control.propose(command).await {
+                tracing::info!(%error, shard = %shard.id, "cannot report a copied shard");
+            }
+        }
+    }
+}

@@ -1,0 +1,165 @@
+//! The handle through which the rest of a node uses the data plane.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_consensus::Control;
+use cbb_format::{ChainRange, RobotId, ShardId, SigningKey, StoredRecord, TimeInterval, Token};
+use cbb_platform::{Platform, TaskGroup};
+use cbb_protocol::Mesh;
+use cbb_storage::Store;
+
+use crate::context::Context;
+use crate::ingest::Ingest;
+use crate::{
+    ConnectedRobot, MissingCopies, ReplicaOptions, Stats, SubmitError, WriteError, fencing, ingest, quorum, repair,
+    time,
+};
+
+/// A wall clock further than this from the confirmed time is reported as wrong.
+const MAX_CLOCK_OFFSET_NS: u64 = 100_000_000;
+
+/// What a node knows of its data plane without asking its peers.
+#[derive(Debug, Clone)]
+pub struct ReplicaStatus {
+    /// The shards of this node for which it still answers "unknown" in place of "absent".
+    pub recovering_shards: Vec<ShardId>,
+    /// Whether two clocks agree, so that the node issues beacons and receipts.
+    pub is_time_confirmed: bool,
+    /// Whether the node's own wall clock contradicts the confirmed time.
+    pub is_clock_wrong: bool,
+    pub connected_robots: Vec<ConnectedRobot>,
+}
+
+/// A node's data plane. Clones share it.
+#[derive(Clone)]
+pub struct Replica(Arc<Context>);
+
+impl Replica {
+    /// Starts serving robots and peers on `mesh`. `key` is the node's key.
+    pub fn start(
+        platform: Platform,
+        mesh: Mesh,
+        control: Control,
+        store: Store,
+        key: SigningKey,
+        options: ReplicaOptions,
+    ) -> Self {
+        let (ingest, queues) = Ingest::new(&options);
+        let context = Arc::new(Context {
+            node_id: mesh.get_node_id(),
+            incarnation: platform.generate_random(),
+            digest_secret: control.get_state().fleet.get_digest_secret(),
+            platform,
+            mesh,
+            control,
+            store,
+            key,
+            options,
+            ingest,
+            time: Default::default(),
+            fencing: Default::default(),
+            repair: Default::default(),
+            reporter: Default::default(),
+            recorder_chains: Default::default(),
+            stats: Stats::default(),
+            tasks: TaskGroup::default(),
+        });
+        time::start(&context);
+        fencing::start(&context);
+        quorum::start(&context);
+        repair::start(&context);
+        ingest::start(&context, queues);
+        Self(context)
+    }
+
+    /// Closes all robot connections and stops background work. Robots resend what was not acknowledged.
+    pub fn shutdown(&self) {
+        self.0.tasks.stop();
+    }
+
+    /// Whether this node holds everything of `shard` that it ever confirmed, so that what it lacks is
+    /// *absent* and not *unknown*. Check it both before and after reading the store.
+    pub fn is_up_to_date(&self, shard: ShardId) -> bool {
+        // The recovery task can be waiting for a dead peer when this node joins `shard`.
+        self.0.is_up_to_date(&self.0.control.get_state(), shard)
+            || self.0.is_up_to_date(&self.0.mark_joined_shards(), shard)
+    }
+
+    /// Whether this node is the first live replica of `shard`, which does its deferred work. Two
+    /// nodes can believe this at the same time, so that work must be idempotent.
+    pub fn is_steward(&self, shard: ShardId) -> bool {
+        let Context { control, node_id, .. } = &*self.0;
+        let state = control.get_state();
+        let mut replicas = state.shards.get(shard).into_iter().flat_map(|shard| shard.replicas);
+        replicas.find(|node| node == node_id || control.is_node_live(*node)) == Some(*node_id)
+    }
+
+    /// Saves records that a node has verified before. This node need not be one of their replicas.
+    pub async fn save_records(&self, records: Vec<StoredRecord>) -> Result<(), WriteError> {
+        self.0.save_records(records).await
+    }
+
+    /// Verifies and saves one segment of a salvaged spool. A segment without seals is saved as an
+    /// unsealed tail. `submitted_by` names the user in any finding.
+    pub async fn submit_segment(
+        &self,
+        robot: RobotId,
+        segment: Bytes,
+        submitted_by: &str,
+    ) -> Result<ChainRange, SubmitError> {
+        self.0.submit_segment(robot, segment, submitted_by).await
+    }
+
+    /// Asks `robots` to upload `window` before their other backlog, also if they connect later.
+    pub fn prioritize(&self, robots: &[RobotId], window: TimeInterval) {
+        self.0.prioritize(robots, window);
+    }
+
+    /// Appends an entry to a chain of the shard's recorder robot, and returns its token once it is
+    /// saved. After an error the entry may still be saved later.
+    pub async fn save_recorder_entry(
+        &self,
+        shard: ShardId,
+        event_type: &str,
+        payload: &[u8],
+    ) -> Result<Token, SubmitError> {
+        self.0.save_recorder_entry(shard, event_type, payload).await
+    }
+
+    /// Returns an interval that contains the present time, unless no two nodes' clocks agree.
+    pub fn get_time_interval(&self) -> Option<TimeInterval> {
+        self.0.get_time_interval()
+    }
+
+    /// Returns the local status.
+    pub fn get_status(&self) -> ReplicaStatus {
+        let context = &self.0;
+        let state = context.control.get_state();
+        let shards = state.shards.iter_node(context.node_id).filter(|shard| shard.replicas.contains(&context.node_id));
+        let time = context.get_time_interval();
+        let wall_time = context.platform.clock.get_wall_time();
+        ReplicaStatus {
+            recovering_shards: shards
+                .map(|shard| shard.id)
+                .filter(|shard| !context.is_up_to_date(&state, *shard))
+                .collect(),
+            is_time_confirmed: time.is_some(),
+            is_clock_wrong: time.is_some_and(|time| {
+                wall_time.abs_diff(wall_time.clamp(time.earliest, time.latest)) > MAX_CLOCK_OFFSET_NS
+            }),
+            connected_robots: context.ingest.sessions.list_connected_robots(),
+        }
+    }
+
+    /// Compares this node's shards with their other replicas now. The sum over all answering nodes
+    /// counts each range once.
+    pub async fn count_missing_copies(&self) -> MissingCopies {
+        self.0.count_missing_copies().await
+    }
+
+    /// Returns the counters.
+    pub fn get_stats(&self) -> &Stats {
+        &self.0.stats
+    }
+}

@@ -1,0 +1,195 @@
+//! The node's knowledge of true time, and the beacons that it issues.
+//!
+//! No single clock is trusted. The node takes the smallest interval that spans the readings of two
+//! clocks that agree, so the interval contains true time if either clock is right. It carries that
+//! interval along its monotonic clock, so a step of its wall clock has no effect.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::ControlState;
+use cbb_format::{Beacon, NodeId, TimeInterval, Timestamp};
+use cbb_protocol::{MeshLane, Rpc};
+use futures::stream::{FuturesUnordered, StreamExt};
+use parking_lot::{Mutex, RwLock};
+use serde::{Deserialize, Serialize};
+
+use crate::context::Context;
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+const UNCONFIRMED_POLL_INTERVAL: Duration = Duration::from_millis(50);
+const POLL_TIMEOUT: Duration = Duration::from_millis(500);
+const POLLED_PEER_COUNT: usize = 4;
+/// Two clocks agree if one interval of this width spans both readings.
+const MAX_AGREEMENT_WIDTH_NS: i64 = 100_000_000;
+/// A confirmation older than this is not used.
+const MAX_CONFIRMATION_AGE_NS: u64 = 30_000_000_000;
+/// The monotonic clock's rate is within 1/5000 (200 ppm) of true time.
+const DRIFT_DIVISOR: i64 = 5000;
+const BEACON_INTERVAL_NS: i64 = 100_000_000;
+const MAX_CACHED_BEACONS: usize = 4096;
+
+#[derive(Serialize, Deserialize)]
+struct ReadWallClock;
+
+impl Rpc for ReadWallClock {
+    const METHOD: &'static str = "replica.clock";
+    const LANE: MeshLane = MeshLane::Control;
+    type Response = Timestamp;
+}
+
+/// What one or two clocks say about true time at `monotonic_time`.
+#[derive(Debug, Clone, Copy)]
+struct Reading {
+    monotonic_time: u64,
+    interval: TimeInterval,
+}
+
+impl Reading {
+    /// `wall_time` was read between `start` and `end` of the monotonic clock.
+    fn new(wall_time: Timestamp, start: u64, end: u64, error_bound: i64) -> Self {
+        let latest = wall_time.saturating_add((end - start) as i64).saturating_add(error_bound);
+        Self { monotonic_time: end, interval: TimeInterval { earliest: wall_time.saturating_sub(error_bound), latest } }
+    }
+
+    fn advance(&self, monotonic_time: u64) -> TimeInterval {
+        let elapsed = monotonic_time as i64 - self.monotonic_time as i64;
+        let drift = elapsed.abs() / DRIFT_DIVISOR;
+        TimeInterval {
+            earliest: self.interval.earliest.saturating_add(elapsed - drift),
+            latest: self.interval.latest.saturating_add(elapsed + drift),
+        }
+    }
+}
+
+fn get_width(interval: &TimeInterval) -> i64 {
+    interval.latest.saturating_sub(interval.earliest)
+}
+
+/// Returns the interval that spans both readings at `monotonic_time`, if they agree.
+fn combine_readings(left: &Reading, right: &Reading, monotonic_time: u64, error_bound: i64) -> Option<TimeInterval> {
+    let (left, right) = (left.advance(monotonic_time), right.advance(monotonic_time));
+    let span = TimeInterval { earliest: left.earliest.min(right.earliest), latest: left.latest.max(right.latest) };
+    (get_width(&span) <= MAX_AGREEMENT_WIDTH_NS + 2 * error_bound).then_some(span)
+}
+
+#[derive(Default)]
+pub(crate) struct TimeSource {
+    confirmation: RwLock<Option<Reading>>,
+    beacon: Mutex<Option<Beacon>>,
+    /// Robots share beacons, so each signature is checked once.
+    valid_beacons: RwLock<HashSet<Beacon>>,
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, _, ReadWallClock| async move { context.platform.clock.get_wall_time() });
+    let task_context = context.clone();
+    context.tasks.spawn(async move {
+        loop {
+            task_context.poll_clocks().await;
+            let is_confirmed = task_context.get_time_interval().is_some();
+            tokio::time::sleep(if is_confirmed { POLL_INTERVAL } else { UNCONFIRMED_POLL_INTERVAL }).await;
+        }
+    });
+}
+
+impl Context {
+    /// Returns an interval that contains the present time, unless no two clocks agree.
+    pub fn get_time_interval(&self) -> Option<TimeInterval> {
+        let confirmation = (*self.time.confirmation.read())?;
+        let now = self.platform.clock.get_monotonic_time();
+        (now.saturating_sub(confirmation.monotonic_time) < MAX_CONFIRMATION_AGE_NS).then(|| confirmation.advance(now))
+    }
+
+    /// Returns the proven upper bound on the time of anything that has already arrived.
+    pub fn get_receipt_time(&self) -> Timestamp {
+        self.get_time_interval().map_or(Timestamp::MAX, |interval| interval.latest)
+    }
+
+    /// Returns a recent beacon and the present time.
+    pub fn issue_time(&self) -> Option<(Beacon, TimeInterval)> {
+        let mut latest_beacon = self.time.beacon.lock();
+        let now = self.get_time_interval()?;
+        latest_beacon.take_if(|beacon| now.earliest.abs_diff(beacon.issued.earliest) >= BEACON_INTERVAL_NS as u64);
+        Some((*latest_beacon.get_or_insert_with(|| Beacon::new(self.node_id, now, &self.mesh.get_key())), now))
+    }
+
+    /// Whether a node of the cluster signed `beacon`.
+    pub fn is_beacon_valid(&self, state: &ControlState, beacon: &Beacon) -> bool {
+        if self.time.valid_beacons.read().contains(beacon) {
+            return true;
+        }
+        let mut keys = state.nodes.get(beacon.issuer).into_iter().flat_map(|node| node.iter_keys());
+        let key = keys.find(|key| key.public_key.get_id() == beacon.key_id);
+        let is_valid = key.is_some_and(|key| key.public_key.verify(&beacon.get_signed_message(), &beacon.signature));
+        if is_valid {
+            let mut valid_beacons = self.time.valid_beacons.write();
+            if valid_beacons.len() >= MAX_CACHED_BEACONS {
+                valid_beacons.clear();
+            }
+            valid_beacons.insert(*beacon);
+        }
+        is_valid
+    }
+
+    /// Returns the nodes that follow this one in id order, wrapping around, with live ones first.
+    fn select_time_peers(&self) -> Vec<NodeId> {
+        let state = self.control.get_state();
+        let mut peers: Vec<_> = state.nodes.iter_members().filter(|node| node.id != self.node_id).collect();
+        peers.sort_by_key(|node| (node.down_since.is_some(), node.id < self.node_id, node.id));
+        peers.iter().take(POLLED_PEER_COUNT).map(|node| node.id).collect()
+    }
+
+    async fn poll_clocks(&self) {
+        let clock = &self.platform.clock;
+        let error_bound = self.options.clock_error_bound.as_nanos() as i64;
+        let start = clock.get_monotonic_time();
+        let mut readings = vec![Reading::new(clock.get_wall_time(), start, clock.get_monotonic_time(), error_bound)];
+        let call_peer = |peer| self.mesh.call(peer, &ReadWallClock, POLL_TIMEOUT);
+        let mut replies: FuturesUnordered<_> = self.select_time_peers().into_iter().map(call_peer).collect();
+        while let Some(reply) = replies.next().await {
+            let Ok(wall_time) = reply else { continue };
+            let now = clock.get_monotonic_time();
+            let reading = Reading::new(wall_time, start, now, error_bound);
+            let spans = readings.iter().filter_map(|other| combine_readings(other, &reading, now, error_bound));
+            if let Some(interval) = spans.min_by_key(get_width) {
+                self.update_confirmation(Reading { monotonic_time: now, interval });
+            }
+            readings.push(reading);
+        }
+    }
+
+    /// Keeps the current confirmation only if it is recent, consistent with `new` and narrower.
+    fn update_confirmation(&self, new: Reading) {
+        let mut confirmation = self.time.confirmation.write();
+        let is_current_better = confirmation.is_some_and(|current| {
+            let interval = current.advance(new.monotonic_time);
+            new.monotonic_time - current.monotonic_time < MAX_CONFIRMATION_AGE_NS / 3
+                && interval.overlaps(&new.interval)
+                && get_width(&interval) < get_width(&new.interval)
+        });
+        if !is_current_better {
+            *confirmation = Some(new);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn combined_interval_contains_true_time_if_either_clock_is_right() {
+        let (origin, error_bound) = (1_800_000_000_000_000_000_i64, 1_000_000);
+        let right = Reading::new(origin + 500, 0, 2000, error_bound);
+        for offset in [-90_000_000, -3, 0, 90_000_000] {
+            let wrong = Reading::new(origin + offset, 0, 0, error_bound);
+            let interval = combine_readings(&right, &wrong, 7_000_000, error_bound).unwrap();
+            assert!(interval.contains(origin + 7_000_000), "offset={offset}");
+        }
+        for wall_time in [0, origin - 2_000_000_000, i64::MAX] {
+            assert_eq!(combine_readings(&right, &Reading::new(wall_time, 0, 0, error_bound), 0, error_bound), None);
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! This node's files of audit chains, and the calls by which nodes exchange them.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_consensus::Control;
+use cbb_control_state::{AuditHead, ControlState};
+use cbb_crypto::sha256;
+use cbb_format::{Hash, NodeId};
+use cbb_platform::{FileSystem, OpenMode, Platform, WorkClass};
+use cbb_protocol::{Mesh, MeshLane, Rpc};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use super::chain::VerifiedChain;
+
+/// The number of nodes that keep each chain.
+pub(super) const COPY_COUNT: usize = 3;
+pub(super) const CALL_TIMEOUT: Duration = Duration::from_secs(2);
+const FILE_EXTENSION: &str = ".log";
+
+/// Asks a node to durably store `bytes` at `offset` of a chain. The response is its copy's length.
+#[derive(Serialize, Deserialize)]
+pub(super) struct AppendToChain {
+    pub(super) head: AuditHead,
+    pub(super) offset: u64,
+    pub(super) bytes: Bytes,
+}
+
+impl Rpc for AppendToChain {
+    const METHOD: &'static str = "audit.append";
+    const LANE: MeshLane = MeshLane::Control;
+    type Response = Result<u64, String>;
+}
+
+/// Asks for a node's copy of a chain, which is empty if it has none.
+#[derive(Serialize, Deserialize)]
+struct ReadChain(Hash);
+
+impl Rpc for ReadChain {
+    const METHOD: &'static str = "audit.read";
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = Bytes;
+}
+
+/// Asks for the heads of a node's copies that the control state does not have yet.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ListUncommittedHeads;
+
+impl Rpc for ListUncommittedHeads {
+    const METHOD: &'static str = "audit.list_uncommitted";
+    const LANE: MeshLane = MeshLane::Control;
+    type Response = Vec<AuditHead>;
+}
+
+/// Returns all members, ordered so that the first [`COPY_COUNT`] keep `chain`:
+/// its writer, then nodes of other failure domains by rendezvous hashing.
+pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
+    let writer_domain = state.nodes.get(writer).map(|node| &node.failure_domain);
+    let mut members: Vec<_> = state.nodes.iter_members().collect();
+    members.sort_by_cached_key(|node| {
+        let rank = sha256(&[&chain.0, &node.id.0.to_le_bytes()]);
+        (node.id != writer, Some(&node.failure_domain) == writer_domain, rank)
+    });
+    members.iter().map(|node| node.id).collect()
+}
+
+/// Appends the part of `bytes` that the file lacks, unless that leaves a hole, and returns the length.
+fn append_to_file(
+    file_system: &dyn FileSystem,
+    directory: &Path,
+    path: &Path,
+    offset: u64,
+    bytes: &[u8],
+) -> io::Result<u64> {
+    if offset == 0 {
+        file_system.create_directories(directory)?;
+    }
+    let file = file_system.open(path, OpenMode::Write)?;
+    let length = file.get_length()?;
+    let missing = length.checked_sub(offset).and_then(|start| bytes.get(start as usize..)).unwrap_or_default();
+    file.write_all_at(missing, length)?;
+    file.sync()?;
+    if length == 0 {
+        file_system.sync_directory(directory)?;
+    }
+    Ok(length + missing.len() as u64)
+}
+
+/// The copies on this node.
+pub(super) struct Copies {
+    pub(super) platform: Platform,
+    pub(super) mesh: Mesh,
+    pub(super) control: Control,
+    directory: PathBuf,
+    /// The heads of durable copies, until the control state has caught up with them.
+    uncommitted_heads: Mutex<BTreeMap<Hash, AuditHead>>,
+    /// Keeps a repair from replacing a file while it is appended to.
+    replacement_lock: tokio::sync::RwLock<()>,
+}
+
+impl Copies {
+    pub(super) fn start(platform: Platform, mesh: Mesh, control: Control, directory: PathBuf) -> Arc<Self> {
+        let copies = Arc::new(Self {
+            platform,
+            mesh,
+            control,
+            directory,
+            uncommitted_heads: Mutex::default(),
+            replacement_lock: Default::default(),
+        });
+        let handler_copies = copies.clone();
+        copies.mesh.register(move |_, request: AppendToChain| {
+            let copies = handler_copies.clone();
+            async move { copies.append_locally(request).await.map_err(|error| error.to_string()) }
+        });
+        let handler_copies = copies.clone();
+        copies.mesh.register(move |_, ReadChain(chain)| {
+            let copies = handler_copies.clone();
+            async move { copies.read_local_copy(chain).await }
+        });
+        let handler_copies = copies.clone();
+        copies
+            .mesh
+            .register(move |_, ListUncommittedHeads| std::future::ready(handler_copies.list_uncommitted_heads()));
+        copies
+    }
+
+    fn get_path(&self, chain: Hash) -> PathBuf {
+        self.directory.join(format!("{chain}{FILE_EXTENSION}"))
+    }
+
+    fn run_on_disk<T: Send + 'static>(
+        &self,
+        job: impl FnOnce(&dyn FileSystem) -> T + Send + 'static,
+    ) -> impl Future<Output = T> {
+        let file_system = self.platform.file_system.clone();
+        self.platform.run_blocking(WorkClass::Disk, move || job(&*file_system))
+    }
+
+    pub(super) async fn append_locally(&self, AppendToChain { head, offset, bytes }: AppendToChain) -> io::Result<u64> {
+        let _guard = self.replacement_lock.read().await;
+        let (directory, path) = (self.directory.clone(), self.get_path(head.chain));
+        let length =
+            self.run_on_disk(move |file_system| append_to_file(file_system, &directory, &path, offset, &bytes)).await?;
+        if length >= head.byte_count {
+            self.note_durable_head(head);
+        }
+        Ok(length)
+    }
+
+    /// Replaces the local copy by `bytes`, unless it has grown beyond `observed_length` since it was read.
+    pub(super) async fn replace_local_copy(&self, chain: Hash, bytes: Bytes, observed_length: u64) -> io::Result<()> {
+        let _guard = self.replacement_lock.write().await;
+        if self.get_local_length(chain).await > observed_length {
+            return Ok(());
+        }
+        let (directory, path) = (self.directory.clone(), self.get_path(chain));
+        self.run_on_disk(move |file_system| {
+            file_system.create_directories(&directory)?;
+            file_system.replace_file(&path, &bytes)
+        })
+        .await
+    }
+
+    /// Returns 0 for a missing or unreadable copy, which repair then fetches.
+    pub(super) async fn get_local_length(&self, chain: Hash) -> u64 {
+        let path = self.get_path(chain);
+        let length = self.run_on_disk(move |file_system| file_system.open(&path, OpenMode::Read)?.get_length());
+        length.await.unwrap_or(0)
+    }
+
+    /// Returns no bytes for a missing or unreadable copy, which fails verification against its head.
+    pub(super) async fn read_local_copy(&self, chain: Hash) -> Bytes {
+        let path = self.get_path(chain);
+        self.run_on_disk(move |file_system| file_system.read_file(&path)).await.unwrap_or_default().into()
+    }
+
+    pub(super) async fn list_local_chains(&self) -> Vec<Hash> {
+        let directory = self.directory.clone();
+        let names = self.run_on_disk(move |file_system| file_system.list_directory(&directory)).await;
+        names.unwrap_or_default().iter().filter_map(|name| name.strip_suffix(FILE_EXTENSION)?.parse().ok()).collect()
+    }
+
+    pub(super) fn note_durable_head(&self, head: AuditHead) {
+        let mut heads = self.uncommitted_heads.lock();
+        if heads.get(&head.chain).map_or(0, |known| known.entry_count) < head.entry_count {
+            heads.insert(head.chain, head);
+        }
+    }
+
+    pub(super) fn list_uncommitted_heads(&self) -> Vec<AuditHead> {
+        let committed = &self.control.get_state().access.audit_heads;
+        let mut heads = self.uncommitted_heads.lock();
+        heads.retain(|chain, head| {
+            committed.get(chain).is_none_or(|committed| committed.entry_count < head.entry_count)
+        });
+        heads.values().cloned().collect()
+    }
+
+    pub(super) async fn verify_copy(&self, chain: Hash, bytes: Bytes, class: WorkClass) -> VerifiedChain {
+        let state = self.control.get_state();
+        self.platform.run_blocking(class, move || VerifiedChain::verify(chain, &bytes, &state)).await
+    }
+
+    /// Returns a copy that reaches `head`, with its authentic bytes, or else the longest authentic prefix that any node has.
+    pub(super) async fn fetch_best_copy(&self, head: &AuditHead, class: WorkClass) -> (VerifiedChain, Bytes) {
+        let mut nodes = rank_holders(&self.control.get_state(), head.chain, head.node);
+        nodes.sort_by_key(|node| !self.control.is_node_live(*node));
+        let mut best = (self.verify_copy(head.chain, Bytes::new(), class).await, Bytes::new());
+        for node in nodes {
+            let Ok(bytes) = self.mesh.call(node, &ReadChain(head.chain), CALL_TIMEOUT).await else {
+                continue;
+            };
+            let verified = self.verify_copy(head.chain, bytes.clone(), class).await;
+            let bytes = bytes.slice(..verified.head.byte_count as usize);
+            if verified.contains_head(head) {
+                return (verified, bytes);
+            }
+            // A copy as long as `head` that does not contain it was rewritten with a node's key.
+            if (best.0.head.entry_count..head.entry_count).contains(&verified.head.entry_count) {
+                best = (verified, bytes);
+            }
+        }
+        best
+    }
+}

@@ -1,0 +1,152 @@
+//! Gathers and verifies the audit log.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+use std::time::Duration;
+
+use cbb_api::audit::{AuditEntryInfo, AuditList};
+use cbb_api::window::format_time;
+use cbb_consensus::ControlError;
+use cbb_control_state::{AuditHead, ControlState};
+use cbb_format::{Hash, NodeId};
+use cbb_platform::WorkClass;
+use futures::future::join_all;
+use tokio::time::{Instant, sleep};
+
+use super::chain::{Act, Entry};
+use super::copies::{CALL_TIMEOUT, Copies, ListUncommittedHeads};
+
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+
+/// Selects entries of the audit log.
+#[derive(Clone, Debug)]
+pub struct AuditQuery {
+    /// The times, in nanoseconds since 1970.
+    pub times: RangeInclusive<i64>,
+    /// Only this user's entries.
+    pub user: Option<String>,
+    /// Only this action, or the actions that start with it and a dot.
+    pub action: Option<String>,
+    /// Only entries that concern one of these sites; empty means all entries.
+    pub sites: BTreeSet<String>,
+    /// How many of the newest entries to return.
+    pub limit: usize,
+}
+
+impl AuditQuery {
+    fn is_match(&self, time: i64, act: &Act) -> bool {
+        let has_prefix = |prefix: &String| {
+            act.action.strip_prefix(prefix).is_some_and(|rest| rest.is_empty() || rest.starts_with('.'))
+        };
+        self.times.contains(&time)
+            && self.user.as_ref().is_none_or(|user| *user == act.user)
+            && self.action.as_ref().is_none_or(has_prefix)
+            && (self.sites.is_empty() || act.site.as_ref().is_some_and(|site| self.sites.contains(site)))
+    }
+}
+
+fn get_node_name(state: &ControlState, node: NodeId) -> String {
+    state.nodes.get(node).map_or_else(|| node.to_string(), |node| node.name.clone())
+}
+
+fn describe_entry(state: &ControlState, chain: Hash, entry: Entry, hash: Hash) -> AuditEntryInfo {
+    let Act { user, role, action, site, details } = entry.act;
+    AuditEntryInfo {
+        time: format_time(entry.time),
+        node: get_node_name(state, entry.node),
+        chain: chain.to_string(),
+        sequence: entry.sequence,
+        hash: hash.to_string(),
+        committed: state.access.audit_heads.get(&chain).is_some_and(|head| entry.sequence < head.entry_count),
+        user,
+        role,
+        action,
+        site,
+        details,
+    }
+}
+
+/// Brings the control state up to date, retrying for `timeout` while a leader is elected.
+async fn confirm_version(copies: &Copies, timeout: Duration) -> Result<u64, ControlError> {
+    let deadline = Instant::now() + timeout;
+    loop {
+        match copies.control.confirm_version().await {
+            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            result => return result,
+        }
+    }
+}
+
+/// Returns the longest known head of each chain, and notes in `problems` if others may exist.
+async fn gather_heads(copies: &Copies, problems: &mut Vec<String>) -> Vec<AuditHead> {
+    let members = copies.control.get_state().nodes.clone();
+    let calls = members
+        .iter_members()
+        .map(async |node| (node, copies.mesh.call(node.id, &ListUncommittedHeads, CALL_TIMEOUT).await));
+    let (mut uncommitted_heads, mut unreachable_names) = (Vec::new(), Vec::new());
+    for (node, response) in join_all(calls).await {
+        match response {
+            Ok(heads) => uncommitted_heads.extend(heads),
+            Err(_) => unreachable_names.push(node.name.as_str()),
+        }
+    }
+    // Each entry is on two nodes, so one unreachable node hides nothing.
+    if unreachable_names.len() > 1 {
+        problems.push(format!(
+            "{} did not answer, and may hold the only copies of recent entries",
+            unreachable_names.join(", ")
+        ));
+    }
+    // A node forgets a head once it is committed, so the state is read after the calls.
+    let election_timeout = if unreachable_names.len() > 1 { Duration::ZERO } else { ELECTION_TIMEOUT };
+    if let Err(error) = confirm_version(copies, election_timeout).await {
+        problems.push(format!("the list of chains may be out of date: {error}"));
+    }
+    let mut heads: BTreeMap<_, _> = copies.control.get_state().access.audit_heads.clone().into_iter().collect();
+    for head in uncommitted_heads {
+        if heads.get(&head.chain).is_none_or(|known| known.entry_count < head.entry_count) {
+            heads.insert(head.chain, head);
+        }
+    }
+    heads.into_values().collect()
+}
+
+pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditList {
+    let mut problems = Vec::new();
+    let mut heads = gather_heads(copies, &mut problems).await;
+    heads.retain(|head| head.min_time <= *query.times.end() && *query.times.start() <= head.max_time);
+    heads.sort_by_key(|head| Reverse(head.max_time));
+    let state = copies.control.get_state();
+    let mut newest = BTreeMap::new();
+    let mut truncated = false;
+    for head in heads {
+        if newest.len() >= query.limit && newest.first_key_value().is_none_or(|((time, _, _), _)| head.max_time < *time)
+        {
+            truncated = true;
+            break;
+        }
+        let (verified, _) = copies.fetch_best_copy(&head, WorkClass::Query).await;
+        let committed_head = state.access.audit_heads.get(&head.chain);
+        if !verified.contains_head(&head) || !committed_head.is_none_or(|committed| verified.contains_head(committed)) {
+            problems.push(format!(
+                "chain {} of {} has {} entries from {} to {}, but no reachable node has an intact copy; {} entries have valid signatures",
+                head.chain,
+                get_node_name(&state, head.node),
+                head.entry_count,
+                format_time(head.min_time),
+                format_time(head.max_time),
+                verified.head.entry_count
+            ));
+        }
+        for (entry, hash) in verified.entries.into_iter().filter(|(entry, _)| query.is_match(entry.time, &entry.act)) {
+            newest.insert((entry.time, head.chain, entry.sequence), describe_entry(&state, head.chain, entry, hash));
+        }
+        while newest.len() > query.limit {
+            newest.pop_first();
+            truncated = true;
+        }
+    }
+    AuditList { entries: newest.into_values().collect(), truncated, problems }
+}

@@ -1,0 +1,89 @@
+//! The tamper-evident audit log.
+//!
+//! Each node appends to its own signed hash chain, so recording an act needs no
+//! Raft majority. A process never extends a chain of an earlier process, so a
+//! node with an old disk cannot fork one. Three nodes keep each chain, and its
+//! head is committed to the control state, which makes truncation evident.
+
+mod chain;
+mod copies;
+mod listing;
+mod repair;
+mod writer;
+
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use cbb_consensus::Control;
+use cbb_format::SigningKey;
+use cbb_platform::{Platform, TaskGroup};
+use cbb_protocol::Mesh;
+use tokio::sync::{mpsc, oneshot};
+
+pub use chain::Act;
+use copies::Copies;
+pub use listing::AuditQuery;
+
+/// Acts that may wait for the disk; further ones are refused.
+const MAX_QUEUED_ACTS: usize = 1024;
+/// Longer details are replaced by their start and their digest.
+const MAX_DETAILS_BYTES: usize = 256 << 10;
+
+/// An act could not be recorded, and must not be performed.
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum AuditError {
+    /// The queue is full, or the node is stopping.
+    #[error("the audit log is overloaded or stopped; the limit is {MAX_QUEUED_ACTS} queued entries")]
+    Overloaded,
+    /// Neither this node nor a peer could store the entry.
+    #[error("cannot write the audit log: {0}")]
+    Storage(String),
+}
+
+struct QueuedAct {
+    act: Act,
+    reply: oneshot::Sender<Result<(), AuditError>>,
+}
+
+/// A node's part of the audit log.
+pub struct AuditLog {
+    queue: mpsc::Sender<QueuedAct>,
+    copies: Arc<Copies>,
+}
+
+impl AuditLog {
+    /// Starts the writer and the repair of copies in `tasks`.
+    pub(crate) fn start(
+        platform: Platform,
+        mesh: Mesh,
+        control: Control,
+        directory: PathBuf,
+        key: SigningKey,
+        tasks: &TaskGroup,
+    ) -> Self {
+        let copies = Copies::start(platform, mesh, control, directory);
+        let (queue, receiver) = mpsc::channel(MAX_QUEUED_ACTS);
+        tasks.spawn(writer::write_acts(copies.clone(), key, receiver));
+        tasks.spawn(repair::commit_heads(copies.clone()));
+        tasks.spawn(repair::repair_copies(copies.clone()));
+        Self { queue, copies }
+    }
+
+    /// Returns once `act` is durable on this node and, if one answers promptly, on a peer.
+    pub async fn record_act(&self, mut act: Act) -> Result<(), AuditError> {
+        let details = act.details.to_string();
+        if details.len() > MAX_DETAILS_BYTES {
+            let start = &details[..details.floor_char_boundary(MAX_DETAILS_BYTES / 2)];
+            act.details =
+                serde_json::json!({ "truncated": start, "sha256": cbb_crypto::sha256(&[details.as_bytes()]) });
+        }
+        let (reply, result) = oneshot::channel();
+        self.queue.try_send(QueuedAct { act, reply }).map_err(|_| AuditError::Overloaded)?;
+        result.await.map_err(|_| AuditError::Overloaded)?
+    }
+
+    /// Gathers, verifies and returns the entries that `query` selects.
+    pub async fn list_entries(&self, query: &AuditQuery) -> cbb_api::audit::AuditList {
+        listing::list_entries(&self.copies, query).await
+    }
+}

@@ -1,0 +1,369 @@
+//! `node.toml`: one node's settings. `deploy/node.toml` documents each key.
+
+mod archive;
+mod components;
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::num::{NonZeroU32, NonZeroUsize};
+use std::path::{Path, PathBuf};
+
+use cbb_api::Secret;
+use cbb_api::access::Role;
+use cbb_api::external::{Url, parse_secure_url};
+use serde::Deserialize;
+
+pub use archive::ArchiveConfig;
+pub use components::*;
+
+/// The contents of `node.toml`. Relative paths start at the file's directory.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NodeConfig {
+    /// The node's id, keys and seed nodes, written by `cbb init` or `cbb join`.
+    pub identity_file: PathBuf,
+    /// Recorded data and control state. If it is lost, the node refills it from peers.
+    pub data_directory: PathBuf,
+    /// Where robots and other nodes connect.
+    pub listen_address: SocketAddr,
+    /// A file that holds the process id and is locked while the node runs.
+    pub pid_file: Option<PathBuf>,
+    /// Threads of the asynchronous runtime; by default one per core.
+    pub worker_threads: Option<NonZeroUsize>,
+    /// For tests only: a file through which `cbb bench` injects disk, network and clock faults.
+    pub fault_injection_file: Option<PathBuf>,
+    /// The HTTP API.
+    pub http: HttpConfig,
+    /// Ingest and replication.
+    #[serde(default)]
+    pub ingest: IngestConfig,
+    /// The local store.
+    #[serde(default)]
+    pub storage: StorageConfig,
+    /// The cold tier.
+    #[serde(default)]
+    pub archive: ArchiveConfig,
+    /// Queries and exports.
+    #[serde(default)]
+    pub query: QueryConfig,
+    /// Login through an OpenID Connect provider.
+    pub oidc: Option<OidcConfig>,
+    /// Delivery of new findings.
+    pub webhook: Option<WebhookConfig>,
+    /// Logging.
+    #[serde(default)]
+    pub log: LogConfig,
+}
+
+/// The `[http]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct HttpConfig {
+    /// Where the API is served over TLS.
+    pub listen_address: SocketAddr,
+    /// Where the API is also served without TLS, for a browser or a proxy on this machine.
+    pub loopback_address: Option<SocketAddr>,
+    /// Further DNS names or IP addresses for the node's certificate, such as a load balancer's.
+    #[serde(default)]
+    pub extra_hosts: Vec<String>,
+    /// Limits on clients.
+    #[serde(default)]
+    pub limits: HttpLimits,
+}
+
+/// The `[http.limits]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct HttpLimits {
+    /// Open connections per listener.
+    pub connections: NonZeroUsize,
+    /// Open connections per listener from one IP address.
+    pub connections_per_address: NonZeroUsize,
+    /// Sustained request rate of one user on one node.
+    pub requests_per_second: NonZeroU32,
+    /// Requests that one user may send at once after being idle.
+    pub request_burst: NonZeroU32,
+    /// Size of a request body.
+    pub request_bytes: NonZeroUsize,
+    /// Seconds for which a node without a leader accepts tokens.
+    pub isolation_s: NonZeroU32,
+}
+
+impl Default for HttpLimits {
+    fn default() -> Self {
+        Self {
+            connections: const { NonZeroUsize::new(4096).unwrap() },
+            connections_per_address: const { NonZeroUsize::new(512).unwrap() },
+            requests_per_second: const { NonZeroU32::new(200).unwrap() },
+            request_burst: const { NonZeroU32::new(2000).unwrap() },
+            request_bytes: const { NonZeroUsize::new(32 << 20).unwrap() },
+            isolation_s: const { NonZeroU32::new(86_400).unwrap() },
+        }
+    }
+}
+
+/// The `[oidc]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OidcConfig {
+    /// The provider's issuer URL, exactly as its tokens spell it.
+    pub issuer: String,
+    /// The public client that is registered there, and the audience of its ID tokens.
+    pub client_id: String,
+    /// The scopes that `cbb login` requests.
+    #[serde(default = "OidcConfig::get_default_scopes")]
+    pub scopes: Vec<String>,
+    /// The claim that names the user.
+    #[serde(default = "OidcConfig::get_default_name_claim")]
+    pub name_claim: String,
+    /// The claim that lists the user's groups.
+    #[serde(default = "OidcConfig::get_default_groups_claim")]
+    pub groups_claim: String,
+    /// Roles; the first entry that matches a user applies.
+    pub grants: Vec<OidcGrant>,
+}
+
+impl OidcConfig {
+    fn get_default_scopes() -> Vec<String> {
+        vec!["openid".to_owned(), "email".to_owned()]
+    }
+
+    fn get_default_name_claim() -> String {
+        "email".to_owned()
+    }
+
+    fn get_default_groups_claim() -> String {
+        "groups".to_owned()
+    }
+}
+
+/// One `[[oidc.grants]]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct OidcGrant {
+    /// The groups whose members get the role.
+    #[serde(default)]
+    pub groups: Vec<String>,
+    /// The users who get it.
+    #[serde(default)]
+    pub users: Vec<String>,
+    /// The role.
+    pub role: Role,
+    /// The sites that it applies to; by default all.
+    #[serde(default)]
+    pub sites: BTreeSet<String>,
+}
+
+/// The `[webhook]` table.
+#[derive(Clone, Debug, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct WebhookConfig {
+    /// Where findings are posted. It often holds a secret, so it is never logged.
+    pub url: Secret,
+    /// A file with the key that signs each request.
+    pub secret_file: Option<PathBuf>,
+}
+
+impl WebhookConfig {
+    pub(crate) fn parse_url(&self) -> Result<Url, NodeConfigError> {
+        parse_secure_url(self.url.expose_text()).map_err(|cause| NodeConfigError::for_key("webhook.url", cause))
+    }
+}
+
+/// The `[log]` table.
+#[derive(Clone, Debug, Default, Deserialize)]
+#[serde(deny_unknown_fields, default)]
+pub struct LogConfig {
+    /// The format of each line on stderr.
+    pub format: LogFormat,
+}
+
+/// The format of a log line.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LogFormat {
+    /// One JSON object per line.
+    #[default]
+    Json,
+    /// Text for people.
+    Text,
+}
+
+/// An unreadable or invalid `node.toml`.
+#[derive(Debug, thiserror::Error)]
+pub enum NodeConfigError {
+    /// The file could not be read.
+    #[error("cannot read node configuration {path}: {cause}; `cbb init` and `cbb join` create one")]
+    Read {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        cause: std::io::Error,
+    },
+    /// The file is not TOML.
+    #[error("node configuration is not valid TOML at line {line_number}: {message}")]
+    Syntax {
+        /// The line of the error, from 1. Its text is omitted because it may hold a secret.
+        line_number: usize,
+        /// The cause.
+        message: String,
+    },
+    /// A key is unknown, missing or has an unusable value.
+    #[error("invalid node configuration at `{key}`: {message}")]
+    Key {
+        /// The dotted path of the key.
+        key: String,
+        /// The cause and the fix.
+        message: String,
+    },
+}
+
+impl NodeConfigError {
+    pub(crate) fn for_listener(key: &str, address: SocketAddr, cause: impl std::fmt::Display) -> Self {
+        Self::for_key(
+            key,
+            format!("cannot listen on {address}: {cause}; choose a free port on an address of this machine"),
+        )
+    }
+
+    pub(crate) fn for_key(key: &str, message: impl ToString) -> Self {
+        Self::Key { key: key.to_owned(), message: message.to_string() }
+    }
+}
+
+impl NodeConfig {
+    /// Reads and validates the file at `path`.
+    pub fn load(path: &Path) -> Result<Self, NodeConfigError> {
+        let build_error = |cause| NodeConfigError::Read { path: path.to_owned(), cause };
+        let text = std::fs::read_to_string(path).map_err(build_error)?;
+        let path = std::path::absolute(path).map_err(build_error)?;
+        Self::parse(&text, path.parent().unwrap_or(&path))
+    }
+
+    /// Parses and validates `text`, and resolves relative paths against `base_directory`.
+    pub fn parse(text: &str, base_directory: &Path) -> Result<Self, NodeConfigError> {
+        let deserializer = toml::Deserializer::parse(text).map_err(|error| NodeConfigError::Syntax {
+            line_number: cbb_api::find_line_number(text, &error),
+            message: error.message().to_owned(),
+        })?;
+        let mut config: Self = serde_path_to_error::deserialize(deserializer).map_err(|error| {
+            let key = error.path().to_string();
+            let key = if key == "." { "top level" } else { &key };
+            let fix = if key.ends_with("_address") {
+                "; write an IP address and a port, such as \"0.0.0.0:7400\""
+            } else {
+                ""
+            };
+            NodeConfigError::for_key(key, format!("{}{fix}", error.inner().message()))
+        })?;
+        let required_paths = [&mut config.identity_file, &mut config.data_directory];
+        let webhook_secret_file = config.webhook.as_mut().and_then(|webhook| webhook.secret_file.as_mut());
+        for path in required_paths
+            .into_iter()
+            .chain(&mut config.pid_file)
+            .chain(&mut config.fault_injection_file)
+            .chain(webhook_secret_file)
+        {
+            *path = base_directory.join(&*path);
+        }
+        config.archive.resolve(base_directory)?;
+        config.validate()?;
+        Ok(config)
+    }
+
+    /// Returns the directory of the Raft log and the control state.
+    pub fn get_control_directory(&self) -> PathBuf {
+        self.data_directory.join("control")
+    }
+
+    fn validate(&self) -> Result<(), NodeConfigError> {
+        if self.identity_file.starts_with(&self.data_directory) {
+            return Err(NodeConfigError::for_key(
+                "identity_file",
+                "is inside `data_directory`; move it out, so that the node can rejoin after losing that disk",
+            ));
+        }
+        self.webhook.as_ref().map(WebhookConfig::parse_url).transpose()?;
+        if let Some(oidc) = &self.oidc {
+            parse_secure_url(&oidc.issuer).map_err(|cause| NodeConfigError::for_key("oidc.issuer", cause))?;
+            if let Some(index) = oidc.grants.iter().position(|grant| grant.groups.is_empty() && grant.users.is_empty())
+            {
+                return Err(NodeConfigError::for_key(
+                    &format!("oidc.grants[{index}]"),
+                    "applies to nobody; add `groups` or `users`",
+                ));
+            }
+        }
+        if self.http.listen_address == self.listen_address {
+            return Err(NodeConfigError::for_key(
+                "http.listen_address",
+                "equals `listen_address`; choose another port",
+            ));
+        }
+        if let Some(address) = self.http.loopback_address
+            && !address.ip().is_loopback()
+        {
+            return Err(NodeConfigError::for_key(
+                "http.loopback_address",
+                format!(
+                    "{address} would serve credentials without TLS to other machines; use \"127.0.0.1:{}\" or remove the key",
+                    address.port()
+                ),
+            ));
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const VALID: &str = "identity_file = 'identity.json'\ndata_directory = 'data'\n\
+        listen_address = '0.0.0.0:7400'\n[http]\nlisten_address = '0.0.0.0:7443'\n";
+
+    fn get_error_message(text: &str) -> String {
+        NodeConfig::parse(text, Path::new("/etc/cbb")).unwrap_err().to_string()
+    }
+
+    #[test]
+    fn accepts_byte_order_mark_and_crlf_and_resolves_relative_paths() {
+        let text = format!("\u{feff}{}", VALID.replace('\n', "\r\n"));
+        let config = NodeConfig::parse(&text, Path::new("/etc/cbb")).unwrap();
+        assert_eq!(config.data_directory, Path::new("/etc/cbb/data"));
+    }
+
+    #[test]
+    fn documented_example_is_valid_with_and_without_its_commented_keys() {
+        let text = include_str!("../../../../../deploy/node.toml");
+        let uncomment =
+            |line: &'static str| line.strip_prefix('#').filter(|rest| !rest.starts_with(' ')).unwrap_or(line);
+        let complete_text = text.lines().map(uncomment).collect::<Vec<_>>().join("\n");
+        let [minimal, complete] =
+            [text, &complete_text].map(|text| NodeConfig::parse(text, Path::new("/etc/cbb")).unwrap());
+        assert!(minimal.oidc.is_none() && complete.oidc.is_some());
+    }
+
+    #[test]
+    fn errors_name_the_key_and_the_fix() {
+        let cases = [
+            (format!("{VALID}loopback_adress = 1"), "`http.loopback_adress`", "`loopback_address`"),
+            (format!("{VALID}loopback_address = '10.0.0.1:80'"), "`http.loopback_address`", "127.0.0.1:80"),
+            (format!("{VALID}limits.connections = 0"), "`http.limits.connections`", "nonzero"),
+            (VALID.replace("0.0.0.0:7400", "7400"), "`listen_address`", "IP address and a port"),
+            (VALID.replace("7443", "7400"), "`http.listen_address`", "another port"),
+            (VALID.replace("identity.json", "data/id"), "`identity_file`", "move it out"),
+            (VALID.replace("data_directory = 'data'", ""), "`data_directory`", "missing"),
+        ];
+        for (text, expected_key, expected_fix) in cases {
+            let message = get_error_message(&text);
+            assert!(message.contains(expected_key) && message.contains(expected_fix), "{message}");
+        }
+    }
+
+    #[test]
+    fn syntax_error_omits_the_line_text() {
+        let message = get_error_message(&format!("{VALID}secret = hunter2"));
+        assert!(message.contains("line 6") && !message.contains("hunter2"), "{message}");
+    }
+}

@@ -1,0 +1,41 @@
+//! The form in which the API and the webhook present a finding.
+
+use cbb_api::findings::{AnnotationInfo, FindingInfo};
+use cbb_api::window::format_time;
+use cbb_control_state::{ControlState, FindingRecord};
+use cbb_format::{FindingKind, RobotId};
+
+/// Returns `kind` as the API spells it.
+pub(crate) fn format_finding_kind(kind: FindingKind) -> String {
+    serde_json::json!(kind).as_str().unwrap_or_default().to_owned()
+}
+
+/// Describes `record` with names in place of ids, and without its evidence.
+pub(crate) fn describe_finding(state: &ControlState, record: &FindingRecord) -> FindingInfo {
+    let finding = &record.finding;
+    let get_robot_name = |id: RobotId| state.robots.get(id).map_or_else(|| id.to_string(), |robot| robot.name.clone());
+    let annotations = record.annotations.iter().map(|annotation| AnnotationInfo {
+        author: annotation.author.clone(),
+        time: format_time(annotation.time),
+        text: annotation.text.clone(),
+    });
+    FindingInfo {
+        id: record.id,
+        kind: finding.kind,
+        robot: finding.robot.map(get_robot_name),
+        chain: finding.chain,
+        sequence: finding.sequences.map(|range| range.first),
+        last_sequence: finding.sequences.map(|range| range.last),
+        other_robot: finding.other_robot.map(get_robot_name),
+        blames_robot: finding.blames_robot,
+        detail: finding.detail.clone(),
+        submitted_by: finding.submitted_by.clone(),
+        reported_by: state
+            .nodes
+            .get(finding.reported_by)
+            .map_or_else(|| finding.reported_by.to_string(), |node| node.name.clone()),
+        reported_at: format_time(finding.reported_at),
+        evidence_base64: None,
+        annotations: annotations.collect(),
+    }
+}

@@ -1,0 +1,166 @@
+//! Long operations on stored history, which an operator starts on all nodes and then polls.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_api::history::{DamageInfo, JobKind, JobStatus, NodeJobStatus};
+use cbb_archive::{ArchiveError, PassReport};
+use cbb_control_state::{NodeStatus, RetentionChange};
+use cbb_format::{NANOSECONDS_PER_SECOND, SequenceSet};
+use cbb_protocol::{MeshLane, Rpc};
+use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
+use futures::future::join_all;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::Instant;
+
+use super::plan_retention;
+use crate::Node;
+
+const MAX_REMEMBERED_JOBS: usize = 64;
+const MAX_RUNNING_JOBS: usize = 4;
+const MAX_LISTED_DAMAGE: usize = 1000;
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+/// How long a scrub waits for peers to refill what it found damaged.
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(120);
+const REPAIR_POLL_INTERVAL: Duration = Duration::from_millis(200);
+
+type SharedStatus = Arc<Mutex<NodeJobStatus>>;
+
+/// The node's latest jobs by id, oldest first.
+#[derive(Default)]
+pub(crate) struct JobTable(Mutex<VecDeque<(u64, SharedStatus)>>);
+
+/// Returns the status of a job, after starting it if it is unknown and `kind` is given.
+#[derive(Serialize, Deserialize)]
+struct PollJob {
+    id: u64,
+    kind: Option<JobKind>,
+}
+
+impl Rpc for PollJob {
+    const METHOD: &'static str = "history.poll_job";
+    const LANE: MeshLane = MeshLane::Background;
+    type Response = Result<NodeJobStatus, String>;
+}
+
+pub(super) fn register_handler(node: &Arc<Node>) {
+    crate::operations::register(node, |node, request: PollJob| async move {
+        Ok(poll_local_job(&node, request).unwrap_or_else(|error| NodeJobStatus {
+            finished: true,
+            error: Some(error),
+            ..NodeJobStatus::default()
+        }))
+    });
+}
+
+/// Polls the job `id` on every node, and starts it there if `kind` is given.
+pub(crate) async fn poll_job(node: &Node, id: u64, kind: Option<JobKind>) -> JobStatus {
+    let (state, request) = (node.control.get_state(), PollJob { id, kind });
+    let members = state.nodes.iter().filter(|member| member.status != NodeStatus::Removed);
+    let polls = members.map(|member| async {
+        let reply = node.mesh.call(member.id, &request, CALL_TIMEOUT).await;
+        let status = reply.map_err(|error| error.to_string()).flatten();
+        NodeJobStatus {
+            node: member.name.clone(),
+            ..status.unwrap_or_else(|error| NodeJobStatus { error: Some(error), ..NodeJobStatus::default() })
+        }
+    });
+    let polls: Vec<_> = polls.collect();
+    JobStatus { shared_archive: node.history.archive.is_shared(), nodes: join_all(polls).await }
+}
+
+fn poll_local_job(node: &Arc<Node>, PollJob { id, kind }: PollJob) -> Result<NodeJobStatus, String> {
+    let mut jobs = node.history.jobs.0.lock();
+    if let Some((_, status)) = jobs.iter().find(|(other, _)| *other == id) {
+        return Ok(status.lock().clone());
+    }
+    let kind = kind.ok_or("the node does not know the job; it was down, or has restarted")?;
+    if jobs.iter().filter(|(_, status)| !status.lock().finished).count() >= MAX_RUNNING_JOBS {
+        return Err(format!("{MAX_RUNNING_JOBS} other jobs are running, which is the limit"));
+    }
+    if jobs.len() >= MAX_REMEMBERED_JOBS
+        && let Some(index) = jobs.iter().position(|(_, status)| status.lock().finished)
+    {
+        jobs.remove(index);
+    }
+    let (status, task_node) = (SharedStatus::default(), node.clone());
+    jobs.push_back((id, status.clone()));
+    node.tasks.spawn(async move {
+        let error = run_job(&task_node, kind, &status).await.err();
+        let mut status = status.lock();
+        (status.finished, status.error) = (true, error.map(|error| error.to_string()));
+    });
+    Ok(NodeJobStatus::default())
+}
+
+async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<(), ArchiveError> {
+    let archive = &node.history.archive;
+    let report_progress = |report: &PassReport| {
+        *status.lock() = NodeJobStatus {
+            written_objects: report.written_objects,
+            written_bytes: report.written_bytes,
+            written_entries: report.written_entries,
+            deleted_objects: report.deleted_objects,
+            redacted_events: report.expiry.redacted_events,
+            deleted_entries: report.expiry.deleted_entries,
+            expired_payload_bytes: report.expiry.payload_bytes,
+            held_entries: report.expiry.held_entries,
+            ..NodeJobStatus::default()
+        };
+    };
+    let (change, is_dry_run) = match kind {
+        JobKind::Scrub => return run_scrub(node, status).await,
+        JobKind::ReleaseCopies => return archive.release_copies().await,
+        JobKind::Archive { min_age_seconds } => {
+            let min_age = min_age_seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64);
+            let received_before = match min_age {
+                0 => i64::MAX,
+                _ => node.get_wall_time().saturating_sub_unsigned(min_age),
+            };
+            return archive.archive_records(received_before, report_progress).await.map(drop);
+        }
+        JobKind::Expire => (None, false),
+        JobKind::PreviewExpiry { change } => (change, true),
+    };
+    let change = change.map(|change| RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds });
+    match plan_retention(node, change).await.map_err(ArchiveError::Retention)? {
+        Some(plan) => archive.apply_retention(plan, is_dry_run, report_progress).await.map(drop),
+        None => Ok(()),
+    }
+}
+
+fn is_repaired(node: &Node, report: &DamageReport) -> bool {
+    let (state, node_id) = (node.control.get_state(), node.control.get_node_id());
+    let is_held = |(stream, sequences): &_| {
+        let ranges = node.store.get_ranges(stream).into_iter();
+        // A node never fetches the data of a shard that it has left, which its replicas hold.
+        ranges.map(|range| range.sequences).collect::<SequenceSet>().covers(*sequences)
+            || state.get_robot_shard(stream.robot).is_some_and(|shard| !shard.list_nodes().contains(&node_id))
+    };
+    report.kind != DamageKind::Archive
+        && report.ranges.iter().all(is_held)
+        && node.replica.get_status().recovering_shards.is_empty()
+}
+
+async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveError> {
+    let report_progress = |progress: &ScrubProgress| {
+        let mut status = status.lock();
+        (status.checked_bytes, status.total_bytes) = (progress.checked_bytes, progress.total_bytes);
+    };
+    let mut damage = node.history.archive.scrub(report_progress).await?.damage;
+    let deadline = Instant::now() + REPAIR_TIMEOUT;
+    let is_settled = |report: &DamageReport| report.kind == DamageKind::Archive || is_repaired(node, report);
+    while !damage.iter().all(is_settled) && Instant::now() < deadline {
+        tokio::time::sleep(REPAIR_POLL_INTERVAL).await;
+    }
+    damage.sort_by_cached_key(|report| is_repaired(node, report));
+    let describe = |report: DamageReport| DamageInfo {
+        repaired: is_repaired(node, &report),
+        path: report.path,
+        reason: report.reason,
+    };
+    status.lock().damage = damage.into_iter().take(MAX_LISTED_DAMAGE).map(describe).collect();
+    Ok(())
+}

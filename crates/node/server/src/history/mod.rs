@@ -1,0 +1,188 @@
+//! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
+
+mod holds;
+pub(crate) mod jobs;
+
+use std::sync::{Arc, OnceLock, Weak};
+
+use cbb_archive::{Archive, ArchiveError, Cluster, ExpiryBatch, RetentionPlan, ShardView};
+use cbb_consensus::Control;
+use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
+use cbb_format::codec::compute_checksum;
+use cbb_format::{
+    Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp,
+};
+use cbb_platform::Platform;
+use cbb_storage::{DamageReport, Store};
+pub(crate) use holds::convert_hold;
+
+use crate::Node;
+use crate::config::NodeConfig;
+
+/// Scheduled retention waits this long after a restore, which has lost the holds since its backup.
+const RESTORE_GRACE_NS: i64 = 7 * 86_400 * NANOSECONDS_PER_SECOND;
+
+/// A node's cold tier, and its jobs.
+pub struct History {
+    /// The cold tier.
+    pub archive: Archive,
+    pub(crate) jobs: jobs::JobTable,
+    cluster: Arc<NodeCluster>,
+}
+
+impl History {
+    /// Attaches the cold tier to `store`. This must precede recovery, which imports the catalogue.
+    pub(crate) fn start(
+        platform: &Platform,
+        config: &NodeConfig,
+        control: &Control,
+        store: &Store,
+    ) -> Result<Self, ArchiveError> {
+        let fleet = control.get_state().fleet.clone();
+        let cluster = Arc::new(NodeCluster { control: control.clone(), node: OnceLock::new() });
+        let archive = Archive::start(
+            platform.clone(),
+            store.clone(),
+            cluster.clone(),
+            config.archive.create_backend(&config.data_directory, fleet.id)?,
+            fleet.get_digest_secret(),
+            config.archive.to_options(),
+        )?;
+        Ok(Self { archive, jobs: jobs::JobTable::default(), cluster })
+    }
+}
+
+/// Lets the cold tier use the components that started after it.
+pub(crate) fn connect_node(node: &Arc<Node>) {
+    let _ = node.history.cluster.node.set(Arc::downgrade(node));
+    jobs::register_handler(node);
+}
+
+struct NodeCluster {
+    control: Control,
+    node: OnceLock<Weak<Node>>,
+}
+
+impl NodeCluster {
+    fn get_node(&self) -> Result<Arc<Node>, String> {
+        (self.node.get().and_then(Weak::upgrade)).ok_or_else(|| "the node is starting or stopping".into())
+    }
+}
+
+/// Returns the shards that `shard` was split from, its parent first.
+fn list_ancestors(state: &ControlState, shard: ShardId) -> Vec<ShardId> {
+    let get_parent = |id: &ShardId| state.shards.get(*id)?.parent;
+    std::iter::successors(get_parent(&shard), get_parent).collect()
+}
+
+#[async_trait::async_trait]
+impl Cluster for NodeCluster {
+    fn list_shards(&self) -> Vec<ShardView> {
+        let (state, node_id, node) = (self.control.get_state(), self.control.get_node_id(), self.get_node());
+        let get_root = |id| list_ancestors(&state, id).pop().unwrap_or(id);
+        let create_view = |shard: &Arc<cbb_control_state::Shard>| {
+            let mut robots: Vec<_> = state.robots.iter_shard(shard.id).map(|robot| robot.id).collect();
+            robots.sort_unstable();
+            let site_shards = state.shards.iter_site(shard.site).map(|other| other.id);
+            ShardView {
+                id: shard.id,
+                robots,
+                ancestors: list_ancestors(&state, shard.id),
+                relatives: site_shards.filter(|other| get_root(*other) == get_root(shard.id)).collect(),
+                is_steward: node.as_ref().is_ok_and(|node| node.replica.is_steward(shard.id)),
+            }
+        };
+        state.shards.iter_node(node_id).map(create_view).collect()
+    }
+
+    fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
+        let state = self.control.get_state();
+        (!state.restorations.is_empty()).then(|| state.shards.iter().map(|shard| shard.id).collect())
+    }
+
+    fn get_confirmed_time(&self) -> Option<Timestamp> {
+        Some(self.get_node().ok()?.replica.get_time_interval()?.earliest)
+    }
+
+    async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {
+        let state = self.control.get_state();
+        if state.retention.rules.is_empty() {
+            return Ok(None);
+        }
+        let node = self.get_node()?;
+        if state.restorations.last().is_some_and(|last| node.get_wall_time() < last.time + RESTORE_GRACE_NS) {
+            return Ok(None);
+        }
+        plan_retention(&node, None).await
+    }
+
+    async fn list_leaf_sequences(
+        &self,
+        stream: StreamKey,
+        sequences: SequenceRange,
+        time: Timestamp,
+    ) -> Result<SequenceSet, String> {
+        let range = cbb_transparency::RangeRequest { robot: stream.robot, chain: stream.chain, sequences };
+        self.get_node()?.transparency.list_leaf_sequences(range, time).await.map_err(|error| error.to_string())
+    }
+
+    async fn record_expiry(&self, batch: ExpiryBatch) -> Result<(), String> {
+        let node = self.get_node()?;
+        let expiry = Expiry {
+            shard: batch.shard,
+            node: node.id,
+            time: node.get_wall_time(),
+            policy_version: batch.policy_version,
+            redacted_events: batch.counts.redacted_events,
+            deleted_entries: batch.counts.deleted_entries,
+            catalog_digest: batch.catalog_digest,
+        };
+        let command = Command::Retention(RetentionCommand::RecordExpiry(expiry));
+        self.control.propose(command).await.map(drop).map_err(|error| error.to_string())
+    }
+
+    fn report_damage(&self, report: DamageReport) {
+        let detail = format!("{} in the archive is damaged: {}", report.path, report.reason);
+        tracing::error!(detail, "the archive is damaged");
+        let Ok(node) = self.get_node() else { return };
+        let finding = Finding {
+            discriminator: (report.kind as u64) << 32 | u64::from(compute_checksum(report.path.as_bytes())),
+            ..Finding::new(FindingKind::StorageDamage, node.id, node.get_wall_time(), detail)
+        };
+        let control = self.control.clone();
+        node.tasks.spawn(async move { drop(control.report_finding(finding).await) });
+    }
+}
+
+/// Returns the plan for the confirmed rules, with `change` applied to them, unless there is no rule.
+pub(crate) async fn plan_retention(
+    node: &Node,
+    change: Option<RetentionChange>,
+) -> Result<Option<RetentionPlan>, String> {
+    node.control.confirm_version().await.map_err(|error| error.to_string())?;
+    let state = node.control.get_state();
+    let mut rules = (*state.retention.rules).clone();
+    if let Some(change) = change {
+        rules.apply_change(&change).map_err(|error| error.to_string())?;
+    }
+    if rules.is_empty() {
+        return Ok(None);
+    }
+    // One wrong clock must not expire anything early.
+    let now = node.replica.get_time_interval().ok_or("no two nodes agree on the time")?.earliest;
+    let compute_cutoff =
+        |seconds: u64| now.saturating_sub_unsigned(seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64));
+    let mut plan = RetentionPlan {
+        policy_version: state.retention.get_policy_version(&state.holds),
+        type_cutoffs: (rules.type_max_ages.into_iter()).map(|(name, age)| (name, compute_cutoff(age))).collect(),
+        default_cutoff: rules.default_max_age.map(compute_cutoff),
+        // Their chains hold the transparency log, which later proofs need.
+        exempt_robots: state.robots.iter().filter(|robot| robot.is_recorder).map(|robot| robot.id).collect(),
+        ..RetentionPlan::default()
+    };
+    for hold in state.holds.iter().filter(|hold| hold.released_at.is_none()) {
+        (holds::protect_hold(node, &state, &hold.selection, &mut plan).await)
+            .map_err(|cause| format!("cannot determine what hold {:?} needs: {cause}", hold.name))?;
+    }
+    Ok(Some(plan))
+}

@@ -1,0 +1,90 @@
+//! What every handler can reach.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{Command, ControlState, Outcome};
+use governor::{DefaultKeyedRateLimiter, Quota};
+use serde::Serialize;
+use tokio::sync::Semaphore;
+
+use super::oidc::OidcVerifier;
+use super::request_metrics::RequestMetrics;
+use super::{HttpError, Principal};
+use crate::Node;
+use crate::audit::Act;
+
+/// How long a read waits for the leader before it uses the cached state.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The state of the router, extracted with `State<AppState>`.
+#[derive(Clone)]
+pub struct AppState {
+    /// The node's components.
+    pub node: Arc<Node>,
+    /// Request rates by user name. Only authenticated names enter it.
+    pub(super) rate_limiter: Arc<DefaultKeyedRateLimiter<String>>,
+    pub(super) request_metrics: Arc<RequestMetrics>,
+    pub(super) oidc: Option<Arc<OidcVerifier>>,
+    /// A verification collects its bundle before it can reserve query memory, so one runs at a time.
+    pub(super) verification_slots: Arc<Semaphore>,
+}
+
+impl AppState {
+    pub(super) fn new(node: Arc<Node>) -> Self {
+        let limits = &node.config.http.limits;
+        let quota = Quota::per_second(limits.requests_per_second).allow_burst(limits.request_burst);
+        Self {
+            rate_limiter: Arc::new(DefaultKeyedRateLimiter::keyed(quota)),
+            oidc: node.config.oidc.clone().map(|config| Arc::new(OidcVerifier::new(config))),
+            request_metrics: Arc::default(),
+            verification_slots: Arc::new(Semaphore::new(1)),
+            node,
+        }
+    }
+
+    /// Returns a control state that includes every change committed before the call, or 503.
+    pub async fn get_confirmed_state(&self) -> Result<Arc<ControlState>, HttpError> {
+        self.node.control.confirm_version().await?;
+        Ok(self.node.control.get_state())
+    }
+
+    /// Returns the confirmed control state or, without a Raft majority, the cached one.
+    pub async fn get_recent_state(&self) -> Arc<ControlState> {
+        let _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
+        self.node.control.get_state()
+    }
+
+    /// Durably appends an act of `principal` to the audit log. Call it after
+    /// authorization and before the act, and refuse the act if it fails.
+    pub async fn record_audit(
+        &self,
+        principal: &Principal,
+        action: &str,
+        site: Option<&str>,
+        details: &(impl Serialize + Sync),
+    ) -> Result<(), HttpError> {
+        let act = Act {
+            user: principal.name.clone(),
+            role: principal.role.as_str().to_owned(),
+            action: action.to_owned(),
+            site: site.map(str::to_owned),
+            details: serde_json::to_value(details).map_err(HttpError::internal)?,
+        };
+        self.node.audit.record_act(act).await.map_err(HttpError::unavailable)
+    }
+
+    /// Audits and then proposes `command`. A command that the current state refuses is not audited as an act.
+    pub async fn propose_audited(
+        &self,
+        principal: &Principal,
+        action: &str,
+        site: Option<&str>,
+        details: &(impl Serialize + Sync),
+        command: Command,
+    ) -> Result<Outcome, HttpError> {
+        ControlState::clone(&*self.get_confirmed_state().await?).apply(command.clone())?;
+        self.record_audit(principal, action, site, details).await?;
+        Ok(self.node.control.propose(command).await?)
+    }
+}

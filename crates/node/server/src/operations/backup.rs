@@ -1,0 +1,221 @@
+//! Backup and restore of the control state and the keys. Recorded data is in the archive.
+
+use std::collections::BTreeMap;
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_api::nodes::{CertificateAuthority, Membership};
+use cbb_consensus::ControlError;
+use cbb_control_state::{Command, CommandError, ControlState, Restoration};
+use cbb_crypto::sha256;
+use cbb_format::{Hash, NodeId, SigningKey};
+use cbb_platform::{Platform, WorkClass};
+use cbb_protocol::{MeshLane, Rpc};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use crate::config::NodeConfig;
+use crate::identity::list_seeds;
+use crate::{Node, NodeIdentity};
+
+/// A backup file is this line, the SHA-256 of the rest, and a [`Backup`] in postcard.
+const HEADER: &str = "cbb backup 1\n";
+const HEADER_PREFIX: &str = "cbb backup ";
+const PEER_TIMEOUT: Duration = Duration::from_secs(2);
+
+/// A backup cannot be read or restored.
+#[derive(Debug, thiserror::Error)]
+pub enum BackupError {
+    /// The file is something else.
+    #[error("the file is not a cbb backup")]
+    NotBackup,
+    /// The file was written by another release.
+    #[error("the backup has another format version; this release reads {:?}", HEADER.trim_end())]
+    UnsupportedVersion,
+    /// The file is truncated or changed.
+    #[error("the backup is damaged: {0}")]
+    Damaged(String),
+    /// The backup has no such node, or cannot be restored once more.
+    #[error(transparent)]
+    Command(#[from] CommandError),
+    /// The identity file is another node's.
+    #[error("{0} exists and is not the identity of this node of this cluster; move it away")]
+    ForeignIdentity(PathBuf),
+    /// A restore would replace the state of a cluster that is running.
+    #[error("node {0} is running; stop all nodes before --control-state, and use it on one node only")]
+    NodeRunning(String),
+    /// A file could not be written.
+    #[error("cannot write {path}: {cause}")]
+    Io {
+        /// The file.
+        path: PathBuf,
+        /// The cause.
+        cause: std::io::Error,
+    },
+    /// The control state could not be written.
+    #[error(transparent)]
+    Control(#[from] ControlError),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct NodeKeys {
+    key_seed: Hash,
+    other_key_seeds: Vec<Hash>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct ReadKeys;
+
+impl Rpc for ReadKeys {
+    const METHOD: &'static str = "operations.read_keys";
+    const LANE: MeshLane = MeshLane::Control;
+    type Response = Result<NodeKeys, String>;
+}
+
+pub(super) fn register_handler(node: &Arc<Node>) {
+    super::register(node, |node, ReadKeys| async move {
+        let identity = node.identity.get();
+        Ok(NodeKeys { key_seed: identity.key_seed, other_key_seeds: identity.other_key_seeds.clone() })
+    });
+}
+
+/// Everything but the recorded data that a cluster needs to start again. It holds secrets.
+#[derive(Serialize, Deserialize)]
+pub struct Backup {
+    /// When it was taken.
+    pub time: i64,
+    /// Whether a Raft majority confirmed that `state` was the latest.
+    pub is_confirmed: bool,
+    /// The nodes that did not answer. A restore gives them new keys.
+    pub unreachable_nodes: Vec<String>,
+    /// The control state.
+    pub state: ControlState,
+    authority: CertificateAuthority,
+    /// Robots pin these keys, so a restored node must have them.
+    keys: BTreeMap<NodeId, NodeKeys>,
+}
+
+/// Returns the contents of a backup file. It works without a Raft majority.
+pub(crate) async fn create_backup(node: &Node) -> Result<Vec<u8>, CommandError> {
+    let is_confirmed = node.control.confirm_version().await.is_ok();
+    let state = node.control.get_state();
+    let mut backup = Backup {
+        time: node.get_wall_time(),
+        is_confirmed,
+        unreachable_nodes: Vec::new(),
+        state: ControlState::clone(&state),
+        authority: node.identity.get().membership.authority.clone(),
+        keys: BTreeMap::new(),
+    };
+    let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &ReadKeys, PEER_TIMEOUT));
+    for (member, response) in state.nodes.iter_members().zip(join_all(calls).await) {
+        let keys = response.ok().and_then(Result::ok).unwrap_or_else(|| {
+            backup.unreachable_nodes.push(member.name.clone());
+            NodeKeys { key_seed: Hash(node.platform.generate_random()), other_key_seeds: Vec::new() }
+        });
+        // Announcing the key, if it is new, keeps the old one valid in case the node survives.
+        let public_key = SigningKey::from_seed(keys.key_seed.0).get_public_key();
+        if public_key != member.key.public_key {
+            let announcement = Command::AnnounceNodeKey { node: member.id, public_key, time: backup.time };
+            backup.state.apply_at(state.version, announcement)?;
+        }
+        backup.keys.insert(member.id, keys);
+    }
+    Ok(node.platform.run_blocking(WorkClass::Query, move || backup.encode()).await)
+}
+
+impl Backup {
+    fn encode(&self) -> Vec<u8> {
+        let body = postcard::to_stdvec(self).expect("serialization to a Vec cannot fail");
+        [HEADER.as_bytes(), &sha256(&[&body]).0, &body].concat()
+    }
+
+    /// Checks and decodes the contents of a backup file.
+    pub fn decode(bytes: &[u8]) -> Result<Self, BackupError> {
+        let contents = match bytes.strip_prefix(HEADER.as_bytes()) {
+            Some(contents) => contents,
+            None if bytes.starts_with(HEADER_PREFIX.as_bytes()) => {
+                return Err(BackupError::UnsupportedVersion);
+            }
+            None => return Err(BackupError::NotBackup),
+        };
+        match contents.split_first_chunk() {
+            Some((digest, body)) if *digest == sha256(&[body]).0 => {
+                postcard::from_bytes(body).map_err(|error| BackupError::Damaged(error.to_string()))
+            }
+            _ => Err(BackupError::Damaged("its checksum does not match".to_owned())),
+        }
+    }
+
+    /// Writes the identity file of the node called `name`, unless the node still has its own.
+    /// Returns whether it wrote one.
+    pub fn restore_identity(&self, name: &str, config: &NodeConfig) -> Result<bool, BackupError> {
+        let node = self.state.nodes.get_by_name(name).ok_or_else(|| {
+            let names: Vec<&str> = self.state.nodes.iter_members().map(|node| node.name.as_str()).collect();
+            CommandError::not_found("node", format!("{name:?}; the backup has {}", names.join(", ")))
+        })?;
+        let keys = self.keys.get(&node.id).ok_or_else(|| BackupError::Damaged(format!("it has no key of {name}")))?;
+        let path = &config.identity_file;
+        let mut identity = NodeIdentity {
+            key_seed: keys.key_seed,
+            other_key_seeds: keys.other_key_seeds.clone(),
+            membership: Membership {
+                fleet: self.state.fleet.id,
+                node_id: node.id,
+                api_address: node.api_address.clone(),
+                seeds: list_seeds(&self.state),
+                authority: self.authority.clone(),
+                later_authorities: crate::certificates::list_later_authorities(&self.state),
+            },
+        };
+
+        if path.exists() {
+            let existing = NodeIdentity::load(path).ok().filter(|existing| {
+                (existing.membership.fleet, existing.membership.node_id) == (self.state.fleet.id, node.id)
+            });
+            let existing = existing.ok_or_else(|| BackupError::ForeignIdentity(path.clone()))?;
+            if existing.get_signing_key().get_public_key() == node.key.public_key {
+                return Ok(false);
+            }
+            // The node changed its key after the backup, and robots may have pinned the newer one.
+            identity.other_key_seeds.extend(existing.other_key_seeds.into_iter().chain([existing.key_seed]));
+        }
+        cbb_api::write_secret_file(path, &identity.to_json())
+            .map_err(|cause| BackupError::Io { path: path.clone(), cause })?;
+        Ok(true)
+    }
+
+    /// Fails if a node of the backup accepts connections.
+    pub async fn check_cluster_stopped(&self, platform: &Platform) -> Result<(), BackupError> {
+        let probes = self.state.nodes.iter_members().map(async |node| {
+            let connection = tokio::time::timeout(PEER_TIMEOUT, platform.network.connect(&node.address)).await;
+            matches!(connection, Ok(Ok(_))).then(|| BackupError::NodeRunning(node.name.clone()))
+        });
+        join_all(probes).await.into_iter().flatten().next().map_or(Ok(()), Err)
+    }
+
+    /// Makes the backup the control state of the node with `config`, from which the other nodes fetch
+    /// it. A previous control directory is renamed. Returns the restored state.
+    pub async fn restore_control_state(
+        &self,
+        platform: &Platform,
+        config: &NodeConfig,
+    ) -> Result<ControlState, BackupError> {
+        let mut state = self.state.clone();
+        let restoration = Restoration {
+            id: platform.generate_random(),
+            time: platform.clock.get_wall_time(),
+            backup_version: state.version,
+            backup_time: self.time,
+        };
+        let directory = config.get_control_directory();
+        if directory.exists() {
+            let path = directory.with_added_extension(format!("before-restore-{}", restoration.time));
+            std::fs::rename(&directory, &path).map_err(|cause| BackupError::Io { path, cause })?;
+        }
+        state.mark_restored(restoration)?;
+        cbb_consensus::restore_directory(platform, &directory, &state).await?;
+        Ok(state)
+    }
+}

@@ -1,0 +1,155 @@
+//! The status of the whole cluster, gathered from its members.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_api::status::{ClusterStatus, MemberStatus, MissingCopies, NodeState, NodeStatus, SiteStatus};
+use cbb_control_state::{ControlState, Site};
+use cbb_format::{NANOSECONDS_PER_SECOND, RobotId};
+use cbb_protocol::{MeshLane, Rpc};
+use futures::future::join_all;
+use serde::{Deserialize, Serialize};
+
+use super::{collect_node_status, count_missing_copies};
+use crate::Node;
+use crate::findings::format_finding_kind;
+
+/// Longer than a node waits for a paused peer while it counts missing copies.
+const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
+const MAX_LISTED_OFFLINE_ROBOTS: usize = 10;
+const REQUIRED_DOMAIN_COUNT: usize = 3;
+const LOW_DAYS_UNTIL_FULL: f64 = 7.0;
+
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Backlog {
+    bytes: u64,
+    events: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct GetStatus;
+
+impl Rpc for GetStatus {
+    const METHOD: &'static str = "status.get";
+    const LANE: MeshLane = MeshLane::Control;
+    /// The node's status and its connected robots, or `None` while it stops.
+    type Response = Option<(NodeStatus, Vec<(RobotId, Backlog)>)>;
+}
+
+pub(super) fn register_handler(node: &Arc<Node>) {
+    let weak_node = Arc::downgrade(node);
+    node.mesh.register(move |_, GetStatus| {
+        let node = weak_node.upgrade();
+        async move {
+            let node = node?;
+            let missing_copies = Some(count_missing_copies(&node).await);
+            let robots = node.replica.get_status().connected_robots.into_iter();
+            let robots = robots
+                .map(|robot| (robot.robot, Backlog { bytes: robot.backlog_bytes, events: robot.backlog_entries }));
+            Some((NodeStatus { missing_copies, ..collect_node_status(&node) }, robots.collect()))
+        }
+    });
+}
+
+fn summarize_site(state: &ControlState, site: &Site, backlogs: &BTreeMap<RobotId, Backlog>) -> SiteStatus {
+    let mut status = SiteStatus { name: site.name.clone(), ..Default::default() };
+    let robots = state.robots.iter_site(site.id);
+    for robot in robots.filter(|robot| robot.get_site() == Some(site.id) && robot.retired_at.is_none()) {
+        status.robot_count += 1;
+        if let Some(backlog) = backlogs.get(&robot.id) {
+            // A robot declares its backlog itself, so the value may be absurd.
+            status.backlog_bytes = status.backlog_bytes.saturating_add(backlog.bytes);
+            status.backlog_events = status.backlog_events.saturating_add(backlog.events);
+        } else {
+            status.offline_robot_count += 1;
+            if status.offline_robots.len() < MAX_LISTED_OFFLINE_ROBOTS {
+                status.offline_robots.push(robot.name.clone());
+            }
+        }
+    }
+    status
+}
+
+fn count_findings(state: &ControlState, is_visible: impl Fn(Option<RobotId>) -> bool) -> BTreeMap<String, u64> {
+    let mut totals = BTreeMap::new();
+    for record in state.findings.iter().filter(|record| is_visible(record.finding.robot)) {
+        *totals.entry(record.finding.kind).or_default() += 1;
+    }
+    totals.into_iter().map(|(kind, count)| (format_finding_kind(kind), count)).collect()
+}
+
+fn list_problems(node: &Node, members: &[MemberStatus]) -> Vec<String> {
+    let mut problems = Vec::new();
+    let domain_count = BTreeSet::from_iter(members.iter().map(|member| &member.failure_domain)).len();
+    if domain_count < REQUIRED_DOMAIN_COUNT {
+        problems.push(format!(
+            "the nodes span {domain_count} of the {REQUIRED_DOMAIN_COUNT} failure domains that recording needs"
+        ));
+    }
+    if node.control.get_status().leader.is_none() {
+        problems.push("the control plane has no leader; ingest and queries continue on cached state".to_owned());
+    }
+    for MemberStatus { name, state, details, .. } in members {
+        if *state != NodeState::Up {
+            problems.push(format!("{name} is {}", state.as_str()));
+        }
+        let Some(details) = details else { continue };
+        problems.extend(details.problems.iter().map(|problem| format!("{name}: {problem}")));
+        if let Some(days) = details.days_until_full.filter(|days| *days < LOW_DAYS_UNTIL_FULL) {
+            problems.push(format!("{name}: its disk will be full in {days:.1} days at the current rate"));
+        }
+    }
+    problems
+}
+
+/// Asks every member for its status. `is_site_visible` selects the sites and findings of the result.
+pub(crate) async fn collect_cluster_status(
+    node: &Node,
+    is_site_visible: impl Fn(Option<&str>) -> bool,
+) -> ClusterStatus {
+    let state = node.control.get_state();
+    let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &GetStatus, STATUS_TIMEOUT));
+    let mut backlogs = BTreeMap::<RobotId, Backlog>::new();
+    let mut nodes = Vec::new();
+    for (member, response) in state.nodes.iter_members().zip(join_all(calls).await) {
+        let (details, robots) = response.ok().flatten().unzip();
+        // A robot has connections to several nodes, and declares its backlog on one or more.
+        for (robot, backlog) in robots.unwrap_or_default() {
+            let known = backlogs.entry(robot).or_default();
+            *known = backlog.max(*known);
+        }
+        nodes.push(MemberStatus {
+            id: member.id.0,
+            name: member.name.clone(),
+            failure_domain: member.failure_domain.clone(),
+            membership: member.status.as_str().to_owned(),
+            state: details.as_ref().map_or(NodeState::Down, |details| details.state),
+            details,
+        });
+    }
+    let details = || nodes.iter().filter_map(|member| member.details.as_ref());
+    let missing_copies = || details().filter_map(|details| details.missing_copies);
+    let backlog_bytes: f64 = backlogs.values().map(|backlog| backlog.bytes as f64).sum();
+    let backlog_rate: f64 = details().map(|details| details.backlog_bytes_per_second).sum();
+    let get_site_name = |robot: RobotId| Some(state.sites.get(state.robots.get(robot)?.get_site()?)?.name.as_str());
+    let sites = state.sites.iter().filter(|site| is_site_visible(Some(&site.name)));
+    let checkpoint_time = state.transparency.rounds.get_latest().map(|round| round.time_ns);
+    ClusterStatus {
+        fleet: state.fleet.name.clone(),
+        problems: list_problems(node, &nodes),
+        sites: sites.map(|site| summarize_site(&state, site, &backlogs)).collect(),
+        live_events_per_second: details().map(|details| details.live_events_per_second).sum(),
+        missing_copies: MissingCopies {
+            segment_count: missing_copies().map(|missing| missing.segment_count).sum(),
+            event_count: missing_copies().map(|missing| missing.event_count).sum(),
+        },
+        backlog_remaining_seconds: (backlog_bytes > 0.0 && backlog_rate > 0.0).then(|| backlog_bytes / backlog_rate),
+        pending_citations: details().map(|details| details.pending_citations).sum(),
+        findings: count_findings(&state, |robot| is_site_visible(robot.and_then(get_site_name))),
+        checkpoint_age_seconds: checkpoint_time
+            .map(|time| node.get_wall_time().saturating_sub(time).max(0) as f64 / NANOSECONDS_PER_SECOND as f64),
+        days_until_full: details().filter_map(|details| details.days_until_full).min_by(f64::total_cmp),
+        nodes,
+    }
+}

@@ -1,0 +1,455 @@
+//! The stitcher's rounds: examine new records, then check the citations whose target has arrived.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cbb_causality::ClockPolicy;
+use cbb_control_state::{ControlState, DEFAULT_CLOCK_ERROR_BOUND_NS};
+use cbb_format::{
+    ChainId, Finding, FindingKind, NodeId, RecordMetadata, SequenceRange, ShardId, StreamClass, StreamKey,
+};
+use cbb_platform::WorkClass;
+use cbb_storage::StreamStatus;
+use futures::StreamExt;
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::StitchError;
+use crate::messages::{CompareDigests, Comparison, ListArrivals};
+use crate::pending::{Arrival, PendingCitations, Row, Target};
+use crate::stitcher::{CALL_TIMEOUT, Shared, is_stitched};
+
+/// The pause after a round with little work.
+const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
+/// A round has a fixed cost per stream, so rounds become rarer as streams are added. A defect
+/// takes up to two rounds to report, one on each steward.
+const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
+const ROUND_INTERVAL_PER_STREAM: Duration = Duration::from_millis(4);
+const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
+/// The most entries of one stream that one round examines, so that old data cannot delay new data.
+const MAX_ENTRIES_PER_STREAM_AND_ROUND: u64 = 1 << 17;
+/// Records with this many entries on average are backlog: a live one has a tenth of a second.
+const MIN_BACKLOG_RECORD_ENTRIES: u64 = 128;
+/// The digest file is deleted when no backlog has arrived for this long.
+const DIGEST_FILE_TIMEOUT: Duration = Duration::from_secs(120);
+/// The most citations that are queued or compared at once.
+const BATCH_ROWS: usize = 1 << 16;
+/// The most exceptions of one citing stream that one round decodes. The rest stay pending.
+const MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND: usize = 64;
+const MAX_CONCURRENT_EXCEPTIONS: usize = 16;
+/// The streams that are read at once, to hide the latency of the disk.
+const MAX_CONCURRENT_READS: usize = 8;
+
+/// A chain with pending citations.
+#[derive(Clone)]
+struct Candidate {
+    target: Target,
+    stream: StreamKey,
+    arrival: Arrival,
+}
+
+struct Worker {
+    shared: Arc<Shared>,
+    pending: Arc<Mutex<PendingCitations>>,
+    shards: Vec<ShardId>,
+    store_version: u64,
+    /// The streams that may have unexamined entries.
+    changed_streams: BTreeMap<StreamKey, StreamStatus>,
+    /// The registry version at which the citations of unregistered chains were last classified.
+    registry_version: u64,
+    /// The number of registered chains per first byte at that version, for bytes that have such citations.
+    chain_counts: BTreeMap<u8, usize>,
+    exception_counts: BTreeMap<u32, usize>,
+}
+
+/// Runs until it is aborted.
+pub(crate) async fn run_worker(shared: Arc<Shared>) {
+    shared.load_checkpoint().await;
+    loop {
+        let error = Worker::new(shared.clone()).run_rounds().await;
+        tracing::warn!(%error, "lost the file of pending citations; examining their sources again");
+        shared.progress.lock().forget_unsettled();
+        tokio::time::sleep(CHECKPOINT_INTERVAL).await;
+    }
+}
+
+/// Returns the registered chain whose id starts with `prefix`.
+fn find_stream(state: &ControlState, prefix: u64) -> Option<StreamKey> {
+    let (chain, robot) = state.robots.find_chain_by_prefix(prefix.to_be_bytes())?;
+    Some(StreamKey { robot, chain, class: StreamClass::Sealed })
+}
+
+fn classify_prefix(state: &ControlState, prefix: u64) -> Target {
+    find_stream(state, prefix).map_or(Target::Unregistered(prefix.to_be_bytes()[0]), |_| Target::Chain(prefix))
+}
+
+impl Worker {
+    fn new(shared: Arc<Shared>) -> Self {
+        let (file_system, options) = (shared.platform.file_system.clone(), &shared.options);
+        let pending = PendingCitations::new(file_system, options.directory.clone(), options.max_buffered_citations);
+        Self {
+            shared,
+            pending: Arc::new(Mutex::new(pending)),
+            shards: Vec::new(),
+            store_version: 0,
+            changed_streams: BTreeMap::new(),
+            registry_version: 0,
+            chain_counts: BTreeMap::new(),
+            exception_counts: BTreeMap::new(),
+        }
+    }
+
+    /// Returns only if the pending citations cannot be written or read.
+    async fn run_rounds(mut self) -> io::Error {
+        let (mut checkpoint_time, mut checkpoint_revision) = (Instant::now(), 0);
+        loop {
+            let start = Instant::now();
+            match self.run_round().await {
+                Ok(interval) => tokio::time::sleep_until(start + interval).await,
+                Err(error) => return error,
+            }
+            let revision = self.shared.progress.lock().revision;
+            if checkpoint_time.elapsed() >= CHECKPOINT_INTERVAL && revision != checkpoint_revision {
+                self.shared.exchange_checkpoints(&self.shards).await;
+                self.shared.save_checkpoint().await;
+                (checkpoint_time, checkpoint_revision) = (Instant::now(), revision);
+            }
+        }
+    }
+
+    /// Returns the time from the start of this round to the start of the next.
+    async fn run_round(&mut self) -> io::Result<Duration> {
+        let shared = self.shared.clone();
+        let state = self.list_changes().await;
+        let stream_count = self.changed_streams.len() as u32;
+        let has_more = self.examine_streams(&state).await?;
+        self.check_citations(&state).await?;
+        let idle_file = shared.digest_file.lock().await.take_if(|(_, time)| time.elapsed() > DIGEST_FILE_TIMEOUT);
+        if let Some(file) = idle_file {
+            shared.platform.run_blocking(WorkClass::Background, || drop(file)).await;
+        }
+        let pending = self.pending.lock();
+        shared.counters.pending_count.store(pending.count_rows(), Ordering::Relaxed);
+        shared.counters.spilled_count.store(pending.count_spilled_rows(), Ordering::Relaxed);
+        shared.counters.round_entry_count.store(0, Ordering::Relaxed);
+        let interval = (ROUND_INTERVAL_PER_STREAM * stream_count).clamp(MIN_ROUND_INTERVAL, MAX_ROUND_INTERVAL);
+        Ok(if has_more { Duration::ZERO } else { interval })
+    }
+
+    /// Runs `operation`, which may block on the disk.
+    async fn update_pending<T: Send + 'static>(
+        &self,
+        operation: impl FnOnce(&mut PendingCitations) -> io::Result<T> + Send + 'static,
+    ) -> io::Result<T> {
+        let pending = self.pending.clone();
+        let job = move || {
+            let mut pending = pending.lock();
+            let output = operation(&mut pending)?;
+            pending.spill_if_full().map(|()| output)
+        };
+        self.shared.platform.run_blocking(WorkClass::Background, job).await
+    }
+
+    /// Updates `changed_streams`, and returns the control state that it used.
+    async fn list_changes(&mut self) -> Arc<ControlState> {
+        let state = self.shared.control.get_state();
+        let shards = self.shared.list_stewarded_shards(&state);
+        if shards != self.shards {
+            self.shared.exchange_checkpoints(&shards).await;
+            (self.shards, self.store_version) = (shards, 0);
+            self.changed_streams.clear();
+        }
+        if self.shared.store.get_version() != self.store_version {
+            let (version, streams) = self.shared.store.list_changed_streams(self.store_version);
+            // A peer can replicate a robot's records before this node's registry has the robot.
+            if streams.iter().all(|status| state.robots.get(status.key.robot).is_some()) {
+                self.store_version = version;
+            }
+            let streams = streams.into_iter().filter(|status| is_stitched(&state, &self.shards, &status.key));
+            self.changed_streams.extend(streams.map(|status| (status.key, status)));
+        }
+        state
+    }
+
+    /// Queues the citations of unexamined entries. Returns whether it left some for the next round.
+    async fn examine_streams(&mut self, state: &Arc<ControlState>) -> io::Result<bool> {
+        let shared = self.shared.clone();
+        let streams = std::mem::take(&mut self.changed_streams);
+        let examine = |status: StreamStatus| async {
+            let mut rows = Vec::new();
+            let result = shared.examine_stream(state, &status, &mut rows).await;
+            (status, rows, result)
+        };
+        let mut results = futures::stream::iter(streams.into_values()).map(examine).buffered(MAX_CONCURRENT_READS);
+        let (mut batch, mut has_more) = (Vec::new(), false);
+        while let Some((status, rows, result)) = results.next().await {
+            batch.extend(rows);
+            if batch.len() >= BATCH_ROWS {
+                self.queue_rows(state, std::mem::take(&mut batch)).await?;
+            }
+            match result {
+                Ok(true) => continue,
+                Ok(false) => has_more = true,
+                Err(error) => {
+                    tracing::debug!(robot = %status.key.robot, %error, "cannot examine a stream")
+                }
+            }
+            self.changed_streams.insert(status.key, status);
+        }
+        self.queue_rows(state, batch).await?;
+        Ok(has_more)
+    }
+
+    async fn queue_rows(&self, state: &Arc<ControlState>, mut rows: Vec<Row>) -> io::Result<()> {
+        if rows.is_empty() {
+            return Ok(());
+        }
+        let state = state.clone();
+        let insert = move |pending: &mut PendingCitations| {
+            rows.sort_unstable_by_key(|row| row.chain_prefix);
+            for rows in rows.chunk_by(|left, right| left.chain_prefix == right.chain_prefix) {
+                pending.insert_rows(classify_prefix(&state, rows[0].chain_prefix), rows);
+            }
+            Ok(())
+        };
+        self.update_pending(insert).await
+    }
+
+    /// Moves citations of chains that have been registered since to those chains.
+    async fn reclassify_unregistered(&mut self, state: &Arc<ControlState>) -> io::Result<()> {
+        if std::mem::replace(&mut self.registry_version, state.registry_version) == state.registry_version {
+            return Ok(());
+        }
+        let targets = self.pending.lock().list_targets();
+        for target in targets {
+            let Target::Unregistered(byte) = target else {
+                continue;
+            };
+            let mut start = ChainId([0; 32]);
+            start.0[0] = byte;
+            let chain_count = state.robots.iter_chains_from(start).take_while(|(chain, _)| chain.0[0] == byte).count();
+            if self.chain_counts.insert(byte, chain_count) != Some(chain_count) {
+                let state = state.clone();
+                let classify = move |row: &Row| classify_prefix(&state, row.chain_prefix);
+                self.update_pending(move |pending| pending.reclassify_rows(target, classify)).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Checks every citation whose target has been examined.
+    async fn check_citations(&mut self, state: &Arc<ControlState>) -> io::Result<()> {
+        self.reclassify_unregistered(state).await?;
+        self.exception_counts.clear();
+        let mut stewards: BTreeMap<ShardId, Option<NodeId>> = BTreeMap::new();
+        let mut targets_by_steward: BTreeMap<NodeId, Vec<(Target, StreamKey)>> = BTreeMap::new();
+        for target in self.pending.lock().list_targets() {
+            let Target::Chain(prefix) = target else {
+                continue;
+            };
+            if let Some(stream) = find_stream(state, prefix)
+                && let Some(shard) = state.get_robot_shard(stream.robot)
+            {
+                let find_steward = || shard.replicas.into_iter().find(|node| self.shared.control.is_node_live(*node));
+                if let Some(steward) = *stewards.entry(shard.id).or_insert_with(find_steward) {
+                    targets_by_steward.entry(steward).or_default().push((target, stream));
+                }
+            }
+        }
+        for (steward, targets) in targets_by_steward {
+            self.check_with_steward(steward, targets).await?;
+        }
+        if self.pending.lock().count_spilled_rows() > 0 {
+            self.update_pending(PendingCitations::compact_one_file).await?;
+        }
+        Ok(())
+    }
+
+    async fn check_with_steward(&mut self, node: NodeId, targets: Vec<(Target, StreamKey)>) -> io::Result<()> {
+        let request = ListArrivals(targets.iter().map(|(_, stream)| *stream).collect());
+        // A short timeout, so that a paused node does not delay the findings about others.
+        let Ok(arrivals) = self.shared.mesh.call(node, &request, MAX_ROUND_INTERVAL).await else {
+            return Ok(());
+        };
+        let create = |((target, stream), arrival)| Candidate { target, stream, arrival };
+        let mut candidates: Vec<Candidate> = targets.into_iter().zip(arrivals).map(create).collect();
+        while !candidates.is_empty() {
+            let runs;
+            (runs, candidates) = self.update_pending(move |pending| take_runs(pending, candidates)).await?;
+            let undecided = self.check_runs(node, runs).await;
+            let targets: BTreeSet<Target> = undecided.iter().map(|row| Target::Chain(row.chain_prefix)).collect();
+            candidates.retain(|candidate| !targets.contains(&candidate.target));
+            self.queue_rows(&self.shared.control.get_state(), undecided).await?;
+        }
+        Ok(())
+    }
+
+    /// Has `node` compare sorted runs of citations, and returns those that remain undecided.
+    async fn check_runs(&mut self, node: NodeId, runs: Vec<(StreamKey, Vec<Row>)>) -> Vec<Row> {
+        if runs.is_empty() {
+            return Vec::new();
+        }
+        let shared = &self.shared;
+        let list_digests = |rows: &[Row]| rows.iter().map(|row| (row.target_sequence, row.token_digest)).collect();
+        let request = CompareDigests(runs.iter().map(|(stream, rows)| (*stream, list_digests(rows))).collect());
+        let comparisons = shared.mesh.call(node, &request, CALL_TIMEOUT).await.unwrap_or_default();
+        let comparisons = comparisons.into_iter().chain(std::iter::repeat(Comparison::Unknown));
+        let rows = runs.iter().flat_map(|(stream, rows)| rows.iter().map(move |row| (stream, row)));
+        let (mut undecided, mut exceptions, mut resolved_count) = (Vec::new(), Vec::new(), 0);
+        {
+            let mut progress = shared.progress.lock();
+            progress.revision += 1;
+            for ((target, row), comparison) in rows.zip(comparisons) {
+                let source = &mut progress.sources[row.source_index as usize];
+                if comparison == Comparison::Equal {
+                    source.remove_pending(row.source_sequence);
+                    resolved_count += 1;
+                    continue;
+                }
+                let exception_count = self.exception_counts.entry(row.source_index).or_default();
+                if comparison == Comparison::Different && *exception_count < MAX_EXCEPTIONS_PER_SOURCE_AND_ROUND {
+                    *exception_count += 1;
+                    exceptions.push((*row, source.stream, *target));
+                } else {
+                    undecided.push(*row);
+                }
+            }
+        }
+        shared.counters.resolved_count.fetch_add(resolved_count, Ordering::Relaxed);
+
+        let report =
+            |(row, source, target)| async move { (row, shared.report_exception(row, source, target, node).await) };
+        let mut reports = futures::stream::iter(exceptions).map(report).buffered(MAX_CONCURRENT_EXCEPTIONS);
+        while let Some((row, result)) = reports.next().await {
+            match result {
+                Ok(()) => shared.progress.lock().sources[row.source_index as usize].remove_pending(row.source_sequence),
+                Err(error) => {
+                    tracing::debug!(%node, %error, "cannot classify a citation");
+                    undecided.push(row);
+                }
+            }
+        }
+        undecided
+    }
+}
+
+type Runs = Vec<(StreamKey, Vec<Row>)>;
+
+/// Takes about one batch of decidable citations, and returns the candidates that may have more.
+fn take_runs(pending: &mut PendingCitations, mut candidates: Vec<Candidate>) -> io::Result<(Runs, Vec<Candidate>)> {
+    let (mut runs, mut row_count) = (Vec::new(), 0);
+    while row_count < BATCH_ROWS
+        && let Some(candidate) = candidates.pop()
+    {
+        let (mut rows, has_more) = pending.take_decidable_rows(candidate.target, &candidate.arrival, BATCH_ROWS)?;
+        rows.sort_unstable_by_key(|row| row.target_sequence);
+        row_count += rows.len();
+        if !rows.is_empty() {
+            runs.push((candidate.stream, rows));
+        }
+        if has_more {
+            candidates.push(candidate);
+            break;
+        }
+    }
+    Ok((runs, candidates))
+}
+
+impl Shared {
+    /// Appends the citations of unexamined entries to `rows`, newest range first, and returns
+    /// whether the stream is done. The caller must queue `rows` even after an error.
+    async fn examine_stream(
+        &self,
+        state: &ControlState,
+        status: &StreamStatus,
+        rows: &mut Vec<Row>,
+    ) -> Result<bool, StitchError> {
+        let robot = state.robots.get(status.key.robot);
+        let site = robot.and_then(|robot| state.sites.get(robot.get_site()?));
+        let error_bound_ns = site.map_or(DEFAULT_CLOCK_ERROR_BOUND_NS, |site| site.clock_error_bound_ns);
+        let policy = ClockPolicy::new(error_bound_ns, robot.map_or(i64::MIN, |robot| robot.enrolled_at));
+        let mut entry_count = 0;
+        for &range in self.find_unexamined(status).get_ranges().iter().rev() {
+            let mut next_sequence = Some(range.first);
+            while let Some(first) = next_sequence {
+                if entry_count >= MAX_ENTRIES_PER_STREAM_AND_ROUND || rows.len() >= BATCH_ROWS {
+                    return Ok(false);
+                }
+                let mut records;
+                (records, next_sequence) =
+                    self.read_digests(&status.key, SequenceRange::new(first, range.last)).await?;
+                for tombstone in records.extract_if(.., |record| crate::target::is_tombstone(record)) {
+                    let mut progress = self.progress.lock();
+                    let source_index = progress.get_index(status.key) as usize;
+                    progress.sources[source_index].examined.insert(tombstone.summary.range.sequences);
+                }
+                let sequences = SequenceRange::new(first, next_sequence.map_or(range.last, |next| next - 1));
+                entry_count += sequences.get_count();
+                if sequences.get_count() >= records.len().max(1) as u64 * MIN_BACKLOG_RECORD_ENTRIES {
+                    self.file_digests(status.key, &records).await;
+                }
+                let anomalies = self.examine_records(status.key, sequences, &records, &policy, rows);
+                // The branches of a fork have different clocks.
+                let is_forked =
+                    || self.store.list_streams(status.key.robot).iter().any(|it| it.key == status.key && it.is_forked);
+                for finding in anomalies.into_iter().filter(|_| !is_forked()) {
+                    self.report_new_finding(state, finding).await?;
+                }
+                tokio::task::consume_budget().await;
+            }
+        }
+        Ok(true)
+    }
+
+    /// Marks the part of `records` within `sequences` as examined, and returns their clock anomalies.
+    fn examine_records(
+        &self,
+        stream: StreamKey,
+        sequences: SequenceRange,
+        records: &[RecordMetadata],
+        policy: &ClockPolicy,
+        rows: &mut Vec<Row>,
+    ) -> Vec<Finding> {
+        self.counters.round_entry_count.fetch_add(sequences.get_count(), Ordering::Relaxed);
+        let mut progress = self.progress.lock();
+        progress.revision += 1;
+        let source_index = progress.get_index(stream);
+        let cache_capacity = self.options.max_cached_digests / (2 * progress.sources.len());
+        let source = &mut progress.sources[source_index as usize];
+        let mut findings = Vec::new();
+        for record in records {
+            let summary = &record.summary;
+            let first_sequence = summary.range.sequences.first;
+            for citation in record.iter_citation_digests() {
+                let source_sequence = first_sequence + u64::from(citation.entry_index);
+                if sequences.contains(source_sequence) {
+                    source.add_pending(source_sequence);
+                    rows.push(Row {
+                        chain_prefix: u64::from_be_bytes(citation.chain_prefix),
+                        target_sequence: citation.target_sequence,
+                        source_sequence,
+                        source_index,
+                        target_boot: citation.target_boot,
+                        token_digest: citation.token_digest,
+                    });
+                }
+            }
+            source.digests.insert(first_sequence, record.get_token_digests(), cache_capacity);
+            source.head_boot = source.head_boot.max(summary.last.boot);
+            summary.range.sequences.intersect(&sequences).into_iter().for_each(|range| source.examined.insert(range));
+            if let Some(cause) = source.clock.observe(summary, policy) {
+                let boot = summary.last.boot;
+                let detail =
+                    format!("boot {boot}, seen at sequence {}: {}", summary.range.sequences.last, cause.describe());
+                findings.push(Finding {
+                    discriminator: boot.into(),
+                    ..self.create_finding(FindingKind::ClockAnomaly, stream, detail)
+                });
+            }
+        }
+        findings
+    }
+}

@@ -1,0 +1,277 @@
+//! Has the log's head cosigned by witnesses and timestamped, on the Raft leader. A slow or
+//! unreachable outside party delays only its own attestations.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cbb_control_state::{AttestationKind, Command, ControlState, TimestampService, TransparencyCommand, Witness};
+use cbb_format::{Finding, FindingKind};
+use cbb_merkle::witness::{ADD_CHECKPOINT_PATH, AddCheckpoint};
+use cbb_merkle::{Note, NoteSignature, build_timestamp_request, extract_timestamp_token};
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::LogError;
+use crate::context::Context;
+use crate::log_reader::{LogReader, sign_head};
+use crate::records::RecordBody;
+
+const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
+/// How long other witnesses may still answer after the threshold is met.
+const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
+const RETRY_DELAY: Duration = Duration::from_secs(1);
+const WARNING_INTERVAL: Duration = Duration::from_secs(60);
+const QUOTED_CHARACTER_COUNT: usize = 200;
+const MAX_TOKEN_BYTES: usize = 64 << 10;
+
+/// The answer of a server outside the cluster.
+#[derive(Debug, Clone)]
+pub struct HttpResponse {
+    /// The HTTP status code.
+    pub status: u16,
+    /// The body.
+    pub body: Vec<u8>,
+}
+
+/// Sends requests to witnesses and timestamp authorities.
+#[async_trait::async_trait]
+pub trait HttpClient: Send + Sync {
+    /// Posts `body`, with a timeout and a limit on the response's size. The error names the cause.
+    async fn post_bytes(&self, url: &str, content_type: &str, body: Vec<u8>) -> Result<HttpResponse, String>;
+}
+
+/// A checkpoint for which outside parties vouch.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AttestedCheckpoint {
+    /// The signed note, with any cosignatures.
+    pub note: String,
+    /// An RFC 3161 token over the note's text, or nothing.
+    pub token: Vec<u8>,
+}
+
+impl RecordBody for AttestedCheckpoint {
+    const EVENT_TYPE: &'static str = "cbb.log.attestation.v1";
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    for kind in [AttestationKind::Cosignatures, AttestationKind::Timestamp] {
+        let attester =
+            Attester { context: context.clone(), kind, witness_sizes: Mutex::default(), warned_at: Mutex::default() };
+        context.tasks.spawn(attester.run());
+    }
+}
+
+struct Attester {
+    context: Arc<Context>,
+    kind: AttestationKind,
+    /// The size that each witness, by name, last cosigned or reported.
+    witness_sizes: Mutex<BTreeMap<String, u64>>,
+    /// When each outside party's failure was last logged.
+    warned_at: Mutex<BTreeMap<String, Instant>>,
+}
+
+impl Attester {
+    async fn run(self) {
+        let control = &self.context.control;
+        let (mut states, mut failure_count) = (control.subscribe(), 0);
+        loop {
+            let Ok(state) = states.wait_for(|state| self.has_work(state)).await.map(|state| state.clone()) else {
+                return;
+            };
+            let delay = match control.is_leader() {
+                true => self.attest_head(state, failure_count).await,
+                false => Ok(RETRY_DELAY),
+            };
+            let delay = delay.unwrap_or_else(|error| {
+                failure_count += usize::from(matches!(error, LogError::Save(_)));
+                tracing::warn!(%error, "cannot record an attested checkpoint");
+                RETRY_DELAY
+            });
+            sleep(delay).await;
+        }
+    }
+
+    fn has_work(&self, state: &ControlState) -> bool {
+        let log = &state.transparency;
+        let is_enabled = match self.kind {
+            AttestationKind::Cosignatures => !log.settings.witnesses.is_empty(),
+            AttestationKind::Timestamp => log.settings.timestamp_service.is_some(),
+        };
+        is_enabled && log.get_attestations(self.kind).get_log_position() < log.frontier.get_size()
+    }
+
+    /// Attests the head of `state`, and returns the delay until the next attempt.
+    async fn attest_head(&self, state: Arc<ControlState>, failure_count: usize) -> Result<Duration, LogError> {
+        let (context, log, note) = (&self.context, &state.transparency, sign_head(&state));
+        let (attested, delay) = match (self.kind, &log.settings.timestamp_service) {
+            (AttestationKind::Timestamp, Some(service)) => {
+                let token = self
+                    .request_timestamp(service, &note)
+                    .await
+                    .map_err(|cause| self.note_failure("the timestamp authority", &cause));
+                let attested = token.ok().map(|token| AttestedCheckpoint { note: note.to_string(), token });
+                (attested, Duration::from_secs(service.interval_seconds.into()))
+            }
+            _ => {
+                let attested = self
+                    .collect_cosignatures(&state, note)
+                    .await
+                    .map(|note| AttestedCheckpoint { note: note.to_string(), token: Vec::new() });
+                let delay = if attested.is_some() { Duration::ZERO } else { RETRY_DELAY };
+                (attested, delay)
+            }
+        };
+        if let Some((attested, shard)) = attested.zip(context.choose_log_shard(failure_count)) {
+            let history = log.get_attestations(self.kind);
+            let address = context.save_record(shard, history, attested).await?;
+            let command = TransparencyCommand::Attest {
+                kind: self.kind,
+                expected_size: history.get_log_position(),
+                size: log.frontier.get_size(),
+                address,
+                time_ns: context.get_time(),
+            };
+            context.control.propose(Command::Transparency(command)).await?;
+        }
+        Ok(delay)
+    }
+
+    async fn request_timestamp(&self, service: &TimestampService, note: &Note) -> Result<Vec<u8>, String> {
+        let request = build_timestamp_request(note.text.as_bytes());
+        let response = self.context.http.post_bytes(&service.url, "application/timestamp-query", request).await?;
+        if response.status != 200 || response.body.len() > MAX_TOKEN_BYTES {
+            return Err(format!("status {} with {} bytes", response.status, response.body.len()));
+        }
+        let token = extract_timestamp_token(&response.body).map_err(|error| error.to_string())?;
+        service.authority.verify_token(&token, note.text.as_bytes()).map_err(|error| error.to_string())?;
+        Ok(token)
+    }
+
+    /// Returns `note` with its cosignatures, if they meet the threshold.
+    async fn collect_cosignatures(&self, state: &Arc<ControlState>, note: Note) -> Option<Note> {
+        let settings = &state.transparency.settings;
+        let threshold = settings.witness_threshold.max(1);
+        let mut cosigned = note.clone();
+        let note = &note;
+        let request = |witness| async move { (witness, self.request_cosignature(state, witness, note).await) };
+        let mut requests: FuturesUnordered<_> = settings.witnesses.iter().map(request).collect();
+        let (mut deadline, mut cosignature_count) = (Instant::now() + WITNESS_TIMEOUT, 0);
+        while let Ok(Some((witness, result))) = timeout_at(deadline, requests.next()).await {
+            match result {
+                Ok(cosignature) => {
+                    cosigned.signatures.push(cosignature);
+                    cosignature_count += 1;
+                    if cosignature_count == threshold {
+                        deadline = Instant::now() + STRAGGLER_TIMEOUT;
+                    }
+                }
+                Err(cause) => self.note_failure(witness.key.name(), &cause),
+            }
+        }
+        if cosignature_count < threshold && !requests.is_empty() {
+            self.note_failure(
+                "the witnesses",
+                &format!("{} did not answer within {WITNESS_TIMEOUT:?}", requests.len()),
+            );
+        }
+        (cosignature_count >= threshold).then_some(cosigned)
+    }
+
+    async fn request_cosignature(
+        &self,
+        state: &Arc<ControlState>,
+        witness: &Witness,
+        note: &Note,
+    ) -> Result<NoteSignature, String> {
+        let (name, size) = (witness.key.name(), state.transparency.frontier.get_size());
+        let url = format!("{}/{ADD_CHECKPOINT_PATH}", witness.url.trim_end_matches('/'));
+        let mut old_size =
+            self.witness_sizes.lock().get(name).copied().filter(|&known_size| known_size <= size).unwrap_or(0);
+        // The first attempt may only learn the witness's size.
+        for _ in 0..2 {
+            let proof = LogReader::new(&self.context, state.clone())
+                .prove_consistency(old_size, size)
+                .await
+                .map_err(|error| error.to_string())?;
+            let request = AddCheckpoint { old_size, proof, note: note.clone() };
+            let response = self.context.http.post_bytes(&url, "text/plain", request.to_string().into_bytes()).await?;
+            let text = String::from_utf8_lossy(&response.body);
+            match (response.status, text.trim_end().parse::<u64>()) {
+                (200, _) => {
+                    self.witness_sizes.lock().insert(name.to_owned(), size);
+                    return extract_cosignature(witness, note, &text);
+                }
+                (409, Ok(witness_size)) if witness_size != old_size && witness_size <= size => {
+                    old_size = witness_size;
+                    self.witness_sizes.lock().insert(name.to_owned(), old_size);
+                }
+                (409, Ok(witness_size)) if witness_size > size && !self.is_beyond_log(witness_size).await => {
+                    break;
+                }
+                (409 | 422, witness_size) => {
+                    return Err(self.report_refusal(witness, witness_size.unwrap_or(old_size), &request).await);
+                }
+                (status, _) => {
+                    return Err(format!(
+                        "status {status}: {:?}",
+                        text.chars().take(QUOTED_CHARACTER_COUNT).collect::<String>()
+                    ));
+                }
+            }
+        }
+        Err("another node is submitting checkpoints".to_owned())
+    }
+
+    /// Whether `size` certainly exceeds the log's. A deposed leader sees such sizes too.
+    async fn is_beyond_log(&self, size: u64) -> bool {
+        let control = &self.context.control;
+        control.confirm_version().await.is_ok() && size > control.get_state().transparency.frontier.get_size()
+    }
+
+    /// Records a finding, once for each size at which the witness has stopped. Returns its text.
+    async fn report_refusal(&self, witness: &Witness, witness_size: u64, request: &AddCheckpoint) -> String {
+        let context = &self.context;
+        let detail = format!(
+            "witness {} refuses the log as inconsistent with the checkpoint of size {witness_size} that it cosigned",
+            witness.key.name()
+        );
+        let evidence = request.note.to_string().into_bytes();
+        let finding = Finding {
+            discriminator: u64::from_le_bytes(*witness.key.public_key().first_chunk().expect("a key has 32 bytes"))
+                ^ witness_size,
+            evidence: evidence[..evidence.len().min(Finding::MAX_EVIDENCE_BYTES)].to_vec().into(),
+            ..Finding::new(FindingKind::WitnessRefusal, context.mesh.get_node_id(), context.get_time(), detail.clone())
+        };
+        match context.control.report_finding(finding).await {
+            Ok(()) => detail,
+            Err(error) => format!("{detail}; cannot record the finding: {error}"),
+        }
+    }
+
+    fn note_failure(&self, party: &str, cause: &str) {
+        self.context.stats.attestation_failure_count.fetch_add(1, Ordering::Relaxed);
+        let mut warned_at = self.warned_at.lock();
+        if warned_at.get(party).is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
+            warned_at.insert(party.to_owned(), Instant::now());
+            tracing::warn!(party, cause, "a checkpoint was not attested");
+        }
+    }
+}
+
+/// Returns the valid cosignature of `witness` among the signature `lines`.
+fn extract_cosignature(witness: &Witness, note: &Note, lines: &str) -> Result<NoteSignature, String> {
+    let signatures = NoteSignature::parse_lines(lines).map_err(|error| error.to_string())?;
+    let cosignature = signatures
+        .into_iter()
+        .find(|line| line.names_key(&witness.key))
+        .ok_or("the response has no cosignature by the configured key")?;
+    Note { text: note.text.clone(), signatures: vec![cosignature.clone()] }
+        .verify_key(&witness.key)
+        .map_err(|error| error.to_string())?;
+    Ok(cosignature)
+}

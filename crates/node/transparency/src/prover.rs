@@ -1,0 +1,436 @@
+//! Assembles the log proofs of a bundle.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{AttestationKind, ControlState, History, RecordLink};
+use cbb_format::{ChainId, RobotId, SequenceRange, SequenceSet, ShardId, SiteId};
+use cbb_merkle::{
+    CheckpointProofs, LeafProof, LogEntry, LogProofs, Note, RosterProof, ShardProof, TimestampLink,
+    TimestampedCheckpoint,
+};
+use cbb_platform::WorkClass;
+use cbb_protocol::{MeshLane, Rpc};
+use futures::{StreamExt, TryStreamExt, stream};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, timeout_at};
+
+use crate::LogError;
+use crate::attestation::AttestedCheckpoint;
+use crate::context::Context;
+use crate::error::skip_lost;
+use crate::log_reader::{LogReader, sign_frontier};
+use crate::rosters::RosterSource;
+use crate::sequencer::{RequestRosters, Round};
+use crate::shard_tree::{ShardTree, StreamLeaves};
+
+/// The most of [`ProofRequest::timeout`] that is spent on witnesses, once everything is logged.
+pub const COSIGNATURE_TIMEOUT: Duration = Duration::from_secs(8);
+const MAX_CONCURRENT_SHARDS: usize = 64;
+const MAX_CONCURRENT_ROUNDS: usize = 8;
+/// How long a replica may take to search its trees. On another node, each step of the search would transfer one.
+const REPLICA_TIMEOUT: Duration = Duration::from_secs(1);
+/// The same if this node is a replica too.
+const PEER_TIMEOUT: Duration = Duration::from_millis(100);
+const ROSTER_REQUEST_TIMEOUT: Duration = Duration::from_millis(500);
+/// Rosters are logged at least every 20 rounds. A site that has none after this many did not exist yet.
+const MAX_ROSTER_SEARCH_ROUNDS: usize = 64;
+
+/// Entries of one chain that a bundle holds.
+#[derive(Debug, Clone, Copy)]
+pub struct RangeRequest {
+    /// The chain's robot.
+    pub robot: RobotId,
+    /// The chain.
+    pub chain: ChainId,
+    /// The entries.
+    pub sequences: SequenceRange,
+}
+
+/// What a bundle needs from the log.
+#[derive(Debug, Clone)]
+pub struct ProofRequest {
+    /// The site whose roster is proven, if any.
+    pub site: Option<SiteId>,
+    /// The roster is the first one logged at or after this time, or else the latest. It is not in the future.
+    pub window_end_ns: i64,
+    /// The proofs have each leaf that overlaps one of these. A leaf may extend beyond them.
+    pub ranges: Vec<RangeRequest>,
+    /// How long to wait until everything is logged and witnessed. What is still missing then is left
+    /// out or unwitnessed, and the verifier says so.
+    pub timeout: Duration,
+}
+
+/// The requested entries of one shard.
+#[derive(Default, Serialize, Deserialize)]
+struct ShardRanges(BTreeMap<(RobotId, ChainId), SequenceSet>);
+
+/// Asks a replica, which has the shard's trees, for the proofs of `ranges`.
+#[derive(Serialize, Deserialize)]
+struct ProveShard {
+    history: Arc<History>,
+    ranges: ShardRanges,
+    window_end_ns: i64,
+}
+
+impl Rpc for ProveShard {
+    const METHOD: &'static str = "log.prove_shard";
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = Result<Vec<ShardProof>, String>;
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, request: ProveShard| async move {
+        context.search_trees(request).await.map_err(|error| error.to_string())
+    });
+}
+
+impl ShardRanges {
+    /// Returns how many of the entries `tree` and its predecessors hold. An entry that is saved in
+    /// several classes or branches counts in each. The count never decreases along a shard's history.
+    fn count_logged(&self, tree: &ShardTree) -> u64 {
+        let count = |(_, row, requested): (_, &StreamLeaves, &SequenceSet)| {
+            let logged = row.logged.0.iter().flat_map(SequenceSet::get_ranges);
+            let common = logged.flat_map(|logged| requested.get_ranges().iter().filter_map(|it| it.intersect(logged)));
+            common.map(|range| range.get_count()).sum::<u64>()
+        };
+        self.join_streams(tree).map(count).sum()
+    }
+
+    /// Returns each stream of `tree` that has requested entries, with the index of its first leaf and those entries.
+    fn join_streams<'a>(
+        &'a self,
+        tree: &'a ShardTree,
+    ) -> impl Iterator<Item = (u64, &'a StreamLeaves, &'a SequenceSet)> {
+        let (mut requests, mut leaf_count) = (self.0.iter().peekable(), 0);
+        tree.streams.iter().filter_map(move |row| {
+            let (key, first_leaf_index) = ((row.stream.robot, row.stream.chain), leaf_count);
+            leaf_count += row.leaves.len() as u64;
+            while requests.next_if(|(requested, _)| **requested < key).is_some() {}
+            let (_, sequences) = requests.peek().filter(|(requested, _)| **requested == key)?;
+            Some((first_leaf_index, row, *sequences))
+        })
+    }
+
+    fn is_fully_logged(&self, tree: &ShardTree) -> bool {
+        self.0.iter().all(|(&(robot, chain), sequences)| {
+            let levels = tree.iter_chain(robot, chain).flat_map(|row| &row.logged.0);
+            levels.fold(sequences.clone(), |rest, level| rest.subtract(level)).is_empty()
+        })
+    }
+
+    fn prove_leaves(&self, tree: &ShardTree) -> Result<Vec<LeafProof>, LogError> {
+        let mut proofs = Vec::new();
+        for (first_leaf_index, row, requested) in self.join_streams(tree) {
+            for (leaf_index, leaf) in (first_leaf_index..).zip(row.iter_leaves()) {
+                if requested.overlaps(SequenceRange::new(leaf.first_sequence, leaf.last_sequence)) {
+                    proofs.push(LeafProof { leaf, leaf_index, path: tree.get_tree().prove_inclusion(leaf_index)? });
+                }
+            }
+        }
+        Ok(proofs)
+    }
+}
+
+fn group_by_shard(state: &ControlState, ranges: &[RangeRequest]) -> BTreeMap<ShardId, ShardRanges> {
+    let mut shards = BTreeMap::<ShardId, ShardRanges>::new();
+    for range in ranges {
+        if let Some(robot) = state.robots.get(range.robot) {
+            shards
+                .entry(robot.shard)
+                .or_default()
+                .0
+                .entry((range.robot, range.chain))
+                .or_default()
+                .insert(range.sequences);
+        }
+    }
+    shards
+}
+
+impl Context {
+    pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
+        let deadline = Instant::now() + request.timeout;
+        let state = self.wait_until_logged(request, deadline).await?;
+        let searches = group_by_shard(&state, &request.ranges)
+            .into_iter()
+            .map(|(shard, ranges)| self.prove_shard(&state, shard, ranges, request.window_end_ns));
+        let searches = stream::iter(Vec::from_iter(searches)).buffered(MAX_CONCURRENT_SHARDS).try_concat();
+        let mut roster_reader = LogReader::new(self, state.clone());
+        let (shards, roster) = futures::join!(searches, find_roster(&mut roster_reader, request));
+        let (shards, roster): (Vec<ShardProof>, _) = (shards?, skip_lost(roster)?.flatten());
+        self.prefetch_rounds(&state, shards.iter().map(|proof| proof.log_index).collect()).await;
+
+        let last_index =
+            shards.iter().map(|proof| proof.log_index).chain(roster.iter().map(|proof| proof.log_index)).max();
+        let is_witnessed = |state: &Arc<ControlState>| {
+            let log = &state.transparency;
+            log.settings.witnesses.is_empty()
+                || last_index < Some(log.get_attestations(AttestationKind::Cosignatures).get_log_position())
+        };
+        let deadline = deadline.min(Instant::now() + COSIGNATURE_TIMEOUT);
+        let _ = timeout_at(deadline, self.control.subscribe().wait_for(is_witnessed)).await;
+
+        let mut assembler = Assembler {
+            reader: LogReader::new(self, self.control.get_state()),
+            checkpoints: BTreeMap::new(),
+            satisfies_policy: BTreeMap::new(),
+        };
+        for proof in shards {
+            let paths = skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default();
+            for (proof, (size, path)) in std::iter::repeat_n(proof, paths.len()).zip(paths) {
+                assembler.get_checkpoint(size).shards.push(ShardProof { path, ..proof });
+            }
+        }
+        if let Some(proof) = roster {
+            for (size, path) in skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default() {
+                assembler.get_checkpoint(size).rosters.push(RosterProof { path, ..proof.clone() });
+            }
+        }
+        assembler.finish().await
+    }
+
+    /// Caches the rounds that hold the entries at `indexes`. One by one, each would cost a round trip.
+    async fn prefetch_rounds(&self, state: &Arc<ControlState>, mut indexes: Vec<u64>) {
+        indexes.sort_unstable();
+        let reads = indexes.chunks(indexes.len() / MAX_CONCURRENT_ROUNDS + 1).map(|indexes| async move {
+            let mut reader = LogReader::new(self, state.clone());
+            for &index in indexes {
+                // The read that needs the round reports its failure.
+                if reader.read_round(index).await.is_err() {
+                    break;
+                }
+            }
+        });
+        futures::future::join_all(Vec::from_iter(reads)).await;
+    }
+
+    /// Returns the first state whose log has the requested ranges and roster, or that at `deadline`.
+    pub async fn wait_until_logged(
+        &self,
+        request: &ProofRequest,
+        deadline: Instant,
+    ) -> Result<Arc<ControlState>, LogError> {
+        if request.timeout.is_zero() {
+            return Ok(self.control.get_state());
+        }
+        let mut states = self.control.subscribe();
+        loop {
+            let state = states.borrow_and_update().clone();
+            let log = &state.transparency;
+            let lacks_roster = state.shards.iter().len() > 0
+                && log.roster_round.is_none_or(|round| round.time_ns < request.window_end_ns);
+            if lacks_roster && let Some(leader) = self.control.get_status().leader {
+                let _ = timeout_at(deadline, self.mesh.call(leader, &RequestRosters, ROSTER_REQUEST_TIMEOUT)).await;
+            }
+            let mut is_logged = !lacks_roster;
+            for (shard, ranges) in group_by_shard(&state, &request.ranges) {
+                is_logged = match log.get_trees(shard).get_latest() {
+                    Some(latest) if is_logged => {
+                        let tree = skip_lost(self.read_record::<ShardTree>(latest.address).await)?;
+                        tree.is_some_and(|tree| ranges.is_fully_logged(&tree))
+                    }
+                    _ => false,
+                };
+            }
+            let next_round = states.wait_for(|next| next.transparency.rounds.get_latest() != log.rounds.get_latest());
+            if is_logged || !timeout_at(deadline, next_round).await.is_ok_and(|result| result.is_ok()) {
+                return Ok(state.clone());
+            }
+        }
+    }
+
+    pub async fn list_leaf_sequences(&self, range: RangeRequest, time_ns: i64) -> Result<SequenceSet, LogError> {
+        let (state, mut sequences) = (self.control.get_state(), SequenceSet::default());
+        for (shard, ranges) in group_by_shard(&state, &[range]) {
+            for LeafProof { leaf, .. } in
+                self.prove_shard(&state, shard, ranges, time_ns).await?.iter().flat_map(|proof| &proof.leaves)
+            {
+                sequences.insert(SequenceRange::new(leaf.first_sequence, leaf.last_sequence));
+            }
+        }
+        Ok(sequences)
+    }
+
+    /// Returns the proofs, still without paths in the log, from each tree that logged some of `ranges`.
+    async fn prove_shard(
+        &self,
+        state: &ControlState,
+        shard: ShardId,
+        ranges: ShardRanges,
+        window_end_ns: i64,
+    ) -> Result<Vec<ShardProof>, LogError> {
+        let request = ProveShard { history: state.transparency.get_trees(shard), ranges, window_end_ns };
+        let replicas = state.shards.get(shard).map_or(&[][..], |shard| &shard.replicas);
+        // The first live replica built the trees, and has the recent ones decoded and hashed.
+        for &node in replicas.iter().filter(|&&node| self.control.is_node_live(node)) {
+            if node == self.mesh.get_node_id() {
+                break;
+            }
+            let timeout = if replicas.contains(&self.mesh.get_node_id()) { PEER_TIMEOUT } else { REPLICA_TIMEOUT };
+            if let Ok(Ok(proofs)) = self.mesh.call(node, &request, timeout).await {
+                return Ok(proofs);
+            }
+        }
+        self.search_trees(request).await
+    }
+
+    async fn search_trees(&self, request: ProveShard) -> Result<Vec<ShardProof>, LogError> {
+        let ProveShard { history, ranges, window_end_ns } = request;
+        let trees = self.find_count_increases(&history, window_end_ns, |tree| ranges.count_logged(tree)).await?;
+        let prove_trees = move || {
+            let mut proofs = Vec::new();
+            for (link, tree) in trees {
+                let leaves = ranges.prove_leaves(&tree)?;
+                if !leaves.is_empty() {
+                    proofs.push(ShardProof {
+                        shard_root: tree.get_root(),
+                        log_index: link.log_position,
+                        path: Vec::new(),
+                        leaves,
+                    });
+                }
+            }
+            Ok(proofs)
+        };
+        self.platform.run_blocking(WorkClass::Query, prove_trees).await
+    }
+}
+
+/// Returns the roster of the request's site, still without its path in the log.
+async fn find_roster(reader: &mut LogReader<'_>, request: &ProofRequest) -> Result<Option<RosterProof>, LogError> {
+    let (Some(site), Some(latest)) = (request.site, reader.state.transparency.roster_round) else {
+        return Ok(None);
+    };
+    let is_late_enough = |link: &RecordLink| link.time_ns >= request.window_end_ns || link.number >= latest.number;
+    let Some(first_round) = reader.find_round(is_late_enough).await? else {
+        return Ok(None);
+    };
+    let mut next_index = first_round.start.get_size();
+    for _ in 0..MAX_ROSTER_SEARCH_ROUNDS {
+        if next_index >= latest.log_position {
+            break;
+        }
+        let round = reader.read_round(next_index).await?;
+        if let Some(proof) = open_roster(reader.context, &round, site).await? {
+            return Ok(Some(proof));
+        }
+        next_index = round.get_extension().get_indexes().end;
+    }
+    let latest_round = reader.read_round(latest.log_position - 1).await?;
+    open_roster(reader.context, &latest_round, site).await
+}
+
+async fn open_roster(context: &Context, round: &Round, SiteId(site): SiteId) -> Result<Option<RosterProof>, LogError> {
+    let commitment = (round.start.get_size()..).zip(&round.entries).find_map(|(log_index, entry)| match entry {
+        LogEntry::Roster(commitment) if commitment.site == site => Some((log_index, *commitment)),
+        _ => None,
+    });
+    let Some((log_index, commitment)) = commitment else {
+        return Ok(None);
+    };
+    let mut source = round.rosters.get(&site).cloned();
+    if let Some(RosterSource::Round(address)) = source {
+        source = context.read_record::<Round>(address).await?.rosters.get(&site).cloned();
+    }
+    let Some(RosterSource::Inline(roster)) = source else {
+        return Err(LogError::Corrupt(format!("entry {log_index} has no roster bytes")));
+    };
+    Ok(Some(RosterProof {
+        site,
+        registry_version: commitment.registry_version,
+        time_ns: commitment.time_ns,
+        roster: roster.into(),
+        log_index,
+        path: Vec::new(),
+    }))
+}
+
+/// Groups log entries under the checkpoints that prove them.
+struct Assembler<'a> {
+    reader: LogReader<'a>,
+    checkpoints: BTreeMap<u64, CheckpointProofs>,
+    /// Whether the cosignatures of each checkpoint, by size, meet the present threshold.
+    satisfies_policy: BTreeMap<u64, bool>,
+}
+
+impl Assembler<'_> {
+    fn get_checkpoint(&mut self, size: u64) -> &mut CheckpointProofs {
+        self.checkpoints.get_mut(&size).expect("prove_entry adds each size that it returns")
+    }
+
+    /// Returns the checkpoint sizes and inclusion proofs for entry `index`. That is the first
+    /// witnessed checkpoint, which shows the earliest time; and the latest one too, if the witnesses
+    /// have changed since. An entry that is not witnessed is proven in the head of its own round.
+    async fn prove_entry(&mut self, index: u64) -> Result<Vec<(u64, Vec<cbb_merkle::Hash>)>, LogError> {
+        let (context, state) = (self.reader.context, self.reader.state.clone());
+        let history = state.transparency.get_attestations(AttestationKind::Cosignatures);
+        let mut sizes = Vec::new();
+        if let Some((first, attested)) =
+            context.find_first_record::<AttestedCheckpoint>(history, |link| link.log_position > index).await?
+        {
+            sizes.push(self.add_checkpoint(first.log_position, || attested.note.clone()));
+            let is_sufficient = *self.satisfies_policy.entry(first.log_position).or_insert_with(|| {
+                count_cosigners(&state, &attested.note) >= state.transparency.settings.witness_threshold
+            });
+            if let Some(latest) = history.get_latest().filter(|latest| !is_sufficient && *latest != first) {
+                let attested = context.read_record::<AttestedCheckpoint>(latest.address).await?;
+                sizes.push(self.add_checkpoint(latest.log_position, || attested.note.clone()));
+            }
+        } else {
+            let round = self.reader.read_round(index).await?;
+            let frontier = round.get_extension().compute_frontier();
+            sizes.push(self.add_checkpoint(frontier.get_size(), || sign_frontier(&state, &frontier).to_string()));
+        }
+        let mut proofs = Vec::new();
+        for size in sizes {
+            proofs.push((size, self.reader.prove_inclusion(index, size).await?));
+        }
+        Ok(proofs)
+    }
+
+    fn add_checkpoint(&mut self, size: u64, get_note: impl FnOnce() -> String) -> u64 {
+        self.checkpoints.entry(size).or_insert_with(|| CheckpointProofs {
+            note: get_note(),
+            timestamp: None,
+            shards: Vec::new(),
+            rosters: Vec::new(),
+        });
+        size
+    }
+
+    /// Links each checkpoint to the first timestamped one that extends it.
+    async fn finish(mut self) -> Result<LogProofs, LogError> {
+        let history = self.reader.state.transparency.get_attestations(AttestationKind::Timestamp).clone();
+        let (mut proofs, mut timestamped_size) = (LogProofs::default(), 0);
+        for (size, mut checkpoint) in self.checkpoints {
+            if timestamped_size < size
+                && let Some((link, attested)) = self
+                    .reader
+                    .context
+                    .find_first_record::<AttestedCheckpoint>(&history, |link| link.log_position >= size)
+                    .await?
+            {
+                let note: Note = attested.note.parse().map_err(|error| {
+                    LogError::Corrupt(format!("timestamped checkpoint {}: {error}", link.log_position))
+                })?;
+                proofs.timestamps.push(TimestampedCheckpoint { text: note.text, token: attested.token.clone() });
+                timestamped_size = link.log_position;
+            }
+            if timestamped_size >= size {
+                let path = self.reader.prove_consistency(size, timestamped_size).await?;
+                checkpoint.timestamp = Some(TimestampLink { index: proofs.timestamps.len() - 1, path });
+            }
+            proofs.checkpoints.push(checkpoint);
+        }
+        Ok(proofs)
+    }
+}
+
+/// Returns how many of the present witnesses have a line in `note`. They were verified on receipt.
+fn count_cosigners(state: &ControlState, note: &str) -> usize {
+    let signatures = note.parse::<Note>().map(|note| note.signatures).unwrap_or_default();
+    let witnesses = state.transparency.settings.witnesses.iter();
+    witnesses.filter(|witness| signatures.iter().any(|line| line.names_key(&witness.key))).count()
+}

@@ -1,0 +1,183 @@
+//! Saves the log's records as entries of recorder robots, reads them from any replica, and searches
+//! the skip lists that they form.
+
+use std::any::Any;
+use std::ops::Deref;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use bytes::Bytes;
+use cbb_control_state::{History, RecordAddress, RecordLink};
+use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, ShardId, StreamClass, StreamKey};
+use cbb_platform::WorkClass;
+use cbb_protocol::{MeshLane, Rpc};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use crate::LogError;
+use crate::context::Context;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(2);
+const CACHE_BYTES: u64 = 64 << 20;
+/// About how much larger a decoded record is than its encoding, with the tree built from it.
+const DECODED_SIZE_FACTOR: u64 = 4;
+
+/// The content of one kind of record.
+pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// The entry's type, which also names the version of the encoding.
+    const EVENT_TYPE: &'static str;
+}
+
+/// A record, with the history that precedes it.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Record<T> {
+    pub history: History,
+    pub body: T,
+}
+
+impl<T> Deref for Record<T> {
+    type Target = T;
+
+    fn deref(&self) -> &T {
+        &self.body
+    }
+}
+
+type CachedRecord = (Arc<dyn Any + Send + Sync>, u64);
+
+#[derive(Clone)]
+struct RecordWeighter;
+
+impl quick_cache::Weighter<RecordAddress, CachedRecord> for RecordWeighter {
+    fn weight(&self, _: &RecordAddress, (_, encoded_length): &CachedRecord) -> u64 {
+        encoded_length * DECODED_SIZE_FACTOR
+    }
+}
+
+/// Decoded records. A record never changes.
+pub(crate) struct RecordCache(
+    parking_lot::Mutex<quick_cache::unsync::Cache<RecordAddress, CachedRecord, RecordWeighter>>,
+);
+
+impl Default for RecordCache {
+    fn default() -> Self {
+        Self(quick_cache::unsync::Cache::with_weighter(CACHE_BYTES, RecordWeighter).into())
+    }
+}
+
+/// Asks a replica for the segment that holds a record.
+#[derive(Serialize, Deserialize)]
+struct ReadSegment {
+    robot: RobotId,
+    address: RecordAddress,
+}
+
+impl Rpc for ReadSegment {
+    const METHOD: &'static str = "log.read_segment";
+    const LANE: MeshLane = MeshLane::Query;
+    type Response = Result<Option<Bytes>, String>;
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, ReadSegment { robot, address }| async move {
+        let stream = StreamKey { robot, chain: address.chain, class: StreamClass::Sealed };
+        let page = context
+            .store
+            .read_records(&stream, SequenceRange::new(address.sequence, address.sequence), usize::MAX)
+            .await;
+        Ok(page.map_err(|error| error.to_string())?.records.pop().map(|record| record.segment))
+    });
+}
+
+/// Returns the record at `address` from its segment, and the length of its encoding.
+fn decode_record<T: RecordBody>(
+    bytes: Bytes,
+    address: RecordAddress,
+) -> Result<(Record<T>, u64), Box<dyn std::error::Error + Send + Sync>> {
+    let mut decoded = DecodedSegment::default();
+    decoded.decode_unverified(&Segment::parse(bytes)?)?;
+    let entry = decoded
+        .iter_entries()
+        .find(|entry| entry.header.sequence == address.sequence && entry.event_type == T::EVENT_TYPE);
+    let payload = entry.and_then(|entry| entry.payload.get_bytes()).ok_or("the entry has another type")?;
+    Ok((postcard::from_bytes(payload)?, payload.len() as u64))
+}
+
+impl Context {
+    /// Saves `body` as the successor of `history`, in `shard`. It is part of the log only once the
+    /// control state links to the returned address.
+    pub async fn save_record<T: RecordBody>(
+        &self,
+        shard: ShardId,
+        history: &History,
+        body: T,
+    ) -> Result<RecordAddress, LogError> {
+        let record = Record { history: history.clone(), body };
+        let payload = postcard::to_stdvec(&record).expect("serialization to a Vec cannot fail");
+        let token = self.replica.save_recorder_entry(shard, T::EVENT_TYPE, &payload).await?;
+        let address = RecordAddress { shard, chain: token.chain, sequence: token.sequence };
+        self.stats.record_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
+        self.cache.0.lock().insert(address, (Arc::new(record), payload.len() as u64));
+        Ok(address)
+    }
+
+    /// Returns the shard for the log's own records: preferably one of this node, and another after
+    /// each failure. There is none until a robot is enrolled.
+    pub fn choose_log_shard(&self, failure_count: usize) -> Option<ShardId> {
+        let state = self.control.get_state();
+        let shards = state.shards.iter_node(self.mesh.get_node_id()).chain(state.shards.iter());
+        shards.map(|shard| shard.id).nth(failure_count % state.shards.iter().len().max(1))
+    }
+
+    /// Reads a record from the cache, or from the first replica that has it.
+    pub async fn read_record<T: RecordBody>(&self, address: RecordAddress) -> Result<Arc<Record<T>>, LogError> {
+        let cached = self.cache.0.lock().get(&address).map(|(record, _)| record.clone());
+        if let Some(Ok(record)) = cached.map(Arc::downcast) {
+            return Ok(record);
+        }
+        let bytes = self.fetch_segment(address).await?;
+        let decoded = self.platform.run_blocking(WorkClass::Query, move || decode_record::<T>(bytes, address)).await;
+        let (record, encoded_length) =
+            decoded.map_err(|error| LogError::Corrupt(format!("{} at {address:?}: {error}", T::EVENT_TYPE)))?;
+        let record = Arc::new(record);
+        self.cache.0.lock().insert(address, (record.clone(), encoded_length));
+        Ok(record)
+    }
+
+    async fn fetch_segment(&self, address: RecordAddress) -> Result<Bytes, LogError> {
+        let state = self.control.get_state();
+        let shard = state.shards.get(address.shard).ok_or(LogError::Lost { address })?;
+        let mut nodes = Vec::from_iter(shard.list_nodes());
+        nodes.sort_by_key(|&node| (node != self.mesh.get_node_id(), !self.control.is_node_live(node)));
+        let mut error = LogError::Lost { address };
+        for node in nodes {
+            let response =
+                self.mesh.call(node, &ReadSegment { robot: shard.recorder_robot, address }, READ_TIMEOUT).await;
+            match response.map_err(|error| error.to_string()).flatten() {
+                Ok(Some(bytes)) => return Ok(bytes),
+                Ok(None) => {}
+                Err(cause) => error = LogError::Unavailable { address, cause },
+            }
+        }
+        Err(error)
+    }
+
+    /// Returns the oldest record of `history` whose link satisfies `predicate`, which must then also
+    /// hold for all later ones.
+    pub async fn find_first_record<T: RecordBody>(
+        &self,
+        history: &History,
+        predicate: impl Fn(&RecordLink) -> bool,
+    ) -> Result<Option<(RecordLink, Arc<Record<T>>)>, LogError> {
+        let find_link = |history: &History| history.get_links().iter().copied().find(&predicate);
+        let mut found = None;
+        let mut next_link = find_link(history);
+        while let Some(link) = next_link {
+            let record = self.read_record::<T>(link.address).await?;
+            next_link = find_link(&record.history);
+            found = Some((link, record));
+        }
+        Ok(found)
+    }
+}

@@ -1,0 +1,112 @@
+//! The handle through which the rest of a node uses the log.
+
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_consensus::Control;
+use cbb_control_state::{AttestationKind, ControlState};
+use cbb_merkle::{LogEntry, LogProofs};
+use cbb_platform::Platform;
+use cbb_protocol::Mesh;
+use cbb_replica::Replica;
+use cbb_storage::Store;
+
+use crate::attestation::AttestedCheckpoint;
+use crate::context::Context;
+use crate::error::skip_lost;
+use crate::log_reader::LogReader;
+use crate::{HttpClient, LogError, ProofRequest, Stats, attestation, records, sequencer, tree_builder};
+
+/// A node's part in the transparency log. Clones share it.
+#[derive(Clone)]
+pub struct Transparency(Arc<Context>);
+
+impl Transparency {
+    /// Starts the tasks of the log. `http` is used only if witnesses or timestamps are configured.
+    pub fn start(
+        platform: Platform,
+        mesh: Mesh,
+        control: Control,
+        store: Store,
+        replica: Replica,
+        http: Arc<dyn HttpClient>,
+    ) -> Self {
+        let context = Arc::new(Context {
+            platform,
+            mesh,
+            control,
+            store,
+            replica,
+            http,
+            cache: Default::default(),
+            inbox: Default::default(),
+            unlogged_counts: Default::default(),
+            stats: Default::default(),
+            tasks: Default::default(),
+        });
+        records::start(&context);
+        crate::prover::start(&context);
+        sequencer::start(&context);
+        attestation::start(&context);
+        context.tasks.spawn(tree_builder::supervise_shards(context.clone()));
+        Self(context)
+    }
+
+    /// Stops the tasks. Other nodes take over their work.
+    pub fn shutdown(&self) {
+        self.0.tasks.stop();
+    }
+
+    /// Returns the proofs for a bundle.
+    pub async fn prove(&self, request: &ProofRequest) -> Result<LogProofs, LogError> {
+        self.0.prove(request).await
+    }
+
+    /// Has the rosters logged at or after `time_ns`. Returns false if that takes longer than `timeout`.
+    pub async fn wait_for_rosters(&self, time_ns: i64, timeout: Duration) -> bool {
+        let request = ProofRequest { site: Default::default(), window_end_ns: time_ns, ranges: Vec::new(), timeout };
+        let state = self.0.wait_until_logged(&request, tokio::time::Instant::now() + timeout).await;
+        state.is_ok_and(|state| state.transparency.roster_round.is_some_and(|round| round.time_ns >= time_ns))
+    }
+
+    /// Returns the entries of the leaves that overlap `range`, which was logged at about `time_ns`.
+    pub async fn list_leaf_sequences(
+        &self,
+        range: crate::RangeRequest,
+        time_ns: i64,
+    ) -> Result<cbb_format::SequenceSet, LogError> {
+        self.0.list_leaf_sequences(range, time_ns).await
+    }
+
+    /// Reads what [`Self::prove`] will need for a window of the site `site_name` that ends at `time_ns`.
+    pub async fn prefetch_records(&self, site_name: &str, time_ns: i64) {
+        if let Some(site) = self.0.control.get_state().sites.get_by_name(site_name) {
+            self.0.prefetch_records(site.id, time_ns).await;
+        }
+    }
+
+    /// Returns the latest checkpoint of `state` that enough witnesses have cosigned, as a signed note.
+    pub async fn read_witnessed_checkpoint(&self, state: &ControlState) -> Result<Option<String>, LogError> {
+        let Some(latest) = state.transparency.get_attestations(AttestationKind::Cosignatures).get_latest() else {
+            return Ok(None);
+        };
+        let record = skip_lost(self.0.read_record::<AttestedCheckpoint>(latest.address).await)?;
+        Ok(record.map(|record| record.note.clone()))
+    }
+
+    /// Returns the entries from `indexes` that the log of `state` has.
+    pub async fn read_entries(&self, state: Arc<ControlState>, indexes: Range<u64>) -> Result<Vec<LogEntry>, LogError> {
+        LogReader::new(&self.0, state).read_entries(indexes).await
+    }
+
+    /// Returns how many saved entries this node has found unlogged and has not logged since.
+    pub fn count_unlogged_entries(&self) -> u64 {
+        self.0.unlogged_counts.lock().values().sum()
+    }
+
+    /// Returns the counters.
+    pub fn get_stats(&self) -> &Stats {
+        &self.0.stats
+    }
+}

@@ -1,0 +1,285 @@
+//! Builds the trees of the shards of which this node is the steward.
+//!
+//! The work is the difference between what the store holds and what the shard's latest tree lists
+//! as logged, so a new steward continues exactly where the last committed tree ends.
+
+use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
+use std::sync::Arc;
+use std::sync::atomic::Ordering;
+use std::time::Duration;
+
+use cbb_control_state::{ControlState, History};
+use cbb_format::{Seal, Segment, SequenceRange, SequenceSet, ShardId, StreamKey};
+use cbb_platform::WorkClass;
+use cbb_storage::{StoreError, StreamStatus};
+use futures::{StreamExt, stream};
+
+use crate::LogError;
+use crate::context::{Context, create_timer};
+use crate::sequencer::Submission;
+use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge_segments};
+
+/// With the sequencer's interval, this bounds the time from saving data to its checkpoint.
+const TREE_INTERVAL: Duration = Duration::from_secs(2);
+/// If a shard has no new tree for this long, every replica logs what it holds. A steward whose disk is
+/// full or has failed stays live, but holds nothing new.
+const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
+const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
+const STEWARD_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// Bounds the size of a record. A shard with more work builds the next tree without a pause.
+const MAX_TREE_LEAVES: usize = 16_384;
+const MAX_METADATA_BYTES_PER_STREAM: usize = 1 << 20;
+/// Bounds the reads for a robot that changes zones constantly. Its earlier stays share one leaf.
+const MAX_STAYS_PER_LEAF: usize = 16;
+const MAX_CONCURRENT_READS: usize = 8;
+
+/// Keeps one task running for each shard of which this node is the steward, or whose log has stalled.
+pub(crate) async fn supervise_shards(context: Arc<Context>) {
+    let mut timer = create_timer(STEWARD_CHECK_INTERVAL);
+    // For each shard: its latest tree, and when this node first saw that tree or last took over.
+    let mut latest_trees = BTreeMap::new();
+    loop {
+        let now = timer.tick().await;
+        let (state, previous_trees) = (context.control.get_state(), std::mem::take(&mut latest_trees));
+        for shard in state.shards.iter_node(context.mesh.get_node_id()) {
+            let latest = state.transparency.get_trees(shard.id).get_latest();
+            let since = match previous_trees.get(&shard.id) {
+                Some(&(tree, since)) if tree == latest => since,
+                _ => now,
+            };
+            let is_stalled = now >= since + TAKEOVER_DELAY;
+            latest_trees.insert(shard.id, (latest, if is_stalled { now } else { since }));
+            if (is_stalled || context.replica.is_steward(shard.id))
+                && let Entry::Vacant(entry) = context.unlogged_counts.lock().entry(shard.id)
+            {
+                entry.insert(0);
+                let builder = TreeBuilder { context: context.clone(), shard: shard.id };
+                context.tasks.spawn(builder.run());
+            }
+        }
+    }
+}
+
+struct TreeBuilder {
+    context: Arc<Context>,
+    shard: ShardId,
+}
+
+/// One stream's new leaves.
+struct StreamProgress {
+    stream: StreamKey,
+    held: BranchLevels,
+    leaves: Vec<StreamLeaf>,
+    /// The sequences for which `leaves` cover every branch.
+    sequences: SequenceSet,
+    is_complete: bool,
+}
+
+impl TreeBuilder {
+    /// Logs what is saved, and repeats that while this node is the steward.
+    async fn run(self) {
+        let mut timer = create_timer(TREE_INTERVAL);
+        loop {
+            timer.tick().await;
+            match self.log_saved_ranges().await {
+                Ok(true) => {
+                    timer.reset_immediately();
+                    continue;
+                }
+                Ok(false) => {}
+                Err(error) => {
+                    tracing::warn!(shard = %self.shard, %error, "cannot build a shard tree")
+                }
+            }
+            if !self.context.replica.is_steward(self.shard) {
+                break;
+            }
+        }
+        self.context.unlogged_counts.lock().remove(&self.shard);
+    }
+
+    /// Builds and commits one tree, if there is anything to log. Returns whether work remains.
+    async fn log_saved_ranges(&self) -> Result<bool, LogError> {
+        let context = self.context.clone();
+        let state = context.control.get_state();
+        let history = state.transparency.get_trees(self.shard);
+        let mut streams = self.load_logged_ranges(&state, &history).await?;
+        let robots = state.robots.iter_shard(self.shard).filter(|robot| !robot.is_recorder);
+        let statuses = robots.flat_map(|robot| context.store.list_streams(robot.id));
+        let work: Vec<_> = statuses.filter_map(|status| find_unlogged_ranges(status, &streams)).collect();
+        let unlogged_count = work.iter().map(|(_, _, unlogged)| unlogged.get_count()).sum();
+        context.unlogged_counts.lock().insert(self.shard, unlogged_count);
+        let mut results = stream::iter(work)
+            .map(|(status, held, unlogged)| read_leaves(&context, status, held, unlogged))
+            .buffered(MAX_CONCURRENT_READS);
+
+        let (mut leaf_count, mut has_more) = (0, false);
+        while let Some(result) = results.next().await {
+            // A damaged stream waits for its repair without delaying the others.
+            let Ok(progress) =
+                result.inspect_err(|error| tracing::warn!(%error, "cannot read a stream for its shard tree"))
+            else {
+                continue;
+            };
+            let StreamProgress { stream, held, leaves, sequences, is_complete } = progress;
+            let create_row = || StreamLeaves { stream, logged: BranchLevels::default(), leaves: Vec::new() };
+            let row = streams.entry(stream).or_insert_with(create_row);
+            row.logged.insert_part(&held, &sequences);
+            leaf_count += leaves.len();
+            row.leaves = leaves;
+            has_more |= !is_complete || leaf_count >= MAX_TREE_LEAVES;
+            if leaf_count >= MAX_TREE_LEAVES {
+                break;
+            }
+        }
+        if leaf_count == 0 {
+            return Ok(false);
+        }
+        let tree = ShardTree::new(self.shard, context.get_time(), streams.into_values().collect());
+        // A fork makes the builder log old segments again, so their receipts show no delay.
+        let unforked = tree.streams.iter().filter(|row| row.logged.0.len() == 1).flat_map(|row| &row.leaves);
+        let first_receipt = unforked.map(|leaf| leaf.first_received_ns).min().unwrap_or(i64::MAX);
+        // A storm starves the background class for longer than a checkpoint may take.
+        let (root, tree) = context.platform.run_blocking(WorkClass::Repair, move || (tree.get_root(), tree)).await;
+        let address = context.save_record(self.shard, &history, tree).await?;
+        if self.commit_tree(Submission { previous: history.get_latest(), address, root }).await {
+            context.stats.tree_count.fetch_add(1, Ordering::Relaxed);
+            context.stats.leaf_count.fetch_add(leaf_count as u64, Ordering::Relaxed);
+            let delay_ns = context.platform.clock.get_wall_time().saturating_sub(first_receipt).max(0);
+            context.stats.max_delay_ms.fetch_max(delay_ns as u64 / 1_000_000, Ordering::Relaxed);
+            if !has_more {
+                context.unlogged_counts.lock().insert(self.shard, 0);
+            }
+        }
+        Ok(has_more)
+    }
+
+    /// Returns the logged ranges of the robots that are in the shard, without leaves.
+    async fn load_logged_ranges(
+        &self,
+        state: &ControlState,
+        history: &History,
+    ) -> Result<BTreeMap<StreamKey, StreamLeaves>, LogError> {
+        let Some(latest) = history.get_latest() else {
+            return Ok(BTreeMap::new());
+        };
+        let tree = match self.context.read_record::<ShardTree>(latest.address).await {
+            Err(error @ LogError::Lost { .. }) => {
+                tracing::error!(%error, "logging the whole shard again");
+                return Ok(BTreeMap::new());
+            }
+            result => result?,
+        };
+        let is_in_shard =
+            |row: &&StreamLeaves| state.robots.get(row.stream.robot).is_some_and(|robot| robot.shard == self.shard);
+        let copy_row = |row: &StreamLeaves| {
+            (row.stream, StreamLeaves { stream: row.stream, logged: row.logged.clone(), leaves: Vec::new() })
+        };
+        Ok(tree.streams.iter().filter(is_in_shard).map(copy_row).collect())
+    }
+
+    /// Submits a tree until the shard's history changes, and returns whether that tree changed it.
+    async fn commit_tree(&self, submission: Submission) -> bool {
+        let Context { control, mesh, .. } = &*self.context;
+        let mut states = control.subscribe();
+        let get_latest = |state: &ControlState| state.transparency.get_trees(self.shard).get_latest();
+        loop {
+            if let Some(leader) = control.get_status().leader {
+                // The control state tells the outcome, and a lost request is repeated.
+                let _ = mesh.call(leader, &submission, RESUBMISSION_INTERVAL).await;
+            }
+            let change = states.wait_for(|state| get_latest(state) != submission.previous);
+            if tokio::time::timeout(RESUBMISSION_INTERVAL, change).await.is_ok() {
+                return get_latest(&control.get_state()).is_some_and(|latest| latest.address == submission.address);
+            }
+        }
+    }
+}
+
+/// Returns what the stream holds and what of that is not logged, unless everything is.
+fn find_unlogged_ranges(
+    status: StreamStatus,
+    streams: &BTreeMap<StreamKey, StreamLeaves>,
+) -> Option<(StreamStatus, BranchLevels, SequenceSet)> {
+    let ranges = status.ranges.iter().map(|range| range.sequences);
+    // Without a fork, overlapping ranges hold the same entries.
+    let held = if status.is_forked { BranchLevels::from_ranges(ranges) } else { BranchLevels(vec![ranges.collect()]) };
+    let unlogged = held.subtract(streams.get(&status.key).map_or(&BranchLevels::default(), |row| &row.logged));
+    (!unlogged.is_empty()).then_some((status, held, unlogged))
+}
+
+/// Returns the leaves over the segments of `sequences`, up to a limit.
+async fn read_leaves(
+    context: &Context,
+    status: StreamStatus,
+    held: BranchLevels,
+    mut sequences: SequenceSet,
+) -> Result<StreamProgress, StoreError> {
+    let (mut summaries, mut remaining_bytes, mut next_sequence) = (Vec::new(), MAX_METADATA_BYTES_PER_STREAM, None);
+    for &range in sequences.get_ranges() {
+        if remaining_bytes == 0 || next_sequence.is_some() {
+            next_sequence.get_or_insert(range.first);
+            break;
+        }
+        let page = context.store.read_metadata(&status.key, range, remaining_bytes).await?;
+        remaining_bytes =
+            remaining_bytes.saturating_sub(page.records.iter().map(|record| record.get_bytes().len()).sum());
+        next_sequence = page.next_sequence;
+        summaries.extend(page.records.into_iter().map(|record| record.summary));
+    }
+    if let Some(next_sequence) = next_sequence {
+        sequences.remove(SequenceRange::new(next_sequence, u64::MAX));
+    }
+    let leaves = bind_seals(context, &status, merge_segments(&summaries, &held)).await?;
+    Ok(StreamProgress { stream: status.key, held, leaves, sequences, is_complete: next_sequence.is_none() })
+}
+
+/// Returns the seal at the end of `leaf`, from whichever branch of a forked `stream` has it.
+async fn read_branch_seal(
+    context: &Context,
+    stream: &StreamKey,
+    leaf: &StreamLeaf,
+) -> Result<Option<Seal>, StoreError> {
+    let end = SequenceRange::new(leaf.sequences.last, leaf.sequences.last);
+    let records = context.store.read_records(stream, end, usize::MAX).await?.records.into_iter();
+    let mut seals = records.filter_map(|record| Segment::parse(record.segment).ok()?.seals.pop());
+    Ok(seals.find(|seal| seal.body.hash.0 == leaf.last_hash))
+}
+
+/// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a stay ends inside one of
+/// its segments. A proof of absence needs that seal, and only a leaf's last seal is logged.
+async fn bind_seals(
+    context: &Context,
+    status: &StreamStatus,
+    mut leaves: Vec<StreamLeaf>,
+) -> Result<Vec<StreamLeaf>, StoreError> {
+    // Each request is the index of a leaf, and the sequence of its last seal or of an earlier one.
+    let mut requests: Vec<(usize, u64)> = leaves.iter().map(|leaf| leaf.sequences.last).enumerate().collect();
+    for _ in 0..MAX_STAYS_PER_LEAF {
+        if requests.is_empty() {
+            break;
+        }
+        let positions = requests.iter().map(|&(_, sequence)| (status.key, sequence));
+        let seals = context.store.read_seals(positions.collect()).await?;
+        for ((mut index, sequence), seal) in std::mem::take(&mut requests).into_iter().zip(seals) {
+            let Some(seal) = seal else { continue };
+            if sequence < leaves[index].sequences.last {
+                let sequences = SequenceRange::new(leaves[index].sequences.first, sequence);
+                leaves[index].sequences.first = sequence + 1;
+                leaves.push(StreamLeaf { sequences, last_hash: seal.body.hash.0, ..leaves[index] });
+                index = leaves.len() - 1;
+            }
+            let leaf = &mut leaves[index];
+            let is_other_branch = seal.body.hash.0 != leaf.last_hash;
+            let seal = if is_other_branch { read_branch_seal(context, &status.key, leaf).await? } else { Some(seal) };
+            let Some(seal) = seal else { continue };
+            leaf.seal_digest = cbb_crypto::sha256(&[&seal.get_signed_message()]).0;
+            if !status.is_forked && seal.body.zone_since_sequence > leaf.sequences.first {
+                requests.push((index, seal.body.zone_since_sequence - 1));
+            }
+        }
+    }
+    leaves.sort_by_key(|leaf| leaf.sequences.first);
+    Ok(leaves)
+}

@@ -1,0 +1,204 @@
+//! A witness's files: its key, the latest checkpoint of each log, and its reports.
+
+use std::fs::{DirBuilder, File, OpenOptions};
+use std::io::{self, Write};
+use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
+use std::path::{Path, PathBuf};
+
+use cbb_crypto::sha256;
+use cbb_merkle::{KeyKind, Note, NoteError, NoteSigner};
+use cbb_platform::Platform;
+use serde::{Deserialize, Serialize};
+
+const KEY_FILE: &str = "key.json";
+const CHECKPOINT_DIRECTORY: &str = "checkpoints";
+const REPORT_DIRECTORY: &str = "reports";
+/// Anybody can replay signed checkpoints, so each kind of report has its own limit.
+const MAX_REPORTS_PER_KIND: usize = 1000;
+
+/// A witness's directory cannot be used.
+#[derive(Debug, thiserror::Error)]
+pub enum DirectoryError {
+    /// A file cannot be read or written, or is damaged.
+    #[error("{path}: {cause}")]
+    File { path: PathBuf, cause: io::Error },
+    /// The directory has no key.
+    #[error("{0} has no witness key; create one with `cbb witness init`")]
+    NotInitialized(PathBuf),
+    /// The directory's key has another name.
+    #[error("{path} already holds the key of witness {name:?}")]
+    OtherName { path: PathBuf, name: String },
+    /// Two processes with one key could cosign two views of a log.
+    #[error("another witness is running in {0}")]
+    Locked(PathBuf),
+    /// The name cannot be part of a key.
+    #[error(transparent)]
+    Name(#[from] NoteError),
+}
+
+fn describe_failure<E: Into<io::Error>>(path: &Path) -> impl FnOnce(E) -> DirectoryError {
+    move |cause| DirectoryError::File { path: path.to_owned(), cause: cause.into() }
+}
+
+#[derive(Serialize, Deserialize)]
+struct KeyFile {
+    name: String,
+    #[serde(with = "hex::serde")]
+    seed: [u8; 32],
+}
+
+/// What a refused checkpoint shows.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ReportKind {
+    /// The log signed two roots for one size. The report proves it to anybody.
+    Rewritten,
+    /// A larger checkpoint came with a proof that does not verify.
+    Inconsistent,
+    /// A smaller checkpoint arrived. A delayed or replayed request looks the same.
+    RolledBack,
+}
+
+/// A validly signed checkpoint that the witness refused.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Report {
+    /// When it arrived, by the witness's clock.
+    pub time: jiff::Timestamp,
+    /// The log.
+    pub origin: String,
+    /// What it shows.
+    pub kind: ReportKind,
+    /// The cause, in one sentence.
+    pub detail: String,
+    /// The latest checkpoint that the witness had cosigned, as a signed note.
+    pub cosigned_checkpoint: Option<String>,
+    /// The refused `add-checkpoint` request.
+    pub request: String,
+}
+
+/// An initialized directory.
+pub struct WitnessDirectory {
+    pub(crate) platform: Platform,
+    path: PathBuf,
+    signer: NoteSigner,
+}
+
+impl WitnessDirectory {
+    /// Creates the directory with a new key named `name`, or opens it if it has such a key.
+    pub fn create(path: &Path, name: &str) -> Result<Self, DirectoryError> {
+        match Self::open(path) {
+            Ok(directory) if directory.signer.verifier_key().name() != name => {
+                return Err(DirectoryError::OtherName {
+                    path: path.to_owned(),
+                    name: directory.signer.verifier_key().name().to_owned(),
+                });
+            }
+            Err(DirectoryError::NotInitialized(_)) => {}
+            result => return result,
+        }
+        let key = KeyFile { name: name.to_owned(), seed: Platform::system().generate_random() };
+        NoteSigner::new(name, KeyKind::Witness, &key.seed)?;
+        let write_files = || {
+            for subdirectory in [CHECKPOINT_DIRECTORY, REPORT_DIRECTORY] {
+                DirBuilder::new().recursive(true).mode(0o700).create(path.join(subdirectory))?;
+            }
+            let mut file = OpenOptions::new().write(true).create_new(true).mode(0o600).open(path.join(KEY_FILE))?;
+            file.write_all(&serde_json::to_vec(&key)?)?;
+            file.sync_all()?;
+            File::open(path)?.sync_all()
+        };
+        write_files().map_err(describe_failure::<io::Error>(path))?;
+        Self::open(path)
+    }
+
+    /// Opens a directory that [`Self::create`] has made.
+    pub fn open(path: &Path) -> Result<Self, DirectoryError> {
+        let key_path = path.join(KEY_FILE);
+        let bytes = read_optional_file(&key_path)?.ok_or_else(|| DirectoryError::NotInitialized(path.to_owned()))?;
+        // The parser's message could quote the secret.
+        let key: KeyFile = serde_json::from_str(&bytes)
+            .map_err(|_| io::Error::other("the key file is damaged"))
+            .map_err(describe_failure(&key_path))?;
+        Ok(Self {
+            platform: Platform::system(),
+            path: path.to_owned(),
+            signer: NoteSigner::new(&key.name, KeyKind::Witness, &key.seed)?,
+        })
+    }
+
+    /// Returns the witness's key.
+    pub fn get_signer(&self) -> &NoteSigner {
+        &self.signer
+    }
+
+    /// Excludes other processes for as long as the returned file is open.
+    pub(crate) fn lock(&self) -> Result<File, DirectoryError> {
+        let file = File::open(&self.path).map_err(describe_failure(&self.path))?;
+        file.try_lock().map_err(|_| DirectoryError::Locked(self.path.clone()))?;
+        Ok(file)
+    }
+
+    fn get_checkpoint_path(&self, origin: &str) -> PathBuf {
+        self.path.join(CHECKPOINT_DIRECTORY).join(sha256(&[origin.as_bytes()]).to_string())
+    }
+
+    /// Returns the latest cosigned checkpoint of `origin`, after checking the witness's own signature.
+    pub fn read_checkpoint(&self, origin: &str) -> Result<Option<Note>, DirectoryError> {
+        let path = self.get_checkpoint_path(origin);
+        let parse_note = |text: String| {
+            let note = text
+                .parse::<Note>()
+                .ok()
+                .filter(|note| matches!(note.verify_key(self.signer.verifier_key()), Ok(Some(_))));
+            note.ok_or_else(|| describe_failure(&path)(io::Error::other("the checkpoint is damaged")))
+        };
+        read_optional_file(&path)?.map(parse_note).transpose()
+    }
+
+    /// Durably replaces the latest cosigned checkpoint of `origin`.
+    pub(crate) fn write_checkpoint(&self, origin: &str, note: &Note) -> Result<(), DirectoryError> {
+        let path = self.get_checkpoint_path(origin);
+        self.platform.file_system.replace_file(&path, note.to_string().as_bytes()).map_err(describe_failure(&path))
+    }
+
+    fn list_report_names(&self) -> Result<Vec<String>, DirectoryError> {
+        let path = self.path.join(REPORT_DIRECTORY);
+        let names = self.platform.file_system.list_directory(&path).map_err(describe_failure(&path))?;
+        Ok(names.into_iter().filter(|name| name.ends_with(".json")).collect())
+    }
+
+    /// Stores `report`, unless one of its kind exists for `checkpoint_text` or the limit is reached.
+    pub(crate) fn write_report(&self, report: &Report, checkpoint_text: &str) -> Result<(), DirectoryError> {
+        let prefix = format!("{:?}-", report.kind);
+        let name = format!("{prefix}{}.json", sha256(&[checkpoint_text.as_bytes()]));
+        let names = self.list_report_names()?;
+        if names.contains(&name)
+            || names.iter().filter(|name| name.starts_with(&prefix)).count() >= MAX_REPORTS_PER_KIND
+        {
+            return Ok(());
+        }
+        tracing::error!(origin = report.origin, detail = report.detail, "refused a checkpoint");
+        let path = self.path.join(REPORT_DIRECTORY).join(name);
+        let bytes = serde_json::to_vec_pretty(report).map_err(describe_failure(&path))?;
+        self.platform.file_system.replace_file(&path, &bytes).map_err(describe_failure(&path))
+    }
+
+    /// Returns the reports, oldest first.
+    pub fn list_reports(&self) -> Result<Vec<Report>, DirectoryError> {
+        let mut reports: Vec<Report> = Vec::new();
+        for name in self.list_report_names()? {
+            let path = self.path.join(REPORT_DIRECTORY).join(name);
+            let bytes = std::fs::read(&path).map_err(describe_failure(&path))?;
+            reports.push(serde_json::from_slice(&bytes).map_err(describe_failure(&path))?);
+        }
+        reports.sort_by_key(|report| report.time);
+        Ok(reports)
+    }
+}
+
+fn read_optional_file(path: &Path) -> Result<Option<String>, DirectoryError> {
+    match std::fs::read_to_string(path) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
+        result => result.map(Some).map_err(describe_failure(path)),
+    }
+}

@@ -1,0 +1,88 @@
+//! Checks, stores and cosigns checkpoints.
+
+use cbb_merkle::witness::{AddCheckpoint, Refusal};
+use cbb_merkle::{Checkpoint, LogPolicy, Note, NoteError, NoteSignature, PolicyError, VerifierKey};
+use parking_lot::Mutex;
+
+use crate::{DirectoryError, Report, ReportKind, WitnessDirectory};
+
+/// Why a request gets no cosignature.
+#[derive(Debug, thiserror::Error)]
+pub enum AddCheckpointError {
+    /// The body is not an `add-checkpoint` request.
+    #[error(transparent)]
+    Malformed(#[from] NoteError),
+    /// The witness has no key for the origin.
+    #[error("this witness does not know the log {0:?}")]
+    UnknownOrigin(String),
+    /// No trusted key of the origin signed the checkpoint.
+    #[error(transparent)]
+    Untrusted(#[from] PolicyError),
+    /// The checkpoint is not shown to extend the cosigned one.
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    /// The witness's own files failed.
+    #[error(transparent)]
+    Directory(#[from] DirectoryError),
+}
+
+/// A running witness. It holds its directory's lock.
+pub struct Witness {
+    directory: WitnessDirectory,
+    logs: LogPolicy,
+    /// Makes each check and its write one step; otherwise an older checkpoint could replace a newer.
+    directory_lock: Mutex<std::fs::File>,
+}
+
+impl Witness {
+    /// Witnesses the logs of `log_keys`, whose names are their origins.
+    pub fn new(directory: WitnessDirectory, log_keys: Vec<VerifierKey>) -> Result<Self, DirectoryError> {
+        let directory_lock = Mutex::new(directory.lock()?);
+        Ok(Self { directory, logs: LogPolicy { log_keys, ..LogPolicy::default() }, directory_lock })
+    }
+
+    /// Handles the body of an `add-checkpoint` request. It blocks until the new state is durable.
+    pub fn add_checkpoint(&self, body: &str) -> Result<NoteSignature, AddCheckpointError> {
+        let mut request: AddCheckpoint = body.parse()?;
+        let origin = request.note.text.parse::<Checkpoint>()?.origin;
+        if self.logs.log_keys.iter().all(|key| key.name() != origin) {
+            return Err(AddCheckpointError::UnknownOrigin(origin));
+        }
+        let checkpoint = self.logs.verify_checkpoint(&request.note)?.checkpoint;
+        // Only verified lines are stored, so a caller cannot damage the state or fill the disk.
+        let find_line = |key| request.note.signatures.iter().find(|line| line.names_key(key)).cloned();
+        request.note.signatures =
+            self.logs.log_keys.iter().filter(|key| key.name() == origin).filter_map(find_line).collect();
+
+        let _guard = self.directory_lock.lock();
+        let cosigned_note = self.directory.read_checkpoint(&origin)?;
+        let cosigned = cosigned_note.as_ref().map(|note| note.text.parse()).transpose()?;
+        let time = jiff::Timestamp::from_nanosecond(self.directory.platform.clock.get_wall_time().into())
+            .expect("every i64 of nanoseconds is in range");
+        if let Err(refusal) = request.check_extension(&checkpoint, cosigned.as_ref()) {
+            let kind = match refusal {
+                Refusal::OldSizeTooLarge { .. } | Refusal::WrongOldSize { .. } => {
+                    return Err(refusal.into());
+                }
+                Refusal::Rewritten { .. } => ReportKind::Rewritten,
+                Refusal::Inconsistent { .. } => ReportKind::Inconsistent,
+                Refusal::RolledBack { .. } => ReportKind::RolledBack,
+            };
+            let cosigned_checkpoint = cosigned_note.as_ref().map(Note::to_string);
+            let report = Report {
+                time,
+                origin,
+                kind,
+                detail: refusal.to_string(),
+                cosigned_checkpoint,
+                request: request.to_string(),
+            };
+            self.directory.write_report(&report, &request.note.text)?;
+            return Err(refusal.into());
+        }
+        let cosignature = self.directory.get_signer().sign_text(&request.note.text, time.as_second().max(0) as u64);
+        request.note.signatures.push(cosignature.clone());
+        self.directory.write_checkpoint(&origin, &request.note)?;
+        Ok(cosignature)
+    }
+}

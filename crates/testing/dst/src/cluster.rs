@@ -1,0 +1,124 @@
+//! The simulated nodes.
+
+use std::path::Path;
+use std::sync::{Arc, OnceLock};
+
+use cbb_api::nodes::NodeDescription;
+use cbb_control_state::placement::PlacementSettings;
+use cbb_control_state::{Command, ControlState};
+use cbb_platform::{FileSystem, Platform};
+use cbb_server::config::NodeConfig;
+use cbb_server::{Node, NodeIdentity, bootstrap};
+use tokio::task::AbortHandle;
+
+use crate::machine::Machine;
+use crate::network::format_address;
+
+/// Small files and short periods, so that a run of a minute flushes, merges and scrubs many times.
+const NODE_CONFIG: &str = include_str!("node.toml");
+
+/// A node process, which may still be waiting for its state.
+struct Process {
+    node: Arc<OnceLock<Arc<Node>>>,
+    starting: AbortHandle,
+}
+
+pub struct Server {
+    pub machine: Machine,
+    identity: NodeIdentity,
+    process: Option<Process>,
+}
+
+pub fn parse_node_config() -> NodeConfig {
+    NodeConfig::parse(NODE_CONFIG, Path::new("/node")).expect("node.toml is valid")
+}
+
+impl Server {
+    /// Starts the node unless it is running.
+    pub fn start(&mut self) {
+        if self.process.is_some() {
+            return;
+        }
+        // If a fault fails this, it also fails the start of the node.
+        let _ = self.machine.disk.create_directories(Path::new("/node"));
+        let (platform, identity, node) =
+            (self.machine.start_process(), self.identity.clone(), Arc::new(OnceLock::new()));
+        let (started_node, host) = (node.clone(), self.machine.host);
+        let starting = tokio::spawn(async move {
+            match Node::start(platform, parse_node_config(), identity).await {
+                Ok(node) => drop(started_node.set(node)),
+                Err(error) => tracing::warn!(%error, host, "the node did not start"),
+            }
+        });
+        self.process = Some(Process { node, starting: starting.abort_handle() });
+    }
+
+    /// Ends the process with a power cut. Its shutdown can reach neither disk nor network.
+    pub fn crash(&mut self) {
+        self.machine.cut_power();
+        let Some(process) = self.process.take() else {
+            return;
+        };
+        process.starting.abort();
+        if let Some(node) = process.node.get().cloned() {
+            tokio::spawn(async move { node.shut_down().await });
+        }
+    }
+
+    /// Restarts the node if it refused to start, as a service manager does.
+    pub fn restart_if_failed(&mut self) {
+        if self.process.as_ref().is_some_and(|process| process.starting.is_finished() && process.node.get().is_none()) {
+            self.crash();
+        }
+        self.start();
+    }
+
+    pub fn get_node(&self) -> Option<Arc<Node>> {
+        self.process.as_ref()?.node.get().cloned()
+    }
+
+    /// Whether the node has caught up with its peers, as a voter and as a replica.
+    pub fn is_recovered(&self) -> bool {
+        self.get_node().is_some_and(|node| {
+            let state = node.control.get_state();
+            node.control.get_status().can_vote
+                && state.shards.iter_node(node.id).all(|shard| node.replica.is_up_to_date(shard.id))
+        })
+    }
+}
+
+/// Returns the first state of a cluster on `machines`, and the identity of each node.
+pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> (ControlState, Vec<NodeIdentity>) {
+    let describe_node = |machine: &Machine| NodeDescription {
+        name: format!("node-{}", machine.host),
+        address: format_address(machine.host),
+        api_address: format_address(machine.host),
+        failure_domain: format!("rack-{}", machine.host),
+        labels: Default::default(),
+    };
+    let descriptions: Vec<_> = machines.iter().map(describe_node).collect();
+    let mut cluster =
+        bootstrap::generate_cluster(platform, "simulation", &descriptions).expect("the descriptions are valid");
+    let settings = PlacementSettings {
+        min_shard_load: 450,
+        max_shard_load: 450,
+        replacement_grace_seconds: 6,
+        ..PlacementSettings::default()
+    };
+    cluster.state.apply(Command::SetPlacementSettings(settings)).expect("the settings are valid");
+    (cluster.state, cluster.identities)
+}
+
+/// Writes `state` to each machine's disk and starts its node.
+pub async fn start_servers(machines: Vec<Machine>, identities: Vec<NodeIdentity>, state: &ControlState) -> Vec<Server> {
+    let mut servers = Vec::new();
+    for (mut machine, identity) in machines.into_iter().zip(identities) {
+        let directory = parse_node_config().get_control_directory();
+        cbb_consensus::initialize_directory(&machine.start_process(), &directory, state)
+            .await
+            .expect("the disk is empty");
+        servers.push(Server { machine, identity, process: None });
+    }
+    servers.iter_mut().for_each(Server::start);
+    servers
+}
