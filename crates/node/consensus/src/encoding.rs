@@ -14,7 +14,8 @@ use serde::de::DeserializeOwned;
 use crate::ControlError;
 
 const MARKER: [u8; 4] = *b"cbbC";
-const FORMAT_VERSION: u32 = 1;
+/// Version 2 appended fields to the control state and variants to its commands.
+const FORMAT_VERSION: u32 = 2;
 const HEADER_BYTES: usize = 20;
 
 /// Encodes `value` with postcard.
@@ -48,7 +49,7 @@ pub(crate) fn append_frame(output: &mut Vec<u8>, value: &impl Serialize) {
 
 /// An intact frame.
 pub(crate) struct Frame<'a> {
-    version: u32,
+    pub version: u32,
     payload: &'a [u8],
 }
 
@@ -72,7 +73,7 @@ impl<'a> Frame<'a> {
 
     /// Decodes the payload. `path` names the frame's file in errors.
     pub fn decode<T: DeserializeOwned>(&self, path: &Path) -> Result<T, ControlError> {
-        if self.version != FORMAT_VERSION {
+        if !(1..=FORMAT_VERSION).contains(&self.version) {
             return Err(ControlError::UnsupportedVersion {
                 path: path.to_owned(),
                 actual: self.version,

@@ -20,7 +20,7 @@ pub enum ControlError {
     #[error("cannot access {path}: {reason}")]
     Storage { path: PathBuf, reason: String },
     /// A file was written by a release with another format.
-    #[error("{path} has format version {actual}, but this release reads version {expected}")]
+    #[error("{path} has format version {actual}, but this release reads versions up to {expected}")]
     UnsupportedVersion { path: PathBuf, actual: u32, expected: u32 },
     /// The directory to initialize is in use.
     #[error("{0} already holds control state")]

@@ -23,6 +23,7 @@ mod shards;
 mod sites;
 mod state;
 mod transparency;
+mod version_1;
 
 pub use access::*;
 pub use command::{Command, Outcome};
@@ -38,3 +39,4 @@ pub use shards::*;
 pub use sites::*;
 pub use state::{ControlState, Fleet};
 pub use transparency::*;
+pub use version_1::Version1State;

@@ -35,6 +35,9 @@ impl fmt::Debug for Fleet {
 }
 
 /// Everything on which the nodes of a cluster agree.
+///
+/// Fields are encoded by position. Add a new one at the end with `#[serde(default)]`, which gives it its
+/// value in a [`Version1State`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ControlState {
     /// The index of the last applied log entry. The commands of one entry share a version.

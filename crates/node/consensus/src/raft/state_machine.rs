@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use bytes::Bytes;
-use cbb_control_state::{ControlState, Fleet, Outcome};
+use cbb_control_state::{ControlState, Fleet, Outcome, Version1State};
 use cbb_format::FleetId;
 use cbb_platform::{Platform, WorkClass};
 use futures::{Stream, TryStreamExt};
@@ -83,7 +83,14 @@ impl AppliedState {
 
     /// Decodes a snapshot, or returns `None` if its checksum does not match.
     pub fn decode_snapshot(bytes: &[u8], path: &Path) -> Result<Option<Self>, ControlError> {
-        Frame::parse(bytes).map(|frame| frame.decode(path)).transpose()
+        let decode_frame = |frame: Frame<'_>| {
+            if frame.version != 1 {
+                return frame.decode(path);
+            }
+            let (log_id, membership, Version1State(state), recent) = frame.decode(path)?;
+            Ok(Self { log_id, membership, state, recent })
+        };
+        Frame::parse(bytes).map(decode_frame).transpose()
     }
 
     pub fn encode_snapshot(&self) -> Snapshot {

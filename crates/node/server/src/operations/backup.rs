@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use cbb_api::nodes::{CertificateAuthority, Membership};
 use cbb_consensus::ControlError;
-use cbb_control_state::{Command, CommandError, ControlState, Restoration};
+use cbb_control_state::{Command, CommandError, ControlState, Restoration, Version1State};
 use cbb_crypto::sha256;
 use cbb_format::{Hash, NodeId, SigningKey};
 use cbb_platform::{Platform, WorkClass};
@@ -20,7 +20,8 @@ use crate::identity::list_seeds;
 use crate::{Node, NodeIdentity};
 
 /// A backup file is this line, the SHA-256 of the rest, and a [`Backup`] in postcard.
-const HEADER: &str = "cbb backup 1\n";
+const HEADER: &str = "cbb backup 2\n";
+const VERSION_1_HEADER: &str = "cbb backup 1\n";
 const HEADER_PREFIX: &str = "cbb backup ";
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -31,7 +32,7 @@ pub enum BackupError {
     #[error("the file is not a cbb backup")]
     NotBackup,
     /// The file was written by another release.
-    #[error("the backup has another format version; this release reads {:?}", HEADER.trim_end())]
+    #[error("the backup has another format version; this release reads up to {:?}", HEADER.trim_end())]
     UnsupportedVersion,
     /// The file is truncated or changed.
     #[error("the backup is damaged: {0}")]
@@ -133,19 +134,26 @@ impl Backup {
 
     /// Checks and decodes the contents of a backup file.
     pub fn decode(bytes: &[u8]) -> Result<Self, BackupError> {
-        let contents = match bytes.strip_prefix(HEADER.as_bytes()) {
+        let is_version_1 = bytes.starts_with(VERSION_1_HEADER.as_bytes());
+        let contents = match bytes.strip_prefix(if is_version_1 { VERSION_1_HEADER } else { HEADER }.as_bytes()) {
             Some(contents) => contents,
-            None if bytes.starts_with(HEADER_PREFIX.as_bytes()) => {
-                return Err(BackupError::UnsupportedVersion);
-            }
+            None if bytes.starts_with(HEADER_PREFIX.as_bytes()) => return Err(BackupError::UnsupportedVersion),
             None => return Err(BackupError::NotBackup),
         };
-        match contents.split_first_chunk() {
-            Some((digest, body)) if *digest == sha256(&[body]).0 => {
-                postcard::from_bytes(body).map_err(|error| BackupError::Damaged(error.to_string()))
-            }
-            _ => Err(BackupError::Damaged("its checksum does not match".to_owned())),
-        }
+        let backup = match contents.split_first_chunk() {
+            Some((digest, body)) if *digest == sha256(&[body]).0 => match is_version_1 {
+                true => Self::decode_version_1(body),
+                false => postcard::from_bytes(body),
+            },
+            _ => return Err(BackupError::Damaged("its checksum does not match".to_owned())),
+        };
+        backup.map_err(|error| BackupError::Damaged(error.to_string()))
+    }
+
+    fn decode_version_1(body: &[u8]) -> postcard::Result<Self> {
+        let (time, is_confirmed, unreachable_nodes, Version1State(state), authority, keys) =
+            postcard::from_bytes(body)?;
+        Ok(Self { time, is_confirmed, unreachable_nodes, state, authority, keys })
     }
 
     /// Writes the identity file of the node called `name`, unless the node still has its own.
