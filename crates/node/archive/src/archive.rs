@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::identity::monitor_identity;
 use crate::objects::Objects;
 use crate::pass::Pass;
 use crate::repair::RecentRepairs;
@@ -86,6 +87,8 @@ pub struct ArchiveStats {
     pub failure_count: u64,
     /// The error of the latest scheduled work, unless it succeeded.
     pub last_error: Option<String>,
+    /// Why the node could not use the cluster's archive at the latest check.
+    pub access_error: Option<String>,
 }
 
 pub(crate) struct Context {
@@ -98,8 +101,9 @@ pub(crate) struct Context {
     pub codec: BlockCodec,
     pub import_lock: tokio::sync::Mutex<()>,
     pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
+    pub adoption_lock: tokio::sync::Mutex<()>,
     pass_lock: tokio::sync::Mutex<()>,
-    stats: Mutex<ArchiveStats>,
+    pub stats: Mutex<ArchiveStats>,
 }
 
 #[async_trait]
@@ -150,6 +154,7 @@ impl Context {
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
         let _pass_lock = self.pass_lock.lock().await;
+        self.check_identity().await?;
         self.store.flush().await?;
         self.import_entries(&[]).await?;
         let (shards, total) = (self.list_written_shards(), Mutex::new(PassReport::default()));
@@ -261,13 +266,14 @@ impl Archive {
         let context = Arc::new(Context {
             platform,
             store,
-            cluster,
             is_shared: backend.is_shared(),
-            objects: Objects::new(backend, options.injected_read_delay),
+            objects: Objects::new(backend, cluster.clone(), options.injected_read_delay),
+            cluster,
             codec: BlockCodec { level: options.compression_level, ..BlockCodec::new(digest_secret) },
             options,
             import_lock: Default::default(),
             recent_repairs: Default::default(),
+            adoption_lock: Default::default(),
             pass_lock: Default::default(),
             stats: Mutex::default(),
         });
@@ -283,6 +289,7 @@ impl Archive {
         context.store.attach_cold_tier(tier);
         let tasks = Arc::new(TaskGroup::default());
         tasks.spawn(run_schedule(context.clone()));
+        tasks.spawn(monitor_identity(context.clone()));
         Ok(Self { context, tasks })
     }
 
@@ -294,6 +301,16 @@ impl Archive {
     /// Whether all nodes use the same objects.
     pub fn is_shared(&self) -> bool {
         self.context.is_shared
+    }
+
+    /// Fails unless this node may write to its backend: the cluster's archive, or its own disk if there is none.
+    pub async fn check_identity(&self) -> Result<(), ArchiveError> {
+        self.context.check_identity().await
+    }
+
+    /// Fails unless this node agrees to adopt the archive with the marker `id`.
+    pub async fn confirm_candidate(&self, id: u64) -> Result<(), ArchiveError> {
+        self.context.confirm_candidate(id).await
     }
 
     /// Whether old records are moved on a schedule.
@@ -334,6 +351,7 @@ impl Archive {
     ) -> Result<ScrubProgress, ArchiveError> {
         let mut progress = self.context.store.scrub(&mut report_progress).await?;
         let _pass_lock = self.context.pass_lock.lock().await;
+        progress.damage.extend(self.context.repair_identity().await?);
         self.context.scrub_extents(&mut progress, report_progress).await?;
         Ok(progress)
     }

@@ -70,7 +70,7 @@ impl Backend {
         Self(Location::Shared(Arc::new(PrefixStore::new(store, prefix)), None))
     }
 
-    /// Uses `directory`, which all nodes mount. It must exist, so that a missing mount is noticed.
+    /// Uses `directory`, which all nodes mount. It must exist.
     pub fn new_directory(directory: &Path, prefix: &str) -> Result<Self, ArchiveError> {
         let store = PrefixStore::new(open_directory(directory).map_err(describe_error)?, prefix);
         Ok(Self(Location::Shared(Arc::new(store), Some(directory.join(prefix)))))
@@ -111,6 +111,11 @@ impl Backend {
 
     pub(crate) fn is_shared(&self) -> bool {
         matches!(self.0, Location::Shared(..))
+    }
+
+    /// Whether this is a private directory that nothing has been written to.
+    pub(crate) fn is_unused(&self) -> bool {
+        matches!(&self.0, Location::Private(directory, _) if !directory.exists())
     }
 
     /// Deletes the temporary file of an interrupted upload to `path`, which the library neither lists nor deletes.

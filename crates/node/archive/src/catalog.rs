@@ -88,7 +88,7 @@ impl Position {
 
 impl Context {
     pub fn get_position(&self) -> Position {
-        let bytes = self.store.get_import_position();
+        let bytes = self.store.get_import_checkpoint().position;
         bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default()
     }
 
@@ -154,7 +154,7 @@ impl Context {
         let must_exist = |extent: &&Extent| !self.is_shared || self.store.has_lower_generation(extent);
         let objects: BTreeSet<_> = extents.iter().filter(must_exist).map(|extent| extent.object.clone()).collect();
         let find_missing = |object: Arc<ObjectName>| async move {
-            Ok::<_, ArchiveError>((!self.objects.has_any_version(&object).await?).then_some(object))
+            Ok::<_, ArchiveError>((!self.objects.has_object(&object).await?).then_some(object))
         };
         let checks: Vec<_> = objects.into_iter().map(find_missing).collect();
         let missing: BTreeSet<_> = stream::iter(checks).buffered(MAX_CONCURRENT_READS).try_collect().await?;
@@ -167,6 +167,11 @@ impl Context {
     /// Imports the new entries of this node's shards, and all entries of those with `restarted_robots`.
     pub async fn import_entries(&self, restarted_robots: &[RobotId]) -> Result<(), ArchiveError> {
         let _import_lock = self.import_lock.lock().await;
+        self.objects.check_location().await?;
+        if self.objects.is_unused() {
+            return Ok(());
+        }
+        let checkpoint = self.store.get_import_checkpoint();
         let (shards, mut position) = (self.cluster.list_shards(), self.get_position());
         position.cursors.retain(|(id, _), _| {
             let is_restarted =
@@ -195,14 +200,14 @@ impl Context {
                 position.is_shared = Some(self.is_shared);
                 if extents.len() >= MAX_EXTENTS_PER_IMPORT {
                     // A store without a position has not caught up, so the first is stored only at the end.
-                    let bytes = self.store.get_import_position().map(|_| position.encode());
-                    self.store.import_extents(std::mem::take(&mut extents), bytes).await?;
+                    let bytes = checkpoint.position.is_some().then(|| position.encode());
+                    self.store.import_extents(std::mem::take(&mut extents), checkpoint.advance(bytes)).await?;
                 }
             }
         }
         let bytes = Some(position.encode());
-        if !extents.is_empty() || bytes != self.store.get_import_position() {
-            self.store.import_extents(extents, bytes).await?;
+        if !extents.is_empty() || bytes != checkpoint.position {
+            self.store.import_extents(extents, checkpoint.advance(bytes)).await?;
         }
         Ok(())
     }

@@ -4,7 +4,7 @@ use async_trait::async_trait;
 use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp};
 use cbb_storage::DamageReport;
 
-use crate::{ExpiryCounts, RetentionPlan};
+use crate::{ArchiveError, ExpiryCounts, RetentionPlan};
 
 /// A shard of which this node is a replica.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -36,6 +36,12 @@ pub struct ExpiryBatch {
 pub trait Cluster: Send + Sync {
     /// Returns the shards of which this node is a replica.
     fn list_shards(&self) -> Vec<ShardView>;
+
+    /// Returns the id of the shared archive, once the cluster has adopted one.
+    fn get_archive_id(&self) -> Option<u64>;
+
+    /// Adopts the archive with the marker `id` if the nodes confirm it, unless another call has come first.
+    async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError>;
 
     /// Returns every shard that the cluster knows, if it has ever been restored from a backup.
     fn list_restored_shards(&self) -> Option<Vec<ShardId>> {

@@ -11,6 +11,12 @@ pub enum ArchiveError {
     Request { operation: &'static str, path: String, reason: String },
     #[error("{path} in the archive is damaged: {reason}")]
     Damaged { path: String, reason: String },
+    /// The node's backend is not the archive that the cluster uses.
+    #[error("this is not the cluster's archive: {0}")]
+    Identity(String),
+    /// Too few nodes have answered to adopt the archive.
+    #[error("the cluster has not adopted the archive yet: {0}")]
+    Unconfirmed(String),
     /// The holds or the rules could not be confirmed, or changed during the pass.
     #[error("retention was not applied: {0}")]
     Retention(String),

@@ -82,10 +82,14 @@ impl Context {
 
     /// Deletes the private objects that the store's index does not refer to.
     pub async fn collect_private_garbage(&self) -> Result<u64, ArchiveError> {
-        let mut needed = BTreeSet::new();
+        let (checkpoint, mut needed) = (self.store.get_import_checkpoint(), BTreeSet::new());
         for status in self.store.list_changed_streams(0).1 {
             let extents = self.store.list_extents(&status.key).await?;
             needed.extend(extents.iter().map(|(_, extent)| get_extent_id(extent).0));
+        }
+        // An index that has lost extents is no evidence that their objects are garbage.
+        if checkpoint.position.is_none() || self.store.get_import_checkpoint() != checkpoint {
+            return Ok(0);
         }
         self.delete_objects(OBJECTS_PREFIX, |id| !needed.contains(&id)).await
     }

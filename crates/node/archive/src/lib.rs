@@ -13,6 +13,7 @@ mod codec;
 mod envelope;
 mod error;
 mod garbage;
+mod identity;
 mod objects;
 mod orphans;
 mod parity;

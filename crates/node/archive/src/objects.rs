@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -12,7 +13,8 @@ use object_store::path::Path;
 use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
-use crate::{ArchiveError, Backend};
+use crate::identity::get_marker_path;
+use crate::{ArchiveError, Backend, Cluster};
 
 /// A query's read is sent a second time after this delay, and the first reply wins.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -46,16 +48,60 @@ fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -
 }
 
 /// The object store. A path is written again only to restore its original bytes.
+///
+/// Writes, deletions, listings and reports of a missing object fail unless the backend is the cluster's archive.
 pub(crate) struct Objects {
     backend: Backend,
+    cluster: Arc<dyn Cluster>,
     injected_read_delay: Duration,
     /// The versions that are damaged or missing, and whose object's current version has been verified.
     superseded_versions: Mutex<BTreeSet<ObjectName>>,
 }
 
 impl Objects {
-    pub fn new(backend: Backend, injected_read_delay: Duration) -> Self {
-        Self { backend, injected_read_delay, superseded_versions: Mutex::default() }
+    pub fn new(backend: Backend, cluster: Arc<dyn Cluster>, injected_read_delay: Duration) -> Self {
+        Self { backend, cluster, injected_read_delay, superseded_versions: Mutex::default() }
+    }
+
+    /// Whether this is a private directory that nothing has been written to.
+    pub fn is_unused(&self) -> bool {
+        self.backend.is_unused()
+    }
+
+    /// Fails unless the backend is shared, and has the marker of `archive_id`.
+    pub async fn find_identity_marker(&self, archive_id: u64) -> Result<(), ArchiveError> {
+        if !self.backend.is_shared() {
+            let reason = "this node has neither `archive.directory` nor `[archive.s3]`; give it the other nodes' table";
+            return Err(ArchiveError::Identity(reason.into()));
+        }
+        let path = get_marker_path(archive_id);
+        match self.get(&ObjectName::new_current(&path), GetOptions::new()).await {
+            Ok(_) => Ok(()),
+            Err(Error::NotFound { .. }) => {
+                Err(ArchiveError::Identity(format!("it lacks the marker {path}; check the mount or the bucket")))
+            }
+            Err(error) => Err(describe_failure("read", &path, error)),
+        }
+    }
+
+    pub async fn write_identity_marker(&self, archive_id: u64) -> Result<(), ArchiveError> {
+        self.upload(get_marker_path(archive_id), Bytes::new()).await.map(drop)
+    }
+
+    /// Fails if the cluster has adopted an archive, and the backend is not that one now.
+    pub async fn check_location(&self) -> Result<(), ArchiveError> {
+        match self.cluster.get_archive_id() {
+            Some(id) => self.find_identity_marker(id).await,
+            None => Ok(()),
+        }
+    }
+
+    /// Like [`Objects::check_location`], and also fails for a shared archive that the cluster has not adopted.
+    async fn check_write_access(&self) -> Result<(), ArchiveError> {
+        if self.backend.is_shared() && self.cluster.get_archive_id().is_none() {
+            return Err(ArchiveError::Unconfirmed("the nodes have not confirmed it".into()));
+        }
+        self.check_location().await
     }
 
     /// Makes [`Objects::resolve_version`] return the current version of `object`.
@@ -94,19 +140,23 @@ impl Objects {
         }
     }
 
-    /// Whether `object` or its current version exists.
-    pub async fn has_any_version(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
+    /// Whether `object` or its current version exists in the backend, whichever archive that is.
+    pub async fn has_object(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
         let current = ObjectName::new_current(&object.path);
         Ok(self.get_length(object).await?.is_some() || self.get_length(&current).await?.is_some())
+    }
+
+    async fn upload(&self, path: String, bytes: Bytes) -> Result<ObjectName, ArchiveError> {
+        let result = async { self.backend.get_store()?.put(&Path::from(path.as_str()), bytes.into()).await }.await;
+        let version = result.map_err(|error| describe_failure("upload", &path, error))?.version;
+        Ok(ObjectName { path, version })
     }
 
     /// Uploads `bytes` in one request, which either creates the whole object or nothing, and
     /// returns only after it has read back the same bytes.
     pub async fn write_verified(&self, path: String, bytes: Bytes) -> Result<ObjectName, ArchiveError> {
-        let result = (async { self.backend.get_store()?.put(&Path::from(path.as_str()), bytes.clone().into()).await }
-            .await)
-            .map_err(|error| describe_failure("upload", &path, error))?;
-        let object = ObjectName { path, version: result.version };
+        self.check_write_access().await?;
+        let object = self.upload(path, bytes.clone()).await?;
         let compare = |start: usize| {
             let (object, expected) = (&object, bytes.slice(start..bytes.len().min(start + READ_BACK_BYTES)));
             async move {
@@ -119,7 +169,8 @@ impl Objects {
         };
         let starts = stream::iter((0..bytes.len()).step_by(READ_BACK_BYTES));
         match starts.map(compare).buffered(MAX_CONCURRENT_READ_BACKS).try_collect().await {
-            Ok(()) => Ok(object),
+            // The directory may have been unmounted since the first check.
+            Ok(()) => self.check_location().await.map(|()| object),
             Err(reason) => Err(describe_failure("read back", &object.path, reason)),
         }
     }
@@ -145,7 +196,10 @@ impl Objects {
             };
             // Stores refuse a range past the end with an error that the library does not classify.
             Err(match self.get_length(object).await {
-                Ok(None) => ColdError::Damaged("the object is missing".into()),
+                Ok(None) => match self.check_location().await {
+                    Ok(()) => ColdError::Damaged("the object is missing".into()),
+                    Err(error) => ColdError::Unavailable(error.to_string()),
+                },
                 Ok(Some(length)) if length < range.end => {
                     ColdError::Damaged(format!("the object is truncated to {length} bytes"))
                 }
@@ -161,6 +215,7 @@ impl Objects {
         match self.get(object, GetOptions::new()).await {
             Ok((_, bytes)) => Ok(bytes),
             Err(Error::NotFound { .. }) => {
+                self.check_location().await?;
                 Err(ArchiveError::Damaged { path: object.path.clone(), reason: "it is missing".into() })
             }
             Err(error) => Err(describe_failure("read", &object.path, error)),
@@ -184,6 +239,7 @@ impl Objects {
         start: Option<&str>,
         is_match: impl Fn(&ObjectMeta) -> bool + Sync,
     ) -> Result<Vec<String>, ArchiveError> {
+        self.check_location().await?;
         let (prefix_path, mut paths) = (Path::from(prefix), Vec::<String>::new());
         let store = self.backend.get_store().map_err(|error| describe_failure("list", prefix, error))?;
         // SeaweedFS lists nothing after an offset that names the directory itself.
@@ -200,6 +256,7 @@ impl Objects {
 
     /// Returns the names of the directories directly below `prefix`.
     pub async fn list_directories(&self, prefix: &str) -> Result<Vec<String>, ArchiveError> {
+        self.check_location().await?;
         let listing = async { self.backend.get_store()?.list_with_delimiter(Some(&Path::from(prefix))).await }.await;
         let directories = listing.map_err(|error| describe_failure("list", prefix, error))?.common_prefixes;
         Ok(directories.iter().filter_map(Path::filename).map(str::to_owned).collect())
@@ -207,6 +264,7 @@ impl Objects {
 
     /// Deletes an object. A versioned bucket keeps it until its lifecycle rule removes the version.
     pub async fn delete(&self, path: &str) -> Result<(), ArchiveError> {
+        self.check_write_access().await?;
         self.backend.delete_partial_upload(path).await.map_err(|error| describe_failure("delete", path, error))?;
         match async { self.backend.get_store()?.delete(&Path::from(path)).await }.await {
             Ok(()) | Err(Error::NotFound { .. }) => Ok(()),

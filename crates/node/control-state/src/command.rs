@@ -69,6 +69,8 @@ pub enum Command {
     Transparency(TransparencyCommand),
     /// Changes the tokens or the heads of the audit log.
     Access(AccessCommand),
+    /// Sets the id of the shared archive. The first one stands.
+    AdoptArchive { id: u64 },
 }
 
 impl Command {

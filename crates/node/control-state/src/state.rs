@@ -68,6 +68,9 @@ pub struct ControlState {
     pub transparency: Transparency,
     /// The restorations from a backup, oldest first.
     pub restorations: imbl::Vector<Restoration>,
+    /// The name of the marker by which nodes recognize the shared archive, once there is one.
+    #[serde(default)]
+    pub archive_id: Option<u64>,
 }
 
 impl ControlState {
@@ -88,6 +91,7 @@ impl ControlState {
             retention: Default::default(),
             transparency: Default::default(),
             restorations: Default::default(),
+            archive_id: None,
         };
         state.start_log_origin();
         state
@@ -166,6 +170,10 @@ impl ControlState {
             Command::Hold(command) => self.holds.apply(command),
             Command::Transparency(command) => self.transparency.apply(command, self.version),
             Command::Retention(command) => self.retention.apply(command, &self.holds),
+            Command::AdoptArchive { id } => {
+                self.archive_id.get_or_insert(id);
+                Ok(())
+            }
         }
         .map(|()| Outcome::Done)
     }

@@ -160,7 +160,7 @@ fn add_storage_and_query_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_archive_written_bytes", "Bytes committed to the cold tier.", archive.totals.written_bytes);
     metrics.add_counter("cbb_archive_read_bytes", "Bytes read from the cold tier.", archive.read_bytes);
     metrics.add_counter("cbb_archive_failures", "Scheduled archiving and retention passes that failed.", archive.failure_count);
-    metrics.add_gauge("cbb_archive_healthy", "Whether the latest scheduled archiving work succeeded.", archive.last_error.is_none().into());
+    metrics.add_gauge("cbb_archive_healthy", "Whether the node can use the archive, and its latest scheduled work succeeded.", archive.last_error.or(archive.access_error).is_none().into());
     metrics.add_counter("cbb_scrubbed_bytes", "Bytes reread by the scrubber.", store.scrubbed_bytes);
     metrics.add_counter("cbb_damaged_blocks", "Reads that failed their checksum.", store.damage_count);
     metrics.add_gauge("cbb_query_memory_bytes", "Memory that queries hold.", node.queries.get_reserved_bytes() as f64);

@@ -52,7 +52,8 @@ pub(crate) struct Manifest {
     pub damaged_blocks: BTreeSet<(FileId, u64)>,
     /// The last file that the background scrubber has checked.
     pub scrub_position: FileId,
-    /// How far the archive's catalogue has been imported, in the cold tier's own encoding.
+    /// How far the archive's catalogue has been imported, in the cold tier's own encoding. It is empty
+    /// after a loss of extents, which only the whole catalogue restores.
     pub import_position: Option<Bytes>,
 }
 
@@ -125,9 +126,17 @@ pub(crate) struct Catalog {
     pub roots: BTreeMap<FileId, Page>,
     /// Increases when an index is replaced, which invalidates cached pages.
     pub rebuild_count: u64,
+    /// Increases when extents are lost, which invalidates the position of a running import.
+    pub extent_loss_count: u64,
 }
 
 impl Catalog {
+    /// Notes that extents are lost, so that the archive's catalogue is imported from its start.
+    pub fn reset_import_position(&mut self) {
+        self.manifest.import_position = Some(Bytes::new());
+        self.extent_loss_count += 1;
+    }
+
     /// Adds the level 0 `index` over `entries`, whose data file has `data_bytes`.
     pub fn add_table(&mut self, index: IndexFile, data_bytes: u64, entries: &[Entry]) {
         let manifest = &mut self.manifest;

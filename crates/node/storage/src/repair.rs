@@ -52,7 +52,8 @@ impl<'a> Repair<'a> {
             .collect();
     }
 
-    /// Replaces a merged index by its children, or rebuilds a level 0 index from its data file.
+    /// Replaces a merged index by its children, or rebuilds a level 0 index from its data file. An
+    /// index of extents is dropped, because only the archive's catalogue has its entries.
     pub fn rebuild_index(&mut self, id: FileId, reason: String) -> Result<(), StoreError> {
         let Some(file) = self.catalog.manifest.files.get(&id).cloned() else {
             return Ok(());
@@ -60,6 +61,12 @@ impl<'a> Repair<'a> {
         self.report(DamageKind::Index, id, reason, &[]);
         self.catalog.detach_index(id);
         if file.level > 0 {
+            return Ok(());
+        }
+        if file.has_extents {
+            self.catalog.remove_table(id);
+            self.catalog.reset_import_position();
+            self.suspect_all_ranges();
             return Ok(());
         }
         match self.shared.scan_entries(id) {

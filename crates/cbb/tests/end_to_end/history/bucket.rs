@@ -31,7 +31,9 @@ async fn replicas_keep_their_copies_until_an_upload_is_read_back() {
         proxy.set_fault(Some(fault));
         cluster.run("archive run --all").await.assert_error(1, expected_message);
         assert!(sum_file_bytes(&cluster, ".data") > 3 * EVENT_COUNT * PAYLOAD_BYTES, "{fault:?}");
-        assert_eq!(find_objects(&store.create_client(), "cbb/").await, [], "{fault:?}");
+        let mut paths = find_objects(&store.create_client(), "cbb/").await;
+        paths.retain(|path| !path.as_ref().contains("/identity/"));
+        assert_eq!(paths, [], "{fault:?}");
         incident.assert_unchanged(&cluster).await;
     }
     proxy.set_fault(Some(Fault::LostCommitReply));
@@ -114,8 +116,8 @@ async fn locked_and_encrypted_objects_survive_overwrites_and_deletions() {
     restart_nodes(&cluster, |_| ()).await;
     incident.assert_unchanged(&cluster).await;
     assert!(
-        cluster.run("scrub").await.assert_success().stdout.contains("2 damaged, 2 repaired"),
-        "the catalogue and the parity"
+        cluster.run("scrub").await.assert_success().stdout.contains("3 damaged, 3 repaired"),
+        "the marker, the catalogue and the parity"
     );
     erase_stores(&cluster).await;
     assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);

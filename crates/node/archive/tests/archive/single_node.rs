@@ -1,8 +1,8 @@
 //! A store and its archive without a cluster.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use cbb_archive::{Archive, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView};
+use cbb_archive::{Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView};
 use cbb_format::{RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp};
 use cbb_platform::Platform;
 use cbb_storage::testing::DIGEST_SECRET;
@@ -11,13 +11,25 @@ use cbb_storage::{DamageReport, Store, StoreConfig};
 /// The robots from 0 up to this number form the only shard.
 pub const ROBOT_COUNT: u32 = 8;
 
-struct SingleShard;
+#[derive(Default)]
+struct SingleShard {
+    archive_id: OnceLock<u64>,
+}
 
 #[async_trait::async_trait]
 impl Cluster for SingleShard {
     fn list_shards(&self) -> Vec<ShardView> {
         let (id, robots) = (ShardId(1), (0..ROBOT_COUNT).map(RobotId).collect());
         vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_steward: true }]
+    }
+
+    fn get_archive_id(&self) -> Option<u64> {
+        self.archive_id.get().copied()
+    }
+
+    async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError> {
+        self.archive_id.get_or_init(|| id);
+        Ok(())
     }
 
     fn get_confirmed_time(&self) -> Option<Timestamp> {
@@ -55,6 +67,7 @@ pub async fn open_node(
 ) -> (Store, Archive) {
     let store = Store::open(platform.clone(), config).await.unwrap();
     let options = ArchiveOptions { hot_period: None, ..options };
-    let archive = Archive::start(platform, store.clone(), Arc::new(SingleShard), backend, DIGEST_SECRET, options);
+    let archive =
+        Archive::start(platform, store.clone(), Arc::new(SingleShard::default()), backend, DIGEST_SECRET, options);
     (store, archive.unwrap())
 }

@@ -1,5 +1,6 @@
 //! Connects the cold tier to the control plane: shards, retention, holds and operators' jobs.
 
+mod adoption;
 mod holds;
 pub(crate) mod jobs;
 
@@ -56,6 +57,7 @@ impl History {
 pub(crate) fn connect_node(node: &Arc<Node>) {
     let _ = node.history.cluster.node.set(Arc::downgrade(node));
     jobs::register_handler(node);
+    adoption::register_handler(node);
 }
 
 struct NodeCluster {
@@ -93,6 +95,14 @@ impl Cluster for NodeCluster {
             }
         };
         state.shards.iter_node(node_id).map(create_view).collect()
+    }
+
+    fn get_archive_id(&self) -> Option<u64> {
+        self.control.get_state().archive_id
+    }
+
+    async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError> {
+        adoption::adopt_archive(&*self.get_node().map_err(ArchiveError::Unconfirmed)?, id).await
     }
 
     fn list_restored_shards(&self) -> Option<Vec<ShardId>> {

@@ -18,11 +18,12 @@ pub(crate) async fn count_missing_copies(node: &Node) -> MissingCopies {
 /// Returns the status without `missing_copies`. It asks no other node.
 pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
     let (control, replica, store) = (node.control.get_status(), node.replica.get_status(), node.store.get_stats());
-    let archive_error = node.history.archive.get_stats().last_error;
+    let archive = node.history.archive.get_stats();
+    let archive_problem = archive.access_error.map(|error| format!("it cannot use the archive: {error}"));
     let conditions = [
         (store.health == DiskHealth::Full, "its disk is full, so it refuses ingest"),
         (store.health == DiskHealth::Failed, "a write to its disk has failed; replace the disk"),
-        (archive_error.is_some(), "archiving or retention fails, so its disk is not freed; read its log"),
+        (archive.last_error.is_some(), "archiving or retention fails, so its disk is not freed; read its log"),
         (control.is_disk_failing, "it cannot write the control state"),
         (control.stop_reason.is_some(), "its control plane has stopped; read its log, and restart it"),
         (replica.is_clock_wrong, "its clock disagrees with the other nodes' clocks"),
@@ -54,6 +55,11 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
         unstitched_events: stitching.unstitched_entry_count,
         unlogged_events: node.transparency.count_unlogged_entries(),
         missing_copies: None,
-        problems: conditions.iter().filter(|(holds, _)| *holds).map(|(_, text)| (*text).to_owned()).collect(),
+        problems: conditions
+            .iter()
+            .filter(|(holds, _)| *holds)
+            .map(|(_, text)| (*text).to_owned())
+            .chain(archive_problem)
+            .collect(),
     }
 }

@@ -4,11 +4,10 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cbb_format::StreamKey;
 use futures::{StreamExt, stream};
 
-use super::Extent;
+use super::{Extent, ImportCheckpoint};
 use crate::StoreError;
 use crate::branching::Candidate;
 use crate::directory::{FileId, FileKind};
@@ -92,7 +91,7 @@ impl Shared {
         self: &Arc<Self>,
         id: FileId,
         imports: &[StreamImport],
-        position: Option<Bytes>,
+        checkpoint: ImportCheckpoint,
     ) -> Result<(), StoreError> {
         let mut entries: Vec<Entry> = imports.iter().flat_map(|import| import.entries.clone()).collect();
         let write_table = move |shared: &Self| {
@@ -109,6 +108,9 @@ impl Shared {
         };
         let table = self.try_write(write_table).await?;
         let mut update = CatalogUpdate::begin(self).await;
+        if update.catalog.extent_loss_count != checkpoint.extent_loss_count {
+            return Err(StoreError::Corrupt { reason: "an index of extents was lost during the import".into() });
+        }
         if let Some((table, absorbed_id)) = table {
             absorbed_id.into_iter().for_each(|id| update.catalog.remove_table(id));
             update.catalog.add_table(table.index, table.data_bytes, &table.entries);
@@ -119,14 +121,16 @@ impl Shared {
         for (file, byte_count) in imports.iter().flat_map(|import| &import.garbage_bytes) {
             manifest.files.entry(*file).and_modify(|file| file.garbage_bytes += byte_count);
         }
-        manifest.import_position = position;
+        if let Some(position) = checkpoint.position {
+            manifest.import_position = Some(position);
+        }
         update.commit().await
     }
 
     pub(super) async fn import_extents(
         self: Arc<Self>,
         extents: Vec<Extent>,
-        position: Option<Bytes>,
+        checkpoint: ImportCheckpoint,
     ) -> Result<(), StoreError> {
         let _rewrite_lock = self.rewrite_lock.lock().await;
         if !extents.is_empty() {
@@ -147,7 +151,7 @@ impl Shared {
         let prepared = stream::iter(groups).map(prepare).buffered(MAX_CONCURRENT_STREAMS);
         let (imports, results): (Vec<StreamImport>, Vec<_>) = prepared.unzip().await;
         let result = match results.into_iter().collect() {
-            Ok(()) => self.commit_import(id, &imports, position).await,
+            Ok(()) => self.commit_import(id, &imports, checkpoint).await,
             error => error,
         };
         if result.is_err() && self.state.lock().failure.is_none() {

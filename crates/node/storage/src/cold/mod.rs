@@ -43,6 +43,21 @@ impl From<ColdError> for StoreError {
     }
 }
 
+/// How far the catalogue has been imported.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ImportCheckpoint {
+    /// In the cold tier's own encoding, if the store has all extents up to it.
+    pub position: Option<Bytes>,
+    extent_loss_count: u64,
+}
+
+impl ImportCheckpoint {
+    /// Returns the checkpoint of an import that started at this one.
+    pub fn advance(&self, position: Option<Bytes>) -> Self {
+        Self { position, ..*self }
+    }
+}
+
 /// Where the objects are.
 #[async_trait]
 pub trait ColdTier: Send + Sync {
@@ -111,10 +126,10 @@ impl Store {
             .is_some_and(|ranges| ranges.covers_all_branches(extent.generation + 1, extent.summary.range.sequences))
     }
 
-    /// Makes sure that a new or emptied store has read the archive's catalogue once, and imports
+    /// Makes sure that a store that is new or has lost extents has read the whole catalogue, and imports
     /// what it lacks of `archived`, so that history is not copied back from peers.
     pub async fn catch_up_with_archive(&self, archived: &[(StreamKey, SequenceSet)]) -> Result<(), StoreError> {
-        let Some(tier) = self.shared.get_shared_tier() else {
+        let Ok(tier) = self.shared.get_cold_tier() else {
             return Ok(());
         };
         let list_lacking_robots = || -> Vec<RobotId> {
@@ -124,23 +139,27 @@ impl Store {
             };
             archived.iter().filter(is_lacking).map(|(stream, _)| stream.robot).collect()
         };
-        if self.get_import_position().is_none() || !list_lacking_robots().is_empty() {
+        if self.get_import_checkpoint().position.is_none() || !list_lacking_robots().is_empty() {
             tier.import_catalog(&[]).await?;
         }
         match list_lacking_robots() {
             robots if robots.is_empty() => Ok(()),
-            robots => tier.import_catalog(&robots).await,
+            robots if tier.is_shared() => tier.import_catalog(&robots).await,
+            _ => Err(StoreError::Archive { reason: "a peer has history in an archive, and this node has none".into() }),
         }
     }
 
-    /// Returns the position that the last [`Store::import_extents`] stored.
-    pub fn get_import_position(&self) -> Option<Bytes> {
-        self.shared.get_catalog().manifest.import_position.clone()
+    /// Returns what the last [`Store::import_extents`] stored, without a position if extents were lost since.
+    pub fn get_import_checkpoint(&self) -> ImportCheckpoint {
+        let catalog = self.shared.get_catalog();
+        let position = catalog.manifest.import_position.clone().filter(|position| !position.is_empty());
+        ImportCheckpoint { position, extent_loss_count: catalog.extent_loss_count }
     }
 
-    /// Adds verified `extents`, and durably stores the caller's `position` in the same step.
-    pub async fn import_extents(&self, extents: Vec<Extent>, position: Option<Bytes>) -> Result<(), StoreError> {
-        let import = self.shared.clone().import_extents(extents, position);
+    /// Adds verified `extents`, and durably stores the position of `checkpoint` in the same step. It fails if
+    /// extents have been lost since the import started.
+    pub async fn import_extents(&self, extents: Vec<Extent>, checkpoint: ImportCheckpoint) -> Result<(), StoreError> {
+        let import = self.shared.clone().import_extents(extents, checkpoint);
         self.shared.run_detached(import).await
     }
 
