@@ -704,6 +704,7 @@ class Hole(JsonObject):
 
 
 class Header(JsonObject):
+    version: int = Field(default=1, ge=1, le=2)
     fleet: Bytes16
     selection: Selection
     site: Site
@@ -801,7 +802,8 @@ def decompress_block(block: bytes) -> bytes:
 
 def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, list[Section]]:
     """Return the manifest and the other sections, all covered by a recorder key's signature."""
-    require(data.startswith(b"cbb bundle\n\x01"), "the file is not a bundle of version 1")
+    preambles = (b"cbb bundle\n\x01", b"cbb bundle\n\x02")
+    require(data.startswith(preambles), "the file is not a bundle of version 1 or 2")
     reader = Reader(data, offset=12)
     sections = []
     while not reader.is_at_end():
@@ -1821,6 +1823,7 @@ def verify_bundle(data: bytes, trust_root: TrustRoot) -> Report:
     manifest, (*robot_sections, registry_section, log_section) = authenticate_file(data, trust_root)
     registry = parse_json(Registry, decompress_block(registry_section.body))
     header = registry.header
+    require(header.version == data[11], "the version byte differs from the signed version")
     require(header.fleet == trust_root.fleet, "the bundle and the trust root name different fleets")
     require(not header.selection.window.is_empty(), "the window ends before it starts")
     robots = sorted(load_robots(registry, robot_sections), key=lambda robot: robot.record.name)

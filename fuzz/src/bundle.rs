@@ -11,7 +11,7 @@ use cbb_evidence::TrustRoot;
 
 use crate::{join_parts, read_repository_files, split_parts};
 
-const PREAMBLE: &[u8] = b"cbb bundle\n\x01";
+const PREAMBLE: &[u8] = b"cbb bundle\n\x02";
 const COMPRESSED_KINDS: [u8; 2] = [2, 3];
 const MANIFEST_KIND: u8 = 4;
 const KEY_AND_SIGNATURE_BYTES: usize = 96;

@@ -9,9 +9,12 @@ import pytest
 from verify_bundle import VerificationError, main, verify_segment
 
 VECTOR_DIRECTORY = Path(__file__).parents[2] / "test-vectors"
-BUNDLE_DIRECTORY = VECTOR_DIRECTORY / "bundles"
 RECORD = json.loads((VECTOR_DIRECTORY / "record.json").read_bytes())
-BUNDLES = json.loads((BUNDLE_DIRECTORY / "index.json").read_bytes())
+BUNDLES = [
+    {**vector, "directory": VECTOR_DIRECTORY / directory}
+    for directory in ("bundles", "bundles-version-1")
+    for vector in json.loads((VECTOR_DIRECTORY / directory / "index.json").read_bytes())
+]
 ROBOT_KEYS = [bytes.fromhex(RECORD["robot_key"]["public_key"])]
 Vector = dict[str, Any]
 Capture = pytest.CaptureFixture[str]
@@ -26,8 +29,8 @@ def get_vector(name: str) -> Vector:
 
 
 def run_verifier(vector: Vector, *options: str) -> int:
-    bundle = BUNDLE_DIRECTORY / f"{vector['name']}.cbb"
-    trust_root = BUNDLE_DIRECTORY / vector["trust_root"]
+    bundle = vector["directory"] / f"{vector['name']}.cbb"
+    trust_root = vector["directory"] / vector["trust_root"]
     return main([str(bundle), "--trust-root", str(trust_root), *options])
 
 
@@ -49,7 +52,7 @@ def test_rejects_invalid_segment(vector: Vector) -> None:
 def test_reaches_published_conclusions(vector: Vector, capsys: Capture) -> None:
     assert run_verifier(vector, "--format", "json") == 0
     report = json.loads(capsys.readouterr().out)
-    expected = json.loads((BUNDLE_DIRECTORY / f"{vector['name']}.answer.json").read_bytes())
+    expected = json.loads((vector["directory"] / f"{vector['name']}.answer.json").read_bytes())
     assert report["covered"] == expected["covered"]
     assert report["selected"] == expected["selected"]
     assert [list(span.values()) for span in report["incomplete"]] == expected["incomplete"]
@@ -105,5 +108,5 @@ def test_names_what_it_does_not_check(capsys: Capture) -> None:
 @pytest.mark.parametrize("trust_root", ["absent.json", "index.json", "zone.cbb"])
 def test_unusable_trust_root_is_a_usage_error(trust_root: str, capsys: Capture) -> None:
     with pytest.raises(SystemExit, match="2"):
-        run_verifier({"name": "zone", "trust_root": trust_root})
+        run_verifier({**get_vector("zone"), "trust_root": trust_root})
     assert trust_root in capsys.readouterr().err

@@ -52,7 +52,7 @@ pub enum VerifyError {
     #[error("the file is not an evidence bundle")]
     NotBundle,
     /// The file has a later format version.
-    #[error("bundle format version is {actual}; this release supports only {supported}")]
+    #[error("bundle format version is {actual}; this release supports versions 1 to {supported}")]
     UnsupportedVersion { actual: u8, supported: u8 },
     /// The file's structure is damaged.
     #[error("the bundle is damaged: {0}")]

@@ -7,7 +7,9 @@ use cbb_causality::Hole;
 use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
-use crate::{EntryReference, FindingRecord, Interval, OmittedTargets, RobotRecord, Selection, SiteRecord};
+use crate::{
+    BundleVersion, EntryReference, FindingRecord, Interval, OmittedTargets, RobotRecord, Selection, SiteRecord,
+};
 
 /// Everything that is needed to answer one selection.
 #[derive(Clone, Debug)]
@@ -22,6 +24,9 @@ pub struct Evidence {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct EvidenceHeader {
+    /// The format version whose rules apply. The manifest covers this copy of the file's version byte.
+    #[serde(default = "BundleVersion::get_unstated")]
+    pub version: BundleVersion,
     /// The fleet of every chain.
     pub fleet: FleetId,
     /// The question.

@@ -22,6 +22,7 @@ impl EvidenceHeader {
     /// Creates the header of `selection` on `site`, with a context depth of 1 and nothing confirmed.
     pub fn from_registry(state: &ControlState, site: &Site, selection: Selection) -> Self {
         Self {
+            version: Default::default(),
             fleet: state.fleet.id,
             selection,
             site: site.into(),

@@ -5,10 +5,9 @@ use cbb_crypto::sha256;
 use cbb_format::codec::Reader;
 use cbb_format::{FormatError, Hash};
 
-use crate::VerifyError;
+use crate::{BundleVersion, VerifyError};
 
 const MAGIC: &[u8] = b"cbb bundle\n";
-const VERSION: u8 = 1;
 /// The kind and the length.
 const SECTION_PREFIX_BYTES: usize = 9;
 /// The limit on a compressed block after decompression.
@@ -53,17 +52,14 @@ impl Section {
 }
 
 /// Returns the bytes that start a bundle.
-pub(super) fn get_preamble() -> Bytes {
-    [MAGIC, &[VERSION]].concat().into()
+pub(super) fn get_preamble(version: BundleVersion) -> Bytes {
+    [MAGIC, &[version.into()]].concat().into()
 }
 
-/// Returns the sections of `file`, each with its prefix.
-pub(super) fn split_sections(file: &Bytes) -> Result<Vec<Bytes>, VerifyError> {
+/// Returns the version of `file` and its sections, each with its prefix.
+pub(super) fn split_sections(file: &Bytes) -> Result<(BundleVersion, Vec<Bytes>), VerifyError> {
     let mut reader = Reader::new("the file", file.strip_prefix(MAGIC).ok_or(VerifyError::NotBundle)?);
-    let actual = reader.read_u8()?;
-    if actual != VERSION {
-        return Err(VerifyError::UnsupportedVersion { actual, supported: VERSION });
-    }
+    let version = BundleVersion::try_from(reader.read_u8()?)?;
     let mut sections = Vec::new();
     while !reader.get_remaining().is_empty() {
         let start = reader.get_remaining();
@@ -72,7 +68,7 @@ pub(super) fn split_sections(file: &Bytes) -> Result<Vec<Bytes>, VerifyError> {
         reader.read_bytes(body_length)?;
         sections.push(file.slice_ref(&start[..SECTION_PREFIX_BYTES + body_length]));
     }
-    Ok(sections)
+    Ok((version, sections))
 }
 
 /// Removes the last of `sections`, which must be of the given `kind`, and returns its body.

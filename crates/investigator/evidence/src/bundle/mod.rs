@@ -10,6 +10,7 @@ mod report;
 mod robot_section;
 mod roster;
 mod verifier;
+mod version;
 mod writer;
 
 pub use container::Section;
@@ -21,6 +22,7 @@ pub use page_section::PageSection;
 pub use report::{Report, Statement};
 pub use roster::{Roster, RosterStatus};
 pub use verifier::{BundleContents, VerifiedBundle, read_bundle, verify_bundle};
+pub use version::BundleVersion;
 pub use writer::{
     BundleWriter, encode_proofs_section, encode_registry_section, encode_robot_section, write_bundle,
     write_unchecked_bundle,

@@ -2,7 +2,7 @@
 
 use bytes::Bytes;
 use cbb_crypto::sha256;
-use cbb_format::PublicKey;
+use cbb_format::{FormatError, PublicKey};
 use cbb_merkle::{LogPolicy, LogProofs};
 
 use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
@@ -46,7 +46,7 @@ pub fn read_bundle(
     trust_root: &TrustRoot,
     executor: &impl Executor,
 ) -> Result<BundleContents, VerifyError> {
-    let mut sections = split_sections(file)?;
+    let (version, mut sections) = split_sections(file)?;
     let (manifest, signer) = Manifest::verify(&pop_body(&mut sections, SectionKind::Manifest)?, trust_root)?;
     let digests = executor.map(sections.iter().collect(), |section| sha256(&[section]));
     if digests != manifest.sections {
@@ -56,6 +56,9 @@ pub fn read_bundle(
     let log_proofs =
         LogProofs::decode(&read_compressed("the log proofs", &pop_body(&mut sections, SectionKind::LogProofs)?)?)?;
     let mut evidence = decode_registry(&pop_body(&mut sections, SectionKind::Registry)?)?;
+    if evidence.header.version != version {
+        return Err(FormatError::malformed("the file", "its version byte differs from the signed version").into());
+    }
     if evidence.header.fleet != trust_root.fleet {
         return Err(VerifyError::WrongFleet { expected: trust_root.fleet, actual: evidence.header.fleet });
     }

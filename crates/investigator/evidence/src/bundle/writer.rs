@@ -7,7 +7,7 @@ use cbb_merkle::LogProofs;
 use super::container::{Section, SectionKind, get_preamble, write_compressed};
 use super::rebatch::rebatch_segments;
 use super::robot_section::{encode_excerpts, encode_registry, encode_segments};
-use super::{BundleContents, Claims, ExportInfo, Manifest, Redaction};
+use super::{BundleContents, BundleVersion, Claims, ExportInfo, Manifest, Redaction};
 use crate::{Answer, EvidenceError, EvidenceSegment, Executor, RobotEvidence};
 
 /// Encodes the segments of the robot at `robot_index` of [`Answer::get_robots`], if it has any.
@@ -70,7 +70,7 @@ impl BundleWriter {
 
     /// Returns the first bytes of the bundle.
     pub fn start(&self) -> Bytes {
-        get_preamble()
+        get_preamble(BundleVersion::default())
     }
 
     /// Lists `section` in the manifest, and returns its bytes.
@@ -124,7 +124,7 @@ pub fn write_bundle(
 pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Vec<u8> {
     let BundleContents { evidence, log_proofs, manifest, .. } = contents;
     let mut writer = BundleWriter::new();
-    let mut pieces = vec![writer.start()];
+    let mut pieces = vec![get_preamble(evidence.header.version)];
     let sections =
         evidence.robots.iter().enumerate().filter_map(|(index, robot)| encode_section(index, &robot.segments));
     let last_sections = [encode_registry(&evidence.header, &evidence.robots), encode_proofs_section(log_proofs)];

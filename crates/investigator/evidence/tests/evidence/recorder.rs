@@ -39,6 +39,7 @@ fn get_site() -> SiteRecord {
 
 fn create_header(selection: Selection) -> EvidenceHeader {
     EvidenceHeader {
+        version: Default::default(),
         fleet: FLEET,
         selection,
         site: get_site(),

@@ -11,6 +11,8 @@ use crate::recorder::{create_trust_root, verify};
 use crate::tampering::list_cases;
 
 const DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles");
+/// What release 0.1.0 wrote. These bundles are never regenerated.
+const VERSION_1_DIRECTORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../test-vectors/bundles-version-1");
 
 /// Returns what any verifier must compute. An event is `[robot, sequence, context, earliest, latest]`.
 fn describe_answer(bundle: &VerifiedBundle) -> Value {
@@ -53,10 +55,28 @@ fn published_vectors_give_their_stated_results() {
     if std::env::var_os("CBB_UPDATE_VECTORS").is_some() {
         write_vectors(directory);
     }
+    assert_eq!(check_vectors(directory), list_cases().iter().map(|case| case.name).collect::<Vec<_>>());
+}
+
+#[test]
+fn version_1_vectors_give_their_stated_results() {
+    assert!(!check_vectors(Path::new(VERSION_1_DIRECTORY)).is_empty());
+}
+
+#[test]
+fn version_byte_must_equal_the_signed_version() {
+    for (directory, version) in [(DIRECTORY, 1), (VERSION_1_DIRECTORY, 2)] {
+        let mut file = fs::read(Path::new(directory).join("zone.cbb")).unwrap();
+        file[b"cbb bundle\n".len()] = version;
+        assert!(verify(&file, 0).unwrap_err().to_string().contains("differs from the signed version"));
+    }
+}
+
+/// Returns the names of the vectors in `directory`.
+fn check_vectors(directory: &Path) -> Vec<String> {
     let read = |name: &str| fs::read(directory.join(name)).unwrap();
     let vectors: Vec<Value> = serde_json::from_slice(&read("index.json")).unwrap();
-    let names: Vec<&str> = vectors.iter().map(|vector| vector["name"].as_str().unwrap()).collect();
-    assert_eq!(names, list_cases().iter().map(|case| case.name).collect::<Vec<_>>());
+    let names: Vec<String> = vectors.iter().map(|vector| vector["name"].as_str().unwrap().to_owned()).collect();
     for (name, vector) in names.iter().zip(&vectors) {
         let trust_root = TrustRoot::from_json(&read(vector["trust_root"].as_str().unwrap())).unwrap();
         let result = verify_bundle(read(&format!("{name}.cbb")).into(), &trust_root, DecodeOptions::default(), &Serial);
@@ -70,4 +90,5 @@ fn published_vectors_give_their_stated_results() {
             Err(error) => assert_eq!(vector["error"], error.to_string(), "{name}"),
         }
     }
+    names
 }

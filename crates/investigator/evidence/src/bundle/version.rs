@@ -1,0 +1,41 @@
+//! The versions of the bundle format.
+
+use serde::{Deserialize, Serialize};
+
+use crate::VerifyError;
+
+/// Selects the rules by which evidence is evaluated. The default is the version that this release writes.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(try_from = "u8", into = "u8")]
+pub enum BundleVersion {
+    /// Written by release 0.1.0.
+    V1 = 1,
+    /// The current version.
+    #[default]
+    V2 = 2,
+}
+
+impl BundleVersion {
+    /// Returns the version of a header that states none.
+    pub(crate) fn get_unstated() -> Self {
+        Self::V1
+    }
+}
+
+impl From<BundleVersion> for u8 {
+    fn from(version: BundleVersion) -> Self {
+        version as u8
+    }
+}
+
+impl TryFrom<u8> for BundleVersion {
+    type Error = VerifyError;
+
+    fn try_from(actual: u8) -> Result<Self, VerifyError> {
+        match actual {
+            1 => Ok(Self::V1),
+            2 => Ok(Self::V2),
+            _ => Err(VerifyError::UnsupportedVersion { actual, supported: Self::default().into() }),
+        }
+    }
+}
