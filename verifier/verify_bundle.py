@@ -21,7 +21,7 @@ import json
 import re
 import struct
 import sys
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterable, Iterator
 from dataclasses import dataclass, field
 from datetime import UTC, datetime, timedelta
@@ -39,9 +39,15 @@ MIN, MAX = -(2**63), 2**63 - 1
 MAX_U64 = 2**64 - 1
 MIB = 2**20
 SEALED, AFTER_REVOCATION, UNSEALED = 0, 1, 2
+LATE_WITNESS_NS = 60 * 10**9
+HEADINGS = {
+    "proven": "Proven",
+    "attested": "Only attested by the recorder",
+    "unwitnessed": "Unwitnessed",
+    "missing": "Missing",
+}
 UNCHECKED = {
     "order": "Order between robots, except along a path proof: events are listed robot by robot",
-    "citations": "Why a citation does not resolve: a pending, a lost and a false one look alike",
     "timestamps": "RFC 3161 timestamps: they are skipped, and no date in this report rests on one",
 }
 
@@ -306,6 +312,8 @@ class Entry:
     time: Interval = field(default_factory=Interval)
     time_basis: str = "attested"
     is_widened: bool = False
+    is_saved: bool = True
+    are_citations_followed: bool = False
 
     def get_id(self) -> EntryId:
         return self.chain, self.sequence, self.hash
@@ -853,12 +861,14 @@ def read_robot_segment(reader: Reader, record: RobotRecord, fleet: bytes) -> Seg
 
 
 def read_segment_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Segment:
-    stated_class, _is_saved = reader.read_byte(UNSEALED), reader.read_byte(1)
+    stated_class, is_saved = reader.read_byte(UNSEALED), reader.read_byte(1)
     (received_at,) = reader.read_integers("q")
     deltas = reader.read_list(lambda: (reader.read_varint(), reader.read_zigzag()), 65_536)
     segment = read_robot_segment(reader, record, fleet)
     first_sequence, last_sequence = segment.entries[0].sequence, segment.entries[-1].sequence
     segment.stated_class = stated_class
+    for entry in segment.entries:
+        entry.is_saved = bool(is_saved)
     segment.receipts.append((last_sequence, received_at))
     sequence, time = 0, received_at
     for sequence_delta, time_delta in deltas:
@@ -869,11 +879,11 @@ def read_segment_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Segm
 
 
 def read_excerpt_item(reader: Reader, record: RobotRecord, fleet: bytes) -> Entry:
-    _is_saved, (earliest,) = reader.read_byte(1), reader.read_integers("q")
+    is_saved, (earliest,) = reader.read_byte(1), reader.read_integers("q")
     time = Interval(earliest, wrap_signed(earliest + reader.read_zigzag()))
     entries = read_robot_segment(reader, record, fleet).entries
     require(len(entries) == 1 and not time.is_empty(), f"invalid excerpt of {record.name!r}")
-    entries[0].time, entries[0].entry_class = time, SEALED
+    entries[0].time, entries[0].entry_class, entries[0].is_saved = time, SEALED, bool(is_saved)
     return entries[0]
 
 
@@ -1455,11 +1465,35 @@ def list_events(robots: list[Robot], header: Header) -> tuple[set[Entry], set[En
     context = {entry for entry in retained - result if is_listable_type(entry, selection)}
     citing = result
     for round_index in range(header.context_depth):
+        for entry in citing:
+            entry.are_citations_followed = True
         targets = resolve_citations(citing, entries) - result - context
         targets = {entry for entry in targets if is_listable_type(entry, selection)}
         context |= targets
         citing = set(context) if round_index == 0 else targets
     return result, context
+
+
+def classify_unresolved(citing: Entry, token: Token, cited: Robot | None, header: Header) -> str:
+    """Return the status of a citation that does not resolve. `cited` has the token's chain."""
+    if not citing.are_citations_followed:
+        return "unchecked"
+    branches = get_sealed_branches(cited, token.chain) if cited else []
+    for branch in branches:
+        index = bisect.bisect_right(branch.entries, token.boot, key=lambda entry: entry.boot)
+        restarts = branch.entries[index : index + 1]
+        if any(token.durable_count <= entry.sequence <= token.sequence for entry in restarts):
+            return "lost_tail"
+    for branch in branches:
+        index = bisect.bisect_left(branch.entries, token.sequence, key=lambda entry: entry.sequence)
+        if any(entry.sequence == token.sequence for entry in branch.entries[index : index + 1]):
+            return "mismatch"
+    sequences = header.omitted_targets.get(token.chain, [])
+    index = bisect.bisect_left(sequences, token.sequence)
+    if sequences[index : index + 1] == [token.sequence]:
+        return "omitted"
+    is_absence_known = header.is_fork_absence_confirmed and (cited or header.is_registry_confirmed)
+    return "pending" if is_absence_known else "unchecked"
 
 
 def check_listing(
@@ -1663,6 +1697,29 @@ def check_leaves(robot: Robot, leaves: list[Leaf]) -> None:
             require(leaf.last_hash in last_hashes, f"{subject} was logged with another hash")
 
 
+def is_witnessed_by(leaves: Iterable[Leaf], due_time: int | None = None) -> bool:
+    """Return whether one of `leaves` was witnessed within a minute of `due_time` or its receipt."""
+    return any(
+        leaf.witness_time - (leaf.first_received if due_time is None else due_time)
+        <= LATE_WITNESS_NS
+        for leaf in leaves
+        if leaf.witness_time is not None
+    )
+
+
+def is_run_late(run: Run, matching: list[Leaf], end_leaves: list[Leaf], header: Header) -> bool:
+    """Return whether witnesses saw the run's end, or an anchor after the window, only late."""
+    entries = [entry for segment in run.segments for entry in segment.entries]
+    due_time = header.selection.end
+    if header.path:
+        hashes = {step.hash for step in header.path}
+        due_time = max((e.time.latest for e in entries if e.hash in hashes), default=MAX)
+    anchors = ((e.sequence, a) for e in entries for a in e.anchors if a.is_proven)
+    sequence = min((s for s, a in anchors if a.interval.earliest > due_time), default=MAX_U64)
+    later_leaves = [leaf for leaf in matching if leaf.last_sequence >= sequence]
+    return not is_witnessed_by(later_leaves + end_leaves, due_time)
+
+
 @dataclass
 class Range:
     """A standalone seal or a run, with the leaves that meet each requirement, its end's first."""
@@ -1671,6 +1728,7 @@ class Range:
     first_sequence: int
     last_sequence: int
     requirements: list[list[Leaf]] = field(default_factory=list)
+    is_late: bool = False
 
     def __str__(self) -> str:
         return f"entries {self.first_sequence} to {self.last_sequence} of {self.robot_name!r}"
@@ -1678,6 +1736,7 @@ class Range:
     def add_requirement(self, subject: str, candidates: list[Leaf], meeting: list[Leaf]) -> None:
         require(meeting or not candidates, f"{subject} of {self} contradicts the log")
         self.requirements.append(meeting)
+        self.is_late |= not is_witnessed_by(meeting)
 
     def get_receipt_time(self) -> int | None:
         times = [leaf.first_received for leaf in self.requirements[0] if leaf.first_received != MAX]
@@ -1692,7 +1751,7 @@ class Range:
         return max(map(min, times)) if all(times) else None
 
 
-def match_run(robot_name: str, run: Run, leaves: list[Leaf]) -> Range:
+def match_run(robot_name: str, run: Run, leaves: list[Leaf], header: Header) -> Range:
     first_sequence = min(segment.entries[0].sequence for segment in run.segments)
     last_sequence = run.segments[0].entries[-1].sequence
     matching = [
@@ -1706,6 +1765,7 @@ def match_run(robot_name: str, run: Run, leaves: list[Leaf]) -> Range:
     candidates = [leaf for leaf in matching if leaf.last_sequence == last_sequence]
     meeting = [leaf for leaf in candidates if all(map(leaf.binds_seal, run.get_end_seals()))]
     run_range.add_requirement("the last seal", candidates, meeting)
+    run_range.is_late |= is_run_late(run, matching, meeting, header)
     for entry, time in (receipt for segment in run.segments for receipt in segment.get_receipts()):
         candidates = [c for c in matching if c.first_sequence <= entry.sequence <= c.last_sequence]
         if entry.time_basis == "estimated" and not entry.is_widened:
@@ -1716,16 +1776,17 @@ def match_run(robot_name: str, run: Run, leaves: list[Leaf]) -> Range:
     return run_range
 
 
-def match_ranges(robot: Robot, leaves: list[Leaf]) -> Iterator[Range]:
+def match_ranges(robot: Robot, leaves: list[Leaf], header: Header) -> Iterator[Range]:
     for seal in robot.get_standalone_seals():
         head = (seal.chain, seal.sequence, seal.hash)
         candidates = [c for c in leaves if c.entry_class == SEALED and c.get_last_id() == head]
         meeting = [leaf for leaf in candidates if leaf.binds_seal(seal)]
         seal_range = Range(robot.record.name, seal.sequence, seal.sequence)
         seal_range.add_requirement("the seal", candidates, meeting)
+        seal_range.is_late |= not is_witnessed_by(meeting, header.selection.end)
         yield seal_range
     for run in form_runs(robot.segments) if robot.is_accountable else []:
-        yield match_run(robot.record.name, run, leaves)
+        yield match_run(robot.record.name, run, leaves, header)
 
 
 def are_inside(windows: list[Interval], outer_windows: list[Interval]) -> bool:
@@ -1772,7 +1833,7 @@ def check_log(
     for robot in robots:
         own = [leaf for chain in robot.record.chains for leaf in leaves_by_chain.pop(chain.id, [])]
         check_leaves(robot, own)
-        ranges += match_ranges(robot, own)
+        ranges += match_ranges(robot, own, header)
     require(not leaves_by_chain, "a leaf is of a chain that belongs to no robot of the bundle")
     for logged in rosters:
         check_roster(logged.roster, logged.time, robots, header)
@@ -1856,6 +1917,7 @@ def describe_event(report: Report, robot_name: str, entry: Entry) -> dict[str, o
 
 
 def build_json_report(report: Report) -> dict[str, Any]:
+    statements = list_statements(report)
     return {
         "authentic": True,
         "export": report.manifest.export.model_dump(),
@@ -1869,8 +1931,10 @@ def build_json_report(report: Report) -> dict[str, Any]:
             for span, reason in sorted(robot.missing_spans)
         ],
         "roster_witnessed_at": report.roster_witness_time,
-        "attested": list(describe_attested(report)),
-        "unwitnessed": list(describe_unwitnessed(report)),
+        **{
+            heading: [{"code": s.code, "text": s.text} for s in statements if s.heading == heading]
+            for heading in HEADINGS
+        },
         "unchecked": UNCHECKED,
         "ranges": [
             {
@@ -1888,80 +1952,195 @@ def build_json_report(report: Report) -> dict[str, Any]:
 
 
 def format_time(time: int) -> str:
-    return (datetime(1970, 1, 1, tzinfo=UTC) + timedelta(microseconds=time // 1000)).isoformat()
+    moment = datetime(1970, 1, 1, tzinfo=UTC) + timedelta(seconds=time // 10**9)
+    return f"{moment:%Y-%m-%dT%H:%M:%S}.{time % 10**9:09}Z"
 
 
-def describe_attested(report: Report) -> Iterator[str]:
-    """Yield the statements for which the recorder's signature is the only support."""
-    header, events = report.header, report.get_events()
-    yield "That it holds no other data, such as another branch of a fork"
-    yield "The names of the robots" if header.path else "The reasons for missing spans"
-    for name in sorted(header.attested_holes):
-        yield f"That {name!r} was elsewhere and is stored, except in its missing spans"
-    counts = {
-        "have no seal": sum(e.entry_class == UNSEALED for _, e in events),
-        "are sealed with a revoked key": sum(
-            report.get_class(name, e) == AFTER_REVOCATION for name, e in events
+def format_count(count: int, noun: str) -> str:
+    return f"{count} {noun}{'' if count == 1 else 's'}"
+
+
+class Statement(NamedTuple):
+    """One fact about a bundle, with the heading, the code and the text that `cbb verify` gives."""
+
+    heading: str
+    code: str
+    text: str
+
+
+def state_count(heading: str, code: str, count: int, text: str) -> Iterator[Statement]:
+    if count:
+        yield Statement(heading, code, f"{text}: {count}.")
+
+
+def count_citations(report: Report) -> Counter[str]:
+    tokens = {entry.get_token() for robot in report.robots for entry in robot.entries.values()}
+    owners = {chain.id: robot for robot in report.robots for chain in robot.record.chains}
+    counts: Counter[str] = Counter()
+    for entry in report.result | report.context:
+        for token, _ in entry.citations:
+            status = "resolved"
+            if token not in tokens:
+                status = classify_unresolved(entry, token, owners.get(token.chain), report.header)
+            is_inferred = entry.flags & 4 and status in ("resolved", "omitted")
+            counts["inferred" if is_inferred else status] += 1
+    return counts
+
+
+def describe_events(report: Report) -> Iterator[Statement]:
+    events, citations = report.get_events(), count_citations(report)
+    classes = Counter(report.get_class(name, entry) for name, entry in events)
+    bases = Counter(entry.time_basis for _, entry in events)
+    text = "No byte of the bundle has changed since the recorder signed it."
+    yield Statement("proven", "unaltered", text)
+    text = "Events that are exactly as their robots signed them, in each robot's own order"
+    signed_count = len(events) - classes[UNSEALED] - bases["attested"]
+    yield from state_count("proven", "signed_events", signed_count, text)
+    text = "Citations that prove by hash that one event came after another"
+    yield from state_count("proven", "resolved_citations", citations["resolved"], text)
+    if path := report.header.path:
+        names = {entry.hash: f"{name}:{entry.sequence} ({entry.type})" for name, entry in events}
+        text = f"{names[path[0].hash]} happened before {names[path[-1].hash]}, by a hash path of "
+        yield Statement("proven", "path", f"{text}{format_count(len(events), 'event')}.")
+
+    text = "Times rest on the recorder's clocks, and between anchors on the robots' monotonic "
+    yield Statement("attested", "time", text + "clocks. Only hashes prove order.")
+    text = "Events whose time rests on the robot's own wall clock, because their boot has no anchor"
+    yield from state_count("attested", "wall_clock", bases["wall_clock"], text)
+    text = "Context events that the citing event's hash authenticates, but whose time the recorder"
+    yield from state_count("attested", "excerpts", bases["attested"], text + " states")
+    text = "Citations that the recorder found to match events which the bundle leaves out"
+    yield from state_count("attested", "omitted_targets", citations["omitted"], text)
+    text = "Incomplete robots whose stored entries are not in the bundle, because the recorder "
+    text += "states that those are elsewhere"
+    yield from state_count("attested", "holes", len(report.header.attested_holes), text)
+    text = "Events that were salvaged without the robot's signature"
+    yield from state_count("attested", "unsealed", classes[UNSEALED], text)
+    text = "Events that were signed with a revoked key"
+    yield from state_count("attested", "after_revocation", classes[AFTER_REVOCATION], text)
+    text = "Events that only one replica held at export"
+    yield from state_count("attested", "unsaved", sum(not e.is_saved for _, e in events), text)
+    text = "Events that a bridge observed and signed in place of their sender"
+    yield from state_count("attested", "observed", sum(e.flags & 4 > 0 for _, e in events), text)
+    text = "Citations that a bridge inferred, and that no sender signed"
+    yield from state_count("attested", "matched_citations", citations["inferred"], text)
+
+    text = "Payloads that the exporter withheld"
+    yield from state_count("missing", "redacted", sum(e.payload is None for _, e in events), text)
+    text = "Citations of events that the recorder had not received"
+    yield from state_count("missing", "pending_citations", citations["pending"], text)
+    text = "Citations of events that their robot lost in a power cut"
+    yield from state_count("missing", "lost_citations", citations["lost_tail"], text)
+    text = "Citations that do not match the cited robot's chain"
+    yield from state_count("missing", "mismatched_citations", citations["mismatch"], text)
+
+
+def describe_coverage(report: Report) -> Iterator[Statement]:
+    covered = [robot for robot in report.robots if robot.is_candidate and not robot.missing_spans]
+    by_seals_count = sum(bool(robot.presence_seals) for robot in covered)
+    text = "Robots with an unbroken signed chain from before the window to after it"
+    yield from state_count("proven", "covered", len(covered) - by_seals_count, text)
+    text = "Robots whose own signatures place them outside the selected area"
+    yield from state_count("proven", "elsewhere", sum(not r.is_selected for r in covered), text)
+    text = "Robots elsewhere whose entries are not in the bundle, and which the recorder states it"
+    yield from state_count("attested", "elsewhere_stored", by_seals_count, text + " holds in full")
+    text = "The recorder holds nothing more for this selection: no other branch of a chain, and "
+    yield Statement("attested", "absence", text + "nothing for a missing span.")
+    text = "Order through robots outside the bundle follows their logical clocks, not hashes in "
+    yield Statement("attested", "outside_order", text + "the bundle.")
+    if not report.header.is_registry_confirmed:
+        text = "The recorder could not confirm that its list of robots was current."
+        yield Statement("missing", "registry_unconfirmed", text)
+    if not report.header.is_fork_absence_confirmed:
+        text = "Too few replicas answered to rule out an unknown fork."
+        yield Statement("missing", "forks_unconfirmed", text)
+    if any(robot.missing_spans for robot in report.robots):
+        text = "Each missing span is missing for the stated reason."
+        yield Statement("attested", "reasons", text)
+    for robot in report.robots:
+        for span in sorted(robot.missing_spans):
+            start, end = map(format_time, span.interval)
+            text = f"{robot.record.name} is incomplete from {start} to {end} ({span.reason})."
+            yield Statement("missing", "incomplete", text)
+
+
+def describe_roster(witness_time: int | None, window_end: int) -> Iterator[Statement]:
+    if witness_time is None:
+        text = "No witness vouches for the list of the site's robots, so the recorder could have "
+        yield Statement("unwitnessed", "roster", text + "left one out.")
+        return
+    time = format_time(witness_time)
+    text = f"No robot, fork or gap is left out of the site's list that witnesses saw before {time}."
+    yield Statement("proven", "roster", text)
+    if witness_time < window_end:
+        text = f"The window ends after {time}, and a robot that came after that could be left out."
+        yield Statement("unwitnessed", "early_roster", text)
+    elif witness_time > window_end + LATE_WITNESS_NS:
+        text = "The list of the site's robots was witnessed more than a minute after the window."
+        yield Statement("unwitnessed", "late_roster", text)
+
+
+def describe_ranges(ranges: list[Range]) -> Iterator[Statement]:
+    if times := [time for r in ranges if (time := r.get_witness_time()) is not None]:
+        text = f"Independent witnesses saw {format_count(len(times), 'range')} before "
+        text += f"{format_time(max(times))}. Nobody can have changed them since."
+        yield Statement("proven", "witnessed", text)
+    for code, selected, text in (
+        (
+            "unlogged",
+            [r for r in ranges if not all(r.requirements)],
+            "Not in the transparency log, so the holder of a robot's key could have rewritten them",
         ),
-        "are dated by a robot's wall clock": sum(e.time_basis == "wall_clock" for _, e in events),
-        "are dated by the recorder alone": sum(e.time_basis == "attested" for _, e in events),
-    }
-    yield from (f"{count} events {predicate}" for predicate, count in counts.items() if count)
+        (
+            "no_witness",
+            [r for r in ranges if all(r.requirements) and r.get_witness_time() is None],
+            "In the operator's log, but cosigned by too few trusted witnesses",
+        ),
+        (
+            "late_witness",
+            [r for r in ranges if r.is_late and r.get_witness_time() is not None],
+            "First witnessed more than a minute after the window or after receipt, and open to "
+            "rewriting until then",
+        ),
+    ):
+        if names := sorted({r.robot_name for r in selected}):
+            text += f": {format_count(len(selected), 'range')} of {', '.join(names[:5])}"
+            text += f" and {len(names) - 5} more." if names[5:] else "."
+            yield Statement("unwitnessed", code, text)
 
 
-def describe_unwitnessed(report: Report) -> Iterator[str]:
-    """Yield what the operator could still rewrite a minute after the window, or after receipt."""
-    header = report.header
-    end = min(entry.time.latest for entry in report.result) if header.path else header.selection.end
-    items = [(str(r), r.get_witness_time(), r.get_receipt_time()) for r in report.ranges]
-    if not header.path:
-        items.append(("the list of the site's robots", report.roster_witness_time, None))
-    for subject, witness_time, receipt_time in items:
-        if witness_time is None:
-            yield subject
-        elif witness_time > min(end, receipt_time or MAX) + 60 * 10**9:
-            yield f"{subject}, until as late as {format_time(witness_time)}"
-    if report.roster_witness_time and report.roster_witness_time < end:
-        yield f"robots that came to the site after {format_time(report.roster_witness_time)}"
+def list_statements(report: Report) -> list[Statement]:
+    statements = [*describe_events(report)]
+    if report.header.path:
+        text = "Each chain belongs to the robot that the bundle names."
+        statements.append(Statement("attested", "names", text))
+    else:
+        statements += describe_coverage(report)
+        statements += describe_roster(report.roster_witness_time, report.header.selection.end)
+    return [*statements, *describe_ranges(report.ranges)]
 
 
 def build_text_report(report: Report) -> Iterator[str]:
-    """Yield the lines of the report. Text from the bundle is quoted, so it cannot forge a line."""
-    export, claims = report.manifest.export, report.manifest.claims
-    selection, events = report.header.selection, report.get_events()
-    witness_times = [time for r in report.ranges if (time := r.get_witness_time()) is not None]
+    """Yield the lines of the report. Text from the bundle is escaped, so it cannot forge a line."""
+    export, selection = report.manifest.export, report.header.selection
     yield f"AUTHENTIC. Exported by {export.exported_by!r} at {format_time(export.exported_at)}."
-    if report.header.path:
-        names = {entry.hash: f"{name}:{entry.sequence}" for name, entry in events}
-        yield "Proven:"
-        yield f"  These events happened in order: {[names[s.hash] for s in report.header.path]}"
-    else:
+    if not report.header.path:
         yield f"Window: {format_time(selection.start)} to {format_time(selection.end)}"
         yield f"Selection: {selection.model_dump(exclude={'start', 'end'})}"
-        yield "Proven:"
-        yield f"  {len(report.result)} events, and {len(report.context)} more as context"
-        yield f"  Selected robots: {claims.selected}"
-        yield f"  Covered robots: {claims.covered}"
-    if witness_times:
-        yield f"  Witnesses saw {len(witness_times)} ranges by {format_time(max(witness_times))}."
-
-    missing = [
-        f"{robot.record.name!r} from {format_time(start)} to {format_time(end)}: {reason}"
-        for robot in report.robots
-        for (start, end), reason in sorted(robot.missing_spans)
-    ]
-    if redacted_count := sum(entry.payload is None for _, entry in events):
-        missing.append(f"{redacted_count} payloads, redacted by {export.redaction}")
+        yield f"Events: {len(report.result)}, and {len(report.context)} as context"
+        yield f"Selected robots: {report.manifest.claims.selected}"
+    if export.redaction.types or export.redaction.robots:
+        yield f"Redacted: {export.redaction}"
+    statements = list_statements(report)
     findings = [str(finding) for robot in report.robots for finding in robot.state.findings]
     for title, lines in (
-        ("Only attested by the recorder", list(describe_attested(report))),
-        ("Unwitnessed", list(describe_unwitnessed(report))),
-        ("Missing", missing),
+        *((HEADINGS[key], [s.text for s in statements if s.heading == key]) for key in HEADINGS),
         ("Findings", findings),
         ("Not checked by this verifier", list(UNCHECKED.values())),
     ):
         yield f"{title}:"
-        yield from (f"  {line}" for line in lines or ["none"])
+        for line in lines or ["none"]:
+            yield "  " + "".join(c if c.isprintable() else repr(c)[1:-1] for c in line)
 
 
 def main(argument_list: list[str] | None = None) -> int:

@@ -7,6 +7,7 @@ from datetime import datetime
 from pathlib import Path
 
 import pytest
+from statements import list_checked_statements
 
 from verify_bundle import build_json_report, format_time, main, parse_trust_root, verify_bundle
 
@@ -58,6 +59,8 @@ def assert_verifiers_agree(bundle: Path, trust_root: Path) -> dict:
     )
     assert actual_rows and actual_rows == expected_rows
     assert report["covered"] == expected["covered"]
+    output = run_cbb("verify", bundle, "--trust-root", trust_root, "--format", "json")
+    assert list_checked_statements(report) == list_checked_statements(json.loads(output))
     return report
 
 

@@ -1,12 +1,14 @@
 """The published test vectors of the record format and the bundle format."""
 
 import json
+import re
 from pathlib import Path
 from typing import Any
 
 import pytest
+from statements import list_checked_statements
 
-from verify_bundle import VerificationError, main, verify_segment
+from verify_bundle import HEADINGS, VerificationError, main, verify_segment
 
 VECTOR_DIRECTORY = Path(__file__).parents[2] / "test-vectors"
 RECORD = json.loads((VECTOR_DIRECTORY / "record.json").read_bytes())
@@ -60,40 +62,25 @@ def test_reaches_published_conclusions(vector: Vector, capsys: Capture) -> None:
     events = [[event[column] for column in columns] for event in report["events"]]
     assert sorted(events) == sorted(expected["events"])
 
+
+@pytest.mark.parametrize("vector", [v for v in BUNDLES if v["authentic"]], ids=get_name)
+def test_makes_published_statements(vector: Vector, capsys: Capture) -> None:
+    path = vector["directory"] / f"{vector['name']}.report.json"
+    expected = list_checked_statements(json.loads(path.read_bytes()))
+    assert run_verifier(vector, "--format", "json") == 0
+    assert list_checked_statements(json.loads(capsys.readouterr().out)) == expected
+
     assert run_verifier(vector) == 0
-    missing_section = capsys.readouterr().out.split("Missing:")[1]
-    assert all(repr(robot) in missing_section for robot, *_ in expected["incomplete"])
+    sections = dict(re.findall(r"^(\S.*):\n((?:  .*\n)+)", capsys.readouterr().out, re.MULTILINE))
+    for heading, title in HEADINGS.items():
+        texts = [text for key, _, text in expected if key == heading] or ["none"]
+        assert sorted(map(str.strip, sections[title].splitlines())) == sorted(texts)
 
 
 @pytest.mark.parametrize("vector", [v for v in BUNDLES if not v["authentic"]], ids=get_name)
 def test_rejects_forgery(vector: Vector, capsys: Capture) -> None:
     assert run_verifier(vector) == 1
     assert capsys.readouterr().err.startswith("NOT AUTHENTIC")
-
-
-@pytest.mark.parametrize(
-    ("name", "expected"),
-    [
-        ("witnessed", "none"),
-        ("zone", "the list of the site's robots"),
-        ("resigned-and-logged-late", "'forklift', until as late as"),
-        ("resigned-as-late-upload", "'forklift', until as late as"),
-        ("omitted-robot-logged-late", "site's robots, until as late as"),
-        ("omitted-all-robots", "robots that came to the site after"),
-    ],
-)
-def test_labels_forgery_that_cannot_be_rejected(name: str, expected: str, capsys: Capture) -> None:
-    assert run_verifier(get_vector(name)) == 0
-    assert expected in capsys.readouterr().out.split("Unwitnessed:")[1].split("Missing:")[0]
-
-
-@pytest.mark.parametrize(
-    ("name", "expected"),
-    [("attested-holes", "'picker' was elsewhere"), ("revoked", "sealed with a revoked key")],
-)
-def test_labels_what_is_only_attested(name: str, expected: str, capsys: Capture) -> None:
-    assert run_verifier(get_vector(name)) == 0
-    assert expected in capsys.readouterr().out.split("Only attested")[1].split("Unwitnessed:")[0]
 
 
 def test_names_what_it_does_not_check(capsys: Capture) -> None:

@@ -110,7 +110,7 @@ impl Outline {
             }
             names
         });
-        let runs = outline_runs(robot, leaves).ok()?;
+        let runs = outline_runs(header, robot, leaves).ok()?;
         let mut outline = Self {
             stream,
             sequences: runs.iter().map(|run| run.sequences).collect(),

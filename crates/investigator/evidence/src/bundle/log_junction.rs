@@ -7,10 +7,11 @@ use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
 use cbb_merkle::{LoggedRange, RangeLeaf};
 use serde::{Deserialize, Serialize};
 
+use super::deadline::{is_run_late, is_witnessed_by};
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 use crate::summary::serialize_optional_time;
-use crate::{Answer, DecodedRobot, Reason, TimeBasis, VerifyError};
+use crate::{Answer, DecodedRobot, EvidenceHeader, Reason, TimeBasis, VerifyError};
 
 /// When a run of hash-linked entries, or one presence seal, entered the transparency log.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -35,6 +36,9 @@ pub struct RangeStatus {
     /// The time by which a trusted RFC 3161 authority had timestamped all of it.
     #[serde(serialize_with = "serialize_optional_time")]
     pub timestamped_before: Option<i64>,
+    /// Whether witnesses had not seen it a minute after the window, or a part a minute after its receipt.
+    #[serde(rename = "late")]
+    pub is_late: bool,
 }
 
 impl RangeStatus {
@@ -43,6 +47,7 @@ impl RangeStatus {
         let get_later = |left: Option<i64>, right: Option<i64>| Some(left?.max(right?));
         Self {
             is_logged: self.is_logged && part.is_logged,
+            is_late: self.is_late || part.is_late,
             witnessed_before: get_later(self.witnessed_before, part.witnessed_before),
             timestamped_before: get_later(self.timestamped_before, part.timestamped_before),
             ..self
@@ -192,11 +197,14 @@ pub(super) fn check_ranges(answer: &Answer, logged: &[LoggedRange]) -> Result<Ve
             let head = (seal.body.sequence, seal.body.hash.0);
             let at_seal: Vec<_> =
                 at_seal.filter(|range| (range.leaf.last_sequence, range.leaf.last_hash) == head).copied().collect();
-            statuses.push(create_status(robot, seal.body.chain, sequences, &select_by_seal(robot, at_seal, seal)?));
+            let at_seal = select_by_seal(robot, at_seal, seal)?;
+            let mut status = create_status(robot, seal.body.chain, sequences, &at_seal);
+            status.is_late |= !at_seal.iter().any(|range| is_witnessed_by(range, answer.header.selection.to));
+            statuses.push(status);
         }
         if robot.is_accountable(&answer.header) {
             for run in Run::list(&robot.segments) {
-                statuses.push(check_run(robot, &run, &logged)?);
+                statuses.push(check_run(&answer.header, robot, &run, &logged)?);
             }
         }
     }
@@ -225,7 +233,11 @@ impl OutlinedRun {
 }
 
 /// Checks the runs of `robot` against `leaves`, whose inclusion in the log is checked later.
-pub(crate) fn outline_runs(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Result<Vec<OutlinedRun>, VerifyError> {
+pub(crate) fn outline_runs(
+    header: &EvidenceHeader,
+    robot: &DecodedRobot,
+    leaves: &[RangeLeaf],
+) -> Result<Vec<OutlinedRun>, VerifyError> {
     leaves.iter().try_for_each(|leaf| check_leaf(robot, leaf))?;
     let logged = Vec::from_iter(leaves.iter().map(|&leaf| LoggedRange {
         leaf,
@@ -233,7 +245,7 @@ pub(crate) fn outline_runs(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Result
         attestation: Default::default(),
     }));
     let outline_run = |run: Run<'_>| {
-        let RangeStatus { is_logged, received_at, .. } = check_run(robot, &run, &Vec::from_iter(&logged))?;
+        let RangeStatus { is_logged, received_at, .. } = check_run(header, robot, &run, &Vec::from_iter(&logged))?;
         Ok(OutlinedRun { sequences: run.sequences, is_logged, received_at })
     };
     Run::list(&robot.segments).into_iter().map(outline_run).collect()
@@ -267,7 +279,12 @@ fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError>
     Ok(())
 }
 
-fn check_run(robot: &DecodedRobot, run: &Run<'_>, logged: &[&LoggedRange]) -> Result<RangeStatus, VerifyError> {
+fn check_run(
+    header: &EvidenceHeader,
+    robot: &DecodedRobot,
+    run: &Run<'_>,
+    logged: &[&LoggedRange],
+) -> Result<RangeStatus, VerifyError> {
     let matched: Vec<&LoggedRange> = logged.iter().filter(|range| run.is_matched_by(&range.leaf)).copied().collect();
     let mut at_end: Vec<_> =
         matched.iter().filter(|range| range.leaf.last_sequence == run.sequences.last).copied().collect();
@@ -292,7 +309,8 @@ fn check_run(robot: &DecodedRobot, run: &Run<'_>, logged: &[&LoggedRange]) -> Re
         }
     }
     let parts = groups.iter().map(|group| create_status(robot, run.chain, run.sequences, group));
-    Ok(parts.fold(create_status(robot, run.chain, run.sequences, &at_end), RangeStatus::require))
+    let status = parts.fold(create_status(robot, run.chain, run.sequences, &at_end), RangeStatus::require);
+    Ok(RangeStatus { is_late: status.is_late || is_run_late(header, robot, run, &matched, &at_end), ..status })
 }
 
 /// Keeps the `ranges`, which all end at the entry of `seal`, that were logged with that very seal.
@@ -330,5 +348,6 @@ fn create_status(
         received_at: get_earliest(|range| Some(range.leaf.first_received_ns).filter(|&time| time != i64::MAX)),
         witnessed_before: get_earliest(|range| range.attestation.witnessed_before_ns),
         timestamped_before: get_earliest(|range| range.attestation.timestamped_before_ns),
+        is_late: !alternatives.iter().any(|range| is_witnessed_by(range, range.leaf.first_received_ns)),
     }
 }

@@ -1,6 +1,7 @@
 //! The bundle file: evidence in sections, and a signed manifest that lists their digests.
 
 mod container;
+mod deadline;
 mod log_alignment;
 mod log_junction;
 mod manifest;

@@ -2,11 +2,10 @@
 
 use serde::Serialize;
 
+use super::deadline::LATE_WITNESS_NS;
 use super::{RangeStatus, RosterStatus, VerifiedBundle};
 use crate::{CitationStatus, Event, Reason, TimeBasis, format_time};
 
-/// What witnesses first saw this long after the window, or after its receipt, is reported as late.
-const LATE_WITNESS_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
 /// The number of robots that one statement names.
 const MAX_NAMED_ROBOTS: usize = 5;
 
@@ -37,15 +36,13 @@ impl VerifiedBundle {
     pub fn create_report(&self) -> Report {
         let mut report = Report::default();
         report.describe_events(self);
-        let mut window_end = self.answer.get_header().selection.to;
         if self.answer.get_header().path.is_empty() {
             report.describe_coverage(self);
-            report.describe_roster(self.roster.as_ref(), window_end);
+            report.describe_roster(self.roster.as_ref(), self.answer.get_header().selection.to);
         } else {
-            window_end = self.answer.events().map(|event| event.interval().latest).min().unwrap_or(i64::MAX);
             add(&mut report.attested, "names", "Each chain belongs to the robot that the bundle names.".to_owned());
         }
-        report.describe_ranges(&self.ranges, window_end);
+        report.describe_ranges(&self.ranges);
         report
     }
 }
@@ -298,7 +295,7 @@ impl Report {
         }
     }
 
-    fn describe_ranges(&mut self, ranges: &[RangeStatus], window_end: i64) {
+    fn describe_ranges(&mut self, ranges: &[RangeStatus]) {
         let select = |is_selected: &dyn Fn(&RangeStatus) -> bool| {
             ranges.iter().filter(|range| is_selected(range)).collect::<Vec<_>>()
         };
@@ -320,11 +317,6 @@ impl Report {
             );
             add(&mut self.proven, "timestamped", text);
         }
-        // The operator chooses the receipt of a leaf that it logs late, so the window counts too.
-        let is_late = |range: &RangeStatus| {
-            let expected_time = range.received_at.unwrap_or(i64::MAX).min(window_end);
-            range.witnessed_before.is_some_and(|time| time.saturating_sub(expected_time) > LATE_WITNESS_NS)
-        };
         for (code, ranges, text) in [
             (
                 "unlogged",
@@ -338,7 +330,7 @@ impl Report {
             ),
             (
                 "late_witness",
-                select(&is_late),
+                select(&|range| range.is_late && range.witnessed_before.is_some()),
                 "First witnessed more than a minute after the window or after receipt, and open to rewriting until then",
             ),
         ] {

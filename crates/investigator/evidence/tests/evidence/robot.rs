@@ -28,6 +28,7 @@ pub struct Input<'a> {
     pub citations: &'a [Token],
     pub subjects: &'a [&'a str],
     pub is_retained: bool,
+    pub is_observed: bool,
 }
 
 impl<'a> Input<'a> {
@@ -144,7 +145,7 @@ impl Robot {
             monotonic_time: self.get_monotonic_time(time) as u64,
             wall_time: time + self.wall_offset,
             hlc: input.citations.iter().map(|token| token.hlc + 1).fold(own_bound.max(self.header.hlc + 1), u64::max),
-            flags: EntryFlags { retained: input.is_retained, ..EntryFlags::default() },
+            flags: EntryFlags { retained: input.is_retained, observed: input.is_observed, ..EntryFlags::default() },
             pose,
             ..self.header
         };

@@ -1,5 +1,5 @@
 //! The published bundle vectors. Run with `CBB_UPDATE_VECTORS=1` to rewrite them after a
-//! deliberate change of format.
+//! deliberate change of format, and with `CBB_UPDATE_REPORTS=1` after a change of the statements.
 
 use std::fs;
 use std::path::Path;
@@ -27,6 +27,15 @@ fn describe_answer(bundle: &VerifiedBundle) -> Value {
         "incomplete": incomplete.collect::<Value>(),
         "events": events.collect::<Value>(),
     })
+}
+
+/// Compares every statement about `bundle` with those at `path`, which the other verifier must make too.
+fn check_report(path: &Path, bundle: &VerifiedBundle) {
+    let report = serde_json::to_string_pretty(&bundle.create_report()).unwrap() + "\n";
+    if std::env::var_os("CBB_UPDATE_REPORTS").is_some() {
+        fs::write(path, &report).unwrap();
+    }
+    assert_eq!(report, fs::read_to_string(path).unwrap(), "{path:?}");
 }
 
 fn write_vectors(directory: &Path) {
@@ -81,6 +90,9 @@ fn check_vectors(directory: &Path) -> Vec<String> {
         let trust_root = TrustRoot::from_json(&read(vector["trust_root"].as_str().unwrap())).unwrap();
         let result = verify_bundle(read(&format!("{name}.cbb")).into(), &trust_root, DecodeOptions::default(), &Serial);
         assert_eq!(vector["authentic"], result.is_ok(), "{name}");
+        if let Ok(bundle) = &result {
+            check_report(&directory.join(format!("{name}.report.json")), bundle);
+        }
         match result {
             Ok(bundle) => assert_eq!(
                 describe_answer(&bundle),

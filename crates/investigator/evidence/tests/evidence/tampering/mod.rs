@@ -3,6 +3,7 @@
 mod all_keys;
 mod attestations;
 mod authentic;
+mod caveats;
 mod forgery;
 mod junction;
 mod recorder_key;
@@ -55,6 +56,8 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_junction_forgeries(&robots, &witnessed);
     suite.add_hole_cases(&robots);
     suite.add_revocation_cases(&robots);
+    suite.add_caveat_cases();
+    suite.add_long_run_cases();
     suite.0
 }
 
@@ -87,6 +90,9 @@ fn labels_the_forgeries_that_cannot_be_rejected() {
         ("resigned-as-late-upload", &["late_witness"]),
         ("omitted-robot-logged-late", &["late_roster", "pending_citations"]),
         ("omitted-all-robots", &["early_roster"]),
+        ("long-run", &[]),
+        ("long-run-logged-late", &["late_witness"]),
+        ("long-run-without-early-leaves", &["late_witness"]),
     ] {
         let mut codes = list_codes(&cases.iter().find(|case| case.name == name).unwrap().file, 2);
         codes.retain(|&code| code != "incomplete");

@@ -1,0 +1,47 @@
+//! When the witnesses must have seen a range.
+
+use cbb_merkle::LoggedRange;
+
+use super::log_junction::Run;
+use crate::chain::{Position, find_entry};
+use crate::{DecodedRobot, EvidenceHeader};
+
+/// What witnesses first saw this long after it was due is reported as late.
+pub const LATE_WITNESS_NS: i64 = 60 * cbb_format::NANOSECONDS_PER_SECOND;
+
+/// Returns whether the leaf of `range` was witnessed in time for `due_time`.
+pub(super) fn is_witnessed_by(range: &LoggedRange, due_time: i64) -> bool {
+    range.attestation.witnessed_before_ns.is_some_and(|time| time.saturating_sub(due_time) <= LATE_WITNESS_NS)
+}
+
+/// Returns whether witnesses saw the part of `run` that decides the window only long after that window.
+/// The operator chooses the receipt of a leaf that it logs late, so receipts alone do not show this.
+///
+/// That part ends with the first anchor whose beacon is from after the window, however far the run
+/// extends, or else with the run. `matched` has the run's leaves, and `at_end` those that bind its end.
+pub(super) fn is_run_late(
+    header: &EvidenceHeader,
+    robot: &DecodedRobot,
+    run: &Run<'_>,
+    matched: &[&LoggedRange],
+    at_end: &[&LoggedRange],
+) -> bool {
+    let due_time = if header.path.is_empty() { header.selection.to } else { find_path_end(header, robot, run) };
+    let anchors = run.iter().flat_map(|loaded| &loaded.anchors);
+    let later_anchors = anchors.filter(|anchor| anchor.proven_earliest > due_time);
+    let sequence = later_anchors.map(|anchor| anchor.sequence).min().unwrap_or(u64::MAX);
+    let later_leaves = matched.iter().filter(|range| range.leaf.last_sequence >= sequence);
+    !later_leaves.chain(at_end).any(|range| is_witnessed_by(range, due_time))
+}
+
+/// Returns the latest time of the path's steps in `run`.
+fn find_path_end(header: &EvidenceHeader, robot: &DecodedRobot, run: &Run<'_>) -> i64 {
+    let steps = header.path.iter().filter(|step| {
+        step.chain == run.chain
+            && run.sequences.contains(step.sequence)
+            && run.iter().any(|loaded| loaded.commits_to(step.sequence, step.hash))
+    });
+    let positions = steps.filter_map(|it| find_entry(&robot.branches, &robot.segments, it.chain, it.sequence, it.hash));
+    let get_latest = |Position { branch, index }| robot.branches[branch].timeline.times[index].interval.latest;
+    positions.map(get_latest).max().unwrap_or(i64::MAX)
+}

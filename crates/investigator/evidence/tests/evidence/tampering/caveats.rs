@@ -1,0 +1,91 @@
+//! Authentic bundles whose reports have the statements that the other bundles lack.
+
+use cbb_evidence::{EvidenceSegment, Redaction};
+use cbb_format::{Hash, Token};
+use cbb_merkle::{LogProofs, RangeLeaf};
+
+use crate::recorder::{EXPORT_TIME, create_proofs, evaluate_all, export_answer, list_leaves, select, verify};
+use crate::robot::{Input, Robot};
+use crate::{SECOND, at};
+
+use super::forgery::forge;
+use super::{Suite, list_cases};
+
+const WITNESSES: [&str; 2] = ["insurer", "regulator"];
+
+impl Suite {
+    pub fn add_caveat_cases(&mut self) {
+        let [mut reader, mut sender] = ["reader", "sender"].map(Robot::start);
+        reader.anchor(at(1000));
+        sender.anchor(at(1000));
+        let sent = sender.record(at(2000), Input::new("sent"));
+        sender.seal();
+        let lost = sender.clone().record(at(2100), Input::new("lost"));
+        sender.boot(at(3000));
+        sender.anchor(at(9000));
+        let [omitted, pending] = [100, 101].map(|sequence| Token { sequence, boot: 2, ..sent });
+        let mismatched = Token { hash: Hash::ZERO, boot: 2, ..sent };
+        reader.record(at(4000), Input::citing("reaction", &[sent, lost, omitted, pending, mismatched]));
+        reader.record(at(4100), Input { is_observed: true, ..Input::citing("state", &[sent]) });
+        reader.anchor(at(9000));
+        reader.segments.last_mut().unwrap().is_saved = false;
+        let robots = [reader, sender];
+        let leaves = Vec::from_iter(robots.iter().flat_map(list_leaves));
+        let proofs = create_proofs(&leaves, &robots, &[], EXPORT_TIME);
+        let file = export_answer(&evaluate_all(&robots, select(1500, 8000)), Redaction::default(), &proofs);
+        let file = forge(&file, |contents| contents.evidence.header.omitted_targets.extend(sent.chain, [100]));
+        let unconfirmed = forge(&file, |contents| {
+            let header = &mut contents.evidence.header;
+            (header.is_registry_confirmed, header.is_fork_absence_confirmed) = (false, false);
+        });
+        self.accept("caveats", "Citations of each status, and observed, unsaved and unwitnessed events", 0, file);
+        self.accept("unconfirmed", "The same, exported without a majority and without a quorum", 0, unconfirmed);
+    }
+
+    /// An export from the archive holds whole blocks, which end long after the window.
+    pub fn add_long_run_cases(&mut self) {
+        let export_run = |offline_until, is_kept: fn(&RangeLeaf) -> bool| {
+            let mut robot = Robot::start("cart");
+            robot.offline_until = offline_until;
+            for time in (1000..200_000).step_by(5000) {
+                robot.record(at(time - 1), Input::new("pose"));
+                robot.anchor(at(time));
+            }
+            let (robots, mut proofs) = ([robot], LogProofs::default());
+            proofs.merge(create_proofs(&[], &robots, &WITNESSES, at(10_000)));
+            let leaves = Vec::from_iter(list_leaves(&robots[0]).into_iter().filter(is_kept));
+            for leaf in &leaves {
+                proofs.merge(create_proofs(&[*leaf], &robots, &WITNESSES, leaf.last_received_ns + 3 * SECOND));
+            }
+            let file = export_answer(&evaluate_all(&robots, select(5000, 8000)), Redaction::default(), &proofs);
+            let drop_receipts = |segment: &mut EvidenceSegment| {
+                segment.earlier_receipts.retain(|receipt| receipt.sequence >= leaves[0].first_sequence);
+            };
+            forge(&file, |contents| {
+                let segments = &mut contents.evidence.robots[0].segments;
+                segments.retain(|segment| !segment.earlier_receipts.is_empty());
+                segments.iter_mut().for_each(drop_receipts);
+            })
+        };
+        let description = "A promptly witnessed run that ends minutes after the window";
+        self.accept("long-run", description, 2, export_run(0, |leaf| leaf.first_sequence > 0));
+        let description = "The same run, received and witnessed over a minute after the window";
+        self.accept("long-run-logged-late", description, 2, export_run(at(100_000), |leaf| leaf.first_sequence > 0));
+        let file = export_run(at(100_000), |leaf| leaf.first_received_ns > at(150_000));
+        self.accept("long-run-without-early-leaves", "The late run with only its last leaves and receipts", 2, file);
+    }
+}
+
+#[test]
+fn some_bundle_of_the_suite_has_each_caveat() {
+    let bundles = list_cases().into_iter().filter_map(|case| verify(&case.file, case.witness_threshold).ok());
+    let reports = bundles.map(|bundle| bundle.create_report());
+    let statements = Vec::from_iter(reports.flat_map(|it| [it.attested, it.unwitnessed, it.missing].concat()));
+    let codes = "time wall_clock excerpts omitted_targets holes unsealed after_revocation unsaved observed \
+        matched_citations elsewhere_stored absence outside_order reasons names roster early_roster late_roster unlogged \
+        no_witness late_witness redacted pending_citations lost_citations mismatched_citations registry_unconfirmed \
+        forks_unconfirmed incomplete";
+    for code in codes.split_whitespace() {
+        assert!(statements.iter().any(|statement| statement.code == code), "{code}");
+    }
+}
