@@ -816,6 +816,7 @@ def authenticate_file(data: bytes, trust_root: TrustRoot) -> tuple[Manifest, lis
     sections = []
     while not reader.is_at_end():
         sections.append(Section(reader.read_byte(), reader.read_bytes(*reader.read_integers("Q"))))
+        require(sections[-1].body and len(sections) <= 2**22, "too many sections, or an empty one")
     kinds = [section.kind for section in sections]
     require(
         kinds[-3:] == [REGISTRY, LOG_PROOFS, MANIFEST] and set(kinds[:-3]) <= {SEGMENTS, EXCERPTS},

@@ -31,8 +31,8 @@ mod trust_root;
 
 pub use answer::{Answer, assemble, assemble_unordered, evaluate};
 pub use bundle::{
-    BundleContents, BundleVersion, BundleWriter, Claims, ExportInfo, LogRange, Manifest, PageSection, RangeStatus,
-    Redaction, Report, Roster, RosterStatus, Section, Statement, VerifiedBundle, encode_proofs_section,
+    BUNDLE_MAGIC, BundleContents, BundleVersion, BundleWriter, Claims, ExportInfo, LogRange, Manifest, PageSection,
+    RangeStatus, Redaction, Report, Roster, RosterStatus, Section, Statement, VerifiedBundle, encode_proofs_section,
     encode_registry_section, encode_robot_section, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
 };
 pub use cbb_causality::{

@@ -13,7 +13,7 @@ use cbb_format::{
 use cbb_merkle::RangeLeaf;
 use serde::{Deserialize, Serialize};
 
-use crate::bundle::{OutlinedRun, outline_runs};
+use crate::bundle::{OutlinedRun, list_boot_starts, outline_runs};
 use crate::coverage::Coverage;
 use crate::{
     CitedEntry, DecodeOptions, DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, Incomplete, Reason,
@@ -36,6 +36,7 @@ pub struct Outline {
     pub(crate) sequences: SequenceSet,
     /// Those that are neither listed nor system entries.
     pub(crate) unlisted: SequenceSet,
+    pub(crate) boot_starts: SequenceSet,
     pub(crate) event_count: usize,
     pub(crate) context_count: usize,
     /// The citations of the result in ascending order, and whether an urgent entry holds each.
@@ -117,6 +118,7 @@ impl Outline {
             runs,
             pages: list_pages(robot, leaves),
             unlisted: unlisted.map(|run| SequenceRange::new(run[0], run[run.len() - 1])).collect(),
+            boot_starts: list_boot_starts(robot),
             event_count: robot.count_selected_entries(),
             context_count: 0,
             citations: citations.map(|it| (CitedEntry::new(&it.token, digest_secret), it.is_urgent)).collect(),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_evidence::{Answer, DecodeOptions, EventId, Evidence, Selection, VerifyError, decode_robot};
 use cbb_format::{NodeId, RobotId};
-use cbb_merkle::LogProofs;
+use cbb_merkle::{LogProofs, VerifiedLog};
 use cbb_platform::WorkClass;
 use cbb_transparency::{COSIGNATURE_TIMEOUT, Transparency};
 use tokio::time::Instant;
@@ -188,18 +188,27 @@ async fn finish_export(
     let section_nodes = sources.into_iter().map(|(id, source)| (id, source.nodes)).collect();
     let answer = loader.finish(cbb_evidence::assemble_unordered).await?;
     session.prioritize_backlog(&answer);
+    answer.retain_needed_proofs(&mut proofs);
     let sources = BundleSources { proofs, section_nodes, outlined_bytes, ..BundleSources::default() };
     if policy.witnesses.is_empty() {
         return Ok((answer, sources));
     }
-    let (now, has_timed_out) = (session.get_time(), started_at.elapsed() >= timeout.min(COSIGNATURE_TIMEOUT));
+    let (now, elapsed) = (session.get_time(), started_at.elapsed());
     let is_log_unavailable = sources.proofs.checkpoints.is_empty()
         || started_at.elapsed() >= timeout
         || session.engine.control.get_status().leader.is_none();
     let check = move || {
         let error = answer.check_log(&sources.proofs, &policy, now).err();
         let is_retryable = match error {
-            Some(VerifyError::Unwitnessed { .. }) => !has_timed_out,
+            Some(VerifyError::Unwitnessed { .. }) => {
+                let is_cosigned = |log: VerifiedLog| {
+                    let rosters = log.rosters.iter().map(|roster| &roster.attestation);
+                    let mut attestations = log.ranges.iter().map(|range| &range.attestation).chain(rosters);
+                    attestations.all(|attestation| attestation.witnessed_before_ns.is_some())
+                };
+                elapsed < COSIGNATURE_TIMEOUT
+                    || (elapsed < timeout && sources.proofs.verify(&policy).is_ok_and(is_cosigned))
+            }
             Some(VerifyError::LogMismatch(_)) => true,
             _ => false,
         };

@@ -7,9 +7,12 @@ use cbb_format::{FormatError, Hash};
 
 use crate::{BundleVersion, VerifyError};
 
-const MAGIC: &[u8] = b"cbb bundle\n";
+/// The first bytes of a bundle of any version.
+pub const MAGIC: &[u8] = b"cbb bundle\n";
 /// The kind and the length.
 const SECTION_PREFIX_BYTES: usize = 9;
+/// An export writes one section for each robot, or for about 400 KiB of a large one.
+const MAX_SECTION_COUNT: usize = 1 << 22;
 /// The limit on a compressed block after decompression.
 const MAX_BLOCK_BYTES: usize = 256 << 20;
 
@@ -63,8 +66,14 @@ pub(super) fn split_sections(file: &Bytes) -> Result<(BundleVersion, Vec<Bytes>)
     let mut sections = Vec::new();
     while !reader.get_remaining().is_empty() {
         let start = reader.get_remaining();
-        reader.read_u8()?;
+        let kind = reader.read_u8()?;
         let body_length = usize::try_from(reader.read_u64()?).unwrap_or(usize::MAX);
+        // The list of sections is several times larger than a file of tiny ones.
+        FormatError::check_limit("the number of sections", sections.len() + 1, MAX_SECTION_COUNT)?;
+        if body_length == 0 {
+            let cause = format!("section {} of kind {kind} is empty", sections.len());
+            return Err(FormatError::malformed("the file", cause).into());
+        }
         reader.read_bytes(body_length)?;
         sections.push(file.slice_ref(&start[..SECTION_PREFIX_BYTES + body_length]));
     }

@@ -4,7 +4,7 @@
 use std::collections::BTreeMap;
 
 use cbb_format::{ChainId, Hash, Seal, SequenceRange, StreamClass};
-use cbb_merkle::{LoggedRange, RangeLeaf};
+use cbb_merkle::{LogProofs, LoggedRange, RangeLeaf};
 use serde::{Deserialize, Serialize};
 
 use super::deadline::{is_run_late, is_witnessed_by};
@@ -251,17 +251,45 @@ pub(crate) fn outline_runs(
     Run::list(&robot.segments).into_iter().map(outline_run).collect()
 }
 
+impl Answer {
+    /// Drops the proofs that no range of this answer's bundle needs, which a verifier would reject.
+    ///
+    /// A robot that is read again after its proofs were requested can have fewer entries than before:
+    /// reads return whole records, and replicas have different records of a range that was sent twice.
+    pub fn retain_needed_proofs(&self, proofs: &mut LogProofs) {
+        let is_accountable = Vec::from_iter(self.robots.iter().map(|robot| robot.is_accountable(&self.header)));
+        proofs.retain_leaves(|leaf| {
+            self.table.find_robot(&ChainId(leaf.chain)).is_some_and(|index| {
+                let robot = &self.robots[index];
+                match robot.get_outline() {
+                    Some(outline) => {
+                        outline.stream.chain.0 == leaf.chain && outline.sequences.overlaps(get_leaf_sequences(leaf))
+                    }
+                    None => has_seal_in(robot, leaf) || (is_accountable[index] && has_entry_of(robot, leaf)),
+                }
+            })
+        });
+    }
+}
+
+fn has_entry_of(robot: &DecodedRobot, leaf: &RangeLeaf) -> bool {
+    let count_before = |branch: &Branch, end: u64| branch.entries.partition_point(|entry| entry.sequence < end);
+    let mut branches = robot.branches.iter().filter(|branch| branch.chain.0 == leaf.chain);
+    branches.any(|it| count_before(it, leaf.first_sequence) < count_before(it, leaf.last_sequence.saturating_add(1)))
+}
+
+fn has_seal_in(robot: &DecodedRobot, leaf: &RangeLeaf) -> bool {
+    let mut seals = robot.list_standalone_seals().map(|seal| &seal.body);
+    seals.any(|seal| seal.chain.0 == leaf.chain && get_leaf_sequences(leaf).contains(seal.sequence))
+}
+
 /// Rejects a leaf that is about other entries than the bundle's, or that contradicts them.
 fn check_leaf(robot: &DecodedRobot, leaf: &RangeLeaf) -> Result<(), VerifyError> {
     let (chain, name) = (ChainId(leaf.chain), &robot.record.name);
     let (first, last) = (leaf.first_sequence, leaf.last_sequence);
     let branches = || robot.branches.iter().filter(|branch| branch.chain == chain);
-    let count_before = |branch: &Branch, end: u64| branch.entries.partition_point(|entry| entry.sequence < end);
     let seals = || robot.list_standalone_seals().map(|seal| &seal.body).filter(|seal| seal.chain == chain);
-    let is_relevant = branches()
-        .any(|branch| count_before(branch, first) < count_before(branch, last.saturating_add(1)))
-        || seals().any(|seal| get_leaf_sequences(leaf).contains(seal.sequence));
-    if !is_relevant {
+    if !has_entry_of(robot, leaf) && !has_seal_in(robot, leaf) {
         return Err(VerifyError::LogMismatch(format!(
             "a proof is for entries {first} to {last} of robot {name:?}, which the bundle lacks"
         )));

@@ -14,12 +14,13 @@ mod verifier;
 mod version;
 mod writer;
 
-pub use container::Section;
+pub use container::{MAGIC as BUNDLE_MAGIC, Section};
 pub use log_alignment::LogRange;
 pub use log_junction::RangeStatus;
 pub(crate) use log_junction::{OutlinedRun, outline_runs};
 pub use manifest::{Claims, ExportInfo, Manifest, Redaction};
 pub use page_section::PageSection;
+pub(crate) use rebatch::list_boot_starts;
 pub use report::{Report, Statement};
 pub use roster::{Roster, RosterStatus};
 pub use verifier::{BundleContents, VerifiedBundle, read_bundle, verify_bundle};

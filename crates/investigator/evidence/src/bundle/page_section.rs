@@ -2,11 +2,11 @@
 
 use cbb_format::{
     ChainRange, DecodedSegment, FormatError, Segment, SequenceRange, SequenceSet, StoredRecord, StreamClass, StreamKey,
-    SummaryFlags,
+    SummaryFlags, widen_to_salt_runs,
 };
 use serde::{Deserialize, Serialize};
 
-use super::rebatch::{Part, collect_sequences, slice_segment, widen_to_salt_runs, write_parts};
+use super::rebatch::{Part, collect_sequences, list_undisclosed, slice_segment, write_parts};
 use super::robot_section::encode_segments;
 use super::{Redaction, Section};
 use crate::Answer;
@@ -26,8 +26,10 @@ pub struct PageSection {
     page: Page,
     robot_index: usize,
     robot: String,
-    /// The unlisted entries of the page, and of the salt runs at its ends.
+    /// The unlisted entries of the page.
     unlisted: SequenceSet,
+    /// The result of [`list_undisclosed`] within the page's salt runs.
+    undisclosed: SequenceSet,
     /// Empty unless it can apply to the robot.
     redaction: Redaction,
 }
@@ -40,17 +42,21 @@ impl Answer {
             return Vec::new();
         };
         let robots = redaction.robots.iter().filter(|robot| *robot == name).cloned().collect();
-        let (redaction, unlisted) =
-            (Redaction { types: redaction.types.clone(), robots }, outline.unlisted.get_ranges());
+        let redaction = Redaction { types: redaction.types.clone(), robots };
+        let undisclosed = list_undisclosed(&outline.sequences, &outline.unlisted, &outline.boot_starts);
         let describe_page = |page: &Page| {
             let SequenceRange { first, last } = widen_to_salt_runs([&page.range.sequences]).get_ranges()[0];
-            let later = &unlisted[unlisted.partition_point(|range| range.last < first)..];
+            let select_nearby = |set: &SequenceSet| {
+                let later = &set.get_ranges()[set.get_ranges().partition_point(|range| range.last < first)..];
+                later.iter().take_while(|range| range.first <= last).copied().collect()
+            };
             PageSection {
                 stream: outline.stream,
                 page: page.clone(),
                 robot_index,
                 robot: name.clone(),
-                unlisted: later.iter().take_while(|range| range.first <= last).copied().collect(),
+                unlisted: select_nearby(&outline.unlisted),
+                undisclosed: select_nearby(&undisclosed),
                 redaction: redaction.clone(),
             }
         };
@@ -68,7 +74,7 @@ impl PageSection {
     pub fn encode(&self, records: &[StoredRecord]) -> Result<Section, FormatError> {
         let segments = self.cut_records(records)?;
         let mut withheld = self.unlisted.clone();
-        let mut concealed = widen_to_salt_runs(withheld.get_ranges());
+        let mut undisclosed = self.undisclosed.clone();
         if self.redaction != Redaction::default() {
             let (mut ranges, mut decoded) = (withheld.get_ranges().to_vec(), DecodedSegment::default());
             for (segment, _) in &segments {
@@ -78,7 +84,7 @@ impl PageSection {
                 ranges.extend(collect_sequences(segment.sequences.first, flags).get_ranges());
             }
             // A salt run can have its redacted entry in another page.
-            (withheld, concealed) = (ranges.into(), SequenceSet::from_iter([SequenceRange::ALL]));
+            (withheld, undisclosed) = (ranges.into(), SequenceSet::from_iter([SequenceRange::ALL]));
         }
         let byte_count: usize = segments.iter().map(|(segment, _)| segment.get_bytes().len()).sum();
         let has_small_segments = segments.len() * ENVELOPE_BYTES * MAX_ENVELOPE_SHARE > byte_count;
@@ -98,7 +104,7 @@ impl PageSection {
                 withheld: &withheld,
             }
         });
-        Ok(encode_segments(self.robot_index, &write_parts(&Vec::from_iter(parts), &concealed)?))
+        Ok(encode_segments(self.robot_index, &write_parts(&Vec::from_iter(parts), &undisclosed)?))
     }
 
     /// Returns exactly the section's entries. Another replica, or the archive, can have other segment boundaries.

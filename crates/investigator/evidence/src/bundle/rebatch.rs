@@ -7,15 +7,15 @@ use bytes::Bytes;
 use cbb_format::limits::MAX_SEGMENT_SEALS;
 use cbb_format::system::{self, is_system_type};
 use cbb_format::{
-    ClockReading, Compression, DecodedSegment, Entry, FormatError, Hash, Payload, SALT_RUN_LENGTH, Segment,
-    SegmentBuilder, SequenceRange, SequenceSet, StreamClass,
+    ClockReading, Compression, DecodedSegment, Entry, FormatError, Hash, Payload, Segment, SegmentBuilder,
+    SequenceRange, SequenceSet, StreamClass, widen_to_salt_runs,
 };
 
 use super::Redaction;
 use crate::chain::{Position, find_entry};
 use crate::listing::Listing;
 use crate::segment::LoadedSegment;
-use crate::{Answer, EventId, EvidenceSegment, Receipt};
+use crate::{Answer, DecodedRobot, EventId, EvidenceSegment, Receipt};
 
 /// Segments are merged until they have this many uncompressed bytes.
 const TARGET_SEGMENT_BYTES: usize = 256 << 10;
@@ -52,8 +52,15 @@ pub(super) fn rebatch_segments(
             withheld,
         }
     });
-    let concealed = widen_to_salt_runs(withheld.iter().flat_map(SequenceSet::get_ranges));
-    write_parts(&Vec::from_iter(parts), &concealed)
+    let mut output = Vec::new();
+    for parts in Vec::from_iter(parts).chunk_by(|left, right| left.segment.chain == right.segment.chain) {
+        // Another branch can have the same seeds, and other payloads.
+        let is_single_branch = parts.iter().all(|part| part.is_mergeable);
+        let held = SequenceSet::from_iter(parts.iter().filter(|_| is_single_branch).map(|part| part.segment.sequences));
+        let withheld = SequenceSet::from_iter(parts.iter().flat_map(|part| part.withheld.get_ranges()).copied());
+        output.extend(write_parts(parts, &list_undisclosed(&held, &withheld, &list_boot_starts(robot)))?);
+    }
+    Ok(output)
 }
 
 /// A segment on its way into a bundle.
@@ -74,13 +81,17 @@ pub(super) struct Part<'a> {
     pub withheld: &'a SequenceSet,
 }
 
-/// Returns the entries that share a salt seed with one of `withheld`. The seed would allow guessing that payload.
-pub(super) fn widen_to_salt_runs<'a>(withheld: impl IntoIterator<Item = &'a SequenceRange>) -> SequenceSet {
-    let get_run_start = |sequence| sequence / SALT_RUN_LENGTH * SALT_RUN_LENGTH;
-    let widen = |it: &SequenceRange| {
-        SequenceRange::new(get_run_start(it.first), get_run_start(it.last) + (SALT_RUN_LENGTH - 1))
-    };
-    withheld.into_iter().map(widen).collect()
+/// Returns the first sequence of each loaded boot.
+pub(crate) fn list_boot_starts(robot: &DecodedRobot) -> SequenceSet {
+    let pairs = robot.branches.iter().flat_map(|branch| branch.entries.windows(2));
+    let starts = pairs.filter(|pair| pair[0].boot != pair[1].boot).map(|pair| pair[1].sequence);
+    starts.map(|sequence| SequenceRange::new(sequence, sequence)).collect()
+}
+
+/// Returns the sequences that have a payload which a bundle of the entries `held` does not disclose.
+/// At each of `boot_starts` that can be a lost entry, which has the seed of the boot before.
+pub(super) fn list_undisclosed(held: &SequenceSet, withheld: &SequenceSet, boot_starts: &SequenceSet) -> SequenceSet {
+    SequenceSet::from_iter([SequenceRange::ALL]).subtract(&held.subtract(withheld).subtract(boot_starts))
 }
 
 fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, redaction: &Redaction) -> SequenceSet {
@@ -99,6 +110,7 @@ fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, re
         let id = EventId { lane: answer.table.get_lane(robot_index, position.branch), index: position.index as u32 };
         let is_unlisted = answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type);
         is_unlisted
+            || matches!(entry.payload, Payload::Redacted { .. })
             || answer.withheld.binary_search(&id).is_ok()
             || redaction.applies_to(&robot.record.name, entry.event_type)
     });
@@ -114,11 +126,13 @@ pub(super) fn collect_sequences(mut first: u64, flags: impl Iterator<Item = bool
     Vec::from_iter(flags).chunk_by(bool::eq).filter_map(to_range).collect()
 }
 
-/// Encodes the ascending `parts`, without the salt seed of any entry in `concealed`.
+/// Encodes the ascending `parts`, without any seed that salts an entry in `undisclosed`. With
+/// the digest that another bundle has of that entry, the seed would allow guessing its payload.
 pub(super) fn write_parts(
     mut parts: &[Part<'_>],
-    concealed: &SequenceSet,
+    undisclosed: &SequenceSet,
 ) -> Result<Vec<EvidenceSegment>, FormatError> {
+    let concealed = &widen_to_salt_runs(undisclosed.get_ranges());
     let (mut segments, mut writer) = (Vec::new(), GroupWriter::default());
     while let [first, ..] = parts {
         let group = parts.split_off(..count_mergeable(parts)).expect("the count is at most the length");

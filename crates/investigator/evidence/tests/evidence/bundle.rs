@@ -61,6 +61,15 @@ fn rejects_every_changed_byte_and_every_truncation() {
 }
 
 #[test]
+fn rejects_a_file_of_empty_or_tiny_sections_before_it_lists_them_all() {
+    let preamble = &export(&[], select(0, 1))[..12];
+    for (section, expected) in [(&[0; 9][..], "is empty"), (&[1, 1, 0, 0, 0, 0, 0, 0, 0, 0], "number of sections")] {
+        let error = verify(&[preamble, &section.repeat(5_000_000)].concat(), 0).unwrap_err();
+        assert!(error.to_string().contains(expected), "{error}");
+    }
+}
+
+#[test]
 fn survives_random_damage_that_the_recorder_signs() {
     let file = export_witnessed(&record_incident("brake"), select_dock());
     let original = read_bundle(&file.clone().into(), &create_trust_root(2), &Serial).unwrap();

@@ -1,5 +1,7 @@
 //! A bundle that is written from outlines verifies to the same answer as one from decoded robots.
 
+use std::collections::BTreeSet;
+
 use bytes::Bytes;
 use cbb_evidence::{
     BundleContents, BundleWriter, DecodeOptions, DecodedRobot, EvidenceSegment, ExportInfo, Outline, Redaction,
@@ -9,7 +11,11 @@ use cbb_evidence::{
 use cbb_format::{DecodedSegment, Payload, SALT_RUN_LENGTH, SequenceSet, StoredRecord};
 
 use crate::at;
-use crate::recorder::{create_trust_root, export_witnessed, parse, select, summarize, to_json, to_strings, verify};
+use crate::incident::{record_incident, select_dock};
+use crate::recorder::{
+    EXPORT_TIME, create_proofs, create_trust_root, export_witnessed, list_leaves, parse, select, summarize, to_json,
+    to_strings, verify,
+};
 use crate::robot::{Input, Robot, derive_key};
 
 fn create_record(segment: &EvidenceSegment) -> StoredRecord {
@@ -64,6 +70,7 @@ fn export_outlined(robots: &[Robot], file: &[u8], redaction: Redaction, decoded_
 
 pub fn check_outlined_export(robots: &[Robot], file: &[u8], seed: u64) {
     let (outlined, _) = export_outlined(robots, file, Redaction::default(), seed as usize % (robots.len() + 1));
+    assert_eq!(check_seeds(&outlined), check_seeds(file));
     let [actual, expected] = [&outlined[..], file].map(|file| verify(file, 2).unwrap());
     assert_eq!((actual.answer.get_summary(), &actual.ranges), (expected.answer.get_summary(), &expected.ranges));
     assert_eq!(to_json(&actual.answer), to_json(&expected.answer));
@@ -86,16 +93,60 @@ fn outlined_export_discloses_no_withheld_payload_or_its_salt_seed() {
         let (outlined, outline_count) = export_outlined(&robots, &file, redaction, usize::MAX);
         assert_eq!(outline_count, 1);
         let answer = verify(&outlined, 2).unwrap().answer;
-        let mut withheld_runs = Vec::new();
         for event in answer.loaded_events().filter(|event| !event.event_type().starts_with("cbb.")) {
             assert_eq!(event.is_redacted(), !event.is_listed() || types.contains(&event.event_type()), "{event:?}");
-            withheld_runs.extend(event.is_redacted().then_some(event.sequence() / SALT_RUN_LENGTH));
         }
-        let mut decoded = DecodedSegment::default();
-        for segment in &read_contents(&outlined).evidence.robots[0].segments {
-            decoded.decode(&parse(segment)).unwrap();
-            let mut seeded = decoded.iter_entries().filter(|entry| matches!(entry.payload, Payload::Seeded { .. }));
-            assert!(seeded.all(|entry| !withheld_runs.contains(&(entry.header.sequence / SALT_RUN_LENGTH))));
+        assert_eq!(check_seeds(&outlined) > 0, types.is_empty());
+    }
+    assert!(check_seeds(&file) > 0);
+}
+
+/// Checks that `file` has every payload that one of its seeds salts, and returns the number of seeds.
+pub fn check_seeds(file: &[u8]) -> usize {
+    let (mut decoded, mut payloads, mut seeded_runs) = (DecodedSegment::default(), BTreeSet::new(), BTreeSet::new());
+    for segment in read_contents(file).evidence.robots.iter().flat_map(|robot| &robot.segments).map(parse) {
+        decoded.decode(&segment).unwrap();
+        for entry in decoded.iter_entries().filter(|entry| entry.payload.get_bytes().is_some()) {
+            payloads.insert((segment.chain, entry.header.boot, entry.header.sequence));
+            let run = (segment.chain, entry.header.boot, entry.header.sequence / SALT_RUN_LENGTH * SALT_RUN_LENGTH);
+            seeded_runs.extend(matches!(entry.payload, Payload::Seeded { .. }).then_some(run));
         }
     }
+    for &(chain, boot, first) in &seeded_runs {
+        assert!((first..first + SALT_RUN_LENGTH).all(|it| payloads.contains(&(chain, boot, it))), "first={first}");
+    }
+    seeded_runs.len()
+}
+
+#[test]
+fn no_seed_leaves_with_only_a_part_of_its_run() {
+    let mut robot = Robot::start("cart");
+    for step in 1..1000 {
+        robot.record(at(step * 10), Input::new("move"));
+        match step {
+            400 => robot.boot(at(step * 10 + 5)),
+            _ if step % 20 == 19 => robot.anchor(at(step * 10 + 5)),
+            _ => {}
+        }
+    }
+    let robots = [robot];
+    let file = export_witnessed(&robots, select(0, 20_000));
+    let (outlined, outline_count) = export_outlined(&robots, &file, Redaction::default(), usize::MAX);
+    // Of five runs, two have the start of a boot and the last is unfinished.
+    assert_eq!((outline_count, check_seeds(&file), check_seeds(&outlined)), (1, 2, 2));
+}
+
+#[test]
+fn export_drops_the_proofs_of_entries_that_it_no_longer_holds() {
+    let robots = record_incident("brake");
+    let file = export_witnessed(&robots, select_dock());
+    let BundleContents { log_proofs: expected, .. } = read_contents(&file);
+    let all_leaves = Vec::from_iter(robots.iter().flat_map(list_leaves));
+    let mut proofs = create_proofs(&all_leaves, &robots, &["insurer", "regulator"], EXPORT_TIME);
+    let (answer, policy) = (verify(&file, 2).unwrap().answer, create_trust_root(2).log);
+    let error = answer.check_log(&proofs, &policy, EXPORT_TIME).unwrap_err();
+    assert!(error.to_string().contains("which the bundle lacks"), "{error}");
+    answer.retain_needed_proofs(&mut proofs);
+    assert!(proofs.iter_leaves().eq(expected.iter_leaves()));
+    answer.check_log(&proofs, &policy, EXPORT_TIME).unwrap();
 }

@@ -3,7 +3,16 @@
 use bytes::Bytes;
 
 use super::{Compression, DecodedSegment, Segment, SegmentBuilder};
-use crate::{Entry, FormatError, SequenceSet};
+use crate::{Entry, FormatError, SALT_RUN_LENGTH, SequenceRange, SequenceSet};
+
+/// Returns the entries that share a salt seed with one of `ranges`.
+pub fn widen_to_salt_runs<'a>(ranges: impl IntoIterator<Item = &'a SequenceRange>) -> SequenceSet {
+    let get_run_start = |sequence| sequence / SALT_RUN_LENGTH * SALT_RUN_LENGTH;
+    let widen = |it: &SequenceRange| {
+        SequenceRange::new(get_run_start(it.first), get_run_start(it.last) + (SALT_RUN_LENGTH - 1))
+    };
+    ranges.into_iter().map(widen).collect()
+}
 
 impl SegmentBuilder {
     /// Returns `segment` with their own salts in place of the seed for the entries in `concealed`.

@@ -9,6 +9,7 @@ mod section;
 mod verification;
 
 pub use builder::SegmentBuilder;
+pub use concealment::widen_to_salt_runs;
 pub use decoder::DecodedSegment;
 pub use envelope::Segment;
 pub use section::Compression;
