@@ -129,9 +129,11 @@ These ran on eaf2f2b, with `--key-rotation --time-limits`, and include 77 boots 
 
 A seed does not fix the timing, and A and B were each seen once, so their absence is weak evidence.
 
-**H, open:** a citation on a fork's second branch had no `lost_tail` finding 68 s after both of its ends were saved. The
+**H:** a citation on a fork's second branch had no `lost_tail` finding 68 s after both of its ends were saved. The
 finding appeared once the data was archived and the nodes' stores were removed. The query gave the right status.
-No checker requires the stitcher's findings; the comparison with the archive's answer showed it.
+No checker requires the stitcher's findings; the comparison with the archive's answer showed it. The stitcher kept its
+progress as sequence numbers, so a branch that arrived after another had been examined at those numbers was skipped. It now
+examines again what a forked stream gains where its branches overlap.
 
 ## Wrong guesses of the check
 

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use cbb_format::{SequenceRange, SequenceSet, StreamKey};
+use cbb_format::{ChainRange, SequenceRange, SequenceSet, StreamKey};
 
 use serde::{Deserialize, Serialize};
 
@@ -34,9 +34,29 @@ pub(crate) struct Source {
     pub(crate) digests: DigestCache,
     pub(crate) clock: ClockMonitor,
     pending_counts: BTreeMap<u64, u32>,
+    /// The hash-linked ranges of a forked stream when it was last looked at.
+    branches: Vec<ChainRange>,
+    /// Sequences that may be in `examined` for one branch, and that another branch has gained since.
+    pub(crate) contested: SequenceSet,
 }
 
 impl Source {
+    /// Adds to `contested` what the `ranges` of a forked stream have gained where they overlap.
+    pub(crate) fn update_branches(&mut self, ranges: &[ChainRange]) {
+        for range in ranges.iter().filter(|range| !self.branches.contains(range)) {
+            let has_same_start = |other: &&ChainRange| other.previous_hash == range.previous_hash;
+            let known_ends = || self.branches.iter().filter(has_same_start).map(|known| known.sequences.last);
+            // A branch that has only grown keeps its start, but may share it with a longer one.
+            let is_known = known_ends().count() == ranges.iter().filter(has_same_start).count();
+            let first = known_ends().min().filter(|_| is_known).map_or(range.sequences.first, |last| last + 1);
+            let gain = SequenceRange::new(first.min(range.sequences.last), range.sequences.last);
+            let overlaps =
+                ranges.iter().filter(|other| *other != range).filter_map(|other| other.sequences.intersect(&gain));
+            overlaps.for_each(|overlap| self.contested.insert(overlap));
+        }
+        self.branches = ranges.to_vec();
+    }
+
     pub(crate) fn add_pending(&mut self, sequence: u64) {
         *self.pending_counts.entry(sequence / BUCKET_ENTRIES).or_default() += 1;
     }
@@ -78,6 +98,8 @@ impl Progress {
                 digests: DigestCache::default(),
                 clock: ClockMonitor::default(),
                 pending_counts: BTreeMap::new(),
+                branches: Vec::new(),
+                contested: SequenceSet::default(),
             });
             self.sources.len() as u32 - 1
         })
@@ -110,6 +132,7 @@ impl Progress {
         for source in &mut self.sources {
             source.examined = source.get_settled();
             source.pending_counts.clear();
+            source.branches.clear();
         }
     }
 }

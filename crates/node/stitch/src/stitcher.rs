@@ -192,6 +192,7 @@ impl Shared {
         let mut sequences: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
         if let Some(source) = self.progress.lock().get(&status.key) {
             source.examined.get_ranges().iter().for_each(|range| sequences.remove(*range));
+            source.contested.get_ranges().iter().for_each(|range| sequences.insert(*range));
         }
         sequences
     }

@@ -371,6 +371,11 @@ impl Shared {
         let site = robot.and_then(|robot| state.sites.get(robot.get_site()?));
         let error_bound_ns = site.map_or(DEFAULT_CLOCK_ERROR_BOUND_NS, |site| site.clock_error_bound_ns);
         let policy = ClockPolicy::new(error_bound_ns, robot.map_or(i64::MIN, |robot| robot.enrolled_at));
+        if status.is_forked {
+            let mut progress = self.progress.lock();
+            let source_index = progress.get_index(status.key) as usize;
+            progress.sources[source_index].update_branches(&status.ranges);
+        }
         let mut entry_count = 0;
         for &range in self.find_unexamined(status).get_ranges().iter().rev() {
             let mut next_sequence = Some(range.first);
@@ -419,6 +424,7 @@ impl Shared {
         let source_index = progress.get_index(stream);
         let cache_capacity = self.options.max_cached_digests / (2 * progress.sources.len());
         let source = &mut progress.sources[source_index as usize];
+        source.contested.remove(sequences);
         let mut findings = Vec::new();
         for record in records {
             let summary = &record.summary;

@@ -4,8 +4,8 @@ use bytes::Bytes;
 use cbb_client::{Enrollment, RobotConfig, RobotDirectory};
 use cbb_format::system::SystemEvent;
 use cbb_format::{
-    ChainId, Compression, DecodedSegment, Entry, Hash, Header, Payload, SaltSeed, SealBody, Segment, SegmentBuilder,
-    SequenceRange, SigningKey,
+    ChainId, Citation, Compression, DecodedSegment, Entry, Hash, Header, Payload, SaltSeed, SealBody, Segment,
+    SegmentBuilder, SequenceRange, SigningKey,
 };
 use cbb_platform::Platform;
 use cbb_protocol::TlsIdentity;
@@ -21,6 +21,7 @@ struct RawEntry {
     header: Header,
     event_type: &'static str,
     payload: Vec<u8>,
+    citations: Vec<Citation>,
     hash: Hash,
 }
 
@@ -33,7 +34,7 @@ impl RawEntry {
             zone: "",
             source: "",
             subjects: &[],
-            citations: &[],
+            citations: &self.citations,
             payload,
         }
     }
@@ -64,6 +65,7 @@ impl RawRobot {
             header: *decoded.get_header(1),
             event_type: "",
             payload: Vec::new(),
+            citations: Vec::new(),
             hash: decoded.get_hashes()[1],
         };
         let mut robot =
@@ -79,9 +81,17 @@ impl RawRobot {
         let mut header =
             Header { sequence: previous.header.sequence + 1, hlc: previous.header.hlc + 1, ..previous.header };
         change_header(&mut header);
-        let mut entry = RawEntry { header, event_type, payload: payload.to_vec(), hash: Hash::ZERO };
+        let mut entry =
+            RawEntry { header, event_type, payload: payload.to_vec(), citations: Vec::new(), hash: Hash::ZERO };
         entry.hash = entry.as_entry().compute_hash(&previous.hash);
         self.entries.push(entry);
+    }
+
+    pub fn record_citation(&mut self, citation: Citation) {
+        self.record("react", b"", |header| header.hlc = header.hlc.max(citation.token.hlc + 1));
+        let [.., previous, entry] = &mut self.entries[..] else { unreachable!() };
+        entry.citations.push(citation);
+        entry.hash = entry.as_entry().compute_hash(&previous.hash);
     }
 
     pub fn record_events(&mut self, count: usize, payload: &str) {
@@ -127,9 +137,13 @@ impl RawRobot {
     }
 
     pub async fn connect(&self, node_index: usize) -> Connection {
+        self.connect_lane(node_index, Lane::Live).await
+    }
+
+    pub async fn connect_lane(&self, node_index: usize, lane: Lane) -> Connection {
         let (identity, node) = (TlsIdentity::new(&self.key), &self.config.nodes[node_index]);
         let (reader, writer) =
-            robot::connect(&Platform::system(), &identity, node, self.config.fleet, Lane::Live).await.unwrap();
+            robot::connect(&Platform::system(), &identity, node, self.config.fleet, lane).await.unwrap();
         Connection { reader, writer }
     }
 }

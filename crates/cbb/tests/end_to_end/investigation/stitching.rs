@@ -9,6 +9,7 @@ use serde_json::{Value, json};
 
 use super::*;
 use crate::harness::wait_until;
+use crate::ingest::raw_robot::RawRobot;
 use crate::robot_session::run_query;
 
 /// Returns the token of `receipt` with another hash.
@@ -94,4 +95,27 @@ async fn reports_fork_when_a_signed_token_contradicts_the_chain() {
     let selection = close_window(&cluster, start, &["cart"]).await;
     let is_named = async || (list_reasons(&run_query(&cluster, &selection).await) == ["door fork"]).then_some(());
     wait_until("the query names the fork", is_named).await;
+}
+
+#[tokio::test]
+async fn checks_the_citations_of_a_branch_that_arrives_after_its_sequences_were_stitched() {
+    let cluster = start_with_robots("", &["door"]).await;
+    let open = record_event(&cluster, "door", json!({"type": "open"})).await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    let mut connection = robot.connect(0).await;
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    let mut clone = robot.clone();
+    robot.record_events(5, "first branch");
+    connection.upload(robot.build_segment(2, 7)).await.unwrap();
+    wait_for_pending(&cluster, 0).await;
+
+    clone.record_citation(change_hash(&open));
+    connection.upload(clone.build_segment(2, 3)).await.unwrap();
+    wait_until("the second branch's citation is a finding", async || {
+        let findings = cluster.run("findings --kind mismatch --format json").await.parse_json()["findings"].take();
+        findings
+            .get(0)
+            .map(|finding| assert_eq!((&finding["robot"], &finding["sequence"]), (&json!("cart"), &json!(3))))
+    })
+    .await;
 }
