@@ -97,3 +97,10 @@ alone exceeded the target. Now at most 250 ms count as an unseen queue, and both
   (83 in 35 s of 12 robots, against none).
 - Like any delay-based sender, backlog yields to a greedy TCP flow, down to 2 KB/s per robot.
 - All links were simulated queues with jitter. No real radio was measured.
+
+## A capped robot is no gap
+
+A robot whose live data fills its upload limit sends no backlog, and after ten minutes the node reported a `gap`. Reserving
+an eighth of the limit for backlog was considered: a segment of 1 MB would still take longer than the node's 90 s idle
+timeout at 65 kB/s, and released robots would not have the change. The node now counts the ten minutes only while the robot
+has no backlog connection to it. A robot that lies can so stay `backlog_pending`, which still names it in every answer.

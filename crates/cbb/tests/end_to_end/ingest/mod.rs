@@ -4,7 +4,7 @@ pub mod raw_robot;
 
 use bytes::Bytes;
 use cbb_format::{SequenceRange, SigningKey};
-use cbb_protocol::robot::{NodeMessage, Refusal};
+use cbb_protocol::robot::{Lane, NodeMessage, Refusal};
 use serde_json::Value;
 
 use self::raw_robot::{FIRST_EVENT, RawRobot};
@@ -154,6 +154,32 @@ async fn reports_declared_backlog_that_is_never_sent_as_a_gap() {
     })
     .await;
     assert_eq!((&gap["kind"], &gap["sequence"]), (&"gap".into(), &BOOT.into()));
+}
+
+#[tokio::test]
+async fn reports_no_gap_while_the_robot_has_a_backlog_connection() {
+    let (cluster, mut robot) = start_robot("ingest.unserved_backlog_timeout_ms = 1").await;
+    robot.record_events(10, "a");
+    let mut backlog = robot.connect_lane(0, Lane::Backlog).await;
+    backlog.upload(robot.build_segment(BOOT, 4)).await.unwrap();
+    let mut connection = robot.connect(0).await;
+    // The same declarations make a gap of a second robot, which shows that the node has had time to decide.
+    let mut idle_robot = RawRobot::enroll(&cluster, "tug").await;
+    let mut idle_connection = idle_robot.connect(0).await;
+    idle_connection.upload(idle_robot.genesis_segment.clone()).await.unwrap();
+    idle_robot.record_events(10, "a");
+    let mut last = 12;
+    let findings = wait_until("a gap is reported", async || {
+        for (robot, connection) in [(&mut robot, &mut connection), (&mut idle_robot, &mut idle_connection)] {
+            connection.upload(robot.build_segment(10, last)).await.unwrap();
+            connection.send_message(&robot.declare_holdings(&[(BOOT, 9)], &[(0, 1), (10, last)]), None).await;
+            robot.record_events(1, "a");
+        }
+        last += 1;
+        Some(list_findings(&cluster).await).filter(|findings| findings.get(0).is_some())
+    })
+    .await;
+    assert_eq!(list_field(&findings, "robot"), ["tug"]);
 }
 
 #[tokio::test]

@@ -38,8 +38,8 @@ struct Stall {
 }
 
 impl HoleChecker {
-    /// Stops believing that the robot holds backlog which it fails to send although the node has
-    /// room for it and saves the robot's later entries.
+    /// Stops believing that the robot holds backlog which it makes no attempt to send, although the
+    /// node has room for it and saves the robot's later entries. A slow upload is no evidence of a gap.
     fn discount_unserved_backlog(&mut self, context: &Context, robot: RobotId, holdings: &mut Holdings) {
         let stored =
             context.list_held_sequences(&StreamKey { robot, chain: holdings.chain, class: StreamClass::Sealed });
@@ -49,7 +49,10 @@ impl HoleChecker {
         let mut holes = holdings.held.subtract(&stored);
         holes.remove(SequenceRange::new(head.first, u64::MAX));
         let site = context.get_robot_site(robot);
-        self.stall.take_if(|stall| stall.holes != holes || context.ingest.admission.is_backlog_busy(site));
+        if context.ingest.sessions.has_backlog_session(robot) || context.ingest.admission.is_backlog_busy(site) {
+            return self.stall = None;
+        }
+        self.stall.take_if(|stall| stall.holes != holes);
         let stall = self.stall.get_or_insert_with(|| Stall {
             holes,
             sealed_count: holdings.sealed_count,

@@ -126,6 +126,11 @@ impl SessionTable {
         }
     }
 
+    pub(super) fn has_backlog_session(&self, robot: RobotId) -> bool {
+        let robots = self.robots.lock();
+        robots.get(&robot).is_some_and(|robot| robot.sessions.iter().any(|session| session.lane == Lane::Backlog))
+    }
+
     pub(super) fn get_count(&self, lane: Lane) -> usize {
         self.counts[lane as usize].load(Ordering::Relaxed)
     }
