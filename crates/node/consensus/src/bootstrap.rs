@@ -16,8 +16,8 @@ use crate::raft::log_store::{LOG_FILE_NAME, LogRecord};
 use crate::raft::state_machine::{AppliedState, SNAPSHOT_FILE_NAME};
 use crate::raft::{LogId, StoredMembership, Vote};
 
-/// The nonexistent node that is named as the leader of the first snapshot.
-pub(crate) const BOOTSTRAP_LEADER: NodeId = NodeId(0);
+/// The nonexistent node that is named as the leader of a term without an election, such as that of the first snapshot.
+pub(crate) const NO_LEADER: NodeId = NodeId(0);
 /// How far a restore advances the version and the term: beyond what the lost cluster can have
 /// reached since the backup, so that no epoch or log id is ever reused.
 const RESTORE_GAP: u64 = 1 << 32;
@@ -63,7 +63,7 @@ async fn write_first_snapshot(
     if voters.is_empty() {
         return Err(CommandError::invalid("initial state", "it has no active node").into());
     }
-    let vote = Vote::new_committed(term, BOOTSTRAP_LEADER);
+    let vote = Vote::new_committed(term, NO_LEADER);
     let log_id = LogId::new(vote.leader_id, state.version);
     let membership = StoredMembership::new(Some(log_id), Membership::new_with_defaults(vec![voters], []));
     let mut log = Vec::new();

@@ -235,6 +235,11 @@ impl Control {
         self.member.proposals.submit(&command).await
     }
 
+    /// Like [`Control::propose`], and the only safe way to commit [`Command::SetShardReplicas`].
+    pub async fn change_layout(&self, command: Command) -> Result<Outcome, ControlError> {
+        self.member.change_layout(command).await
+    }
+
     /// Commits `commands` in order. Each succeeds or fails by itself.
     pub async fn propose_all(&self, commands: Vec<Command>) -> Vec<Result<Outcome, ControlError>> {
         let results: Vec<_> = commands.iter().map(|command| self.member.proposals.submit(command)).collect();

@@ -14,6 +14,7 @@ use cbb_format::NodeId;
 use openraft::LogIdOptionExt;
 use openraft::raft::AppendEntriesRequest;
 
+use crate::bootstrap::NO_LEADER;
 use crate::encoding::Frame;
 use crate::member::Member;
 use crate::messages::{Delta, FetchDelta, ReadSnapshot, RpcError, SnapshotOffer};
@@ -56,19 +57,26 @@ impl Member {
         }
     }
 
-    async fn fetch_delta(&self, source: NodeId) -> Result<(), RpcError> {
-        let check_vote = |vote: &Vote| match vote.leader_id.node_id == self.id {
-            // Raft would take this as having won that election, whatever the disk has lost since.
+    /// Returns the vote under which this node may store entries that were committed under `vote`.
+    ///
+    /// Raft would take a vote for this node as a won election, whatever the disk has lost since. A node that
+    /// is still recovering leads nothing, so it files the entries under a later term that has no leader.
+    fn convert_vote(&self, vote: Vote) -> Result<Vote, RpcError> {
+        match vote.leader_id.node_id == self.id {
+            false => Ok(vote),
+            true if self.gate.check_open().is_err() => Ok(Vote::new_committed(vote.leader_id.term + 1, NO_LEADER)),
             true => Err(RpcError::new("the source still follows this node's former leadership")),
-            false => Ok(()),
-        };
+        }
+    }
+
+    async fn fetch_delta(&self, source: NodeId) -> Result<(), RpcError> {
         match self.call(source, FetchDelta { applied: self.store.get_log_id() }, FETCH_TIMEOUT).await? {
             Delta::Unchanged { is_source_current: true } => Ok(()),
             Delta::Unchanged { is_source_current: false } => {
                 Err(RpcError::new("the leader does not replicate to the source"))
             }
-            Delta::Entries(request) => {
-                check_vote(&request.vote)?;
+            Delta::Entries(mut request) => {
+                request.vote = self.convert_vote(request.vote)?;
                 let version = request.leader_commit.index().unwrap_or(0);
                 let append = async {
                     self.raft.append_entries(request).await.map_err(RpcError::new)?.map_err(RpcError::new)?;
@@ -77,8 +85,8 @@ impl Member {
                 };
                 tokio::time::timeout(SNAPSHOT_CHUNK_TIMEOUT, append).await.map_err(RpcError::new)?
             }
-            Delta::Snapshot(offer) => {
-                check_vote(&offer.vote)?;
+            Delta::Snapshot(mut offer) => {
+                offer.vote = self.convert_vote(offer.vote)?;
                 let offered_vote = offer.vote;
                 match self.install_snapshot(source, offer).await? == offered_vote {
                     true => Ok(()),

@@ -72,6 +72,8 @@ impl Member {
             let health = tenure.assess_health(&self, &state);
             let mut commands = self.list_node_changes(&tenure, &state, &health);
             commands.extend(self.list_reactivations(&tenure, &state, &mut lost_since));
+            // An earlier leader has left these.
+            commands.extend(state.announced_moves.list_withdrawals().map(Command::Move));
             let is_settled = settled.as_ref().is_some_and(|(old_state, old_health)| {
                 old_state.shards.ptr_eq(&state.shards)
                     && old_state.registry_version == state.registry_version
@@ -83,7 +85,7 @@ impl Member {
                 commands = self.platform.run_blocking(WorkClass::Repair, move || plan_changes(&state, &health)).await;
                 settled = commands.is_empty().then_some(inputs);
             }
-            let results = join_all(commands.iter().map(|command| self.proposals.submit(command))).await;
+            let results = join_all(commands.iter().map(|command| self.change_layout(command.clone()))).await;
             for (command, result) in commands.iter().zip(results) {
                 match result {
                     Ok(_) => tracing::info!(?command, "changed the cluster layout"),

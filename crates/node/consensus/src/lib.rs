@@ -16,6 +16,7 @@ mod leader;
 mod liveness;
 mod member;
 mod messages;
+mod moves;
 mod outbox;
 mod proposer;
 mod raft;

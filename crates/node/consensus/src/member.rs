@@ -53,7 +53,7 @@ impl Member {
     /// Returns the last known leader, which may be down.
     pub fn get_leader(&self) -> Option<NodeId> {
         let leader = self.raft.metrics().borrow_watched().current_leader;
-        leader.filter(|leader| *leader != crate::bootstrap::BOOTSTRAP_LEADER)
+        leader.filter(|leader| *leader != crate::bootstrap::NO_LEADER)
     }
 
     /// Whether this node is the leader and a majority has acknowledged that recently.
@@ -172,6 +172,9 @@ impl Member {
                     respond::<ConfirmVersion>(read_id.map(|read_id| read_id.index()))
                 }
                 Request::ReadLastIndex(ReadLastIndex) => respond::<ReadLastIndex>(self.gate.get_last_index()),
+                Request::WaitForVersion(WaitForVersion { version }) => {
+                    respond::<WaitForVersion>(Ok(self.handle_wait_for_version(version).await))
+                }
                 Request::Ping(ping) => {
                     self.liveness.record_ping(sender, ping);
                     respond::<Ping>(Ok(self.is_leader()))

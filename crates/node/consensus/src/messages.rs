@@ -85,6 +85,7 @@ define_requests! {
     ReadOutbox => (u64, Vec<Finding>),
     LossDeclaration => (),
     ReadLastIndex => u64,
+    WaitForVersion => bool,
 }
 
 /// Raft's AppendEntries.
@@ -176,4 +177,10 @@ pub(crate) struct Ping {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadOutbox {
     pub robot: Option<RobotId>,
+}
+
+/// Waits briefly for the receiver's durable state to reach `version`. The response is whether it has.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct WaitForVersion {
+    pub version: u64,
 }

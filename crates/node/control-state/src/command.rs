@@ -71,6 +71,8 @@ pub enum Command {
     Access(AccessCommand),
     /// Sets the id of the shared archive. The first one stands.
     AdoptArchive { id: u64 },
+    /// Announces a change of replicas, or withdraws the announcement.
+    Move(MoveCommand),
 }
 
 impl Command {

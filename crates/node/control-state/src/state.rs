@@ -71,6 +71,9 @@ pub struct ControlState {
     /// The name of the marker by which nodes recognize the shared archive, once there is one.
     #[serde(default)]
     pub archive_id: Option<u64>,
+    /// The shards whose replicas may be about to change.
+    #[serde(default)]
+    pub announced_moves: AnnouncedMoves,
 }
 
 impl ControlState {
@@ -92,6 +95,7 @@ impl ControlState {
             transparency: Default::default(),
             restorations: Default::default(),
             archive_id: None,
+            announced_moves: Default::default(),
         };
         state.start_log_origin();
         state
@@ -167,6 +171,7 @@ impl ControlState {
             Command::ReportFinding(finding) => self.findings.insert(*finding, self.version),
             Command::AnnotateFinding { finding, annotation } => self.findings.annotate(finding, annotation),
             Command::Access(command) => self.access.apply(command),
+            Command::Move(command) => self.announced_moves.apply(command, self.version),
             Command::Hold(command) => self.holds.apply(command),
             Command::Transparency(command) => self.transparency.apply(command, self.version),
             Command::Retention(command) => self.retention.apply(command, &self.holds),

@@ -242,7 +242,7 @@ impl FaultInjector {
                     let replicas = state.nodes.iter().map(|node| node.id).choose_multiple(random, 3).try_into().ok()?;
                     Command::SetShardReplicas { shard: shard.id, expected_epoch: shard.epoch, replicas }
                 };
-                tokio::spawn(async move { node.control.propose(command).await });
+                tokio::spawn(async move { node.control.change_layout(command).await });
             }
             RobotPowerLoss => world.robots[active.robot].crash(),
             RobotClockJump => {

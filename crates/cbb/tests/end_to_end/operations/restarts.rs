@@ -78,6 +78,28 @@ async fn cluster_restarts_with_one_node_gone_for_good() {
 }
 
 #[tokio::test]
+async fn four_nodes_keep_recording_when_a_voter_restarts_beside_a_dead_one() {
+    let cluster = TestCluster::start_with(4, "").await;
+    let workload = Workload::start(&cluster, 1).await;
+    let replicas = cluster.run("placement --format json").await.parse_json()["shards"][0]["replicas"].take();
+    let nodes = list_nodes(&cluster).await;
+    let is_voting_replica = |index: &usize| {
+        let node = &nodes[*index];
+        ["voter", "leader"].iter().any(|role| node["role"] == *role)
+            && replicas.as_array().unwrap().contains(&node["name"])
+    };
+    let [dead, restarted, ..] = (0..4).filter(is_voting_replica).collect::<Vec<_>>()[..] else { panic!("{nodes:?}") };
+    cluster.nodes.kill_node(dead).await.unwrap();
+    cluster.nodes.kill_node(restarted).await.unwrap();
+    cluster.nodes.start_node(restarted).await.unwrap();
+    workload.wait_for_progress().await;
+
+    cluster.nodes.start_node(dead).await.unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    workload.finish(&cluster).await;
+}
+
+#[tokio::test]
 async fn rotated_keys_serve_running_robots_offline_robots_and_stopped_peers() {
     let cluster = TestCluster::start().await;
     cluster.run("robot enroll offline --site plant --robot-dir offline").await.assert_success();

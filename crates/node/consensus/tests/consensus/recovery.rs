@@ -130,3 +130,21 @@ async fn three_voters_restart_with_one_declared_lost() {
     wait_until("the node is active", || !cluster.get_control(1).is_declared_lost(NodeId(3))).await;
     assert_eq!(cluster.assert_convergence().await.sites.iter().len(), 2);
 }
+
+#[tokio::test(start_paused = true)]
+async fn emptied_leader_fetches_the_state_from_the_only_running_peer() {
+    let mut cluster = Cluster::start(3, 11).await;
+    let [leader, survivor, down] = cluster.get_roles();
+    cluster.crash_node(down);
+    cluster.create_site(leader, "committed").await.unwrap();
+    wait_until("the survivor has the site", || cluster.has_site(survivor, "committed")).await;
+    cluster.restart_with_disk(leader, MemoryFileSystem::default());
+    wait_until("the emptied node has started", || cluster.find_control(leader).is_some()).await;
+    wait_until("the emptied node has the site", || cluster.has_site(leader, "committed")).await;
+    sleep_seconds(30).await;
+    assert!(cluster.iter_controls().all(|control| !control.is_leader()));
+
+    cluster.start_node(down);
+    cluster.assert_convergence().await;
+    assert!(cluster.has_site(down, "committed"));
+}

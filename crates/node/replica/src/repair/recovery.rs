@@ -28,6 +28,8 @@ pub(super) struct RecoveryState {
     shards: BTreeMap<ShardId, Option<u64>>,
     /// A version that was current after the start. Nothing of a later shard can have been forgotten.
     confirmed_version: Option<u64>,
+    /// The version with which each peer first answered after the start.
+    peer_versions: BTreeMap<NodeId, u64>,
 }
 
 impl RecoveryState {
@@ -150,12 +152,16 @@ impl Context {
     }
 
     /// Whether `state` has every epoch of `shard` for which this node was ever fenced. An old disk has
-    /// an old control state, under which the node would confirm the writes of a superseded epoch. The
-    /// other replicas may not know that epoch yet, so only a Raft majority can tell. A
-    /// cluster of three nodes has no other epoch, and keeps recording while two of them restart.
+    /// an old control state, under which the node would confirm the writes of a superseded epoch. A Raft
+    /// majority can tell, and so can the peers that would have stored the announcement of that epoch. A
+    /// cluster of three nodes has no other epoch.
     pub(crate) fn has_recovered_fences(&self, state: &ControlState, shard: &Shard) -> bool {
-        state.nodes.count_members() <= shard.replicas.len()
-            || self.repair.recovery.read().confirmed_version.is_some_and(|version| version <= state.version)
+        let is_reached = |version: Option<&u64>| version.is_some_and(|version| *version <= state.version);
+        state.nodes.count_members() <= shard.replicas.len() || {
+            let recovery = self.repair.recovery.read();
+            is_reached(recovery.confirmed_version.as_ref())
+                || state.excludes_later_epoch(shard, |node| is_reached(recovery.peer_versions.get(&node)))
+        }
     }
 
     pub(super) fn needs_recovery(&self, state: &ControlState, shard: &Shard) -> bool {
@@ -170,9 +176,18 @@ impl Context {
     /// Announces this incarnation to every peer before it lists any. A coordinator then either has
     /// acknowledged a write, so that its other copy is listed, or no longer counts the lost copy.
     async fn recover_from_peers(self: &Arc<Self>, mut peers: BTreeSet<NodeId>) {
+        peers.extend(self.control.get_state().list_epoch_witnesses());
         peers.remove(&self.node_id);
         let generation = self.repair.recovery.read().generation;
-        let versions = futures::future::join_all(peers.iter().map(|peer| self.fence_peer(*peer, 0))).await;
+        let announce = async |peer: NodeId| {
+            let version = self.fence_peer(peer, 0).await?;
+            let mut recovery = self.repair.recovery.write();
+            if recovery.generation == generation {
+                recovery.peer_versions.entry(peer).or_insert(version);
+            }
+            Some(version)
+        };
+        let versions = futures::future::join_all(peers.iter().copied().map(announce)).await;
         // An old disk has an old registry too, which lacks robots and epochs.
         let latest_version = versions.iter().flatten().copied().max().unwrap_or(0);
         let state = self.wait_for_version(latest_version).await;

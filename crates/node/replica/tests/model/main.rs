@@ -69,6 +69,9 @@ fn finds_every_planted_defect() {
         (Defect::ReadCurrentSetOnly, create_model(ONE_MOVE)),
         (Defect::AcknowledgeWithoutFence, create_model(ONE_MOVE)),
         (Defect::AcceptWithOldRegistry, create_rollback_model(ONE_MOVE)),
+        (Defect::IgnoreAnnouncement, create_rollback_model(ONE_MOVE)),
+        (Defect::InformOneReplica, create_rollback_model(ONE_MOVE)),
+        (Defect::InformOnlyReplicas, create_rollback_model(ONE_MOVE)),
         (Defect::RecoverWithPeersRegistry, create_rollback_model(ONE_MOVE)),
         (Defect::DropWithoutHandOff, create_rollback_model(ONE_MOVE)),
     ];

@@ -20,6 +20,9 @@ pub enum Defect {
     AcknowledgeWithoutFence,
     AcceptOldEpoch,
     AcceptWithOldRegistry,
+    IgnoreAnnouncement,
+    InformOneReplica,
+    InformOnlyReplicas,
     ListWithoutFence,
     ListWithoutBarrier,
     ReadCurrentSetOnly,
@@ -43,7 +46,9 @@ pub struct Protocol {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Action {
+    AnnounceMove,
     MoveShard,
+    ProbePeer { node: usize, peer: usize },
     ApplyVersion { node: usize },
 
     StartWrite { node: usize },
@@ -70,10 +75,44 @@ impl Protocol {
         self.defect == Some(defect)
     }
 
-    /// `Command::SetShardReplicas`, at any moment, also while an earlier move is being copied.
+    /// `MoveCommand::Announce`, at any moment, also while an earlier move is being copied. Only a node
+    /// that has restarted reads an announcement, so a model without restarts omits it.
+    fn announce_move(&self, state: &mut State) -> Option<()> {
+        let shard = state.get_latest_shard();
+        let has_next_move = usize::from(state.move_count) + 1 < self.replica_sets.len();
+        require(self.max_restart_count > 0 && has_next_move && !shard.is_move_announced)?;
+        state.commit_version(Shard { is_move_announced: true, ..shard });
+        Some(())
+    }
+
+    /// `is_move_announced`.
+    fn is_move_announced(&self, state: &State, replicas: NodeSet) -> bool {
+        let old = state.get_latest_shard().replicas;
+        let informed = || state.informed_nodes.iter().filter(|node| old.contains(*node) || replicas.contains(*node));
+        let old_count = informed().filter(|node| old.contains(*node)).count();
+        match self.defect {
+            Some(Defect::InformOneReplica) => old_count >= 1 && informed().count() >= 2,
+            Some(Defect::InformOnlyReplicas) => old_count >= 2,
+            _ => old_count >= 2 && informed().count() >= 3,
+        }
+    }
+
+    /// `has_recovered_fences` and `excludes_later_epoch`.
+    fn has_recovered_fences(&self, state: &State, node: usize) -> bool {
+        let Node { version, is_version_recovered, probed_peers: (peers, peer_version), .. } = state.nodes[node];
+        let shard = state.get_shard(version);
+        let is_covered = !shard.replicas.has_quorum(|node| !peers.contains(node)) || peers.iter().count() >= 2;
+        let is_announced = shard.is_move_announced && !self.has(Defect::IgnoreAnnouncement);
+        // With three nodes there is no other epoch, and the node does not wait.
+        self.replica_sets.len() == 1 || is_version_recovered || (peer_version <= version && is_covered && !is_announced)
+    }
+
+    /// `Command::SetShardReplicas`.
     fn move_shard(&self, state: &mut State) -> Option<()> {
         state.move_count += 1;
         let replicas = *self.replica_sets.get(usize::from(state.move_count))?;
+        require(self.max_restart_count == 0 || self.is_move_announced(state, replicas))?;
+        state.informed_nodes = NodeSet::default();
         let mut old_sets = state.get_latest_shard().iter_sets();
         let previous = [old_sets.next(), old_sets.next()];
         state.commit_version(Shard { epoch: state.latest_version + 1, replicas, previous, ..Shard::default() });
@@ -109,9 +148,7 @@ impl Protocol {
 
     /// `insert_records`. A refusal is the same as a message that never arrives.
     fn insert_record(&self, state: &mut State, node: usize) -> Option<()> {
-        // With three nodes there is no other epoch, and the node does not wait.
-        let may_have_moved = self.replica_sets.len() > 1 && !self.has(Defect::AcceptWithOldRegistry);
-        require(state.nodes[node].is_version_recovered || !may_have_moved)?;
+        require(self.has_recovered_fences(state, node) || self.has(Defect::AcceptWithOldRegistry))?;
         let shard = state.get_known_shard(node);
         let Write::Replicating { version, targets, .. } = &mut state.write else {
             return None;
@@ -177,7 +214,7 @@ impl Protocol {
         let unlisted = match recovery {
             Recovery::Idle if is_up_to_date => peers,
             Recovery::Announcing { announced, latest_version } => {
-                let is_confirmed = state.nodes[node].is_version_recovered || self.replica_sets.len() == 1;
+                let is_confirmed = self.has_recovered_fences(state, node);
                 require(version >= latest_version && (is_confirmed || self.has(Defect::RecoverWithPeersRegistry)))?;
                 peers.iter().filter(|peer| announced.contains(*peer)).collect()
             }
@@ -271,6 +308,14 @@ impl Protocol {
 
     fn apply_action(&self, state: &mut State, action: Action) -> Option<()> {
         match action {
+            Action::AnnounceMove => self.announce_move(state)?,
+            Action::ProbePeer { node, peer } => {
+                let (peers, version) = state.nodes[node].probed_peers;
+                require(
+                    self.replica_sets.len() > 1 && !state.nodes[node].is_version_recovered && !peers.contains(peer),
+                )?;
+                state.nodes[node].probed_peers = (peers.with(peer), version.max(state.nodes[peer].version));
+            }
             Action::MoveShard => self.move_shard(state)?,
             Action::ApplyVersion { node } => {
                 require(state.nodes[node].version < state.latest_version)?;
@@ -343,6 +388,7 @@ fn sync_copy(state: &mut State, node: usize) {
 fn stop_node(state: &mut State, index: usize) -> Option<()> {
     let node = &mut state.nodes[index];
     (node.is_up_to_date, node.is_version_recovered, node.recovery) = (false, false, Recovery::Idle);
+    node.probed_peers = Default::default();
     if node.copy == Storage::Unsynced {
         node.copy = Storage::Missing;
     }
@@ -390,6 +436,7 @@ impl Model for Protocol {
             copy: Storage::Missing,
             is_up_to_date: true,
             is_version_recovered: true,
+            probed_peers: Default::default(),
             is_lost: false,
             recovery: Recovery::Idle,
         };
@@ -397,6 +444,7 @@ impl Model for Protocol {
             versions: Default::default(),
             latest_version: 0,
             copied_by: replicas,
+            informed_nodes: NodeSet::default(),
             nodes: [node; CLUSTER_SIZE],
             write: Write::NotStarted,
             move_count: 0,
@@ -409,7 +457,7 @@ impl Model for Protocol {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         use Action::*;
-        actions.extend([MoveShard, SendRecord, Acknowledge]);
+        actions.extend([AnnounceMove, MoveShard, SendRecord, Acknowledge]);
         let used_nodes: NodeSet = self.replica_sets.iter().flat_map(|set| set.iter()).collect();
         let running = || used_nodes.iter().filter(|node| !state.nodes[*node].is_lost);
         for node in running() {
@@ -423,7 +471,7 @@ impl Model for Protocol {
             actions.extend([Restart { node }, Lose { node }]);
             actions.extend((0..=state.nodes[node].version).map(|version| RollBack { node, version }));
             for peer in running().filter(|peer| *peer != node) {
-                actions.extend([Announce { node, peer }, FetchInventory { node, peer }]);
+                actions.extend([ProbePeer { node, peer }, Announce { node, peer }, FetchInventory { node, peer }]);
             }
         }
     }
@@ -432,9 +480,17 @@ impl Model for Protocol {
         let mut next = *state;
         self.apply_action(&mut next, action)?;
         record_deniers(&mut next);
-        for node in &mut next.nodes {
+        for index in 0..CLUSTER_SIZE {
+            let known = next.get_known_shard(index);
+            if known.is_move_announced && known.epoch == next.get_latest_shard().epoch {
+                next.informed_nodes = next.informed_nodes.with(index);
+            }
+            let node = &mut next.nodes[index];
             // `confirm_version` succeeds at the first moment at which it may.
             node.is_version_recovered |= node.version == next.latest_version;
+            if node.is_version_recovered {
+                node.probed_peers = Default::default();
+            }
         }
         let recovery_count = next.nodes.iter().filter(|node| node.recovery != Recovery::Idle).count();
         require(recovery_count <= self.max_concurrent_recoveries)?;

@@ -1,8 +1,8 @@
 //! The state of the model: one shard, one record and four nodes.
 
 pub const CLUSTER_SIZE: usize = 4;
-/// Each of up to two moves makes one version that starts it and one that clears `previous`.
-const MAX_VERSION_COUNT: usize = 5;
+/// Each of up to two moves makes a version that announces it, one that starts it and one that clears `previous`.
+const MAX_VERSION_COUNT: usize = 7;
 
 /// A set of node indexes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -47,6 +47,7 @@ pub struct Shard {
     pub epoch: u8,
     pub replicas: NodeSet,
     pub previous: [Option<NodeSet>; 2],
+    pub is_move_announced: bool,
     /// The nodes that, at some moment since the acknowledgement, would have told a query that uses
     /// this version that the record is absent. A query may collect its replies at any such moments.
     pub deniers: NodeSet,
@@ -91,6 +92,8 @@ pub struct Node {
     pub is_up_to_date: bool,
     /// Whether `version` has, since the start, reached every version that the node ever had.
     pub is_version_recovered: bool,
+    /// The peers that have told their version since the start, and the highest of those versions.
+    pub probed_peers: (NodeSet, u8),
     /// Whether the node is gone for good, and an operator has declared that.
     pub is_lost: bool,
     pub recovery: Recovery,
@@ -126,6 +129,8 @@ pub struct State {
     pub latest_version: u8,
     /// The replicas of the latest epoch that have reported their copy.
     pub copied_by: NodeSet,
+    /// The nodes that have at some moment stored the announcement of the next move.
+    pub informed_nodes: NodeSet,
     pub nodes: [Node; CLUSTER_SIZE],
     pub write: Write,
 

@@ -1,0 +1,59 @@
+//! Commits changes of the cluster's layout, and announces those that start an epoch first.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use cbb_control_state::{Command, MoveCommand, Outcome, ReplicaSet, Shard};
+use futures::stream::{FuturesUnordered, StreamExt};
+
+use crate::ControlError;
+use crate::member::Member;
+use crate::messages::WaitForVersion;
+
+const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
+
+impl Member {
+    /// Commits `command`. If it gives a shard other replicas, enough nodes must store its announcement first.
+    pub async fn change_layout(&self, command: Command) -> Result<Outcome, ControlError> {
+        let state = self.get_state();
+        let Command::SetShardReplicas { shard, replicas, .. } = command else {
+            return self.proposals.submit(&command).await;
+        };
+        let is_moved = |old: &&std::sync::Arc<Shard>| replicas.iter().any(|node| !old.replicas.contains(node));
+        if state.shards.get(shard).filter(is_moved).is_none() {
+            return self.proposals.submit(&command).await;
+        }
+        self.proposals.submit(&Command::Move(MoveCommand::Announce { shard })).await?;
+        let state = self.get_state();
+        let create_error = || ControlError::Unavailable(format!("too few nodes know of the move of shard {shard}"));
+        let announcement = state.announced_moves.get_version(shard).zip(state.shards.get(shard));
+        let (version, old) = announcement.ok_or_else(create_error)?;
+        let withdrawal = Command::Move(MoveCommand::Withdraw { shard, version });
+        if self.spread_announcement(old, &replicas, version).await {
+            return self.proposals.submit(&Command::Atomic(vec![withdrawal, command])).await;
+        }
+        self.proposals.submit(&withdrawal).await.and(Err(create_error()))
+    }
+
+    /// Returns whether enough nodes have reached `version` for `shard` to move to `replicas`.
+    async fn spread_announcement(&self, shard: &Shard, replicas: &ReplicaSet, version: u64) -> bool {
+        let nodes: BTreeSet<_> = shard.replicas.iter().chain(replicas).copied().collect();
+        let mut informed_nodes: BTreeSet<_> =
+            nodes.iter().copied().filter(|node| self.is_declared_lost(*node)).collect();
+        let inform = async |node| (node, self.call(node, WaitForVersion { version }, ANNOUNCEMENT_TIMEOUT).await);
+        let mut calls: FuturesUnordered<_> = nodes.into_iter().map(inform).collect();
+        while !shard.is_move_announced(replicas, |node| informed_nodes.contains(&node)) {
+            match calls.next().await {
+                Some((node, Ok(true))) => drop(informed_nodes.insert(node)),
+                Some(_) => {}
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// Returns whether this node's durable state reaches `version` in time.
+    pub async fn handle_wait_for_version(&self, version: u64) -> bool {
+        tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, self.store.wait_for_version(version)).await.is_ok()
+    }
+}
