@@ -921,7 +921,7 @@ class Branch:
         return [entry for entry in self.ancestors + self.entries if entry.sequence <= sequence]
 
 
-def link_entries(robot: Robot) -> None:
+def link_entries(robot: Robot, version: int) -> None:
     """Merge the robot's duplicate entries, give each its class and predecessor, and branch them."""
     parts: list[tuple[int, list[Entry]]] = []
     for segment in robot.segments:
@@ -942,7 +942,7 @@ def link_entries(robot: Robot) -> None:
                 previous = robot.entries.get((entry.chain, entry.sequence - 1, entry.previous_hash))
                 entry.predecessor = previous if previous in branch_by_entry else None
                 entry.entry_class = entry_class
-                branch = branch_by_entry[entry] = choose_branch(robot, entry, branch_by_entry)
+                branch = branch_by_entry[entry] = choose_branch(robot, entry, branch_by_entry, version)
                 if not branch.entries:
                     robot.branches.append(branch)
                 branch.entries.append(entry)
@@ -953,7 +953,13 @@ def get_sealed_branches(robot: Robot, chain: bytes) -> list[Branch]:
     return [b for b in robot.branches if b.chain == chain and b.entry_class == SEALED]
 
 
-def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branch]) -> Branch:
+def has_defect(robot: Robot, chain: bytes, reason: str, first: int, last: int) -> bool:
+    """Return whether a defect of `chain` with `reason` overlaps the sequences from `first` to `last`."""
+    defects = (d for d in robot.record.defects if d.chain == chain and d.reason == reason)
+    return any(d.first_sequence <= last and first <= d.last_sequence for d in defects)
+
+
+def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branch], version: int) -> Branch:
     """Return the branch that `entry` extends, which is new and empty if `entry` starts one."""
     ancestors = []
     if entry.predecessor:
@@ -965,8 +971,10 @@ def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branc
         trunk = sealed_branches[0]
         if entry.entry_class != SEALED:
             ancestors = trunk.get_entries_through(entry.sequence - 2)
-        elif trunk.entries[-1].sequence + 1 < entry.sequence:
-            return trunk
+        elif (last := trunk.entries[-1]).sequence + 1 < entry.sequence:
+            is_expired = has_defect(robot, entry.chain, "expired", last.sequence + 1, entry.sequence - 1)
+            if version == 1 or not is_expired or (entry.boot >= last.boot and entry.hlc > last.hlc):
+                return trunk
     return Branch(entry.chain, entry.entry_class, ancestors)
 
 
@@ -1382,7 +1390,7 @@ def find_hole_cause(robot: Robot, hole: Hole) -> str:
 
 def assess_robot(robot: Robot, header: Header) -> None:
     """Apply steps 2 to 4 to `robot`."""
-    link_entries(robot)
+    link_entries(robot, header.version)
     attach_anchors(robot, header.node_keys)
     for branch in robot.branches:
         assign_times(branch, robot.record, header.site)
@@ -1479,7 +1487,10 @@ def classify_unresolved(citing: Entry, token: Token, cited: Robot | None, header
     """Return the status of a citation that does not resolve. `cited` has the token's chain."""
     if not citing.are_citations_followed:
         return "unchecked"
+    is_expired = cited and has_defect(cited, token.chain, "expired", token.sequence, token.sequence)
     branches = get_sealed_branches(cited, token.chain) if cited else []
+    if cited and is_expired and has_defect(cited, token.chain, "fork", 0, token.sequence):
+        branches = []  # The target can have been on a branch that has expired.
     for branch in branches:
         index = bisect.bisect_right(branch.entries, token.boot, key=lambda entry: entry.boot)
         restarts = branch.entries[index : index + 1]
@@ -1493,6 +1504,8 @@ def classify_unresolved(citing: Entry, token: Token, cited: Robot | None, header
     index = bisect.bisect_left(sequences, token.sequence)
     if sequences[index : index + 1] == [token.sequence]:
         return "omitted"
+    if is_expired:
+        return "expired"
     is_absence_known = header.is_fork_absence_confirmed and (cited or header.is_registry_confirmed)
     return "pending" if is_absence_known else "unchecked"
 
@@ -2030,6 +2043,8 @@ def describe_events(report: Report) -> Iterator[Statement]:
     yield from state_count("missing", "redacted", sum(e.payload is None for _, e in events), text)
     text = "Citations of events that the recorder had not received"
     yield from state_count("missing", "pending_citations", citations["pending"], text)
+    text = "Citations of events that retention has deleted"
+    yield from state_count("missing", "expired_citations", citations["expired"], text)
     text = "Citations of events that their robot lost in a power cut"
     yield from state_count("missing", "lost_citations", citations["lost_tail"], text)
     text = "Citations that do not match the cited robot's chain"

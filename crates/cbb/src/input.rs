@@ -28,14 +28,29 @@ pub fn read_text_file(path: &Path) -> Result<String, BadInput> {
     }
 }
 
-/// Parses a duration such as `90s`, `12h` or `30d` into seconds. A day has 24 hours.
+/// Parses a duration such as `90s`, `12h`, `30d`, `13mo` or `7y` into seconds. A day has 24 hours, and
+/// months and years are at least as long as in any calendar.
 pub fn parse_duration_seconds(text: &str) -> Result<u64, String> {
-    let duration =
-        text.parse::<jiff::Span>().and_then(|span| span.to_duration(jiff::SpanRelativeTo::days_are_24_hours()));
-    let seconds = duration.ok().and_then(|duration| u64::try_from(duration.as_secs()).ok());
-    seconds
-        .filter(|&seconds| seconds > 0)
-        .ok_or_else(|| "expected a positive duration such as 90s, 15m, 12h or 30d".to_owned())
+    let parse = || {
+        let span = text.parse::<jiff::Span>().ok()?;
+        let month_count = u64::try_from(i32::from(span.get_years()) * 12 + span.get_months()).ok()?;
+        let day_count = month_count / 12 * 365 + (month_count / 12).div_ceil(4) + month_count % 12 * 31;
+        let remainder = span.years(0).months(0).to_duration(jiff::SpanRelativeTo::days_are_24_hours()).ok()?;
+        Some(day_count * 86_400 + u64::try_from(remainder.as_secs()).ok()?)
+    };
+    (parse().filter(|&seconds| seconds > 0))
+        .ok_or_else(|| "expected a positive duration such as 90s, 15min, 12h, 30d, 13mo or 7y".to_owned())
+}
+
+/// Like [`parse_duration_seconds`], for an age after which data is deleted. It refuses the unit `m`.
+pub fn parse_max_age_seconds(text: &str) -> Result<u64, String> {
+    // In ISO 8601, the position of an `M` says what it means.
+    let is_iso_format = text.trim_start_matches('+').starts_with(['P', 'p']);
+    let mut units = text.split(|character: char| !character.is_alphabetic());
+    if !is_iso_format && units.any(|unit| unit.eq_ignore_ascii_case("m")) {
+        return Err("the unit m is ambiguous; write mo for months, or min for minutes".to_owned());
+    }
+    parse_duration_seconds(text)
 }
 
 /// Parses `KEY=VALUE`.
@@ -62,5 +77,24 @@ impl InvitationArguments {
         let file_text = self.token_file.as_deref().map(read_text_file).transpose()?;
         let text = file_text.as_ref().or(self.token.as_ref());
         Ok(text.map(|text| ClientConfig::from_invitation(text)).transpose()?)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn max_age_accepts_months_and_years_and_refuses_the_ambiguous_unit() {
+        for (text, day_count) in [("30d", 30), ("1mo", 31), ("13 months", 397), ("P13M", 397), ("10y", 3653)] {
+            assert_eq!(parse_max_age_seconds(text), Ok(day_count * 86_400), "{text}");
+        }
+        assert_eq!((parse_max_age_seconds("13min"), parse_duration_seconds("13m")), (Ok(780), Ok(780)));
+        for text in ["13m", "13M", "13 m", "1y6m", "1y 6m"] {
+            assert!(parse_max_age_seconds(text).unwrap_err().contains("ambiguous"), "{text}");
+        }
+        for text in ["", "13", "0d", "-1y", "1y ago"] {
+            assert!(parse_max_age_seconds(text).is_err(), "{text}");
+        }
     }
 }

@@ -35,6 +35,7 @@ export const TIME_BASES = {
 /** @type {Record<string, string>} */
 export const CITATION_PROBLEMS = {
   pending: "has not arrived",
+  expired: "was deleted by retention",
   lost_tail: "was lost in a power cut",
   mismatch: "does not match that robot's chain",
   unchecked: "was not looked up",

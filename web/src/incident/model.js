@@ -28,7 +28,15 @@ import { parseTime } from "../core/time.js";
  * @property {[name: string, byteLength: number][]} columns
  */
 
-export const EdgeKind = { CITED: 0, MATCHED_BY_BRIDGE: 1, BRANCH: 2, PENDING: 3, LOST_TAIL: 4, MISMATCH: 5 };
+export const EdgeKind = {
+  CITED: 0,
+  MATCHED_BY_BRIDGE: 1,
+  BRANCH: 2,
+  PENDING: 3,
+  LOST_TAIL: 4,
+  MISMATCH: 5,
+  EXPIRED: 6,
+};
 /** The cause of an edge whose target the timeline does not have. */
 export const NO_EVENT = 0xffff_ffff;
 const COLUMN_ALIGNMENT = 8;

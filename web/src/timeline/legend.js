@@ -27,7 +27,7 @@ export function renderLegend({ store }) {
       {
         symbol: "unresolved",
         text: "unresolved citation",
-        isUsed: [EdgeKind.PENDING, EdgeKind.LOST_TAIL, EdgeKind.MISMATCH].some(hasEdge),
+        isUsed: [EdgeKind.PENDING, EdgeKind.LOST_TAIL, EdgeKind.MISMATCH, EdgeKind.EXPIRED].some(hasEdge),
       },
       { symbol: "ancestors", text: "led to the selected event", isUsed: event && !other },
     ];

@@ -6,17 +6,18 @@ use indicatif::{DecimalBytes, HumanCount};
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
-use crate::input::parse_duration_seconds;
+use crate::input::parse_max_age_seconds;
 use crate::output::{ListFormat, print_json, print_line, print_table, shorten_time};
 use crate::storage_job::{report_errors, run_job, run_rewrite, sum_counter};
 
 /// Decide how long events are kept. Without a rule, nothing is ever deleted
 #[derive(clap::Args)]
 #[command(after_help = "Ages count from the receipt of an event. Rules are applied daily, and holds override them.
+A changed rule deletes nothing by itself for 7 days; `cbb retention apply` does not wait.
 
 Examples:
   cbb retention set --type lidar --type camera --max-age 30d --dry-run
-  cbb retention set --other-types --max-age 396d
+  cbb retention set --other-types --max-age 13mo
   cbb retention list
   cbb retention remove --type lidar
   cbb retention apply")]
@@ -47,8 +48,8 @@ enum Command {
     Set {
         #[command(flatten)]
         class: EventClass,
-        /// How long the events are kept, such as 30d
-        #[arg(long, value_name = "DURATION", value_parser = parse_duration_seconds)]
+        /// How long the events are kept, such as 30d, 13mo or 7y
+        #[arg(long, value_name = "DURATION", value_parser = parse_max_age_seconds)]
         max_age: u64,
         /// Change nothing, and count what would be deleted now
         #[arg(long)]
@@ -69,6 +70,7 @@ enum Command {
 
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let (client, format) = (context.create_client()?, arguments.format);
+    let is_change = matches!(arguments.command, Command::Set { .. } | Command::Remove { .. });
     let policy: RetentionPolicy = match arguments.command {
         Command::List => client.get_json(RETENTION_PATH).await?,
         Command::Set { class, max_age, dry_run } => {
@@ -90,6 +92,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     match format {
         ListFormat::Json => print_json(&policy)?,
         ListFormat::Table => print_policy(&policy)?,
+    }
+    if is_change && matches!(format, ListFormat::Table) && policy.scheduled_from.is_some() {
+        // The change has been made, whether or not every node can count.
+        if let Err(error) = preview_expiry(&client, None, format).await {
+            eprintln!("warning: cannot count what the rules would delete: {error}");
+        }
     }
     Ok(ExitStatus::Success)
 }
@@ -114,8 +122,8 @@ fn print_expiry(status: &JobStatus, verb: &str, format: ListFormat) -> CommandRe
 }
 
 fn format_age(seconds: u64) -> String {
-    let mut units = [(86_400, 'd'), (3600, 'h'), (60, 'm')].into_iter();
-    let (length, unit) = units.find(|(length, _)| seconds.is_multiple_of(*length)).unwrap_or((1, 's'));
+    let mut units = [(86_400, "d"), (3600, "h"), (60, "min")].into_iter();
+    let (length, unit) = units.find(|(length, _)| seconds.is_multiple_of(*length)).unwrap_or((1, "s"));
     format!("{}{unit}", seconds / length)
 }
 
@@ -124,6 +132,12 @@ fn print_policy(policy: &RetentionPolicy) -> std::io::Result<()> {
     let rules = policy.type_max_age_seconds.iter().map(|(name, age)| [name.clone(), format_age(*age)]);
     let default_age = policy.default_max_age_seconds.map_or("for ever".into(), format_age);
     print_table(["TYPE", "KEPT"], rules.chain([["(other types)".into(), default_age]]))?;
+    if let Some(time) = &policy.scheduled_from {
+        let time = shorten_time(time);
+        print_line(format!(
+            "\nThe latest changes delete nothing before {time}, unless you run `cbb retention apply`."
+        ))?;
+    }
     if policy.expiries.is_empty() {
         return Ok(());
     }

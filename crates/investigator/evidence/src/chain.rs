@@ -2,9 +2,10 @@
 
 use cbb_causality::{ChainEntry, EntryKind, Timeline};
 use cbb_format::system::SystemEvent;
-use cbb_format::{ChainId, Hash, StreamClass};
+use cbb_format::{ChainId, Hash, Header, StreamClass};
 
 use crate::segment::LoadedSegment;
+use crate::{BundleVersion, Reason, RobotRecord};
 
 /// The limit on the branches of one chain. Linking takes time in proportion to their number.
 pub(crate) const MAX_BRANCHES: usize = 4096;
@@ -88,7 +89,11 @@ pub(crate) fn find_entry(
 /// Returns the branches of `segments`, without timelines, or `None` if there are too many.
 ///
 /// The result does not depend on the order of `segments`.
-pub(crate) fn link_segments(segments: &[LoadedSegment]) -> Option<Vec<Branch>> {
+pub(crate) fn link_segments(
+    segments: &[LoadedSegment],
+    record: &RobotRecord,
+    version: BundleVersion,
+) -> Option<Vec<Branch>> {
     let mut parts = Vec::with_capacity(segments.len());
     for (index, loaded) in segments.iter().enumerate() {
         let sealed_count = loaded.get_sealed_count();
@@ -109,7 +114,7 @@ pub(crate) fn link_segments(segments: &[LoadedSegment]) -> Option<Vec<Branch>> {
         )
     });
 
-    let mut linker = Linker { segments, branches: Vec::new() };
+    let mut linker = Linker { segments, record, version, branches: Vec::new() };
     for (class, segment_index, rows) in parts {
         let mut current = None;
         for row in rows {
@@ -126,6 +131,8 @@ pub(crate) fn link_segments(segments: &[LoadedSegment]) -> Option<Vec<Branch>> {
 
 struct Linker<'a> {
     segments: &'a [LoadedSegment],
+    record: &'a RobotRecord,
+    version: BundleVersion,
     branches: Vec<Branch>,
 }
 
@@ -148,7 +155,7 @@ impl Linker<'_> {
             None => {
                 let previous_hash = self.segments[location.segment as usize].get_previous_hash(row);
                 let predecessor = header.sequence.checked_sub(1).and_then(|sequence| find(sequence, previous_hash));
-                (self.choose_branch(segment.chain, class, header.sequence, predecessor), predecessor.is_some())
+                (self.choose_branch(segment.chain, class, header, predecessor), predecessor.is_some())
             }
         };
         self.branches[branch].push(ChainEntry::new(header.sequence, header.into(), is_linked), location);
@@ -160,7 +167,7 @@ impl Linker<'_> {
         &mut self,
         chain: ChainId,
         class: StreamClass,
-        sequence: u64,
+        &Header { sequence, boot, hlc, .. }: &Header,
         predecessor: Option<Position>,
     ) -> usize {
         let list_branches = |class| {
@@ -180,7 +187,13 @@ impl Linker<'_> {
                     let earlier_count = trunk.entries.partition_point(|entry| entry.sequence + 1 < sequence);
                     parent = earlier_count.checked_sub(1).map(|index| Position { branch: trunk_index, index });
                 } else if trunk.get_last_sequence() + 1 < sequence {
-                    return trunk_index;
+                    // The entries that would show a fork can have expired. Then only the clocks show it.
+                    let last = trunk.locations[trunk.locations.len() - 1];
+                    let last = self.segments[last.segment as usize].decoded.get_header(last.row as usize);
+                    let is_expired = self.record.has_defect(chain, Reason::Expired, last.sequence + 1..=sequence - 1);
+                    if !is_expired || self.version == BundleVersion::V1 || (boot >= last.boot && hlc > last.hlc) {
+                        return trunk_index;
+                    }
                 }
             }
         }

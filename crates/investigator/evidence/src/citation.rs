@@ -6,7 +6,7 @@ use cbb_format::{ChainId, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Branch;
-use crate::{DecodedRobot, EventId, EvidenceError};
+use crate::{DecodedRobot, EventId, EvidenceError, Reason};
 
 /// What is known of a citation's target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -16,6 +16,8 @@ pub enum CitationStatus {
     Resolved,
     /// The target has not arrived.
     Pending,
+    /// Retention has deleted the entry at that position.
+    Expired,
     /// The cited robot lost the entry in a power cut, before it was durable.
     LostTail,
     /// The cited robot has another entry at that position.
@@ -25,11 +27,17 @@ pub enum CitationStatus {
 }
 
 impl CitationStatus {
+    /// Whether no loaded entry matches or contradicts the token.
+    pub(crate) fn is_target_absent(self) -> bool {
+        matches!(self, Self::Pending | Self::Expired)
+    }
+
     /// Returns the name used in JSON output.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Resolved => "resolved",
             Self::Pending => "pending",
+            Self::Expired => "expired",
             Self::LostTail => "lost_tail",
             Self::Mismatch => "mismatch",
             Self::Unchecked => "unchecked",
@@ -140,7 +148,7 @@ impl LaneTable {
         self.robots_by_chain.get(&get_chain_key(chain)).map(|&index| index as usize)
     }
 
-    /// Looks up the target of `token`. A target that is not loaded is `Pending`.
+    /// Looks up the target of `token`. A target that is not loaded is `Pending` or `Expired`.
     pub fn resolve<'a>(&self, robots: &'a [DecodedRobot], token: &'a Token) -> EventCitation<'a> {
         let Some(&robot_index) = self.robots_by_chain.get(&get_chain_key(&token.chain)) else {
             return EventCitation { robot: None, token, status: CitationStatus::Pending, target: None };
@@ -170,5 +178,8 @@ fn classify_unresolved(robot: &DecodedRobot, token: &Token) -> CitationStatus {
             _ => {}
         }
     }
-    status
+    let has_defect = |reason, first| robot.record.has_defect(token.chain, reason, first..=token.sequence);
+    // In a forked chain, the target can have been on a branch that has expired.
+    let can_have_expired = status == CitationStatus::Pending || has_defect(Reason::Fork, 0);
+    if can_have_expired && has_defect(Reason::Expired, token.sequence) { CitationStatus::Expired } else { status }
 }

@@ -227,7 +227,7 @@ impl<'a> Event<'a> {
             if resolved.target.is_none() && !were_targets_looked_up {
                 resolved.status = CitationStatus::Unchecked;
             }
-            if resolved.status == CitationStatus::Pending && answer.header.omitted_targets.contains(&citation.token) {
+            if resolved.status.is_target_absent() && answer.header.omitted_targets.contains(&citation.token) {
                 resolved.status = CitationStatus::Resolved;
             }
             let is_absence_known = answer.header.is_fork_absence_confirmed

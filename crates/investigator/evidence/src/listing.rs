@@ -8,7 +8,7 @@ use cbb_format::{Entry, Token};
 use crate::citation::LaneTable;
 use crate::outlined_citation::OutlinedTargets;
 use crate::robot::IndexedCitation;
-use crate::{CitationStatus, CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
+use crate::{CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
 
 /// The role of a loaded entry in an answer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -189,7 +189,7 @@ impl<'a> Builder<'a> {
             match resolved.target {
                 Some(target) => self.add_context(target),
                 None if self.add_if_outlined(&citation.token) => {}
-                None if resolved.status == CitationStatus::Pending => {
+                None if resolved.status.is_target_absent() => {
                     self.listings.missing_targets.push((citation.token, citation.is_urgent))
                 }
                 None => self.listings.contradicted_tokens.push(citation.token),

@@ -85,6 +85,15 @@ pub struct RobotRecord {
 }
 
 impl RobotRecord {
+    /// Returns whether a defect of `chain` with `reason` overlaps `sequences`.
+    pub(crate) fn has_defect(&self, chain: ChainId, reason: Reason, sequences: std::ops::RangeInclusive<u64>) -> bool {
+        self.defects.iter().any(|defect| {
+            (defect.chain, defect.reason) == (chain, reason)
+                && defect.first_sequence <= *sequences.end()
+                && *sequences.start() <= defect.last_sequence
+        })
+    }
+
     /// Returns the parts of `window` in which the robot belonged to `site`.
     pub fn list_site_windows(&self, site: &str, window: Window) -> Vec<Window> {
         let placements = self.placements.iter().filter(|placement| placement.site == site);

@@ -142,9 +142,11 @@ impl DecodedRobot {
         self.relink(header)
     }
 
-    /// Adds the `defects` of segments that the next [`Self::add_batches`] adds.
-    pub fn add_defects(&mut self, defects: Vec<crate::DefectRecord>) {
-        self.record.defects.extend(defects);
+    /// Adds `defects`, and returns whether any is new. The next [`Self::add_batches`] evaluates them.
+    pub fn add_defects(&mut self, mut defects: Vec<crate::DefectRecord>) -> bool {
+        defects.retain(|defect| !self.record.defects.contains(defect));
+        self.record.defects.extend(&defects);
+        !defects.is_empty()
     }
 
     /// Returns the presence seals and their reference seal.
@@ -221,10 +223,8 @@ impl DecodedRobot {
     }
 
     pub(crate) fn relink(&mut self, header: &EvidenceHeader) -> Result<(), EvidenceError> {
-        self.branches = link_segments(&self.segments).ok_or_else(|| EvidenceError::LimitExceeded {
-            robot: self.record.name.clone(),
-            field: "branches",
-            limit: MAX_BRANCHES,
+        self.branches = link_segments(&self.segments, &self.record, header.version).ok_or_else(|| {
+            EvidenceError::LimitExceeded { robot: self.record.name.clone(), field: "branches", limit: MAX_BRANCHES }
         })?;
         self.clock_error_bound_ns = header.site.clock_error_bound_ns;
         if self.has_excerpts() {

@@ -33,6 +33,7 @@ pub enum EdgeKind {
     Pending,
     LostTail,
     Mismatch,
+    Expired,
 }
 
 /// A citation, or the link from a fork's common prefix to a branch.
@@ -117,6 +118,7 @@ fn list_edges(event: &Event<'_>) -> impl Iterator<Item = Edge> {
             CitationStatus::Resolved if event.header().flags.observed => EdgeKind::MatchedByBridge,
             CitationStatus::Resolved => EdgeKind::Cited,
             CitationStatus::Pending => EdgeKind::Pending,
+            CitationStatus::Expired => EdgeKind::Expired,
             CitationStatus::LostTail => EdgeKind::LostTail,
             CitationStatus::Mismatch => EdgeKind::Mismatch,
             CitationStatus::Unchecked => return None,

@@ -16,6 +16,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
+use crate::garbage::CollectedCatalogs;
 use crate::identity::monitor_identity;
 use crate::objects::Objects;
 use crate::pass::Pass;
@@ -102,6 +103,7 @@ pub(crate) struct Context {
     pub import_lock: tokio::sync::Mutex<()>,
     pub recent_repairs: tokio::sync::Mutex<RecentRepairs>,
     pub adoption_lock: tokio::sync::Mutex<()>,
+    pub collected_catalogs: CollectedCatalogs,
     pass_lock: tokio::sync::Mutex<()>,
     pub stats: Mutex<ArchiveStats>,
 }
@@ -274,6 +276,7 @@ impl Archive {
             import_lock: Default::default(),
             recent_repairs: Default::default(),
             adoption_lock: Default::default(),
+            collected_catalogs: Default::default(),
             pass_lock: Default::default(),
             stats: Mutex::default(),
         });

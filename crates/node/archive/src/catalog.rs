@@ -55,14 +55,14 @@ impl EntryName {
 
 /// The latest entries of one catalogue that have been imported.
 #[derive(Debug, Clone, Default, PartialEq, Eq, Serialize, Deserialize)]
-struct Cursor(BTreeSet<EntryName>);
+pub(crate) struct Cursor(BTreeSet<EntryName>);
 
 impl Cursor {
     fn get_listing_start(&self) -> u64 {
         self.0.last().map_or(0, |name| name.0.saturating_sub(LISTING_OVERLAP))
     }
 
-    fn advance(&mut self, name: EntryName) {
+    pub fn advance(&mut self, name: EntryName) {
         self.0.insert(name);
         self.0 = self.0.split_off(&EntryName(self.get_listing_start(), 0));
     }
@@ -96,6 +96,13 @@ impl Context {
     pub async fn list_entries(&self, shard: ShardId, first_number: u64) -> Result<Vec<EntryName>, ArchiveError> {
         let paths = self.objects.list(&format!("catalog/{shard}"), Some(&format!("{first_number:012}"))).await?;
         Ok(paths.iter().filter_map(|path| EntryName::parse(path)).collect())
+    }
+
+    /// Returns the entries of `shard` that `cursor` has not passed, in order.
+    pub async fn list_new_entries(&self, shard: ShardId, cursor: &Cursor) -> Result<Vec<EntryName>, ArchiveError> {
+        let mut names = self.list_entries(shard, cursor.get_listing_start()).await?;
+        names.retain(|name| !cursor.0.contains(name));
+        Ok(names)
     }
 
     /// Returns the shards that were created after the backup from which the cluster was restored.
@@ -183,9 +190,7 @@ impl Context {
             for &source in shard.ancestors.iter().chain([&shard.id]).chain(&forgotten) {
                 let cursor = position.cursors.get(&(shard.id, source)).cloned().unwrap_or_default();
                 listings.push(async move {
-                    let mut names = self.list_entries(source, cursor.get_listing_start()).await?;
-                    names.retain(|name| !cursor.0.contains(name));
-                    Ok::<_, ArchiveError>((shard, source, names))
+                    Ok::<_, ArchiveError>((shard, source, self.list_new_entries(source, &cursor).await?))
                 });
             }
         }

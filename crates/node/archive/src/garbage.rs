@@ -3,14 +3,20 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_format::{SequenceSet, ShardId, StreamKey};
+use cbb_storage::cold::Extent;
 use futures::StreamExt;
+use parking_lot::Mutex;
 
 use crate::ArchiveError;
 use crate::archive::Context;
-use crate::catalog::get_extent_id;
+use crate::catalog::{Cursor, get_extent_id};
 use crate::objects::{OBJECTS_PREFIX, get_parity_path, get_shard_prefix, parse_object_id};
 
+/// For each catalogue, the entries up to which no remaining object has a replaced extent.
+pub(crate) type CollectedCatalogs = Mutex<BTreeMap<ShardId, Cursor>>;
+
 /// What the catalogues say of objects, by id.
+#[derive(Default)]
 pub(crate) struct ObjectUsage {
     /// The objects with an extent that is declared as replaced, or that higher generations cover.
     pub replaced: BTreeSet<u64>,
@@ -19,6 +25,8 @@ pub(crate) struct ObjectUsage {
     /// The other extents of the objects in which higher generations cover an extent. The index lacks
     /// those that duplicate another steward's, so they are identified by their sequences.
     pub remainders: BTreeMap<StreamKey, SequenceSet>,
+    /// The ends of the catalogues that were read.
+    cursors: BTreeMap<ShardId, Cursor>,
 }
 
 impl Context {
@@ -38,11 +46,38 @@ impl Context {
         Ok(paths.len() as u64)
     }
 
-    /// Reads the whole catalogues of `relatives`.
+    /// Returns whether the entries since the last complete collection only add new ranges.
+    async fn is_collected(&self, shard: ShardId) -> Result<bool, ArchiveError> {
+        let Some(mut cursor) = self.collected_catalogs.lock().get(&shard).cloned() else {
+            return Ok(false);
+        };
+        let is_first_copy = |extent: &Extent| extent.generation == 1 && !self.store.is_extent_superseded(extent);
+        let mut entries = self.read_entries(shard, self.list_new_entries(shard, &cursor).await?);
+        while let Some((name, entry)) = entries.next().await {
+            let entry = self.skip_damage(entry)?;
+            if !entry.replaced.is_empty() || !entry.extents.iter().all(is_first_copy) {
+                return Ok(false);
+            }
+            cursor.advance(name);
+        }
+        self.collected_catalogs.lock().insert(shard, cursor);
+        Ok(true)
+    }
+
+    /// Reads the whole catalogues of `relatives`, unless nothing has been replaced since the last collection.
     pub async fn read_object_usage(&self, relatives: &[ShardId]) -> Result<ObjectUsage, ArchiveError> {
-        let mut listings = Vec::new();
-        for shard in [relatives, &self.list_forgotten_shards().await?].concat() {
-            listings.push((shard, self.list_entries(shard, 0).await?));
+        let (shards, mut is_collected) = ([relatives, &self.list_forgotten_shards().await?].concat(), true);
+        for &shard in &shards {
+            is_collected = is_collected && self.is_collected(shard).await?;
+        }
+        if is_collected {
+            return Ok(ObjectUsage::default());
+        }
+        let (mut listings, mut cursors) = (Vec::new(), BTreeMap::<_, Cursor>::new());
+        for shard in shards {
+            let (names, cursor) = (self.list_entries(shard, 0).await?, cursors.entry(shard).or_default());
+            names.iter().for_each(|name| cursor.advance(*name));
+            listings.push((shard, names));
         }
         // The index must know the branch of every listed extent before it can call one covered.
         self.import_entries(&[]).await?;
@@ -65,17 +100,20 @@ impl Context {
         let select_objects = |is_replaced: bool| {
             extents.iter().filter(|extent| replaced.contains(extent) == is_replaced).map(|extent| extent.0).collect()
         };
-        Ok(ObjectUsage { replaced: select_objects(true), needed: select_objects(false), remainders })
+        Ok(ObjectUsage { replaced: select_objects(true), needed: select_objects(false), remainders, cursors })
     }
 
     /// Deletes the objects of `relatives` of which every extent is replaced.
     /// An object that no entry names is kept, because its entry may have been lost.
     pub async fn collect_shared_garbage(&self, relatives: &[ShardId]) -> Result<u64, ArchiveError> {
-        let ObjectUsage { replaced, needed, .. } = self.read_object_usage(relatives).await?;
+        let ObjectUsage { replaced, needed, cursors, .. } = self.read_object_usage(relatives).await?;
         let mut deleted_count = 0;
-        for shard in [relatives, &self.list_forgotten_shards().await?].concat() {
+        for &shard in cursors.keys() {
             let is_garbage = |id| replaced.contains(&id) && !needed.contains(&id);
             deleted_count += self.delete_objects(&get_shard_prefix(shard), is_garbage).await?;
+        }
+        if replaced.is_disjoint(&needed) {
+            self.collected_catalogs.lock().extend(cursors);
         }
         Ok(deleted_count)
     }

@@ -7,12 +7,14 @@
 
 mod archive;
 mod backend;
+mod boundary;
 mod catalog;
 mod cluster;
 mod codec;
 mod envelope;
 mod error;
 mod garbage;
+mod holds;
 mod identity;
 mod objects;
 mod orphans;

@@ -75,16 +75,33 @@ impl Context {
         let Some(plan) = pass.retention.as_ref().filter(|plan| !plan.exempt_robots.contains(&stream.robot)) else {
             return Ok(None);
         };
-        let mut held: SequenceSet = plan.held_sequences.get(&stream.chain).cloned().unwrap_or_default();
-        for window in plan.held_windows.get(&stream.robot).into_iter().flatten() {
-            let blocks = self.store.locate(vec![stream], window.earliest, window.latest).await?;
-            blocks.iter().flatten().for_each(|block| held.insert(block.range.sequences));
-        }
-        let confirmed_receipts = (self.store.list_extents(&stream).await?.iter())
+        let Some(status) = self.store.list_streams(stream.robot).into_iter().find(|it| it.key == stream) else {
+            return Ok(None);
+        };
+        let extents = self.store.list_extents(&stream).await?;
+        // A receipt on one branch does not date the entries of another.
+        let confirmed_receipts = (extents.iter())
             .map(|(_, extent)| (extent.summary.range.sequences.last, extent.summary.received_at))
-            .filter(|(_, received_at)| *received_at != Timestamp::MAX)
+            .filter(|(_, received_at)| *received_at != Timestamp::MAX && !status.is_forked)
             .collect();
-        Ok(Some(Arc::new(StreamPlan { plan: plan.clone(), held, confirmed_receipts })))
+        let mut stream_plan = StreamPlan {
+            plan: plan.clone(),
+            held: self.find_held_entries(plan, &status).await?,
+            expired: SequenceSet::default(),
+            boundaries: SequenceSet::default(),
+            confirmed_receipts,
+        };
+        let (cutoff, mut branches) = (plan.get_earliest_cutoff(), BTreeMap::<u32, SequenceSet>::new());
+        let cold = extents.iter().filter(|(_, extent)| stream_plan.get_receipt(&extent.summary) < cutoff);
+        let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));
+        for (branch, sequences) in cold.into_iter().chain(self.store.list_hot_ranges(&stream, cutoff).await?) {
+            branches.entry(branch).or_default().insert(sequences);
+        }
+        for &range in branches.values().flat_map(SequenceSet::get_ranges) {
+            stream_plan.expired.insert(range);
+            stream_plan.boundaries.insert(SequenceRange::new(range.last, range.last));
+        }
+        Ok(Some(Arc::new(stream_plan)))
     }
 
     pub async fn plan_rewrites(&self, shard: &ShardView, pass: &Pass) -> Result<Rewrites, ArchiveError> {
@@ -178,7 +195,8 @@ impl Context {
         let Unit { stream, sequences, .. } = *unit;
         let nearby =
             SequenceRange::new(sequences.first.saturating_sub(MAX_LEAF_ENTRIES), sequences.last + MAX_LEAF_ENTRIES);
-        let held_ends = plan.held.get_ranges().iter().map(|range| range.last);
+        let held = [&plan.held.payloads, &plan.held.headers].into_iter().flat_map(SequenceSet::get_ranges);
+        let held_ends = held.map(|range| range.last);
         let held_ends: Vec<u64> = held_ends.filter(|sequence| nearby.contains(*sequence)).collect();
         let has_kept_entry = move |summary: &Summary| {
             summary.flags.intersects(SummaryFlags::RETAINED)

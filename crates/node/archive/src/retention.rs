@@ -5,13 +5,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cbb_causality::{ClockPolicy, Window};
 use cbb_format::codec::compute_checksum;
 use cbb_format::system::is_system_type;
 use cbb_format::{
     ChainId, Compression, DecodedSegment, FormatError, NameHash, Payload, RobotId, Segment, SegmentBuilder,
-    SequenceSet, StoredRecord, Summary, SummaryFlags, TimeInterval, Timestamp,
+    SequenceRange, SequenceSet, StoredRecord, Summary, SummaryFlags, Timestamp,
 };
 use serde::{Deserialize, Serialize};
+
+use crate::boundary::split_last_entry;
+use crate::holds::HeldEntries;
+
+/// Set in the tag of an extent that keeps headers for which every rule has expired.
+const KEPT_HEADERS_TAG: u64 = 1 << 33;
 
 /// The rules and holds for one pass. An event expires if it was received before its type's cutoff.
 #[derive(Debug, Clone, Default, PartialEq, Eq)]
@@ -23,9 +30,9 @@ pub struct RetentionPlan {
     pub default_cutoff: Option<Timestamp>,
     /// Robots of which nothing expires.
     pub exempt_robots: BTreeSet<RobotId>,
-    /// Windows that holds keep, with their brackets.
-    pub held_windows: BTreeMap<RobotId, Vec<TimeInterval>>,
-    /// Further entries that the bundles of holds need.
+    /// Windows that holds keep, each with what its site assumes of the robot's clocks.
+    pub held_windows: BTreeMap<RobotId, Vec<(Window, ClockPolicy)>>,
+    /// The entries that the answers of holds list or cite.
     pub held_sequences: BTreeMap<ChainId, SequenceSet>,
 }
 
@@ -62,7 +69,11 @@ impl std::ops::AddAssign for ExpiryCounts {
 #[derive(Debug)]
 pub(crate) struct StreamPlan {
     pub plan: std::sync::Arc<RetentionPlan>,
-    pub held: SequenceSet,
+    pub held: HeldEntries,
+    /// The extents and hot blocks for which every rule has expired.
+    pub expired: SequenceSet,
+    /// The last entry of each run of those; see [`crate::boundary`].
+    pub boundaries: SequenceSet,
     /// The last sequence number and the receipt of each extent whose receipts are all confirmed.
     pub confirmed_receipts: BTreeMap<u64, Timestamp>,
 }
@@ -78,9 +89,9 @@ impl RetentionPlan {
         !is_system_type(event_type) && cutoff.is_some_and(|cutoff| received_at < cutoff)
     }
 
-    fn is_everything_expired(&self, received_at: Timestamp) -> bool {
-        self.default_cutoff.is_some_and(|cutoff| received_at < cutoff)
-            && self.type_cutoffs.values().all(|cutoff| received_at < *cutoff)
+    /// Returns the time before which every rule has expired.
+    pub(crate) fn get_earliest_cutoff(&self) -> Timestamp {
+        self.type_cutoffs.values().copied().fold(self.default_cutoff.unwrap_or(Timestamp::MIN), Timestamp::min)
     }
 
     /// Whether the range of `summary` may have an expired event, if it was received at `received_at`.
@@ -104,12 +115,19 @@ pub(crate) fn create_tombstone(mut summary: Summary) -> StoredRecord {
 
 impl StreamPlan {
     fn intersect_held(&self, summary: &Summary) -> SequenceSet {
-        SequenceSet::from_iter([summary.range.sequences]).intersect(&self.held)
+        SequenceSet::from_iter([summary.range.sequences]).intersect(&self.held.payloads)
+    }
+
+    /// Returns the entries of `summary` that keep their headers when every rule has expired.
+    fn list_kept_headers(&self, summary: &Summary) -> SequenceSet {
+        let sequences = SequenceSet::from_iter([summary.range.sequences]);
+        let deleted = self.expired.subtract(&self.held.headers).subtract(&self.boundaries);
+        sequences.subtract(&deleted)
     }
 
     /// Returns the receipt of `summary`, or a later extent's if no two clocks agreed at that time.
     /// Without one it returns `Timestamp::MAX`, so nothing expires.
-    fn get_receipt(&self, summary: &Summary) -> Timestamp {
+    pub fn get_receipt(&self, summary: &Summary) -> Timestamp {
         let later_receipt = self.confirmed_receipts.range(summary.range.sequences.last..).next();
         later_receipt.filter(|_| summary.received_at == Timestamp::MAX).map_or(summary.received_at, |(_, time)| *time)
     }
@@ -136,22 +154,50 @@ impl StreamPlan {
         let is_due = |cutoff: &Timestamp| received_at < *cutoff;
         let types: Vec<_> = self.plan.type_cutoffs.iter().map(|(name, cutoff)| (name, is_due(cutoff))).collect();
         let policy = (types, self.plan.default_cutoff.as_ref().map(is_due), self.intersect_held(summary));
-        let bytes = postcard::to_stdvec(&policy).expect("serialization to a Vec cannot fail");
-        1 << 32 | u64::from(compute_checksum(&bytes))
+        let encode_checksum = |bytes: postcard::Result<Vec<u8>>| {
+            u64::from(compute_checksum(&bytes.expect("serialization to a Vec cannot fail")))
+        };
+        let kept_headers = self.list_kept_headers(summary);
+        match received_at < self.plan.get_earliest_cutoff() && !kept_headers.is_empty() {
+            true => KEPT_HEADERS_TAG | encode_checksum(postcard::to_stdvec(&(policy, kept_headers))),
+            false => 1 << 32 | encode_checksum(postcard::to_stdvec(&policy)),
+        }
     }
 
     /// Whether an extent with `summary` and `policy_tag` must be rewritten.
     pub fn is_due(&self, summary: &Summary, policy_tag: u64) -> bool {
-        let is_deleted = summary.flags.intersects(SummaryFlags::EXPIRED) && summary.payload_bytes == 0;
+        let is_deleted = summary.flags.intersects(SummaryFlags::EXPIRED)
+            && summary.payload_bytes == 0
+            && policy_tag & KEPT_HEADERS_TAG == 0;
         !is_deleted && ![0, policy_tag].contains(&self.compute_tag(summary, self.get_receipt(summary)))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
     pub fn can_delete(&self, summary: &Summary, received_at: Timestamp) -> bool {
-        self.plan.is_everything_expired(received_at)
+        self.is_unneeded(summary, received_at) && !self.boundaries.overlaps(summary.range.sequences)
+    }
+
+    /// Whether every rule has expired for the range of `summary`, and it has nothing that is held or retained.
+    fn is_unneeded(&self, summary: &Summary, received_at: Timestamp) -> bool {
+        let sequences = summary.range.sequences;
+        received_at < self.plan.get_earliest_cutoff()
+            && self.expired.covers(sequences)
             && !summary.flags.intersects(SummaryFlags::RETAINED)
             && !summary.flags.intersects(SummaryFlags::EXPIRED)
-            && self.intersect_held(summary).is_empty()
+            && !self.held.payloads.overlaps(sequences)
+            && !self.held.headers.overlaps(sequences)
+    }
+
+    /// Returns `record`, or its two parts if only its last entry must stay.
+    fn split_at_boundary(&self, record: StoredRecord, received_at: Timestamp, digest_secret: u64) -> Vec<StoredRecord> {
+        let sequences = record.get_summary().range.sequences;
+        let is_split = sequences.get_count() > 1
+            && self.boundaries.contains(sequences.last)
+            && !self.boundaries.overlaps(SequenceRange::new(sequences.first, sequences.last - 1))
+            && self.is_unneeded(record.get_summary(), received_at);
+        // `redact_record` reports a record that cannot be decoded.
+        let parts = is_split.then(|| split_last_entry(&record, digest_secret).ok()).flatten();
+        parts.map_or_else(|| vec![record], Vec::from)
     }
 
     /// Applies the plan to `records`, which are of one branch and in ascending order. It keeps the
@@ -165,7 +211,15 @@ impl StreamPlan {
         let receipts = self.list_receipts(&records);
         let (mut output, mut counts) = (Vec::new(), ExpiryCounts::default());
         let mut deleted: Option<Summary> = None;
-        for (record, received_at) in records.into_iter().zip(receipts) {
+        let records = records.into_iter().zip(receipts).flat_map(|(record, received_at)| {
+            // The first part has no seal, so it must not stay.
+            let parts = match proof_sequences.overlaps(record.get_summary().range.sequences) {
+                true => vec![record],
+                false => self.split_at_boundary(record, received_at, digest_secret),
+            };
+            parts.into_iter().map(move |part| (part, received_at))
+        });
+        for (record, received_at) in records {
             let summary = record.get_summary();
             let can_delete = self.can_delete(summary, received_at)
                 && SequenceSet::from_iter([summary.range.sequences]).intersect(proof_sequences).is_empty();

@@ -25,6 +25,9 @@ use crate::raft::{Raft, build_config, seed_random};
 use crate::recovery::VotingGate;
 use crate::transport::Transport;
 
+/// How long a caller waits for a live majority to elect a leader.
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
+const ELECTION_POLL_INTERVAL: Duration = Duration::from_millis(50);
 const SHUTDOWN_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// The settings of a node's control plane.
@@ -221,6 +224,25 @@ impl Control {
     /// version. Without a majority it fails within 2 s, and usually at once.
     pub async fn confirm_version(&self) -> Result<u64, ControlError> {
         self.member.confirm_version().await
+    }
+
+    /// Like [`Control::confirm_version`], but it waits for an election if a majority of the voters is live.
+    pub async fn confirm_version_across_election(&self) -> Result<u64, ControlError> {
+        let start = tokio::time::Instant::now();
+        loop {
+            let result = self.confirm_version().await;
+            if result.is_ok() || !self.can_expect_leader(start) {
+                return result;
+            }
+            tokio::time::sleep(ELECTION_POLL_INTERVAL).await;
+        }
+    }
+
+    /// Returns whether a live majority can still be electing a leader, for a caller that has waited since `start`.
+    pub fn can_expect_leader(&self, start: tokio::time::Instant) -> bool {
+        let status = self.get_status();
+        let live_count = status.voters.iter().filter(|&&node| self.is_node_live(node)).count();
+        status.can_vote && live_count > status.voters.len() / 2 && start.elapsed() < ELECTION_TIMEOUT
     }
 
     /// Returns whether the voters' logs show that this node has everything committed before the call.

@@ -15,6 +15,9 @@ pub const MAX_RETENTION_RULES: usize = 1024;
 /// Older expiries remain in the transparency log only.
 const MAX_LISTED_EXPIRIES: usize = 256;
 
+/// For this long after a change of the rules, scheduled retention deletes nothing that the earlier rules kept.
+pub const RULE_GRACE_NS: i64 = 7 * 86_400 * cbb_format::NANOSECONDS_PER_SECOND;
+
 /// For how many seconds after their receipt events are kept. Without a rule, nothing expires.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RetentionRules {
@@ -37,6 +40,20 @@ impl RetentionRules {
     /// Whether there is no rule.
     pub fn is_empty(&self) -> bool {
         *self == Self::default()
+    }
+
+    /// Returns for how many seconds events of `event_type` are kept. `u64::MAX` is for ever.
+    fn get_max_age(&self, event_type: &str) -> u64 {
+        self.type_max_ages.get(event_type).copied().or(self.default_max_age).unwrap_or(u64::MAX)
+    }
+
+    /// Returns the rules that keep whatever these rules or `other` keep.
+    fn merge_longest(&self, other: &Self) -> Self {
+        let default_max_age = self.default_max_age.zip(other.default_max_age).map(|(left, right)| left.max(right));
+        let type_max_ages = (self.type_max_ages.keys().chain(other.type_max_ages.keys()))
+            .map(|name| (name.clone(), self.get_max_age(name).max(other.get_max_age(name))))
+            .filter(|(_, max_age)| *max_age != u64::MAX || default_max_age.is_some());
+        Self { type_max_ages: type_max_ages.collect(), default_max_age }
     }
 
     /// Applies `change`. After an error the rules may be partly changed.
@@ -92,6 +109,36 @@ pub enum RetentionCommand {
     ChangeRules(RetentionChange),
     /// Permits and logs an expiry, unless a rule has changed or a hold was created since its plan.
     RecordExpiry(Expiry),
+    /// Changes some rules at `time`, and starts their [`RetentionGrace`].
+    ChangeRulesWithGrace {
+        /// The change.
+        change: RetentionChange,
+        /// The present time.
+        time: i64,
+    },
+}
+
+/// The time in which an operator can correct a rule before it deletes anything by itself.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct RetentionGrace {
+    /// Keeps whatever any rules kept since before the first change of this period.
+    earlier_rules: Arc<RetentionRules>,
+    ends_at: Option<i64>,
+}
+
+impl RetentionGrace {
+    /// Returns the rules that scheduled retention applies at `time`, when `rules` are the latest.
+    pub fn get_scheduled_rules(&self, rules: &RetentionRules, time: i64) -> RetentionRules {
+        if self.ends_at > Some(time) { self.earlier_rules.merge_longest(rules) } else { rules.clone() }
+    }
+
+    /// Returns when scheduled retention starts to apply all of `rules`, unless it does at `time`.
+    pub fn get_end(&self, rules: &RetentionRules, time: i64) -> Option<i64> {
+        let scheduled = self.get_scheduled_rules(rules, time);
+        let is_delayed = |name: &String| scheduled.get_max_age(name) != rules.get_max_age(name);
+        let mut names = scheduled.type_max_ages.keys().chain(rules.type_max_ages.keys());
+        self.ends_at.filter(|_| scheduled.default_max_age != rules.default_max_age || names.any(is_delayed))
+    }
 }
 
 /// The retention state.
@@ -110,8 +157,22 @@ impl Retention {
         self.change_count + holds.iter().len() as u64
     }
 
-    pub(crate) fn apply(&mut self, command: RetentionCommand, holds: &Holds) -> Result<(), CommandError> {
+    pub(crate) fn apply(
+        &mut self,
+        command: RetentionCommand,
+        holds: &Holds,
+        grace: &mut RetentionGrace,
+    ) -> Result<(), CommandError> {
         match command {
+            RetentionCommand::ChangeRulesWithGrace { change, time } => {
+                let earlier_rules = self.rules.clone();
+                self.apply(RetentionCommand::ChangeRules(change), holds, grace)?;
+                // Setting the same rule every day must not postpone it for ever.
+                if self.rules != earlier_rules {
+                    grace.earlier_rules = grace.get_scheduled_rules(&earlier_rules, time).into();
+                    grace.ends_at = grace.ends_at.max(Some(time.saturating_add(RULE_GRACE_NS)));
+                }
+            }
             RetentionCommand::ChangeRules(change) => {
                 Arc::make_mut(&mut self.rules).apply_change(&change)?;
                 self.change_count += 1;

@@ -74,6 +74,9 @@ pub struct ControlState {
     /// The shards whose replicas may be about to change.
     #[serde(default)]
     pub announced_moves: AnnouncedMoves,
+    /// Delays what changed retention rules delete.
+    #[serde(default)]
+    pub retention_grace: RetentionGrace,
 }
 
 impl ControlState {
@@ -96,6 +99,7 @@ impl ControlState {
             restorations: Default::default(),
             archive_id: None,
             announced_moves: Default::default(),
+            retention_grace: Default::default(),
         };
         state.start_log_origin();
         state
@@ -174,7 +178,7 @@ impl ControlState {
             Command::Move(command) => self.announced_moves.apply(command, self.version),
             Command::Hold(command) => self.holds.apply(command),
             Command::Transparency(command) => self.transparency.apply(command, self.version),
-            Command::Retention(command) => self.retention.apply(command, &self.holds),
+            Command::Retention(command) => self.retention.apply(command, &self.holds, &mut self.retention_grace),
             Command::AdoptArchive { id } => {
                 self.archive_id.get_or_insert(id);
                 Ok(())

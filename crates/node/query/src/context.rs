@@ -181,7 +181,7 @@ pub(crate) fn estimate_read_entries(targets: impl Iterator<Item = (u64, u64)>) -
 /// The tokens whose targets the replicas hold. Both lists are sorted.
 struct CheckedTargets {
     confirmed: Vec<CitedEntry>,
-    /// The status of each needs the entry that contradicts it.
+    /// The status of each needs the entry that contradicts it, or its tombstone.
     contradicted: Vec<CitedEntry>,
 }
 
@@ -195,9 +195,11 @@ async fn omit_confirmed_targets(
     let known = std::mem::take(&mut loader.target_statuses);
     let (statuses, ()) = futures::try_join!(session.check_targets(&tokens, &known), loader.load_records(chains))?;
 
-    let list_tokens = |status| tokens.iter().zip(&statuses).filter(move |row| *row.1 == status).map(|row| *row.0);
-    let [confirmed, contradicted] =
-        [TargetStatus::Confirmed, TargetStatus::Contradicted].map(|status| Vec::from_iter(list_tokens(status)));
+    let list_tokens = |listed: &[TargetStatus]| {
+        Vec::from_iter(tokens.iter().zip(&statuses).filter(|row| listed.contains(row.1)).map(|row| *row.0))
+    };
+    let confirmed = list_tokens(&[TargetStatus::Confirmed]);
+    let contradicted = list_tokens(&[TargetStatus::Contradicted, TargetStatus::Expired]);
     let omitted = &mut Arc::make_mut(&mut loader.header).omitted_targets;
     for (chain, run) in group_by_chain(session, &confirmed) {
         omitted.extend(chain, run.iter().map(|token| token.sequence));

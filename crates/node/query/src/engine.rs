@@ -31,8 +31,6 @@ const MAX_ATTEMPTS: usize = 3;
 /// How long a query waits for the Raft leader before it uses the cached state and says so, if no
 /// majority of the voters is live.
 const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(250);
-/// The same with a live majority, which soon elects a leader.
-const ELECTION_TIMEOUT: Duration = Duration::from_secs(5);
 const CONFIRMATION_RETRY_DELAY: Duration = Duration::from_millis(50);
 /// How long a query waits for the registration of a saved chain. It covers an election.
 const REGISTRATION_TIMEOUT: Duration = Duration::from_secs(8);
@@ -130,9 +128,7 @@ impl Engine {
             if matches!(tokio::time::timeout(timeout, self.control.confirm_version()).await, Ok(Ok(_))) {
                 return true;
             }
-            let status = self.control.get_status();
-            let live_count = status.voters.iter().filter(|&&node| self.control.is_node_live(node)).count();
-            if !status.can_vote || live_count <= status.voters.len() / 2 || start.elapsed() >= ELECTION_TIMEOUT {
+            if !self.control.can_expect_leader(start) {
                 return false;
             }
             tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;

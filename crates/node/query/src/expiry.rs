@@ -6,12 +6,14 @@ use cbb_format::{
 };
 
 /// Reduces `needed` to one entry of each tombstone among `summaries`, which is enough to fetch it.
+/// Another branch can still hold entries at the same sequences.
 pub(crate) fn shrink_tombstones(needed: &mut SequenceSet, summaries: &[&Summary]) {
-    let is_tombstone = |summary: &&Summary| summary.flags.intersects(SummaryFlags::EXPIRED);
-    for tombstone in summaries.iter().copied().filter(is_tombstone) {
-        let overlap = SequenceSet::from_iter([tombstone.range.sequences]).intersect(needed);
-        if let Some(&SequenceRange { first, .. }) = overlap.get_ranges().first() {
-            needed.remove(tombstone.range.sequences);
+    let is_tombstone = |summary: &&&Summary| summary.flags.intersects(SummaryFlags::EXPIRED);
+    for tombstone in summaries.iter().filter(is_tombstone) {
+        let held = summaries.iter().filter(|it| !is_tombstone(it)).map(|summary| summary.range.sequences).collect();
+        let deleted = SequenceSet::from_iter([tombstone.range.sequences]).subtract(&held).intersect(needed);
+        if let Some(&SequenceRange { first, .. }) = deleted.get_ranges().first() {
+            *needed = needed.subtract(&deleted);
             needed.insert(SequenceRange::new(first, first));
         }
     }

@@ -65,7 +65,14 @@ impl EventReference {
         let list_events =
             |events: &[Event<'_>]| events.iter().map(|event| format!("\n  {event:?}")).collect::<String>();
         if events.is_empty() {
-            return Err(QueryError::NotFound(format!("there is no event {robot}:{sequence} in the evidence")));
+            let records = answer.get_robots().iter().map(|it| it.get_record()).filter(|record| record.name == *robot);
+            let is_expired = records.flat_map(|record| &record.defects).any(|defect| {
+                defect.reason == Reason::Expired && (defect.first_sequence..=defect.last_sequence).contains(sequence)
+            });
+            return Err(QueryError::NotFound(match is_expired {
+                true => format!("event {robot}:{sequence} has expired: retention deleted it"),
+                false => format!("there is no event {robot}:{sequence} in the evidence"),
+            }));
         }
         let candidates = list_events(&events);
         events.retain(|event| event.hash().to_string().starts_with(hash_prefix));

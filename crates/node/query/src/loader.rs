@@ -244,27 +244,31 @@ impl<'a> Loader<'a> {
             // A caller that needs no citations has closed the channel.
             let _ = citations.unbounded_send(fetched.citations);
             let mut evidence = self.create_evidence(&plan.robot);
-            (evidence.record.defects).extend(list_expiry_defects(fetched.expired, &self.header.selection));
-            match &mut loaded {
-                Some(robot) => robot.add_defects(fetched.revoked),
-                None => evidence.record.defects.extend(fetched.revoked),
-            }
+            let defects = [list_expiry_defects(fetched.expired, &self.header.selection), fetched.revoked].concat();
+            let has_new_defect = loaded.as_mut().is_some_and(|robot| robot.add_defects(defects.clone()));
+            evidence.record.defects.extend(defects);
             evidence.is_available = fetched.is_available;
             fetched_segments.push(fetched.segments);
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);
             }
-            inputs.push((plan.robot.id, evidence, Vec::new(), loaded));
+            inputs.push((plan.robot.id, evidence, Vec::new(), loaded, has_new_defect));
         }
         drop(citations);
-        for ((_, evidence, batches, _), segments) in inputs.iter_mut().zip(fetched_segments) {
+        for ((_, evidence, batches, ..), segments) in inputs.iter_mut().zip(fetched_segments) {
             *batches = self.decode_segments(segments, evidence).await?;
         }
         let header = self.header.clone();
-        let link = move |(id, evidence, batches, loaded): (RobotId, RobotEvidence, Vec<_>, Option<DecodedRobot>)| {
+        let link = move |(id, evidence, batches, loaded, has_new_defect): (
+            _,
+            RobotEvidence,
+            Vec<_>,
+            Option<DecodedRobot>,
+            bool,
+        )| {
             let is_available = evidence.is_available;
             let mut robot = loaded.map_or_else(|| decode_robot(&header, evidence, DECODE_OPTIONS), Ok)?;
-            if !batches.is_empty() {
+            if has_new_defect || !batches.is_empty() {
                 robot.add_batches(&header, batches)?;
             }
             Ok::<_, EvidenceError>((id, robot, is_available))

@@ -149,9 +149,9 @@ impl Service {
             let ends = [needed.first.saturating_sub(1), needed.last.min(head)];
             status.ranges.iter().any(|range| ends.iter().all(|end| range.sequences.contains(*end)))
         };
-        let filter = context.filter.clone();
+        let (filter, window) = (context.filter.clone(), context.scope.window);
         let hides_match = move |summary: &Summary| {
-            summary.flags.intersects(SummaryFlags::EXPIRED)
+            (summary.flags.intersects(SummaryFlags::EXPIRED) && summary.received_at >= window.from)
                 || (summary.flags.intersects(SummaryFlags::REDACTED)
                     && filter.needs_payload()
                     && filter.can_match_block(summary))
@@ -171,7 +171,8 @@ impl Service {
             is_sealed_past = !robot.revocations.has_defect(&self.store, &stream, range).await?;
         }
         Ok(StreamScan {
-            is_forked: status.is_forked,
+            // A robot that sends expired entries again has a second branch, and no fork.
+            is_forked: status.is_forked && self.store.find_fork(&stream).await?.is_some(),
             has_expiry,
             stream,
             remainder,

@@ -91,7 +91,8 @@ impl Service {
     async fn add_fork(&self, survey: &mut StreamSurvey) -> Result<(), ServiceError> {
         if let Some(fork) = self.store.find_fork(&survey.stream).await? {
             for record in [fork.held, fork.inserted] {
-                survey.needed.insert(record.get_summary().range.sequences);
+                let SequenceRange { first, last } = record.get_summary().range.sequences;
+                survey.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
             }
         }
         Ok(())
@@ -124,7 +125,7 @@ impl Service {
             }
         }
         let anchors = self.store.search_streams(vec![(*stream, ranges.clone())], |index, ranges| {
-            find_anchors(index, SequenceSet::from(ranges.clone()).get_ranges())
+            index.find_anchors(SequenceSet::from(ranges.clone()).get_ranges())
         });
         ranges.extend(anchors.await?.into_iter().flatten());
         Ok(ranges)
@@ -138,7 +139,7 @@ fn survey_entries(
 ) -> Result<StreamSurvey, SearchInterrupt> {
     let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
     let mut needed = need.sequences.intersect(&held);
-    let mut extra_ranges = find_anchors(index, needed.get_ranges())?;
+    let mut extra_ranges = index.find_anchors(needed.get_ranges())?;
     let get_last = |set: &SequenceSet| set.get_ranges().last().map(|range| range.last);
     if get_last(&need.sequences) > get_last(&held) {
         let head = index.find_last_block(SequenceRange::ALL, |summary| summary.last.boot > need.min_boot)?;
@@ -154,22 +155,6 @@ fn survey_entries(
         presence: None,
         spans_window: false,
     })
-}
-
-/// Returns anchor entries that date the ascending `ranges`, with one of each of their boots that has
-/// any. Without it, the entries of that boot would be dated by a wall clock that may be wrong.
-fn find_anchors(index: &StreamIndex<'_>, mut ranges: &[SequenceRange]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
-    let mut anchors = Vec::new();
-    while let [first, rest @ ..] = ranges {
-        let later = SequenceRange::new(first.first, SequenceRange::ALL.last);
-        let restart = index.find_first_block(later, |summary| summary.flags.intersects(SummaryFlags::BOOT))?;
-        let boot_end = restart.map_or(u64::MAX, |block| block.range.sequences.first);
-        let same_boot_count = rest.partition_point(|range| range.last < boot_end);
-        let adjacent = index.find_adjacent_anchors(SequenceRange::new(first.first, ranges[same_boot_count].last))?;
-        anchors.extend(adjacent.into_iter().flatten().map(|sequence| SequenceRange::new(sequence, sequence)));
-        ranges = &rest[same_boot_count..];
-    }
-    Ok(anchors)
 }
 
 fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError> {

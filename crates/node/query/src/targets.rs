@@ -7,6 +7,7 @@ use cbb_control_state::{Robot, Shard};
 use cbb_evidence::CitedEntry;
 use cbb_format::{
     ChainId, CitationDigest, DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary,
+    SummaryFlags,
 };
 use cbb_platform::WorkClass;
 use cbb_protocol::{MeshLane, Rpc};
@@ -30,6 +31,8 @@ const MAX_CONCURRENT_REHASHES: usize = 8;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum TargetStatus {
     Absent,
+    /// Only a tombstone has the sequence.
+    Expired,
     /// The chain has another entry at the sequence, or restarted before it.
     Contradicted,
     Confirmed,
@@ -236,9 +239,13 @@ impl Service {
         let secret = self.control.get_state().fleet.get_digest_secret();
         let compare = move || {
             let (mut statuses, mut decoded) = (Vec::new(), DecodedSegment::default());
-            for StoredRecord { metadata, segment } in records.into_iter().filter(|record| !record.is_tombstone()) {
+            for StoredRecord { metadata, segment } in records {
                 let sequences = metadata.summary.range.sequences;
                 let mut cited = run.iter().filter(|(_, (sequence, _))| sequences.contains(*sequence)).peekable();
+                if metadata.summary.flags.intersects(SummaryFlags::EXPIRED) {
+                    statuses.extend(cited.map(|&(index, _)| (index, TargetStatus::Expired)));
+                    continue;
+                }
                 if cited.peek().is_some() {
                     decoded.decode(&Segment::parse(segment)?)?;
                 }

@@ -126,10 +126,13 @@ impl Context {
                     && finding.chain == Some(stream.chain)
                     && finding.sequences.is_some_and(|known| known.first <= sequence)
             });
-        let detail = format!("two sealed branches of the chain differ at sequence {sequence}");
+        let detail = match fork.is_signed() {
+            true => format!("two sealed branches of the chain differ at sequence {sequence}"),
+            false => format!("a sealed branch differs from the expired entries of the chain from sequence {sequence}"),
+        };
         let finding = Finding {
             // A revoked key may be in someone else's hands.
-            blames_robot: stream.class == StreamClass::Sealed,
+            blames_robot: stream.class == StreamClass::Sealed && fork.is_signed(),
             evidence: encode_fork_evidence(fork),
             ..self.create_chain_finding(FindingKind::Fork, stream, Some(SequenceRange::new(sequence, sequence)), detail)
         };

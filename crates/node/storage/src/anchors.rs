@@ -3,12 +3,28 @@
 
 use std::ops::ControlFlow;
 
-use cbb_format::{SequenceRange, StreamKey, Summary, Timestamp};
+use cbb_format::{SequenceRange, StreamKey, Summary, SummaryFlags, Timestamp};
 
 use crate::index::{Node, Order, Search};
 use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
 
 impl StreamIndex<'_> {
+    /// Returns anchor entries that date the ascending `ranges`, with one of each of their boots that has
+    /// any. Without it, the entries of that boot would be dated by a wall clock that may be wrong.
+    pub fn find_anchors(&self, mut ranges: &[SequenceRange]) -> Result<Vec<SequenceRange>, SearchInterrupt> {
+        let mut anchors = Vec::new();
+        while let [first, rest @ ..] = ranges {
+            let later = SequenceRange::new(first.first, SequenceRange::ALL.last);
+            let restart = self.find_first_block(later, |summary| summary.flags.intersects(SummaryFlags::BOOT))?;
+            let boot_end = restart.map_or(u64::MAX, |block| block.range.sequences.first);
+            let same_boot_count = rest.partition_point(|range| range.last < boot_end);
+            let adjacent = self.find_adjacent_anchors(SequenceRange::new(first.first, ranges[same_boot_count].last))?;
+            anchors.extend(adjacent.into_iter().flatten().map(|sequence| SequenceRange::new(sequence, sequence)));
+            ranges = &rest[same_boot_count..];
+        }
+        Ok(anchors)
+    }
+
     /// Returns the sequences of the last anchor entry before `sequences` and the first one after.
     pub fn find_adjacent_anchors(&self, sequences: SequenceRange) -> Result<[Option<u64>; 2], SearchInterrupt> {
         let earlier = SequenceRange::new(0, sequences.first);

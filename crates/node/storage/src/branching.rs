@@ -1,16 +1,18 @@
 //! Decides whether a record is new, a duplicate or a fork, and to which branch it belongs.
 //!
 //! Each entry's hash covers all earlier entries. So a record agrees with a held range exactly if
-//! their hashes are equal at the highest sequence number for which both imply a hash.
+//! their hashes are equal at the highest sequence number for which both imply a hash. A tombstone
+//! implies hashes only at its ends, so [`compare_with_tombstone`] decides about its interior.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cbb_format::{ChainRange, DecodedSegment, Hash, Segment, SequenceRange, StoredRecord, StreamKey};
+use cbb_format::{
+    ChainRange, DecodedSegment, Hash, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Timestamp,
+};
 use cbb_platform::WorkClass;
 
 use crate::StoreError;
-use crate::cold::ColdError;
 use crate::index::{Entry, Search};
 use crate::ranges::{Branch, StreamRanges};
 use crate::shared::{Shared, State};
@@ -19,18 +21,60 @@ use crate::shared::{Shared, State};
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub struct Fork {
     /// The lowest sequence number at which the two records differ. Each contains that entry, or
-    /// names it as the predecessor of its first.
+    /// names it as the predecessor of its first. If one is a tombstone, it is their first common entry.
     pub sequence: u64,
     pub held: StoredRecord,
     pub inserted: StoredRecord,
 }
 
-/// Hashes inside the record and inside held ranges, which the ranges' ends do not reveal. `None`
-/// is the hash of an expired entry, which contradicts nothing.
-#[derive(Debug, Default)]
-pub(crate) struct InteriorHashes {
-    record: BTreeMap<u64, Option<Hash>>,
-    held: BTreeMap<(Branch, u64), Option<Hash>>,
+impl Fork {
+    /// Whether both records have their seals. A tombstone is only the recorder's statement.
+    pub fn is_signed(&self) -> bool {
+        !self.held.is_tombstone() && !self.inserted.is_tombstone()
+    }
+}
+
+/// How a record relates to a held range that it touches. Over several ranges, the greatest holds.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Agreement {
+    /// Their hashes are equal.
+    Equal,
+    /// A hash has expired, and so has what it would be compared with.
+    Expired,
+    /// A hash has expired, and the other entries arrived later. They are kept on another branch.
+    Unknown,
+    Different,
+}
+
+impl Agreement {
+    fn from_hashes(left: Hash, right: Hash) -> Self {
+        if left == right { Self::Equal } else { Self::Different }
+    }
+}
+
+/// The comparisons at those entries of a branch whose hashes the ranges' ends do not reveal.
+pub(crate) type InteriorComparisons = BTreeMap<(Branch, u64), Agreement>;
+
+/// Compares `other`, which ends inside the range of `tombstone`, with the deleted entries.
+fn compare_with_tombstone(tombstone: &Summary, other: &StoredRecord) -> Agreement {
+    let summary = other.get_summary();
+    // Along one chain these values never decrease, and no entry has a beacon from after its receipt.
+    if summary.last.hlc > tombstone.last.hlc
+        || summary.last.boot > tombstone.last.boot
+        || summary.anchors.iter().any(|anchor| anchor.proven_earliest > tombstone.received_at)
+    {
+        return Agreement::Different;
+    }
+    let is_as_old = summary.received_at <= tombstone.received_at && tombstone.received_at != Timestamp::MAX;
+    if is_as_old || other.is_tombstone() { Agreement::Expired } else { Agreement::Unknown }
+}
+
+/// Compares two records by their summaries, if the one that ends later is a tombstone that overlaps the other.
+fn compare_expired(left: &StoredRecord, right: &StoredRecord) -> Option<Agreement> {
+    [(left, right), (right, left)].into_iter().find_map(|(outer, inner)| {
+        let (sequences, last) = (outer.get_summary().range.sequences, inner.get_summary().range.sequences.last);
+        (outer.is_tombstone() && sequences.contains(last)).then(|| compare_with_tombstone(outer.get_summary(), inner))
+    })
 }
 
 /// What is being added to a stream.
@@ -44,11 +88,22 @@ pub(crate) enum Candidate<'a> {
     },
 }
 
-/// The interior hash without which no decision is possible.
+impl<'a> Candidate<'a> {
+    fn get_summary(self) -> &'a Summary {
+        match self {
+            Self::Record(record) => record.get_summary(),
+            Self::Extent { entry, .. } => &entry.summary,
+        }
+    }
+}
+
+/// The comparison without which no decision is possible.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(crate) enum MissingHash {
-    Record(u64),
-    Held(Branch, u64),
+pub(crate) struct MissingComparison {
+    branch: Branch,
+    sequence: u64,
+    /// The hash at `sequence`, if the held range ends there.
+    held_hash: Option<Hash>,
 }
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
@@ -73,60 +128,69 @@ pub(crate) fn get_end_hash(range: &ChainRange, sequence: u64) -> Option<Hash> {
 pub(crate) fn choose_branch(
     held: &StreamRanges,
     range: &ChainRange,
-    hashes: &InteriorHashes,
-) -> Result<Decision, MissingHash> {
-    let (mut covering, mut linked, mut unrelated, mut conflict) = (None, None, None, None);
+    comparisons: &InteriorComparisons,
+) -> Result<Decision, MissingComparison> {
+    // The best branch has the closest agreement, and then covers the record.
+    let (mut best, mut unrelated, mut conflict) = (None::<((Agreement, bool), Branch, bool)>, None, None);
     for (layer, list) in held.get_layers() {
         let (branch, touching) = (layer.branch, list.get_touching(range.sequences));
-        let mut agrees = true;
+        let mut agreement = Agreement::Equal;
         for other in touching {
             let sequence = other.sequences.last.min(range.sequences.last);
-            let record_hash = get_end_hash(range, sequence)
-                .map(Some)
-                .or_else(|| hashes.record.get(&sequence).copied())
-                .ok_or(MissingHash::Record(sequence))?;
-            let held_hash = get_end_hash(other, sequence)
-                .map(Some)
-                .or_else(|| hashes.held.get(&(branch, sequence)).copied())
-                .ok_or(MissingHash::Held(branch, sequence))?;
-            agrees &= record_hash.zip(held_hash).is_none_or(|(left, right)| left == right);
+            let held_hash = get_end_hash(other, sequence);
+            let compared = (get_end_hash(range, sequence).zip(held_hash))
+                .map(|(left, right)| Agreement::from_hashes(left, right))
+                .or_else(|| comparisons.get(&(branch, sequence)).copied());
+            agreement = agreement.max(compared.ok_or(MissingComparison { branch, sequence, held_hash })?);
         }
-        match touching {
-            _ if !agrees => conflict = conflict.or(Some(branch)),
-            [] => unrelated = unrelated.or(Some(branch)),
-            [other] if other.sequences.intersect(&range.sequences) == Some(range.sequences) => {
-                covering = covering.or(Some((branch, other.sequences.first)));
+        match (agreement, touching) {
+            (Agreement::Different, _) => conflict = conflict.or(Some(branch)),
+            (Agreement::Unknown, _) => {}
+            (_, []) => unrelated = unrelated.or(Some(branch)),
+            (_, [other, ..]) => {
+                let is_covered = other.sequences.intersect(&range.sequences) == Some(range.sequences);
+                let starts_range = is_covered && other.sequences.first == range.sequences.first;
+                let choice = ((agreement, !is_covered), branch, starts_range);
+                best = Some(best.map_or(choice, |best| best.min(choice)));
             }
-            _ => linked = linked.or(Some(branch)),
         }
     }
     let next_branch = (held.get_layers().last()).map_or(0, |(layer, _)| layer.branch + 1);
-    let (branch, starts_range) = match (covering, linked) {
-        (Some((branch, first)), _) => (branch, first == range.sequences.first),
-        (None, Some(branch)) => (branch, false),
-        (None, None) => (unrelated.unwrap_or(next_branch), true),
+    let (branch, is_duplicate, starts_range) = match best {
+        Some(((_, has_new_entries), branch, starts_range)) => (branch, !has_new_entries, starts_range),
+        None => (unrelated.unwrap_or(next_branch), false, true),
     };
-    Ok(Decision { branch, is_duplicate: covering.is_some(), conflict: conflict.filter(|_| starts_range) })
+    Ok(Decision { branch, is_duplicate, conflict: conflict.filter(|_| starts_range) })
 }
 
 /// Returns the hashes that `record` implies: its predecessor's and those of its entries. A
-/// tombstone has no signature, so it implies none.
+/// tombstone has those of its ends.
 pub(crate) async fn compute_hashes(shared: &Shared, record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
-    if record.is_tombstone() {
-        return Ok(BTreeMap::new());
-    }
     let (bytes, range) = (record.segment.clone(), record.get_summary().range);
+    let previous = range.sequences.first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
+    if record.is_tombstone() {
+        return Ok(previous.into_iter().chain([(range.sequences.last, range.last_hash)]).collect());
+    }
     let compute = move || {
         let mut decoded = DecodedSegment::default();
         Segment::parse(bytes).and_then(|segment| decoded.decode(&segment)).map_err(|error| StoreError::Corrupt {
             reason: format!("the segment with sequences {}: {error}", range.sequences),
         })?;
-        let first = range.sequences.first;
-        let previous = first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
-        let entries = (first..).zip(decoded.get_hashes().iter().copied());
+        let entries = (range.sequences.first..).zip(decoded.get_hashes().iter().copied());
         Ok(previous.into_iter().chain(entries).collect())
     };
     shared.platform.run_blocking(WorkClass::Repair, compute).await
+}
+
+/// Returns the record of `branch` that has `sequence`, and a tombstone only if there is no other.
+async fn read_held_record(
+    shared: &Arc<Shared>,
+    stream: &StreamKey,
+    branch: Branch,
+    sequence: u64,
+) -> Result<Option<StoredRecord>, StoreError> {
+    let page = shared.read_records(stream, Some(branch), SequenceRange::new(sequence, sequence), usize::MAX).await?;
+    Ok(page.records.into_iter().min_by_key(StoredRecord::is_tombstone))
 }
 
 /// Returns the hash of the entry at `sequence` on `branch` if it is durable. The inner value is
@@ -150,23 +214,43 @@ pub(crate) async fn read_held_hash(
     if let Some(hash) = rows.records.iter().find_map(|row| get_end_hash(&row.summary.range, sequence)) {
         return Ok(Some(Some(hash)));
     }
-    let page = shared.read_records(stream, Some(branch), sequences, usize::MAX).await?;
-    match page.records.iter().min_by_key(|record| record.is_tombstone()) {
-        Some(record) => Ok(Some(compute_hashes(shared, record).await?.remove(&sequence))),
+    match read_held_record(shared, stream, branch, sequence).await? {
+        Some(record) => Ok(Some(compute_hashes(shared, &record).await?.remove(&sequence))),
         None => Ok(None),
     }
 }
 
+/// Turns damage into a missing value.
+fn ignore_damage<T>(result: Result<Option<T>, StoreError>) -> Result<Option<T>, StoreError> {
+    match result {
+        Err(StoreError::Corrupt { .. }) => Ok(None),
+        other => other,
+    }
+}
+
 impl Shared {
-    /// Returns `None` if the entry has expired, or if retention has deleted the extent's object.
-    async fn read_extent_hash(&self, extent: &Entry, sequence: u64) -> Result<Option<Hash>, StoreError> {
-        if let Some(hash) = get_end_hash(&extent.summary.range, sequence) {
+    /// Returns the record of `candidate` that has `sequence`, unless retention has deleted its object.
+    async fn read_candidate(
+        &self,
+        candidate: Candidate<'_>,
+        sequence: u64,
+    ) -> Result<Option<StoredRecord>, StoreError> {
+        match candidate {
+            Candidate::Record(record) => Ok(Some(record.clone())),
+            Candidate::Extent { entry, .. } => {
+                ignore_damage(self.read_extent_record(entry, sequence).await.map(Some).map_err(StoreError::from))
+            }
+        }
+    }
+
+    /// Returns `None` if the entry has expired, or if retention has deleted its object.
+    async fn read_candidate_hash(&self, candidate: Candidate<'_>, sequence: u64) -> Result<Option<Hash>, StoreError> {
+        if let Some(hash) = get_end_hash(&candidate.get_summary().range, sequence) {
             return Ok(Some(hash));
         }
-        match self.read_extent_record(extent, sequence).await {
-            Ok(record) => Ok(compute_hashes(self, &record).await?.remove(&sequence)),
-            Err(ColdError::Damaged(_)) => Ok(None),
-            Err(error) => Err(error.into()),
+        match self.read_candidate(candidate, sequence).await? {
+            Some(record) => Ok(compute_hashes(self, &record).await?.remove(&sequence)),
+            None => Ok(None),
         }
     }
 
@@ -183,45 +267,45 @@ impl Shared {
             self.wait_for_queued_records().await?;
             hash = read_held_hash(self, stream, branch, sequence).await;
         }
-        match hash {
-            Err(StoreError::Corrupt { .. }) => Ok(None),
-            other => other,
-        }
+        ignore_damage(hash)
     }
 
-    /// Adds `missing` to `hashes`, unless the held range has been lost meanwhile.
-    async fn resolve_hash(
+    /// Makes the `missing` comparison. Returns nothing if the held range has been lost meanwhile.
+    async fn compare_interior(
         self: &Arc<Self>,
         candidate: Candidate<'_>,
-        missing: MissingHash,
-        hashes: &mut InteriorHashes,
-    ) -> Result<(), StoreError> {
-        match (missing, candidate) {
-            (MissingHash::Record(sequence), Candidate::Record(record)) => {
-                let computed = compute_hashes(self, record).await?;
-                hashes.record.insert(sequence, None);
-                (hashes.record).extend(computed.into_iter().map(|(sequence, hash)| (sequence, Some(hash))));
-            }
-            (MissingHash::Record(sequence), Candidate::Extent { entry, .. }) => {
-                hashes.record.insert(sequence, self.read_extent_hash(entry, sequence).await?);
-            }
-            (MissingHash::Held(branch, sequence), Candidate::Record(record)) => {
-                let hash = self.read_accepted_hash(&record.get_summary().stream, branch, sequence).await?;
-                hashes.held.extend(hash.map(|hash| ((branch, sequence), hash)));
-            }
-            (MissingHash::Held(branch, sequence), Candidate::Extent { entry, earlier }) => {
-                let pending = earlier.iter().rfind(|other| {
-                    other.get_layer().is_some_and(|layer| layer.branch == branch)
-                        && other.get_sequences().contains(sequence)
-                });
-                let hash = match pending {
-                    Some(other) => self.read_extent_hash(other, sequence).await?,
-                    None => self.read_accepted_hash(&entry.summary.stream, branch, sequence).await?.flatten(),
-                };
-                hashes.held.insert((branch, sequence), hash);
-            }
+        MissingComparison { branch, sequence, held_hash }: MissingComparison,
+    ) -> Result<Option<Agreement>, StoreError> {
+        let stream = &candidate.get_summary().stream;
+        let is_holder = |other: &&Entry| {
+            other.get_layer().is_some_and(|layer| layer.branch == branch) && other.get_sequences().contains(sequence)
+        };
+        let (pending, if_unreadable) = match candidate {
+            Candidate::Record(_) => (None, None),
+            // The catalogue still names the objects that retention has deleted.
+            Candidate::Extent { earlier, .. } => (earlier.iter().rfind(is_holder), Some(Agreement::Expired)),
+        };
+        let pending = pending.map(|entry| Candidate::Extent { entry, earlier: &[] });
+        let held_hash = match (held_hash, pending) {
+            (Some(hash), _) => Some(hash),
+            (None, Some(pending)) => self.read_candidate_hash(pending, sequence).await?,
+            (None, None) => match self.read_accepted_hash(stream, branch, sequence).await? {
+                Some(hash) => hash,
+                None => return Ok(if_unreadable),
+            },
+        };
+        if let Some((left, right)) = self.read_candidate_hash(candidate, sequence).await?.zip(held_hash) {
+            return Ok(Some(Agreement::from_hashes(left, right)));
         }
-        Ok(())
+        let held = match pending {
+            Some(pending) => self.read_candidate(pending, sequence).await?,
+            None => {
+                self.wait_for_queued_records().await?;
+                ignore_damage(read_held_record(self, stream, branch, sequence).await)?
+            }
+        };
+        let records = held.zip(self.read_candidate(candidate, sequence).await?);
+        Ok(records.and_then(|(held, record)| compare_expired(&held, &record)).or(if_unreadable))
     }
 
     /// Reads the hashes that [`choose_branch`] needs, and passes its decision and the stream's slot
@@ -231,16 +315,13 @@ impl Shared {
         candidate: Candidate<'_>,
         apply: impl FnOnce(&mut State, usize, Decision) -> T,
     ) -> Result<T, StoreError> {
-        let summary = match candidate {
-            Candidate::Record(record) => record.get_summary(),
-            Candidate::Extent { entry, .. } => &entry.summary,
-        };
-        let (mut hashes, mut last_missing) = (InteriorHashes::default(), None);
+        let summary = candidate.get_summary();
+        let (mut comparisons, mut last_missing) = (InteriorComparisons::default(), None);
         loop {
             let missing = {
                 let mut state = self.state.lock();
                 let slot = state.streams.get_or_create_slot(&summary.stream);
-                match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &hashes) {
+                match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &comparisons) {
                     Ok(decision) => return Ok(apply(&mut state, slot, decision)),
                     Err(missing) => missing,
                 }
@@ -249,7 +330,8 @@ impl Shared {
                 let reason = format!("no readable record of {:?} has {missing:?}", summary.stream);
                 return Err(StoreError::Corrupt { reason });
             }
-            self.resolve_hash(candidate, missing, &mut hashes).await?;
+            let agreement = self.compare_interior(candidate, missing).await?;
+            comparisons.extend(agreement.map(|agreement| ((missing.branch, missing.sequence), agreement)));
         }
     }
 }
@@ -272,10 +354,15 @@ pub(crate) async fn find_conflict(
             let differs =
                 |(sequence, hash): &(u64, Hash)| (inserted_hashes.get(sequence)).is_some_and(|other| other != hash);
             let held_hashes = compute_hashes(shared, &held).await?;
-            if let Some((sequence, _)) = held_hashes.into_iter().find(differs) {
-                let inserted = inserted.clone();
-                return Ok(Some(Fork { sequence, held, inserted }));
-            }
+            let common = summary.range.sequences.first.max(held.get_summary().range.sequences.first);
+            let sequence = match held_hashes.into_iter().find(differs) {
+                // The entries before it may differ too, if they have expired.
+                Some((sequence, _)) if held.is_tombstone() || inserted.is_tombstone() => sequence.min(common),
+                Some((sequence, _)) => sequence,
+                None if compare_expired(&held, inserted) == Some(Agreement::Different) => common,
+                None => continue,
+            };
+            return Ok(Some(Fork { sequence, held, inserted: inserted.clone() }));
         }
         next_sequence = page.next_sequence;
     }

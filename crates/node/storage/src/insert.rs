@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cbb_format::StoredRecord;
 use futures::{StreamExt, stream};
 
-use crate::branching::{Candidate, Decision, InteriorHashes, choose_branch, find_conflict};
+use crate::branching::{Candidate, Decision, InteriorComparisons, choose_branch, find_conflict};
 use crate::log_writer::{LANE_COUNT, choose_lane};
 use crate::ranges::Layer;
 use crate::shared::{Shared, State};
@@ -123,7 +123,7 @@ impl Shared {
     fn submit(self: &Arc<Self>, records: Vec<StoredRecord>, priority: Priority) -> Result<Submission, StoreError> {
         let mut outcomes = vec![InsertOutcome::Stored; records.len()];
         let (mut tickets, mut deferred) = (Tickets::default(), Vec::new());
-        let no_hashes = InteriorHashes::default();
+        let no_comparisons = InteriorComparisons::default();
         let mut state = self.state.lock();
         (self.admit(&state, priority)).inspect_err(|_| state.stats.refused_inserts += 1)?;
         let lane = choose_lane(&state.lanes, priority);
@@ -132,7 +132,7 @@ impl Shared {
         for (index, record) in records.into_iter().enumerate() {
             let summary = record.get_summary();
             let slot = state.streams.get_or_create_slot(&summary.stream);
-            match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &no_hashes) {
+            match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &no_comparisons) {
                 Ok(decision) if decision.conflict.is_none() => {
                     outcomes[index] = state.apply_decision(slot, record, decision, lane, &mut tickets);
                 }

@@ -87,6 +87,9 @@ pub struct RetentionPolicy {
     pub type_max_age_seconds: BTreeMap<String, u64>,
     /// The age limit of all other types.
     pub default_max_age_seconds: Option<u64>,
+    /// If a recent change deletes more than the rules before it: when the daily pass starts to apply it.
+    #[serde(default)]
+    pub scheduled_from: Option<String>,
     /// The latest expiries, oldest first. The transparency log has all of them.
     pub expiries: Vec<ExpiryInfo>,
 }

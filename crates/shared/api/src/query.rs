@@ -275,7 +275,7 @@ pub struct CitationRow {
     pub sequence: u64,
     /// The cited hash.
     pub hash: String,
-    /// `resolved`, `pending`, `lost_tail` or `mismatch`.
+    /// `resolved`, `pending`, `expired`, `lost_tail` or `mismatch`.
     pub status: String,
 }
 

@@ -4,7 +4,7 @@ use bytes::Bytes;
 use cbb_crypto::sha256;
 use serde::{Deserialize, Serialize};
 
-use crate::{ChainId, NodeId, RobotId, SequenceRange, Timestamp};
+use crate::{ChainId, NodeId, RobotId, Segment, SequenceRange, Timestamp};
 
 cbb_crypto::define_byte_array!(
     /// Equal for all reports of one defect, whichever node makes them.
@@ -85,6 +85,16 @@ impl Finding {
             reported_by,
             reported_at,
             evidence: Bytes::new(),
+        }
+    }
+
+    /// Returns `evidence` without the entries that release 0.1.0 kept in it, which retention cannot delete.
+    pub fn get_disclosable_evidence(&self) -> &[u8] {
+        use FindingKind::{AfterRevocation, ChainRestart, InvalidSegment, UnknownKey};
+        match self.kind {
+            // The 32 bytes of a connection's unknown key are shorter than any envelope, and so stay whole.
+            AfterRevocation | ChainRestart | InvalidSegment | UnknownKey => Segment::get_envelope_bytes(&self.evidence),
+            _ => &self.evidence,
         }
     }
 

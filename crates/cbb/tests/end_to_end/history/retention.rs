@@ -123,3 +123,142 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
     wait_for_all_nodes(&cluster, "everything is stitched", |status| status.unstitched_events == 0).await;
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
+
+fn list_statuses(answer: &Value) -> Vec<&str> {
+    let events = crate::robot_session::list_events(answer).into_iter();
+    events.map(|event| event["citations"][0]["status"].as_str().unwrap()).collect()
+}
+
+#[tokio::test]
+async fn hold_keeps_the_causes_that_its_answer_omits_and_other_targets_are_expired() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["door", "gate", "cart"]).await;
+    let mut selections = Vec::new();
+    for robot in ["door", "gate"] {
+        let receipts = record_with(&cluster, robot, "", &vec![json!({"type": "open"}); 220_000]).await;
+        let cite = |receipt: &Value| json!({"type": "react", "citations": [receipt["token"]]});
+        selections.push(Vec::from_iter(receipts.iter().step_by(500).map(cite)));
+    }
+    let held = Incident::record(&cluster, &selections[0]).await;
+    assert_eq!(run_query(&cluster, &held.selection).await["omitted_context_count"], 440);
+    cluster.run(&format!("hold create claim {}", held.selection)).await.assert_success();
+    cluster.run("retention set --other-types --max-age 20d").await.assert_success();
+    advance_clocks(&cluster, 40).await;
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 220_000);
+    let answer = run_query(&cluster, &format!("{} --all-context", held.selection)).await;
+    assert_eq!((list_statuses(&answer), &answer["context_count"]), (vec!["resolved"; 440], &json!(440)));
+
+    // Few targets are loaded, and many are looked up in the indexes.
+    for citation_count in [1, 440] {
+        let start = get_shifted_time(40);
+        let receipts = record_with(&cluster, "cart", "", &selections[1][..citation_count]).await;
+        let selection = format!("--site plant --robot cart --from {start} --to {}", get_shifted_time(41));
+        let answer = run_query(&cluster, &selection).await;
+        let statuses = list_statuses(&answer);
+        assert!(statuses.len() >= citation_count && statuses.iter().all(|it| *it == "expired"), "{statuses:?}");
+        let verdict = export_and_verify(&cluster, &selection).await.to_string();
+        assert!(verdict.contains("expired_citations") && !verdict.contains("pending_citations"), "{verdict}");
+        let explanation =
+            cluster.run(&format!("explain cart:{} --format json", receipts[0]["sequence"])).await.assert_success();
+        assert!(explanation.stdout.contains(r#""status":"expired""#), "{}", explanation.stdout);
+    }
+    assert!(cluster.run("explain gate:1000").await.stderr.contains("has expired"));
+    let is_stitched = |status: &NodeStatus| status.unstitched_events + status.pending_citations == 0;
+    wait_for_all_nodes(&cluster, "no citation is pending", is_stitched).await;
+    assert!(list_finding_kinds(&cluster).await.iter().all(|kind| kind == "clock_anomaly"));
+}
+
+fn get_shifted_time(day_count: i64) -> Timestamp {
+    Timestamp::now() + jiff::SignedDuration::from_nanos(day_count * DAY_NS)
+}
+
+#[tokio::test]
+async fn robot_that_was_off_across_the_cutoff_is_covered_in_a_recent_window() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    Incident::record(&cluster, &[json!({"type": "park"})]).await;
+    advance_clocks(&cluster, 50).await;
+    cluster.run("retention set --other-types --max-age 20d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
+    let selection = format!("--site plant --from {} --to {}", get_shifted_time(45), get_shifted_time(46));
+    assert_eq!(list_reasons(&run_query(&cluster, &selection).await), ["cart not_sealed"]);
+    record_with(&cluster, "cart", "", &[]).await;
+    assert_eq!(run_query(&cluster, &selection).await["covered"], json!(["cart"]));
+    assert_eq!(export_and_verify(&cluster, &selection).await["covered"], json!(["cart"]));
+    wait_until_logged(&cluster, &selection).await;
+}
+
+#[tokio::test]
+async fn fork_at_expired_sequences_is_listed_and_reported() {
+    let cluster = start_with_robots(NO_ARCHIVE, &["cart"]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    let copy =
+        std::process::Command::new("cp").args(["-r", "cart", "image"]).current_dir(cluster.get_path("")).status();
+    assert!(copy.unwrap().success());
+    Incident::record(&cluster, &create_events("original")).await;
+    advance_clocks(&cluster, 40).await;
+    cluster.run("retention set --other-types --max-age 20d").await.assert_success();
+    assert!(run_job(&cluster, "retention apply", "deleted_entries").await > EVENT_COUNT);
+
+    let start = get_shifted_time(39);
+    record_with(&cluster, "image", "", &[json!({"type": "collision"})]).await;
+    let find_fork = async || {
+        let list = cluster.run("findings --kind fork --format json").await.parse_json();
+        list["findings"].get(0).cloned()
+    };
+    assert_eq!(wait_until("the fork is reported", find_fork).await["blames_robot"], false);
+    let selection = format!("--site plant --from {start} --to {}", get_shifted_time(41));
+    let answer = run_query(&cluster, &selection).await;
+    assert_eq!(list_types(&answer["events"]), ["collision"]);
+    assert!(list_reasons(&answer).contains(&"cart fork".to_owned()), "{}", answer["incomplete"]);
+    assert_eq!(export_and_verify(&cluster, &selection).await["covered"], json!([]));
+}
+
+#[tokio::test]
+async fn new_rule_is_checked_and_deletes_nothing_by_itself_for_a_week() {
+    let settings = format!("{DIRECTORY_ARCHIVE}hot_period_s = 1\ninterval_s = 1\nretention_interval_s = 1\n");
+    let cluster = start_with_robots(&settings, &["cart"]).await;
+    let incident = Incident::record(&cluster, &[json!({"type": "brake", "payload": "hard"})]).await;
+    advance_clocks(&cluster, 2).await;
+    cluster.run("retention set --other-types --max-age 13m").await.assert_error(2, "ambiguous");
+    let output = cluster.run("retention set --type brake --max-age 1d").await.assert_success();
+    for text in ["delete nothing before", "the payloads of 1 more"] {
+        assert!(output.stdout.contains(text), "{}", output.stdout);
+    }
+    // Each scheduled round applies the rules after it has archived, so the third follows a whole one.
+    for _ in 0..3 {
+        let archived_bytes = get_node_status(&cluster, 0).await.archived_bytes;
+        record_with(&cluster, "cart", "", &[]).await;
+        let is_archived = async || (get_node_status(&cluster, 0).await.archived_bytes > archived_bytes).then_some(());
+        wait_until("a scheduled pass has ended", is_archived).await;
+    }
+    incident.assert_unchanged(&cluster).await;
+    advance_clocks(&cluster, 10).await;
+    let is_expired = async || list_reasons(&run_query(&cluster, &incident.selection).await).pop();
+    assert_eq!(wait_until("the rule is applied", is_expired).await, "cart expired");
+}
+
+#[tokio::test]
+async fn hold_is_placed_during_an_election() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let request = json!({"name": "claim", "selection": {"site": "plant", "from": "2027-01-01T00:00:00Z", "to": "2027-01-01T00:01:00Z"}});
+    let leader_index = crate::monitoring::find_leader_index(&cluster).await;
+    cluster.nodes.kill_node(leader_index).await.unwrap();
+    let client = cluster.nodes.client().with_single_endpoint((leader_index + 1) % 3);
+    let created: Value = client.post_json(cbb_api::history::HOLDS_PATH, &request).await.unwrap();
+    assert_eq!(created["hold"]["name"], "claim");
+}
+
+#[tokio::test]
+async fn evidence_of_a_finding_has_no_entry() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "camera", "payload": "face"})]).await;
+    cluster.run("robot revoke cart").await.assert_success();
+    record_with(&cluster, "cart", "", &[]).await;
+    let find_evidence = async || {
+        let list = cluster.run("findings --kind after_revocation --evidence --format json").await.parse_json();
+        list["findings"][0]["evidence_base64"].as_str().map(str::to_owned)
+    };
+    use base64::prelude::{BASE64_STANDARD, Engine};
+    let evidence = BASE64_STANDARD.decode(wait_until("the finding is reported", find_evidence).await).unwrap();
+    assert!(evidence.len() > 100 && cbb_format::Segment::get_envelope_bytes(&evidence) == evidence);
+    assert!(cbb_format::Segment::parse_prefix(evidence.into()).is_err());
+}

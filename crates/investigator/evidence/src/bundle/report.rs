@@ -87,6 +87,7 @@ struct EventCounts {
     matched_by_bridge: usize,
     omitted_targets: usize,
     pending: usize,
+    expired: usize,
     lost: usize,
     mismatched: usize,
 }
@@ -106,6 +107,7 @@ impl EventCounts {
                 CitationStatus::Resolved if citation.target.is_none() => self.omitted_targets += 1,
                 CitationStatus::Resolved => self.resolved += 1,
                 CitationStatus::Pending => self.pending += 1,
+                CitationStatus::Expired => self.expired += 1,
                 CitationStatus::LostTail => self.lost += 1,
                 CitationStatus::Mismatch => self.mismatched += 1,
                 CitationStatus::Unchecked => {}
@@ -199,6 +201,7 @@ impl Report {
             "Citations of events that the recorder had not received",
             counts.pending,
         );
+        add_count(missing, "expired_citations", "Citations of events that retention has deleted", counts.expired);
         add_count(missing, "lost_citations", "Citations of events that their robot lost in a power cut", counts.lost);
         add_count(
             missing,

@@ -2,4 +2,5 @@
 
 mod codec;
 mod passes;
+mod retention;
 mod single_node;

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
 use cbb_format::codec::compute_checksum;
-use cbb_format::{DecodedSegment, Segment, SequenceRange, StoredRecord, Summary, Timestamp};
+use cbb_format::{SequenceRange, StoredRecord, Timestamp};
 use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::{TestChain, create_memory_platform};
 use cbb_storage::{Priority, Store, StoreConfig};
@@ -12,11 +12,12 @@ use futures::TryStreamExt;
 use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 
+use crate::retention::set_receipt;
 use crate::single_node::{ROBOT_COUNT, open_node};
 
 const OBJECT_BYTES: usize = 80_000;
 
-async fn open_memory_node() -> (Store, Archive, Arc<InMemory>) {
+pub async fn open_memory_node() -> (Store, Archive, Arc<InMemory>) {
     let (platform, objects) = (create_memory_platform(&MemoryFileSystem::default(), 1), Arc::new(InMemory::new()));
     let options = ArchiveOptions { object_bytes: OBJECT_BYTES, ..ArchiveOptions::default() };
     let backend = Backend::new_shared(objects.clone(), "");
@@ -24,7 +25,7 @@ async fn open_memory_node() -> (Store, Archive, Arc<InMemory>) {
     (store, archive, objects)
 }
 
-async fn archive_records(store: &Store, archive: &Archive, records: Vec<StoredRecord>) {
+pub async fn archive_records(store: &Store, archive: &Archive, records: Vec<StoredRecord>) {
     store.insert(records, Priority::Bulk).await.unwrap();
     archive.archive_records(Timestamp::MAX, |_| ()).await.unwrap();
     archive.release_copies().await.unwrap();
@@ -75,11 +76,7 @@ async fn confirms_only_the_right_digests_without_reading_a_block() {
 async fn record_without_a_confirmed_receipt_expires_only_with_a_later_one() {
     let (store, archive, _) = open_memory_node().await;
     let chain = TestChain::generate(0, 20);
-    let record = chain.build_record(0, 9);
-    let (segment, mut decoded) = (Segment::parse(record.segment.clone()).unwrap(), DecodedSegment::default());
-    decoded.decode(&segment).unwrap();
-    let summary = Summary { received_at: Timestamp::MAX, ..record.metadata.summary };
-    archive_records(&store, &archive, vec![StoredRecord::new(summary, &segment, &decoded, None)]).await;
+    archive_records(&store, &archive, vec![set_receipt(chain.build_record(0, 9), Timestamp::MAX)]).await;
 
     let expire_everything = async || {
         let plan = RetentionPlan { default_cutoff: Some(Timestamp::MAX - 1), ..RetentionPlan::default() };
@@ -88,7 +85,7 @@ async fn record_without_a_confirmed_receipt_expires_only_with_a_later_one() {
     assert_eq!(expire_everything().await, Default::default());
     archive_records(&store, &archive, vec![chain.build_record(10, 19)]).await;
     let report = expire_everything().await;
-    assert_eq!((report.expiry.deleted_entries, report.deleted_objects), (20, 2));
+    assert_eq!((report.expiry.deleted_entries, report.expiry.redacted_events, report.deleted_objects), (19, 1, 2));
     assert_eq!(expire_everything().await, Default::default());
 }
 

@@ -4,3 +4,4 @@ mod commands;
 mod fixtures;
 mod placement;
 mod replay;
+mod retention;

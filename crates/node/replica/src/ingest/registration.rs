@@ -201,7 +201,7 @@ impl Context {
         if let Some((kind, sequence, detail)) = finding.filter(|(kind, ..)| !is_recorded(*kind)) {
             let finding = Finding {
                 submitted_by: submitted_by.to_owned(),
-                evidence: truncate_evidence(&record.segment),
+                evidence: extract_evidence(&record.segment),
                 ..self.create_chain_finding(
                     kind,
                     stream,
@@ -258,7 +258,7 @@ impl Context {
             blames_robot: is_signed,
             discriminator: cbb_format::codec::compute_checksum(bytes).into(),
             submitted_by: submitted_by.to_owned(),
-            evidence: truncate_evidence(bytes),
+            evidence: extract_evidence(bytes),
             ..self.create_finding(FindingKind::InvalidSegment, detail)
         };
         self.report_finding(finding).await;
@@ -283,7 +283,7 @@ impl Context {
             let finding = Finding {
                 discriminator: u64::from_le_bytes(key_id.0),
                 submitted_by: submitted_by.to_owned(),
-                evidence: truncate_evidence(bytes),
+                evidence: extract_evidence(bytes),
                 ..self.create_finding(
                     FindingKind::UnknownKey,
                     format!("a segment is sealed with key_id={key_id}, which is not registered"),
@@ -294,7 +294,8 @@ impl Context {
     }
 }
 
-/// Copies the start of a segment, which has its envelope and seals.
-fn truncate_evidence(segment: &[u8]) -> Bytes {
-    Bytes::copy_from_slice(&segment[..segment.len().min(Finding::MAX_EVIDENCE_BYTES)])
+/// Copies the envelope and the seals of a segment. A finding never expires, so it must hold no entry.
+fn extract_evidence(segment: &[u8]) -> Bytes {
+    let envelope = Segment::get_envelope_bytes(segment);
+    Bytes::copy_from_slice(&envelope[..envelope.len().min(Finding::MAX_EVIDENCE_BYTES)])
 }

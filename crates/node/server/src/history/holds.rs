@@ -1,9 +1,12 @@
 //! Determines what a hold keeps. It is evaluated anew for each pass, so it covers late uploads.
 
+use std::collections::BTreeMap;
+
 use cbb_archive::RetentionPlan;
+use cbb_causality::{ClockPolicy, Window};
 use cbb_control_state::{ControlState, HoldSelection};
 use cbb_evidence::{Answer, Circle, Selection};
-use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, TimeInterval};
+use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
 use cbb_query::QueryError;
 
@@ -26,14 +29,27 @@ pub(crate) fn convert_hold(state: &ControlState, hold: &HoldSelection) -> Select
     }
 }
 
-/// Returns every entry that the query read: also brackets, anchors, retained and cited entries.
-fn list_loaded_ranges(answer: &Answer) -> Vec<(ChainId, SequenceRange)> {
-    let mut entries: Vec<_> = answer.loaded_events().map(|event| (event.chain(), event.sequence())).collect();
-    entries.sort_unstable();
-    entries
-        .chunk_by(|left, right| left.0 == right.0 && right.1 <= left.1 + 1)
-        .map(|run| (run[0].0, SequenceRange::new(run[0].1, run[run.len() - 1].1)))
-        .collect()
+/// Returns the entries that `answer` lists or has in its window, and all that those cite, loaded or not.
+fn list_held_entries(answer: &Answer) -> BTreeMap<ChainId, SequenceSet> {
+    let header = answer.get_header();
+    let mut entries = BTreeMap::<ChainId, Vec<SequenceRange>>::new();
+    let mut add_entries = |chain, first, last| entries.entry(chain).or_default().push(SequenceRange::new(first, last));
+    for event in answer.loaded_events() {
+        let (chain, sequence) = (event.chain(), event.sequence());
+        if event.interval().overlaps(header.selection.window()) {
+            // Its neighbours prove coverage.
+            add_entries(chain, sequence.saturating_sub(1), sequence + 1);
+            for citation in event.citations().filter(|citation| citation.target.is_some()) {
+                add_entries(citation.token.chain, citation.token.sequence, citation.token.sequence);
+            }
+        } else if event.is_listed() {
+            add_entries(chain, sequence, sequence);
+        }
+    }
+    for (chain, sequences) in header.omitted_targets.iter() {
+        sequences.iter().for_each(|&sequence| add_entries(*chain, sequence, sequence));
+    }
+    entries.into_iter().map(|(chain, ranges)| (chain, ranges.into())).collect()
 }
 
 /// Adds what `hold` needs to `plan`, or fails if that is not certain.
@@ -47,11 +63,12 @@ pub(super) async fn protect_hold(
     // A bundle also has the seals of the robots that were elsewhere.
     let robots = (state.robots.iter_site(hold.site))
         .filter(|robot| robot.was_in_site(hold.site, hold.from, hold.to) && selection.accepts_robot(&robot.name));
+    let window =
+        Window { from: hold.from.saturating_sub(WINDOW_MARGIN_NS), to: hold.to.saturating_add(WINDOW_MARGIN_NS) };
+    let site = state.sites.get(hold.site).ok_or("its site is unknown")?;
     for robot in robots {
-        plan.held_windows.entry(robot.id).or_default().push(TimeInterval {
-            earliest: hold.from.saturating_sub(WINDOW_MARGIN_NS),
-            latest: hold.to.saturating_add(WINDOW_MARGIN_NS),
-        });
+        let policy = ClockPolicy::new(site.clock_error_bound_ns, robot.enrolled_at);
+        plan.held_windows.entry(robot.id).or_default().push((window, policy));
     }
     let mut slices = vec![(hold.from, hold.to)];
     while let Some((from, to)) = slices.pop() {
@@ -65,9 +82,10 @@ pub(super) async fn protect_hold(
         if !result.get_answer().get_header().is_fork_absence_confirmed {
             return Err("too few replicas answered".into());
         }
-        let list = move || list_loaded_ranges(result.get_answer());
+        let list = move || list_held_entries(result.get_answer());
         for (chain, sequences) in node.platform.run_blocking(WorkClass::Background, list).await {
-            plan.held_sequences.entry(chain).or_default().insert(sequences);
+            let held = plan.held_sequences.entry(chain).or_default();
+            sequences.get_ranges().iter().for_each(|range| held.insert(*range));
         }
     }
     Ok(())

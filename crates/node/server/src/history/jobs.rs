@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use super::plan_retention;
+use super::{RuleChoice, plan_retention};
 use crate::Node;
 
 const MAX_REMEMBERED_JOBS: usize = 64;
@@ -125,7 +125,7 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
         JobKind::PreviewExpiry { change } => (change, true),
     };
     let change = change.map(|change| RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds });
-    match plan_retention(node, change).await.map_err(ArchiveError::Retention)? {
+    match plan_retention(node, RuleChoice::Latest(change)).await.map_err(ArchiveError::Retention)? {
         Some(plan) => archive.apply_retention(plan, is_dry_run, report_progress).await.map(drop),
         None => Ok(()),
     }

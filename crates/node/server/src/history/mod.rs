@@ -123,7 +123,7 @@ impl Cluster for NodeCluster {
         if state.restorations.last().is_some_and(|last| node.get_wall_time() < last.time + RESTORE_GRACE_NS) {
             return Ok(None);
         }
-        plan_retention(&node, None).await
+        plan_retention(&node, RuleChoice::Scheduled).await
     }
 
     async fn list_leaf_sequences(
@@ -164,22 +164,33 @@ impl Cluster for NodeCluster {
     }
 }
 
-/// Returns the plan for the confirmed rules, with `change` applied to them, unless there is no rule.
-pub(crate) async fn plan_retention(
-    node: &Node,
-    change: Option<RetentionChange>,
-) -> Result<Option<RetentionPlan>, String> {
-    node.control.confirm_version().await.map_err(|error| error.to_string())?;
+/// Which rules a pass applies.
+pub(crate) enum RuleChoice {
+    /// Those whose grace period has ended.
+    Scheduled,
+    /// The latest, after an optional change.
+    Latest(Option<RetentionChange>),
+}
+
+/// Returns the plan for the confirmed rules, unless there is no rule.
+pub(crate) async fn plan_retention(node: &Node, choice: RuleChoice) -> Result<Option<RetentionPlan>, String> {
+    node.control.confirm_version_across_election().await.map_err(|error| error.to_string())?;
     let state = node.control.get_state();
     let mut rules = (*state.retention.rules).clone();
-    if let Some(change) = change {
-        rules.apply_change(&change).map_err(|error| error.to_string())?;
+    if let RuleChoice::Latest(Some(change)) = &choice {
+        rules.apply_change(change).map_err(|error| error.to_string())?;
     }
     if rules.is_empty() {
         return Ok(None);
     }
     // One wrong clock must not expire anything early.
     let now = node.replica.get_time_interval().ok_or("no two nodes agree on the time")?.earliest;
+    if matches!(choice, RuleChoice::Scheduled) {
+        rules = state.retention_grace.get_scheduled_rules(&rules, now);
+        if rules.is_empty() {
+            return Ok(None);
+        }
+    }
     let compute_cutoff =
         |seconds: u64| now.saturating_sub_unsigned(seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64));
     let mut plan = RetentionPlan {

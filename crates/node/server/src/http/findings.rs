@@ -75,7 +75,7 @@ async fn list_findings(
                 .is_none_or(|id| concerns_robot(&registry, finding, |robot| robot.was_in_site(id, i64::MIN, i64::MAX)))
     };
     let findings = records.iter().filter(|record| is_selected(&record.finding)).map(|record| FindingInfo {
-        evidence_base64: filter.evidence.then(|| BASE64_STANDARD.encode(&record.finding.evidence)),
+        evidence_base64: filter.evidence.then(|| BASE64_STANDARD.encode(record.finding.get_disclosable_evidence())),
         ..describe_finding(&registry, record)
     });
     let has_quorum = list.unreachable_nodes.len() * 2 < registry.nodes.count_members();

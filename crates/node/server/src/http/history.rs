@@ -123,7 +123,7 @@ async fn release_hold(
     Ok(Json(find_hold(&state.node.control.get_state(), &principal, &request.name)?))
 }
 
-fn describe_retention(state: &ControlState) -> RetentionPolicy {
+fn describe_retention(state: &ControlState, time: i64) -> RetentionPolicy {
     let expiries = state.retention.expiries.iter().map(|expiry| ExpiryInfo {
         time: format_time(expiry.time),
         shard: expiry.shard.0,
@@ -135,6 +135,7 @@ fn describe_retention(state: &ControlState) -> RetentionPolicy {
     RetentionPolicy {
         type_max_age_seconds: state.retention.rules.type_max_ages.clone(),
         default_max_age_seconds: state.retention.rules.default_max_age,
+        scheduled_from: state.retention_grace.get_end(&state.retention.rules, time).map(format_time),
         expiries: expiries.collect(),
     }
 }
@@ -146,7 +147,7 @@ async fn get_retention(
     principal: Principal,
 ) -> Result<Json<RetentionPolicy>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
-    Ok(Json(describe_retention(&*state.get_recent_state().await)))
+    Ok(Json(describe_retention(&*state.get_recent_state().await, state.node.get_wall_time())))
 }
 
 /// Sets or removes retention rules.
@@ -158,9 +159,11 @@ async fn change_retention(
 ) -> Result<Json<RetentionPolicy>, HttpError> {
     principal.authorize_all_sites(Permission::Administer)?;
     let change = RetentionChange { types: request.types.clone(), max_age_seconds: request.max_age_seconds };
-    let command = Command::Retention(RetentionCommand::ChangeRules(change));
+    // One slow clock must not shorten the grace period.
+    let time = state.node.replica.get_time_interval().map_or_else(|| state.node.get_wall_time(), |now| now.latest);
+    let command = Command::Retention(RetentionCommand::ChangeRulesWithGrace { change, time });
     state.propose_audited(&principal, "retention.change", None, &request, command).await?;
-    Ok(Json(describe_retention(&state.node.control.get_state())))
+    Ok(Json(describe_retention(&state.node.control.get_state(), time)))
 }
 
 /// Starts a scrub, an archiving pass or a retention pass on every node.

@@ -127,6 +127,8 @@ async fn export_report(
     Json(request): Json<ReportRequest>,
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    // A report names the causes of its key events.
+    let selection = cbb_evidence::Selection { include_all_context: true, ..selection };
     validate_contents(&request.contents)?;
     let details = json!({"selection": request.selection, "report": true});
     state.record_audit(&principal, "export", Some(&selection.site), &details).await?;

@@ -45,7 +45,7 @@ impl AppState {
 
     /// Returns a control state that includes every change committed before the call, or 503.
     pub async fn get_confirmed_state(&self) -> Result<Arc<ControlState>, HttpError> {
-        self.node.control.confirm_version().await?;
+        self.node.control.confirm_version_across_election().await?;
         Ok(self.node.control.get_state())
     }
 

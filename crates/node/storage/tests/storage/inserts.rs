@@ -175,3 +175,16 @@ async fn removes_a_robot_and_frees_its_space() {
     store.flush().await.unwrap();
     assert_complete(&store, &chains).await;
 }
+
+#[test]
+fn evidence_of_a_segment_ends_with_its_seals() {
+    use cbb_format::{Finding, FindingKind, NodeId, Segment};
+    let bytes = TestChain::generate(1, 100).build_record(10, 99).segment;
+    let mut seal = Vec::new();
+    Segment::parse(bytes.clone()).unwrap().seals[0].write(&mut seal);
+    // Release 0.1.0 stored the first 4,096 bytes.
+    let evidence = bytes.slice(..Finding::MAX_EVIDENCE_BYTES);
+    let finding = Finding { evidence, ..Finding::new(FindingKind::AfterRevocation, NodeId(1), 0, String::new()) };
+    assert!(finding.get_disclosable_evidence().ends_with(&seal));
+    assert_eq!(Segment::get_envelope_bytes(&bytes[1..]).len(), 34, "malformed bytes");
+}

@@ -29,7 +29,56 @@ pub struct Segment {
     pub(super) payload_section: Section,
 }
 
+/// The fields before the two sections.
+struct Envelope {
+    chain: ChainId,
+    sequences: SequenceRange,
+    previous_hash: Hash,
+    seals: SmallVec<[Seal; 1]>,
+}
+
+impl Envelope {
+    #[inline]
+    fn read(reader: &mut Reader<'_>) -> Result<Self, FormatError> {
+        reader.read_version("segment version", SEGMENT_VERSION)?;
+        reader.read_version("algorithm suite", ALGORITHM_SUITE)?;
+        let chain = ChainId(reader.read_array()?);
+        let first = reader.read_varint()?;
+        let entry_count = reader.read_count("entry count", MAX_SEGMENT_ENTRIES)? as u64;
+        if entry_count == 0 || first > MAX_SEQUENCE - (entry_count - 1) {
+            return Err(FormatError::malformed(
+                "segment",
+                format!("first_sequence={first}, entry_count={entry_count}"),
+            ));
+        }
+        let sequences = SequenceRange::new(first, first + entry_count - 1);
+        let previous_hash = Hash(reader.read_array()?);
+        let mut seals = SmallVec::new();
+        let mut unsealed = sequences;
+        for _ in 0..reader.read_count("seal count", MAX_SEGMENT_SEALS)? {
+            let seal = Seal::read(chain, reader)?;
+            let sequence = seal.body.sequence;
+            if !unsealed.contains(sequence) {
+                return Err(FormatError::BadSeal { sequence, reason: "it is outside the segment or out of order" });
+            }
+            unsealed.first = sequence + 1;
+            seals.push(seal);
+        }
+        Ok(Self { chain, sequences, previous_hash, seals })
+    }
+}
+
 impl Segment {
+    /// Returns the start of `bytes` up to the end of the seals, which has no header, salt or payload.
+    /// `bytes` can be truncated or malformed.
+    pub fn get_envelope_bytes(bytes: &[u8]) -> &[u8] {
+        /// The version, the suite and the chain id.
+        const FIXED_LENGTH: usize = 34;
+        let mut reader = Reader::new("segment", bytes);
+        let length = Envelope::read(&mut reader).map_or(FIXED_LENGTH, |_| bytes.len() - reader.get_remaining().len());
+        &bytes[..length.min(bytes.len())]
+    }
+
     /// Parses the envelope of a whole segment, without decompressing anything.
     pub fn parse(bytes: Bytes) -> Result<Self, FormatError> {
         let segment = Self::parse_prefix(bytes)?;
@@ -48,30 +97,7 @@ impl Segment {
     pub fn parse_prefix(bytes: Bytes) -> Result<Self, FormatError> {
         FormatError::check_limit("segment length in bytes", bytes.len(), MAX_SEGMENT_BYTES)?;
         let mut reader = Reader::new("segment", &bytes);
-        reader.read_version("segment version", SEGMENT_VERSION)?;
-        reader.read_version("algorithm suite", ALGORITHM_SUITE)?;
-        let chain = ChainId(reader.read_array()?);
-        let first = reader.read_varint()?;
-        let entry_count = reader.read_count("entry count", MAX_SEGMENT_ENTRIES)? as u64;
-        if entry_count == 0 || first > MAX_SEQUENCE - (entry_count - 1) {
-            return Err(FormatError::malformed(
-                "segment",
-                format!("first_sequence={first}, entry_count={entry_count}"),
-            ));
-        }
-        let sequences = SequenceRange::new(first, first + entry_count - 1);
-        let previous_hash = Hash(reader.read_array()?);
-        let mut seals = SmallVec::new();
-        let mut unsealed = sequences;
-        for _ in 0..reader.read_count("seal count", MAX_SEGMENT_SEALS)? {
-            let seal = Seal::read(chain, &mut reader)?;
-            let sequence = seal.body.sequence;
-            if !unsealed.contains(sequence) {
-                return Err(FormatError::BadSeal { sequence, reason: "it is outside the segment or out of order" });
-            }
-            unsealed.first = sequence + 1;
-            seals.push(seal);
-        }
+        let Envelope { chain, sequences, previous_hash, seals } = Envelope::read(&mut reader)?;
         let header_section =
             Section::read_descriptor(&mut reader, bytes.len(), "header section length", MAX_HEADER_SECTION_BYTES)?;
         reader.read_bytes(header_section.stored.len())?;

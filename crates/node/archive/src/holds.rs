@@ -1,0 +1,93 @@
+//! Finds the records of one stream that holds keep.
+
+use cbb_causality::{ClockPolicy, Window, narrow_window};
+use cbb_format::{SequenceRange, SequenceSet, StreamKey, Summary};
+use cbb_storage::{StreamIndex, StreamStatus};
+
+use crate::archive::Context;
+use crate::{ArchiveError, RetentionPlan};
+
+/// What holds keep of one stream.
+#[derive(Debug, Default)]
+pub(crate) struct HeldEntries {
+    /// The records that have one of these entries stay whole.
+    pub payloads: SequenceSet,
+    /// The records that date or locate those keep their headers.
+    pub headers: SequenceSet,
+}
+
+impl Context {
+    pub async fn find_held_entries(
+        &self,
+        plan: &RetentionPlan,
+        status: &StreamStatus,
+    ) -> Result<HeldEntries, ArchiveError> {
+        let (stream, mut held) = (status.key, HeldEntries::default());
+        if let Some(sequences) = plan.held_sequences.get(&stream.chain) {
+            let find = |index: &StreamIndex<'_>, sequences: &SequenceSet| index.find_anchors(sequences.get_ranges());
+            let anchors = self.store.search_streams(vec![(stream, sequences.clone())], find).await?;
+            held = HeldEntries { payloads: sequences.clone(), headers: anchors.concat().into() };
+        }
+        for (window, policy) in plan.held_windows.get(&stream.robot).into_iter().flatten() {
+            let blocks = self.store.locate(vec![stream], window.from, window.to).await?.concat();
+            if status.is_forked {
+                // The clocks of one branch do not date the entries of another.
+                blocks.iter().for_each(|block| held.payloads.insert(block.range.sequences));
+            } else {
+                self.hold_window(&stream, &blocks, *window, policy, &mut held).await?;
+            }
+        }
+        Ok(held)
+    }
+
+    /// Adds the records of `blocks` that a query of `window` needs. A block can span days.
+    async fn hold_window(
+        &self,
+        stream: &StreamKey,
+        blocks: &[Summary],
+        window: Window,
+        policy: &ClockPolicy,
+        held: &mut HeldEntries,
+    ) -> Result<(), ArchiveError> {
+        let narrowed = narrow_window(&Vec::from_iter(blocks), window, policy);
+        let (needed, inner_blocks) =
+            (narrowed.to_sequence_set(), narrowed.overlapping.start + 1..narrowed.overlapping.end.saturating_sub(1));
+        let mut parts = Vec::new();
+        for (index, block) in blocks.iter().enumerate().filter(|(_, block)| needed.overlaps(block.range.sequences)) {
+            match inner_blocks.contains(&index) {
+                true => parts.push(block.clone()),
+                false => parts.extend(self.store.read_summaries(stream, block.range.sequences).await?),
+            }
+        }
+        let narrowed = narrow_window(&Vec::from_iter(&parts), window, policy);
+        narrowed.to_sequence_set().get_ranges().iter().for_each(|range| held.headers.insert(*range));
+        let bracketed = &parts[narrowed.bracketed];
+        bracketed.iter().for_each(|part| held.payloads.insert(part.range.sequences));
+
+        // A pose stays in force until the next one.
+        let Some((first, last)) = bracketed.first().zip(bracketed.last()) else { return Ok(()) };
+        let has_pose = |summary: &Summary| summary.bounds.is_some();
+        let earlier = SequenceRange::new(0, first.range.sequences.first.saturating_sub(1));
+        if let Some(block) = self.store.find_last_block(stream, earlier, has_pose).await? {
+            let records = self.read_overlap(stream, &block, earlier).await?;
+            records.into_iter().rfind(has_pose).inspect(|record| held.headers.insert(record.range.sequences));
+        }
+        let later = SequenceRange::new(last.range.sequences.last, SequenceRange::ALL.last);
+        if let Some(block) = self.store.find_first_block(stream, later, has_pose).await? {
+            let records = self.read_overlap(stream, &block, later).await?;
+            records.into_iter().find(has_pose).inspect(|record| held.headers.insert(record.range.sequences));
+        }
+        Ok(())
+    }
+
+    /// Returns the summaries of the records of `block` that overlap `sequences`.
+    async fn read_overlap(
+        &self,
+        stream: &StreamKey,
+        block: &Summary,
+        sequences: SequenceRange,
+    ) -> Result<Vec<Summary>, ArchiveError> {
+        let overlap = block.range.sequences.intersect(&sequences).unwrap_or(block.range.sequences);
+        Ok(self.store.read_summaries(stream, overlap).await?)
+    }
+}

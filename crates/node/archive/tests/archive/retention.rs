@@ -1,0 +1,133 @@
+//! What retention leaves of a stream, and how later records compare with that.
+
+use std::sync::Arc;
+
+use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
+use cbb_causality::{ClockPolicy, Window};
+use cbb_format::{DecodedSegment, NANOSECONDS_PER_SECOND, Segment, SequenceSet, StoredRecord, Summary, Timestamp};
+use cbb_platform::MemoryFileSystem;
+use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
+use cbb_storage::{InsertOutcome, Priority, Store, StoreConfig};
+use futures::TryStreamExt;
+use object_store::memory::InMemory;
+use object_store::{ObjectStore, ObjectStoreExt};
+
+use crate::passes::{archive_records, open_memory_node};
+use crate::single_node::open_node;
+
+const DAY_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
+
+fn create_plan(cutoff: Timestamp) -> RetentionPlan {
+    RetentionPlan { default_cutoff: Some(cutoff), ..RetentionPlan::default() }
+}
+
+pub fn set_receipt(record: StoredRecord, received_at: Timestamp) -> StoredRecord {
+    let (segment, mut decoded) = (Segment::parse(record.segment.clone()).unwrap(), DecodedSegment::default());
+    decoded.decode(&segment).unwrap();
+    StoredRecord::new(Summary { received_at, ..record.metadata.summary }, &segment, &decoded, None)
+}
+
+/// Returns a node on which all 1,000 entries of the chain have expired.
+async fn open_expired_node() -> (Store, Archive, Arc<InMemory>, TestChain) {
+    let ((store, archive, objects), chain) = (open_memory_node().await, TestChain::generate(0, 1000));
+    archive_records(&store, &archive, chain.build_records(10)).await;
+    let report = archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+    assert_eq!((report.expiry.deleted_entries, report.expiry.redacted_events), (999, 1));
+    (store, archive, objects, chain)
+}
+
+async fn insert_record(store: &Store, record: StoredRecord) -> InsertOutcome {
+    store.insert(vec![record], Priority::Live).await.unwrap().remove(0)
+}
+
+/// Returns the first and the last sequence of each run of records that satisfy `predicate`.
+async fn list_runs(store: &Store, chain: &TestChain, predicate: fn(&StoredRecord) -> bool) -> Vec<(u64, u64)> {
+    let records = read_stream(store, &chain.stream).await.unwrap().into_iter().filter(predicate);
+    let sequences: SequenceSet = records.map(|record| record.get_summary().range.sequences).collect();
+    sequences.get_ranges().iter().map(|range| (range.first, range.last)).collect()
+}
+
+#[tokio::test(start_paused = true)]
+async fn fork_at_expired_sequences_is_kept_in_every_tier() {
+    // A robot whose clocks were reset shows no contradiction before it passes the tombstone.
+    for clock_shift in [2 * DAY_NS, 0] {
+        let (store, archive, objects, chain) = open_expired_node().await;
+        let mut branch = chain.fork_at(5);
+        branch.entries.truncate(6);
+        branch.time = chain.get_time(6) + clock_shift;
+        branch.extend_to(1000);
+        let build_record = |first, last| set_receipt(branch.build_record(first, last), chain.time + 3 * DAY_NS);
+        match insert_record(&store, build_record(5, 19)).await {
+            InsertOutcome::Fork(fork) => assert!(clock_shift > 0 && fork.sequence == 5 && !fork.is_signed()),
+            outcome => assert_eq!((outcome, clock_shift), (InsertOutcome::Stored, 0)),
+        }
+        assert_eq!(insert_record(&store, build_record(20, 29)).await, InsertOutcome::Stored);
+        assert_eq!(insert_record(&store, build_record(20, 29)).await, InsertOutcome::Duplicate);
+
+        archive_records(&store, &archive, Vec::new()).await;
+        archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+        let (platform, backend) =
+            (create_memory_platform(&MemoryFileSystem::default(), 2), Backend::new_shared(objects, ""));
+        let (empty_store, other_archive) =
+            open_node(platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await;
+        other_archive.release_copies().await.unwrap();
+        for store in [&store, &empty_store] {
+            assert_eq!(list_runs(store, &chain, |record| !record.is_tombstone()).await, [(5, 29), (999, 999)]);
+        }
+        insert_record(&store, build_record(30, 999)).await;
+        assert!(store.find_fork(&chain.stream).await.unwrap().is_some());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn expired_entries_that_arrive_again_are_no_fork() {
+    let (store, _archive, _, chain) = open_expired_node().await;
+    let resend = |first, last| set_receipt(chain.build_record(first, last), chain.time + 3 * DAY_NS);
+    assert_eq!(insert_record(&store, chain.build_record(40, 59)).await, InsertOutcome::Duplicate, "an old copy");
+    assert_eq!(insert_record(&store, resend(990, 999)).await, InsertOutcome::Duplicate, "its last hash is stored");
+    assert_eq!(insert_record(&store, resend(40, 59)).await, InsertOutcome::Stored);
+    assert_eq!(store.find_fork(&chain.stream).await, Ok(None));
+}
+
+#[tokio::test(start_paused = true)]
+async fn last_expired_entry_stays_until_its_successor_expires() {
+    let (store, archive, _, mut chain) = open_expired_node().await;
+    chain.time += 2 * DAY_NS;
+    chain.extend_to(1020);
+    archive_records(&store, &archive, vec![chain.build_record(1000, 1019)]).await;
+    for (cutoff, expected) in [(chain.time - DAY_NS, (999, 1019)), (chain.time + DAY_NS, (1019, 1019))] {
+        archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap();
+        assert_eq!(list_runs(&store, &chain, |record| !record.is_tombstone()).await, [expected]);
+        assert_eq!(archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap(), Default::default());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn hold_keeps_its_records_and_not_their_blocks() {
+    let ((store, archive, _), chain) = (open_memory_node().await, TestChain::generate(0, 1000));
+    archive_records(&store, &archive, chain.build_records(10)).await;
+    let mut plan = create_plan(chain.time + DAY_NS);
+    let window = Window { from: chain.get_time(403), to: chain.get_time(425) };
+    plan.held_windows.insert(chain.stream.robot, vec![(window, ClockPolicy::new(DAY_NS, Timestamp::MIN))]);
+    plan.held_sequences.insert(chain.stream.chain, vec![cbb_format::SequenceRange::new(805, 805)].into());
+    archive.apply_retention(plan, false, |_| ()).await.unwrap();
+    let is_whole = |record: &StoredRecord| record.get_summary().flags.0 == 0;
+    assert_eq!(list_runs(&store, &chain, is_whole).await, [(400, 429), (800, 809)]);
+    // Every hundredth entry is an anchor.
+    let expected = [(350, 359), (400, 429), (450, 459), (750, 759), (800, 809), (850, 859), (999, 999)];
+    assert_eq!(list_runs(&store, &chain, |record| !record.is_tombstone()).await, expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn pass_with_nothing_due_reads_only_new_catalogue_entries() {
+    let ((store, archive, objects), chain) = (open_memory_node().await, TestChain::generate(0, 1000));
+    for record in chain.build_records(20) {
+        archive_records(&store, &archive, vec![record]).await;
+        assert_eq!(archive.apply_retention(create_plan(0), false, |_| ()).await.unwrap(), Default::default());
+        // Reading one of these again is reported as damage, which panics.
+        let entries: Vec<_> = objects.list(Some(&"catalog".into())).try_collect().await.unwrap();
+        for entry in entries {
+            objects.put(&entry.location, "damaged".into()).await.unwrap();
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! The grace period of retention rules.
+
+use cbb_control_state::*;
+
+use crate::fixtures::*;
+
+fn change_rule(state: &mut ControlState, types: &[&str], max_age_seconds: Option<u64>, time: i64) {
+    let change = RetentionChange { types: types.iter().map(|name| name.to_string()).collect(), max_age_seconds };
+    state.apply(Command::Retention(RetentionCommand::ChangeRulesWithGrace { change, time })).unwrap();
+}
+
+/// Returns the scheduled ages of `crash` and of other types, and the end of the grace period.
+fn get_schedule(state: &ControlState, time: i64) -> (Option<u64>, Option<u64>, Option<i64>) {
+    let rules = state.retention_grace.get_scheduled_rules(&state.retention.rules, time);
+    let end = state.retention_grace.get_end(&state.retention.rules, time);
+    (rules.type_max_ages.get("crash").copied(), rules.default_max_age, end)
+}
+
+#[test]
+fn only_changes_that_delete_more_wait_for_the_grace_period() {
+    const GRACE: i64 = RULE_GRACE_NS;
+    let mut state = create_state(3, 3);
+    change_rule(&mut state, &["crash"], Some(1000), 0);
+    change_rule(&mut state, &[], Some(10), 1);
+    change_rule(&mut state, &[], Some(10), GRACE);
+    assert_eq!(get_schedule(&state, GRACE), (None, None, Some(GRACE + 1)));
+    assert_eq!(get_schedule(&state, GRACE + 1), (Some(1000), Some(10), None));
+
+    change_rule(&mut state, &[], Some(20), 2 * GRACE);
+    assert_eq!(get_schedule(&state, 2 * GRACE), (Some(1000), Some(20), None));
+    change_rule(&mut state, &["crash"], None, 4 * GRACE);
+    assert_eq!(get_schedule(&state, 4 * GRACE), (Some(1000), Some(20), Some(5 * GRACE)));
+    assert_eq!(get_schedule(&state, 5 * GRACE), (None, Some(20), None));
+}
