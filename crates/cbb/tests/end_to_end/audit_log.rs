@@ -90,6 +90,24 @@ async fn edit_of_one_copy_is_reported_and_repaired() {
 }
 
 #[tokio::test]
+async fn unreadable_copy_is_reported_and_replaced() {
+    use std::os::unix::fs::MetadataExt;
+    let cluster = TestCluster::start_with(3, "fault_injection_file = '../faults.json'").await;
+    let (paths, text) = record_chain(&cluster).await;
+    cluster.nodes.stop_node(1).await.unwrap();
+    // The link keeps the file system from reusing the inode.
+    std::fs::hard_link(&paths[1], cluster.get_path("unreadable")).unwrap();
+    let get_inode = || std::fs::metadata(&paths[1]).unwrap().ino();
+    let faults = cbb_fleet_simulator::NodeFaults { unreadable_inodes: vec![get_inode()], ..Default::default() };
+    faults.write_file(&cluster.get_path("cluster/faults.json")).unwrap();
+    cluster.run(START).await.assert_success();
+    wait_until("the copy is replaced", async || (faults.unreadable_inodes != [get_inode()]).then_some(())).await;
+    wait_until_copies_equal(&paths, &text).await;
+    let findings = cluster.run("findings --kind storage_damage --format json").await.parse_json();
+    assert!(findings["findings"][0]["detail"].as_str().unwrap().contains("audit chain"), "{findings}");
+}
+
+#[tokio::test]
 async fn edit_removal_or_truncation_of_every_copy_is_evident() {
     let cluster = TestCluster::start().await;
     let (paths, text) = record_chain(&cluster).await;

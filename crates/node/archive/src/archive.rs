@@ -10,7 +10,7 @@ use bytes::Bytes;
 use cbb_format::{FormatError, RobotId, StoredRecord, Timestamp};
 use cbb_platform::{Platform, TaskGroup};
 use cbb_storage::cold::{ColdError, ColdTier, ObjectName};
-use cbb_storage::{DamageKind, DamageReport, ScrubProgress, Store, StoreError};
+use cbb_storage::{DamageReport, ScrubProgress, Store, StoreError};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -27,6 +27,8 @@ use crate::{ArchiveError, Backend, BlockCodec, Cluster, ExpiryCounts, RetentionP
 const MAX_CONCURRENT_SHARDS: usize = 2;
 /// The catalogue is read this many times per `interval`, and a failed pass is repeated as often.
 const TICKS_PER_INTERVAL: u32 = 6;
+/// The time between two searches for deleted files. It is below a day, the shortest delay of a lifecycle rule.
+const INVENTORY_INTERVAL: Duration = Duration::from_secs(12 * 3600);
 
 /// When and how records move to the cold tier.
 #[derive(Debug, Clone)]
@@ -127,13 +129,7 @@ impl ColdTier for Context {
     }
 
     async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport {
-        let (kind, reason) = match self.repair_object(object).await {
-            Ok(()) => (DamageKind::RepairedArchive, format!("{reason}; the original bytes are restored")),
-            Err(error) => (DamageKind::Archive, format!("{reason}; the repair failed: {error}")),
-        };
-        let report = DamageReport { kind, path: object.path.clone(), reason, ranges: Vec::new() };
-        self.cluster.report_damage(report.clone());
-        report
+        self.report_repair(object, reason, self.repair_object(object).await)
     }
 
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError> {
@@ -156,8 +152,8 @@ impl Context {
         report_progress: impl Fn(&PassReport) + Sync,
     ) -> Result<PassReport, ArchiveError> {
         let _pass_lock = self.pass_lock.lock().await;
-        self.check_identity().await?;
         self.store.flush().await?;
+        self.check_identity().await?;
         self.import_entries(&[]).await?;
         let (shards, total) = (self.list_written_shards(), Mutex::new(PassReport::default()));
         let add_progress = |report: PassReport| {
@@ -204,8 +200,13 @@ impl Context {
     }
 
     /// Does the scheduled work that is due, and moves the deadline of each part that succeeds.
-    async fn run_due_work(&self, deadlines: &mut [Instant; 2]) -> Result<(), ArchiveError> {
-        let (now, [archiving, retention]) = (Instant::now(), deadlines);
+    async fn run_due_work(&self, deadlines: &mut [Instant; 3]) -> Result<(), ArchiveError> {
+        let (now, [inventory, archiving, retention]) = (Instant::now(), deadlines);
+        if self.is_shared && now >= *inventory {
+            let _pass_lock = self.pass_lock.lock().await;
+            self.restore_deleted_files().await?;
+            *inventory = now + INVENTORY_INTERVAL;
+        }
         if let Some(hot_period) = self.options.hot_period.filter(|_| now >= *archiving) {
             let hot_period = Timestamp::try_from(hot_period.as_nanos()).unwrap_or(Timestamp::MAX);
             let pass = Pass {
@@ -235,7 +236,7 @@ impl Context {
 }
 
 async fn run_schedule(context: Arc<Context>) {
-    let mut deadlines = [Instant::now(); 2];
+    let mut deadlines = [Instant::now(); 3];
     loop {
         tokio::time::sleep(context.options.interval / TICKS_PER_INTERVAL).await;
         let error = context.run_due_work(&mut deadlines).await.err();
@@ -354,8 +355,7 @@ impl Archive {
     ) -> Result<ScrubProgress, ArchiveError> {
         let mut progress = self.context.store.scrub(&mut report_progress).await?;
         let _pass_lock = self.context.pass_lock.lock().await;
-        progress.damage.extend(self.context.repair_identity().await?);
-        self.context.scrub_extents(&mut progress, report_progress).await?;
+        self.context.scrub_archive(&mut progress, report_progress).await?;
         Ok(progress)
     }
 

@@ -1,7 +1,8 @@
 //! The catalogue: for each shard, numbered immutable entries that name verified extents.
 //!
 //! Writing an entry commits its objects. Entries commute, because generations decide which extent
-//! replaces which, so two stewards need no lock and the store needs no conditional write.
+//! replaces which, so two stewards need no lock and the store needs no conditional write. An
+//! object does not say where its extents are, so each entry is stored twice.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -20,7 +21,9 @@ use crate::{ArchiveError, ShardView};
 
 /// A listing starts this many numbers back, to find the entry of a second, slower steward.
 const LISTING_OVERLAP: u64 = 16;
-const MAX_CONCURRENT_READS: usize = 16;
+/// The prefixes of the two copies, in the order in which they are written.
+pub(crate) const COPY_PREFIXES: [&str; 2] = ["catalog", "mirror"];
+pub(crate) const MAX_CONCURRENT_READS: usize = 16;
 const MAX_EXTENTS_PER_IMPORT: usize = 50_000;
 
 /// An object's id, and the offset of an extent in it.
@@ -43,8 +46,8 @@ pub(crate) struct CatalogEntry {
 pub(crate) struct EntryName(u64, u64);
 
 impl EntryName {
-    pub fn to_path(self, shard: ShardId) -> String {
-        format!("catalog/{shard}/{:012}-{:016x}", self.0, self.1)
+    pub fn to_paths(self, shard: ShardId) -> [String; 2] {
+        COPY_PREFIXES.map(|prefix| format!("{prefix}/{shard}/{:012}-{:016x}", self.0, self.1))
     }
 
     fn parse(path: &str) -> Option<Self> {
@@ -60,6 +63,10 @@ pub(crate) struct Cursor(BTreeSet<EntryName>);
 impl Cursor {
     fn get_listing_start(&self) -> u64 {
         self.0.last().map_or(0, |name| name.0.saturating_sub(LISTING_OVERLAP))
+    }
+
+    fn select_new_entries(&self, names: Vec<EntryName>) -> Vec<EntryName> {
+        names.into_iter().filter(|name| !self.0.contains(name)).collect()
     }
 
     pub fn advance(&mut self, name: EntryName) {
@@ -94,15 +101,26 @@ impl Context {
 
     /// Returns the entries of `shard` from `first_number` on, in order.
     pub async fn list_entries(&self, shard: ShardId, first_number: u64) -> Result<Vec<EntryName>, ArchiveError> {
-        let paths = self.objects.list(&format!("catalog/{shard}"), Some(&format!("{first_number:012}"))).await?;
-        Ok(paths.iter().filter_map(|path| EntryName::parse(path)).collect())
+        let [originals, mirrors] = self.list_entry_copies(shard, first_number).await?;
+        Ok(originals.union(&mirrors).copied().collect())
+    }
+
+    /// Returns the entries from `first_number` on below each of [`COPY_PREFIXES`].
+    pub async fn list_entry_copies(
+        &self,
+        shard: ShardId,
+        first_number: u64,
+    ) -> Result<[BTreeSet<EntryName>; 2], ArchiveError> {
+        let list = |prefix: &'static str| async move {
+            let paths = self.objects.list(&format!("{prefix}/{shard}"), Some(&format!("{first_number:012}"))).await?;
+            Ok::<_, ArchiveError>(paths.iter().filter_map(|path| EntryName::parse(path)).collect())
+        };
+        Ok(futures::try_join!(list(COPY_PREFIXES[0]), list(COPY_PREFIXES[1]))?.into())
     }
 
     /// Returns the entries of `shard` that `cursor` has not passed, in order.
     pub async fn list_new_entries(&self, shard: ShardId, cursor: &Cursor) -> Result<Vec<EntryName>, ArchiveError> {
-        let mut names = self.list_entries(shard, cursor.get_listing_start()).await?;
-        names.retain(|name| !cursor.0.contains(name));
-        Ok(names)
+        Ok(cursor.select_new_entries(self.list_entries(shard, cursor.get_listing_start()).await?))
     }
 
     /// Returns the shards that were created after the backup from which the cluster was restored.
@@ -111,8 +129,22 @@ impl Context {
         let Some(known) = self.cluster.list_restored_shards() else {
             return Ok(Vec::new());
         };
-        let names = self.objects.list_directories("catalog").await?;
+        let mut names = BTreeSet::new();
+        for prefix in COPY_PREFIXES {
+            names.extend(self.objects.list_directories(prefix).await?);
+        }
         Ok(names.iter().filter_map(|name| name.parse().ok().map(ShardId)).filter(|id| !known.contains(id)).collect())
+    }
+
+    /// Returns the shards whose catalogues can have history of the robots of `shard`.
+    pub async fn list_sources(&self, shard: &ShardView) -> Result<Vec<ShardId>, ArchiveError> {
+        Ok([&shard.ancestors[..], &[shard.id], &self.list_forgotten_shards().await?].concat())
+    }
+
+    /// Returns the copy of an entry at `path`, with its encoding.
+    pub async fn read_entry_copy(&self, path: &str) -> Result<(CatalogEntry, Bytes), ArchiveError> {
+        let bytes = self.objects.read(&ObjectName::new_current(path)).await?;
+        Ok((decode_envelope(path, &bytes)?, bytes))
     }
 
     pub fn read_entries(
@@ -121,14 +153,17 @@ impl Context {
         names: Vec<EntryName>,
     ) -> impl Stream<Item = (EntryName, Result<CatalogEntry, ArchiveError>)> + Send + Unpin {
         let read = move |name: EntryName| async move {
-            let path = name.to_path(shard);
-            let bytes = self.objects.read(&ObjectName::new_current(&path)).await;
-            (name, bytes.and_then(|bytes| decode_envelope(&path, &bytes)))
+            let [path, mirror_path] = name.to_paths(shard);
+            let copy = match self.read_entry_copy(&path).await {
+                Err(ArchiveError::Damaged { .. }) => self.read_entry_copy(&mirror_path).await,
+                result => result,
+            };
+            (name, copy.map(|(entry, _)| entry))
         };
         stream::iter(names).map(read).buffered(MAX_CONCURRENT_READS).boxed()
     }
 
-    /// Reports a damaged entry and returns an empty one. Peers and `cbb scrub` restore its extents.
+    /// Reports an entry without an intact copy, and returns an empty one. `cbb scrub` lists its extents again.
     pub fn skip_damage(&self, entry: Result<CatalogEntry, ArchiveError>) -> Result<CatalogEntry, ArchiveError> {
         let Err(ArchiveError::Damaged { path, reason }) = entry else {
             return entry;
@@ -143,8 +178,10 @@ impl Context {
         let mut names = self.list_entries(shard, cursor.get_listing_start()).await?;
         names.extend(cursor.0);
         let number = names.iter().map(|name| name.0 + 1).max().unwrap_or(0);
-        let path = EntryName(number, self.platform.generate_random()).to_path(shard);
-        self.objects.write_verified(path, bytes).await.map(drop)
+        for path in EntryName(number, self.platform.generate_random()).to_paths(shard) {
+            self.objects.write_verified(path, bytes.clone()).await?;
+        }
+        Ok(())
     }
 
     /// Returns the extents of `entry` that `shard` needs. It skips those that would replace this node's copy
@@ -161,7 +198,9 @@ impl Context {
         let must_exist = |extent: &&Extent| !self.is_shared || self.store.has_lower_generation(extent);
         let objects: BTreeSet<_> = extents.iter().filter(must_exist).map(|extent| extent.object.clone()).collect();
         let find_missing = |object: Arc<ObjectName>| async move {
-            Ok::<_, ArchiveError>((!self.objects.has_object(&object).await?).then_some(object))
+            // A lifecycle rule may remove any version but the current one.
+            let exists = self.objects.has_object(&ObjectName::new_current(&object.path)).await?;
+            Ok::<_, ArchiveError>((!exists).then_some(object))
         };
         let checks: Vec<_> = objects.into_iter().map(find_missing).collect();
         let missing: BTreeSet<_> = stream::iter(checks).buffered(MAX_CONCURRENT_READS).try_collect().await?;
@@ -186,11 +225,23 @@ impl Context {
             shards.iter().any(|shard| shard.id == *id && !is_restarted(shard))
         });
         let (mut listings, forgotten) = (Vec::new(), self.list_forgotten_shards().await?);
+        // A store that starts from nothing has only the objects to tell that the catalogue is incomplete.
+        let mut unnamed_objects = match self.is_shared && checkpoint.position.is_none() {
+            true => self.list_committed_objects(&shards).await?,
+            false => BTreeMap::new(),
+        };
         for shard in &shards {
             for &source in shard.ancestors.iter().chain([&shard.id]).chain(&forgotten) {
                 let cursor = position.cursors.get(&(shard.id, source)).cloned().unwrap_or_default();
                 listings.push(async move {
-                    Ok::<_, ArchiveError>((shard, source, self.list_new_entries(source, &cursor).await?))
+                    let names = self.list_entries(source, cursor.get_listing_start()).await?;
+                    if let Some(lost) = cursor.0.iter().find(|name| self.is_shared && !names.contains(name)) {
+                        let [path, _] = lost.to_paths(source);
+                        let reason = "this node has imported it, and it is missing; if the archive was copied, \
+                                      complete the copy, and otherwise run `cbb scrub`";
+                        return Err(ArchiveError::Damaged { path, reason: reason.into() });
+                    }
+                    Ok((shard, source, cursor.select_new_entries(names)))
                 });
             }
         }
@@ -200,7 +251,9 @@ impl Context {
             let (shard, source, names) = listing?;
             let mut entries = self.read_entries(source, names);
             while let Some((name, entry)) = entries.next().await {
-                extents.extend(self.select_extents(shard, self.skip_damage(entry)?, &mut position).await?);
+                let entry = self.skip_damage(entry)?;
+                entry.extents.iter().for_each(|extent| drop(unnamed_objects.remove(&get_extent_id(extent).0)));
+                extents.extend(self.select_extents(shard, entry, &mut position).await?);
                 position.cursors.entry((shard.id, source)).or_default().advance(name);
                 position.is_shared = Some(self.is_shared);
                 if extents.len() >= MAX_EXTENTS_PER_IMPORT {
@@ -210,10 +263,11 @@ impl Context {
                 }
             }
         }
-        let bytes = Some(position.encode());
+        let completeness = self.check_unnamed_objects(&shards, unnamed_objects).await;
+        let bytes = completeness.is_ok().then(|| position.encode());
         if !extents.is_empty() || bytes != checkpoint.position {
             self.store.import_extents(extents, checkpoint.advance(bytes)).await?;
         }
-        Ok(())
+        completeness
     }
 }

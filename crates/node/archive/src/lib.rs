@@ -9,6 +9,7 @@ mod archive;
 mod backend;
 mod boundary;
 mod catalog;
+mod catalog_repair;
 mod cluster;
 mod codec;
 mod envelope;

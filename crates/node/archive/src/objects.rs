@@ -22,6 +22,7 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const READ_BACK_BYTES: usize = 8 << 20;
 const MAX_CONCURRENT_READ_BACKS: usize = 4;
+const SALVAGE_BYTES: usize = 4096;
 
 /// The prefix of all objects with records.
 pub(crate) const OBJECTS_PREFIX: &str = "objects";
@@ -45,6 +46,12 @@ pub(crate) fn parse_object_id(path: &str) -> Option<u64> {
 
 fn describe_failure(operation: &'static str, path: &str, error: impl ToString) -> ArchiveError {
     ArchiveError::Request { operation, path: path.to_owned(), reason: error.to_string() }
+}
+
+/// Whether a bad sector below a directory has caused `error`.
+fn has_media_error(error: &Error) -> bool {
+    let mut causes = std::iter::successors(Some(error as &dyn std::error::Error), |cause| cause.source());
+    causes.any(|cause| cause.downcast_ref().is_some_and(cbb_platform::is_media_error))
 }
 
 /// The object store. A path is written again only to restore its original bytes.
@@ -115,15 +122,29 @@ impl Objects {
         if is_superseded { ObjectName::new_current(&object.path) } else { object.clone() }
     }
 
-    async fn get(&self, object: &ObjectName, options: GetOptions) -> Result<(u64, Bytes), Error> {
+    async fn get_version(&self, object: &ObjectName, options: GetOptions) -> Result<(ObjectMeta, Bytes), Error> {
         if !self.injected_read_delay.is_zero() {
             tokio::time::sleep(self.injected_read_delay).await;
         }
         let (is_head, version) = (options.head, object.version.clone());
         let path = Path::from(object.path.as_str());
         let result = self.backend.get_store()?.get_opts(&path, GetOptions { version, ..options }).await?;
-        let length = result.meta.size;
-        Ok((length, if is_head { Bytes::new() } else { result.bytes().await? }))
+        Ok((result.meta.clone(), if is_head { Bytes::new() } else { result.bytes().await? }))
+    }
+
+    /// Reads `object`, or else its current version, whose bytes the reader verifies like any others. A copy
+    /// of the archive has other version ids, and stores refuse an unknown one with different statuses.
+    async fn get(&self, object: &ObjectName, options: GetOptions) -> Result<(ObjectMeta, Bytes), Error> {
+        match self.get_version(object, options.clone()).await {
+            Err(_) if object.version.is_some() => {
+                let reply = self.get_version(&ObjectName::new_current(&object.path), options).await?;
+                if reply.0.version != object.version {
+                    self.prefer_current_version(object);
+                }
+                Ok(reply)
+            }
+            result => result,
+        }
     }
 
     async fn get_range(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, Error> {
@@ -131,10 +152,10 @@ impl Objects {
         Ok(self.get(object, options).await?.1)
     }
 
-    /// Returns the length of `object`, or nothing if it does not exist.
-    async fn get_length(&self, object: &ObjectName) -> Result<Option<u64>, ArchiveError> {
+    /// Returns the length and the version of `object`, or nothing if it does not exist.
+    async fn get_metadata(&self, object: &ObjectName) -> Result<Option<ObjectMeta>, ArchiveError> {
         match self.get(object, GetOptions::new().with_head(true)).await {
-            Ok((length, _)) => Ok(Some(length)),
+            Ok((metadata, _)) => Ok(Some(metadata)),
             Err(Error::NotFound { .. }) => Ok(None),
             Err(error) => Err(describe_failure("find", &object.path, error)),
         }
@@ -142,8 +163,16 @@ impl Objects {
 
     /// Whether `object` or its current version exists in the backend, whichever archive that is.
     pub async fn has_object(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
-        let current = ObjectName::new_current(&object.path);
-        Ok(self.get_length(object).await?.is_some() || self.get_length(&current).await?.is_some())
+        Ok(self.get_metadata(object).await?.is_some())
+    }
+
+    /// Whether reads of `object` return its current version.
+    pub async fn is_current_version(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
+        if self.resolve_version(object).version.is_none() {
+            return Ok(true);
+        }
+        let current = self.get_metadata(&ObjectName::new_current(&object.path)).await?;
+        Ok(current.is_some_and(|current| current.version == object.version))
     }
 
     async fn upload(&self, path: String, bytes: Bytes) -> Result<ObjectName, ArchiveError> {
@@ -189,20 +218,22 @@ impl Objects {
                 result = self.get_range(object, range.clone()) => result,
                 result = hedge => result,
             };
+            let is_bad_sector = result.as_ref().is_err_and(has_media_error);
             let reason = match result {
                 Ok(bytes) if bytes.len() as u64 == range.end - range.start => return Ok(bytes),
                 Ok(bytes) => format!("the reply has {} bytes for {range:?}", bytes.len()),
                 Err(error) => error.to_string(),
             };
             // Stores refuse a range past the end with an error that the library does not classify.
-            Err(match self.get_length(object).await {
+            Err(match self.get_metadata(object).await {
                 Ok(None) => match self.check_location().await {
                     Ok(()) => ColdError::Damaged("the object is missing".into()),
                     Err(error) => ColdError::Unavailable(error.to_string()),
                 },
-                Ok(Some(length)) if length < range.end => {
-                    ColdError::Damaged(format!("the object is truncated to {length} bytes"))
+                Ok(Some(ObjectMeta { size, .. })) if size < range.end => {
+                    ColdError::Damaged(format!("the object is truncated to {size} bytes"))
                 }
+                Ok(Some(_)) if is_bad_sector => ColdError::Damaged(reason),
                 _ => ColdError::Unavailable(describe(reason)),
             })
         };
@@ -218,8 +249,24 @@ impl Objects {
                 self.check_location().await?;
                 Err(ArchiveError::Damaged { path: object.path.clone(), reason: "it is missing".into() })
             }
+            Err(error) if has_media_error(&error) => self.salvage(object).await,
             Err(error) => Err(describe_failure("read", &object.path, error)),
         }
+    }
+
+    /// Reads a file of a directory in pieces, with zeros for those that the disk has lost.
+    async fn salvage(&self, object: &ObjectName) -> Result<Bytes, ArchiveError> {
+        let length = self.get_metadata(object).await?.map_or(0, |metadata| metadata.size);
+        let mut bytes = vec![0; length as usize];
+        for (piece, start) in bytes.chunks_mut(SALVAGE_BYTES).zip((0..).step_by(SALVAGE_BYTES)) {
+            match self.get_range(object, start..start + piece.len() as u64).await {
+                Ok(actual) if actual.len() == piece.len() => piece.copy_from_slice(&actual),
+                Err(error) if !has_media_error(&error) => return Err(describe_failure("read", &object.path, error)),
+                _ => {}
+            }
+        }
+        // A network file system also fails in this way during an outage.
+        self.check_location().await.map(|()| bytes.into())
     }
 
     /// Returns the paths below `prefix`, or those that sort after `prefix/start`, from all pages, in order.

@@ -49,6 +49,11 @@ impl Context {
         self.objects.delete(&marker.to_path()).await
     }
 
+    pub async fn list_markers(&self, shard: ShardId) -> Result<Vec<UploadMarker>, ArchiveError> {
+        let paths = self.objects.list(&format!("uploads/{shard}"), None).await?;
+        Ok(paths.iter().filter_map(|path| UploadMarker::parse(shard, path)).collect())
+    }
+
     /// Returns the markers of `shard` that precede `cutoff` by the clocks of both their writer and the store.
     async fn list_old_markers(&self, shard: ShardId, cutoff: Timestamp) -> Result<Vec<UploadMarker>, ArchiveError> {
         let paths = self.objects.list_modified_before(&format!("uploads/{shard}"), cutoff).await?;
@@ -68,9 +73,10 @@ impl Context {
         if markers.is_empty() {
             return Ok(0);
         }
-        let usage = self.read_object_usage(&shard.relatives).await?;
+        let named =
+            self.list_named_extents([&shard.relatives[..], &self.list_forgotten_shards().await?].concat()).await?;
         let indexed = self.list_shard_extents(shard).await?.into_iter().map(|extent| get_extent_id(&extent).0);
-        let committed: BTreeSet<u64> = indexed.chain(usage.needed).chain(usage.replaced).collect();
+        let committed: BTreeSet<u64> = indexed.chain(named.into_iter().map(|extent| extent.0)).collect();
         let mut deleted_count = 0;
         for marker in markers {
             if committed.contains(&marker.object_id) {

@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_platform::WorkClass;
 use cbb_storage::cold::ObjectName;
+use cbb_storage::{DamageKind, DamageReport};
 use tokio::time::Instant;
 
 use crate::ArchiveError;
@@ -41,6 +42,17 @@ impl Context {
         decode_envelope(&path, &self.objects.read(&ObjectName::new_current(&path)).await?)
     }
 
+    /// Reports the damage of `object` that `reason` describes, with the `result` of its repair.
+    pub fn report_repair(&self, object: &ObjectName, reason: String, result: Result<(), ArchiveError>) -> DamageReport {
+        let (kind, reason) = match result {
+            Ok(()) => (DamageKind::RepairedArchive, format!("{reason}; the original bytes are restored")),
+            Err(error) => (DamageKind::Archive, format!("{reason}; the repair failed: {error}")),
+        };
+        let report = DamageReport { kind, path: object.path.clone(), reason, ranges: Vec::new() };
+        self.cluster.report_damage(report.clone());
+        report
+    }
+
     /// Makes reads of `object` return its original bytes again.
     pub async fn repair_object(&self, object: &ObjectName) -> Result<(), ArchiveError> {
         let mut repairs = self.recent_repairs.lock().await;
@@ -48,7 +60,7 @@ impl Context {
         if let Some((_, result)) = repairs.get(&object.path) {
             return result.clone();
         }
-        let result = self.restore_current_version(object).await;
+        let result = self.restore_current_version(object).await.map(drop);
         if result.is_ok() {
             self.objects.prefer_current_version(object);
         }
@@ -57,7 +69,8 @@ impl Context {
     }
 
     /// Restores the current version of `object` from itself, or else from the version that the catalogue names.
-    async fn restore_current_version(&self, object: &ObjectName) -> Result<(), ArchiveError> {
+    /// Returns whether it had to be written.
+    pub async fn restore_current_version(&self, object: &ObjectName) -> Result<bool, ArchiveError> {
         let parity = Arc::new(self.read_parity(&object.path).await?);
         match self.restore_from(&ObjectName::new_current(&object.path), parity.clone()).await {
             Err(ArchiveError::Damaged { .. }) if object.version.is_some() => self.restore_from(object, parity).await,
@@ -65,14 +78,15 @@ impl Context {
         }
     }
 
-    async fn restore_from(&self, source: &ObjectName, parity: Arc<Parity>) -> Result<(), ArchiveError> {
+    async fn restore_from(&self, source: &ObjectName, parity: Arc<Parity>) -> Result<bool, ArchiveError> {
         let bytes = self.objects.read(source).await?;
         let restore = move || parity.restore_object(bytes.to_vec()).map(|original| (original == bytes, original));
         let result = self.platform.run_blocking(WorkClass::Repair, restore).await;
         let (is_intact, original) = result.map_err(|reason| describe_damage(&source.path, reason))?;
-        if !is_intact || source.version.is_some() {
+        let needs_write = !is_intact || source.version.is_some();
+        if needs_write {
             self.objects.write_verified(source.path.clone(), original.into()).await?;
         }
-        Ok(())
+        Ok(needs_write)
     }
 }

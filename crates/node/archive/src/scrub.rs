@@ -4,11 +4,9 @@ use std::collections::BTreeSet;
 
 use cbb_storage::cold::{Extent, ObjectName};
 use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
-use futures::StreamExt;
 
 use crate::archive::Context;
-use crate::catalog::{CatalogEntry, get_extent_id};
-use crate::envelope::encode_envelope;
+use crate::objects::{get_parity_path, get_shard_prefix};
 use crate::{ArchiveError, ShardView};
 
 impl Context {
@@ -18,34 +16,6 @@ impl Context {
             extents.extend(self.store.list_extents(&stream).await?.into_iter().map(|(_, extent)| extent));
         }
         Ok(extents)
-    }
-
-    /// Writes a new entry with those of `extents` that no intact entry names.
-    async fn repair_catalog(
-        &self,
-        shard: &ShardView,
-        mut extents: Vec<Extent>,
-    ) -> Result<Option<DamageReport>, ArchiveError> {
-        let (mut named, forgotten) = (BTreeSet::new(), self.list_forgotten_shards().await?);
-        for &source in shard.ancestors.iter().chain([&shard.id]).chain(&forgotten) {
-            let mut entries = self.read_entries(source, self.list_entries(source, 0).await?);
-            while let Some((_, entry)) = entries.next().await {
-                named.extend(self.skip_damage(entry)?.extents.iter().map(get_extent_id));
-            }
-        }
-        extents.retain(|extent| !named.contains(&get_extent_id(extent)));
-        if extents.is_empty() {
-            return Ok(None);
-        }
-        let report = DamageReport {
-            kind: DamageKind::Index,
-            path: format!("catalog/{}", shard.id),
-            reason: format!("no intact entry named {} extents; they are listed again", extents.len()),
-            ranges: Vec::new(),
-        };
-        let entry = CatalogEntry { extents, replaced: Vec::new() };
-        self.commit_entry(shard.id, encode_envelope(&entry)).await?;
-        Ok(Some(report))
     }
 
     /// Verifies `extent`, and again after a repair.
@@ -72,33 +42,89 @@ impl Context {
         Ok(Some(DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() }))
     }
 
-    /// Verifies the extents that this node is responsible for, continuing `progress`.
-    pub async fn scrub_extents(
+    /// Makes the verified `object` the current version again after a deletion or an overwrite, because a
+    /// lifecycle rule may remove every other version.
+    async fn repair_current_version(&self, object: &ObjectName) -> Result<Option<DamageReport>, ArchiveError> {
+        if self.objects.is_current_version(object).await? {
+            return Ok(None);
+        }
+        let reason = "its current version was deleted or overwritten".into();
+        match self.restore_current_version(object).await {
+            Ok(false) => Ok(None),
+            result @ (Ok(true) | Err(ArchiveError::Damaged { .. })) => {
+                Ok(Some(self.report_repair(object, reason, result.map(drop))))
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// Verifies `extents`, and the parity and the current version of their objects.
+    async fn scrub_objects(
+        &self,
+        extents: &[Extent],
+        progress: &mut ScrubProgress,
+        report_progress: &mut (impl FnMut(&ScrubProgress) + Send),
+    ) -> Result<(), ArchiveError> {
+        for extent in extents {
+            progress.damage.extend(self.scrub_extent(extent).await?);
+            progress.checked_bytes += extent.byte_count;
+            report_progress(progress);
+        }
+        for object in BTreeSet::from_iter(extents.iter().map(|extent| extent.object.clone())) {
+            if self.is_shared && progress.damage.iter().all(|report| report.path != object.path) {
+                progress.damage.extend(self.repair_parity(&object).await?);
+                progress.damage.extend(self.repair_current_version(&object).await?);
+            }
+        }
+        Ok(())
+    }
+
+    /// Restores the catalogue entries, objects and parity that listings lack. It reads nothing else.
+    pub async fn restore_deleted_files(&self) -> Result<(), ArchiveError> {
+        self.check_identity().await?;
+        for shard in &self.list_written_shards() {
+            self.repair_entries(shard, false).await?;
+            let mut listed = BTreeSet::new();
+            for prefix in self.list_sources(shard).await?.into_iter().map(get_shard_prefix) {
+                listed.extend(self.objects.list(&get_parity_path(&prefix), None).await?);
+                listed.extend(self.objects.list(&prefix, None).await?);
+            }
+            // Retention commits an entry before it deletes an object.
+            self.import_entries(&[]).await?;
+            let mut extents = self.list_shard_extents(shard).await?;
+            let is_listed = |path: &String| listed.contains(path) && listed.contains(&get_parity_path(path));
+            extents.retain(|extent| !is_listed(&extent.object.path));
+            self.scrub_objects(&extents, &mut ScrubProgress::default(), &mut |_| ()).await?;
+        }
+        Ok(())
+    }
+
+    /// Compares the catalogue and the index in both directions, and verifies the extents that this node is
+    /// responsible for, continuing `progress`.
+    pub async fn scrub_archive(
         &self,
         progress: &mut ScrubProgress,
         mut report_progress: impl FnMut(&ScrubProgress) + Send,
     ) -> Result<(), ArchiveError> {
         self.recent_repairs.lock().await.clear();
-        let shards = self.list_written_shards();
+        progress.damage.extend(self.repair_identity().await?);
+        let (shards, written_shards) = (self.cluster.list_shards(), self.list_written_shards());
+        for shard in written_shards.iter().filter(|_| !self.objects.is_unused()) {
+            progress.damage.extend(self.repair_entries(shard, true).await?);
+        }
+        // The steward may be the replica that has lost its index.
         for shard in &shards {
+            progress.damage.extend(self.relist_extents(shard).await?);
+        }
+        if self.is_shared {
+            self.import_entries(&Vec::from_iter(shards.iter().flat_map(|shard| shard.robots.clone()))).await?;
+        }
+        for shard in &written_shards {
             let extents = self.list_shard_extents(shard).await?;
             progress.total_bytes += extents.iter().map(|extent| extent.byte_count).sum::<u64>();
         }
-        for shard in &shards {
-            let extents = self.list_shard_extents(shard).await?;
-            for extent in &extents {
-                progress.damage.extend(self.scrub_extent(extent).await?);
-                progress.checked_bytes += extent.byte_count;
-                report_progress(progress);
-            }
-            for object in BTreeSet::from_iter(extents.iter().map(|extent| extent.object.clone())) {
-                if self.is_shared && progress.damage.iter().all(|report| report.path != object.path) {
-                    progress.damage.extend(self.repair_parity(&object).await?);
-                }
-            }
-            if !extents.is_empty() {
-                progress.damage.extend(self.repair_catalog(shard, extents).await?);
-            }
+        for shard in &written_shards {
+            self.scrub_objects(&self.list_shard_extents(shard).await?, progress, &mut report_progress).await?;
         }
         Ok(())
     }

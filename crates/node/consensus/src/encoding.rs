@@ -84,10 +84,14 @@ impl<'a> Frame<'a> {
     }
 }
 
-/// Returns the contents of the file at `path`, or `None` if it does not exist.
-pub(crate) async fn read_optional_file(platform: &Platform, path: &Path) -> Result<Option<Vec<u8>>, ControlError> {
+/// Returns the contents of the file at `path`, or `None` if it does not exist. Bad sectors become zeros,
+/// and the second value is the offset of the first.
+pub(crate) async fn read_optional_file(
+    platform: &Platform,
+    path: &Path,
+) -> Result<Option<(Vec<u8>, Option<u64>)>, ControlError> {
     let (file_system, owned_path) = (platform.file_system.clone(), path.to_owned());
-    match platform.run_blocking(WorkClass::Disk, move || file_system.read_file(&owned_path)).await {
+    match platform.run_blocking(WorkClass::Disk, move || file_system.salvage_file(&owned_path)).await {
         Ok(contents) => Ok(Some(contents)),
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(None),
         Err(error) => Err(ControlError::storage(path, error)),

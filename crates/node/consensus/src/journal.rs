@@ -48,14 +48,14 @@ pub(crate) struct Journal<S> {
     buffer: Mutex<Buffer<S>>,
     has_work: Notify,
     is_failing: AtomicBool,
-    /// Whether the file had a damaged record in front of intact ones when it was opened.
+    /// Whether the file had a bad sector, or a damaged record in front of intact ones, when it was opened.
     pub was_damaged: bool,
 }
 
 impl<S: JournalState> Journal<S> {
     /// Reads the file at `path`. Nothing is written until [`Journal::run_writer`] runs.
     pub async fn open(platform: &Platform, path: PathBuf) -> Result<Arc<Self>, ControlError> {
-        let contents = read_optional_file(platform, &path).await?.unwrap_or_default();
+        let (contents, lost_offset) = read_optional_file(platform, &path).await?.unwrap_or_default();
         if !contents.is_empty() {
             // A killed predecessor may have left records in the page cache only, and the caller is
             // about to act on them.
@@ -80,6 +80,8 @@ impl<S: JournalState> Journal<S> {
             }
             offset += frame.get_size();
         }
+        // Unlike a bad checksum, a bad sector at the end is no torn write.
+        was_damaged |= lost_offset.is_some();
         if was_damaged {
             tracing::error!(path = %path.display(), offset = first_bad_offset, "checksum mismatch in a control file");
         }

@@ -101,11 +101,10 @@ pub(crate) enum ReadError {
 
 impl ReadError {
     pub fn from_io(path: &Path, error: io::Error) -> Self {
-        const EIO: i32 = 5;
         match error.kind() {
             io::ErrorKind::NotFound => Self::Missing,
             io::ErrorKind::UnexpectedEof => Self::damaged("the file is truncated"),
-            _ if error.raw_os_error() == Some(EIO) => Self::damaged(error),
+            _ if cbb_platform::is_media_error(&error) => Self::damaged(error),
             _ => Self::Other(StoreError::from_io(path, error)),
         }
     }

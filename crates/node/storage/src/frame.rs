@@ -78,7 +78,8 @@ pub(crate) struct ScanResult {
     /// The end of the last frame.
     pub length: u64,
     /// The first defect that a later frame follows. A frame is written only after its predecessor
-    /// is synced, so such a defect is corruption. One in the last frame may be a torn write.
+    /// is synced, so such a defect is corruption. One in the last frame may be a torn write,
+    /// unless it is a bad sector.
     pub corruption: Option<String>,
 }
 
@@ -90,6 +91,8 @@ struct Scanner<'a> {
     file_length: u64,
     buffer: Bytes,
     buffer_offset: u64,
+    /// The first failed read.
+    read_failure: Option<String>,
 }
 
 impl Scanner<'_> {
@@ -109,7 +112,10 @@ impl Scanner<'_> {
             let large_length = length.max(SCAN_READ_BYTES).min(self.file_length - offset);
             // An unreadable sector must cost only the blocks that are in it.
             self.buffer = match read(large_length).or_else(|_| read(length)) {
-                Err(ReadError::Damaged(_)) => return Ok(None),
+                Err(ReadError::Damaged(reason)) => {
+                    self.read_failure.get_or_insert_with(|| format!("bytes at offset={offset}: {reason}"));
+                    return Ok(None);
+                }
                 other => other?,
             };
             self.buffer_offset = offset;
@@ -150,6 +156,7 @@ pub(crate) fn scan_file(
         file_length: directory.get_length(id, kind)? / ALIGNMENT * ALIGNMENT,
         buffer: Bytes::new(),
         buffer_offset: 0,
+        read_failure: None,
     };
     let (mut result, mut offset, mut defect) = (ScanResult::default(), 0, None);
     while offset < scanner.file_length {
@@ -177,5 +184,6 @@ pub(crate) fn scan_file(
         offset = offset.next_multiple_of(ALIGNMENT);
         result.length = offset;
     }
+    result.corruption = scanner.read_failure.or(result.corruption);
     Ok(result)
 }

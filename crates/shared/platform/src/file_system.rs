@@ -32,10 +32,51 @@ impl OpenMode {
     }
 }
 
+/// The smallest unit that a disk writes or loses.
+pub(crate) const SECTOR_BYTES: usize = 512;
+
+/// Whether a read failed because the stored bytes are lost, and not for a reason that says nothing about them.
+///
+/// The page cache reports `EIO`. Direct I/O passes on the block layer's `ENODATA` for a medium error and
+/// `EILSEQ` for a failed integrity check. File systems report their own checksums as `EBADMSG` and `EUCLEAN`,
+/// and ZFS as `EBADE`.
+pub fn is_media_error(error: &io::Error) -> bool {
+    use rustix::io::Errno;
+    match Errno::from_io_error(error) {
+        Some(Errno::IO | Errno::NODATA | Errno::ILSEQ | Errno::BADMSG) => true,
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN | Errno::BADE) => true,
+        _ => false,
+    }
+}
+
 /// An open file.
 pub trait File: Send + Sync {
     /// Fills `buffer` from `offset`, or fails with `UnexpectedEof`.
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()>;
+
+    /// Like [`File::read_exact_at`] without direct I/O, but puts zeros in place of bad sectors, so that they
+    /// fail the caller's checksums. Returns the offset of the first lost byte.
+    fn salvage_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<Option<u64>> {
+        match self.read_exact_at(buffer, offset) {
+            Err(error) if is_media_error(&error) => {}
+            result => return result.map(|()| None),
+        }
+        let first_length = (SECTOR_BYTES - offset as usize % SECTOR_BYTES).min(buffer.len());
+        let (first, rest) = buffer.split_at_mut(first_length);
+        let (mut next_offset, mut lost_offset) = (offset, None);
+        for sector in std::iter::once(first).chain(rest.chunks_mut(SECTOR_BYTES)) {
+            match self.read_exact_at(sector, next_offset) {
+                Err(error) if is_media_error(&error) => {
+                    sector.fill(0);
+                    lost_offset.get_or_insert(next_offset);
+                }
+                result => result?,
+            }
+            next_offset += sector.len() as u64;
+        }
+        Ok(lost_offset)
+    }
 
     /// Writes `bytes` at `offset`. They are durable only after [`File::sync`].
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()>;
@@ -88,6 +129,14 @@ pub trait FileSystem: Send + Sync {
         let mut contents = vec![0; file.get_length()? as usize];
         file.read_exact_at(&mut contents, 0)?;
         Ok(contents)
+    }
+
+    /// Returns the contents of a file as [`File::salvage_at`] reads them, and the offset of the first lost byte.
+    fn salvage_file(&self, path: &Path) -> io::Result<(Vec<u8>, Option<u64>)> {
+        let file = self.open(path, OpenMode::Read)?;
+        let mut contents = vec![0; file.get_length()? as usize];
+        let lost_offset = file.salvage_at(&mut contents, 0)?;
+        Ok((contents, lost_offset))
     }
 
     /// Durably replaces the contents of a file. After a crash it has the old or the new contents.

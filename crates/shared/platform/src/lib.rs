@@ -25,7 +25,7 @@ use rand::{Rng, SeedableRng};
 pub use clock::{Clock, SystemClock, TokioClock};
 pub use event_loop::{EventLoopKind, configure_event_loop};
 pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};
-pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
+pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode, is_media_error};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
 pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
 pub use prefetch::prefetch_value;

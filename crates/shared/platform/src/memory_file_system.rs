@@ -9,10 +9,8 @@ use parking_lot::{MappedMutexGuard, Mutex, MutexGuard};
 use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
+use crate::file_system::SECTOR_BYTES;
 use crate::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
-
-/// A torn write keeps or loses whole sectors of this size.
-const SECTOR_BYTES: usize = 512;
 
 /// The faults in force on a [`MemoryFileSystem`].
 #[derive(Debug, Clone, Copy, Default)]
@@ -31,11 +29,15 @@ struct Contents {
     durable: Vec<u8>,
     /// `current` and `durable` may differ only in these sectors and in length.
     dirty_sectors: BTreeSet<usize>,
+    /// The error number of each sector that cannot be read until it is written.
+    bad_sectors: BTreeMap<usize, i32>,
 }
 
 impl Contents {
     fn mark_dirty(&mut self, start: usize, end: usize) {
-        self.dirty_sectors.extend(start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES));
+        let sectors = start / SECTOR_BYTES..end.div_ceil(SECTOR_BYTES);
+        self.bad_sectors.retain(|sector, _| !sectors.contains(sector));
+        self.dirty_sectors.extend(sectors);
     }
 
     /// Makes the dirty sectors durable for which `is_persisted` returns true.
@@ -132,6 +134,11 @@ impl MemoryFileSystem {
         }
     }
 
+    /// Makes reads of the sector at `offset` of the existing file at `path` fail with `error_number`.
+    pub fn damage_sector(&self, path: &Path, offset: u64, error_number: i32) {
+        self.0.lock().files[path].lock().bad_sectors.insert(offset as usize / SECTOR_BYTES, error_number);
+    }
+
     fn begin_operation(&self, is_modifying: bool) -> io::Result<MutexGuard<'_, Disk>> {
         let mut disk = self.0.lock();
         match &mut disk.faults.operations_until_power_loss {
@@ -181,6 +188,10 @@ impl File for MemoryFile {
         self.check_alignment(buffer, offset)?;
         drop(self.file_system.begin_operation(false)?);
         let contents = self.inode.lock();
+        let sectors = offset as usize / SECTOR_BYTES..(offset as usize + buffer.len()).div_ceil(SECTOR_BYTES);
+        if let Some((_, error_number)) = contents.bad_sectors.range(sectors).next() {
+            return Err(io::Error::from_raw_os_error(*error_number));
+        }
         let source = contents.current.get(offset as usize..).and_then(|rest| rest.get(..buffer.len()));
         buffer.copy_from_slice(source.ok_or(io::ErrorKind::UnexpectedEof)?);
         Ok(())

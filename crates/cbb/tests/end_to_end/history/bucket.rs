@@ -115,10 +115,11 @@ async fn locked_and_encrypted_objects_survive_overwrites_and_deletions() {
     }
     restart_nodes(&cluster, |_| ()).await;
     incident.assert_unchanged(&cluster).await;
-    assert!(
-        cluster.run("scrub").await.assert_success().stdout.contains("3 damaged, 3 repaired"),
-        "the marker, the catalogue and the parity"
-    );
+    let report = cluster.run("scrub").await.assert_success().stdout;
+    for prefix in ["identity/", "catalog/", "parity/", "objects/"] {
+        assert!(report.contains(prefix) && !find_objects(&bucket, prefix).await.is_empty(), "{prefix}: {report}");
+    }
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));
     erase_stores(&cluster).await;
     assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
 
@@ -131,9 +132,7 @@ async fn locked_and_encrypted_objects_survive_overwrites_and_deletions() {
 #[tokio::test]
 async fn lost_version_is_restored_from_a_damaged_copy_with_another_version() {
     let Some(store) = Seaweed::start(false).await else { return };
-    let configuration = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
-    let options = ["-X", "PUT", "-H", "content-type:application/xml", "--data", configuration];
-    store.send_request("?versioning=", &options).await.unwrap();
+    store.enable_versioning().await;
     let (cluster, bucket) =
         (start_with_robots(&store.format_settings(&store.endpoint), &["cart"]).await, store.create_client());
     let incident = Incident::record(&cluster, &create_events("lidar")).await;
@@ -152,6 +151,63 @@ async fn lost_version_is_restored_from_a_damaged_copy_with_another_version() {
         assert!(bucket.get(&path).await.unwrap().bytes().await.unwrap() == original);
     }
     cluster.run("scrub").await.assert_success();
+}
+
+/// Deletes or overwrites the only object, has `repair` run, and removes the old version as a lifecycle rule does.
+async fn check_noncurrent_version(settings: &str, is_overwritten: bool, repair: impl AsyncFn(&TestCluster)) {
+    let Some(store) = Seaweed::start(false).await else { return };
+    store.enable_versioning().await;
+    let (settings, bucket) = (format!("{settings}{}", store.format_settings(&store.endpoint)), store.create_client());
+    let cluster = start_with_robots(&settings, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    let path = find_objects(&bucket, "/objects/").await.remove(0);
+    let version = bucket.head(&path).await.unwrap().version.unwrap();
+    match is_overwritten {
+        true => drop(bucket.put(&path, "overwritten".into()).await.unwrap()),
+        false => bucket.delete(&path).await.unwrap(),
+    }
+    repair(&cluster).await;
+    let has_finding = async || (list_finding_kinds(&cluster).await == ["storage_damage"]).then_some(());
+    wait_until("the repair is a finding", has_finding).await;
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));
+    store.send_request(&format!("/{path}?versionId={version}"), &["-X", "DELETE"]).await.unwrap();
+    restart_nodes(&cluster, |_| ()).await;
+    incident.assert_unchanged(&cluster).await;
+}
+
+#[tokio::test]
+async fn scrub_makes_a_deleted_or_overwritten_object_current_again() {
+    for is_overwritten in [false, true] {
+        let scrub = async |cluster: &TestCluster| {
+            assert!(cluster.run("scrub").await.assert_success().stdout.contains("1 damaged, 1 repaired"));
+        };
+        check_noncurrent_version("", is_overwritten, scrub).await;
+    }
+}
+
+#[tokio::test]
+async fn delete_marker_is_undone_without_a_scrub() {
+    // The first search for deleted files follows a node's start.
+    let restart = async |cluster: &TestCluster| restart_nodes(cluster, |_| ()).await;
+    check_noncurrent_version("[archive]\ninterval_s = 3\n", false, restart).await;
+}
+
+#[tokio::test]
+async fn archive_is_readable_in_a_store_that_refuses_its_version_ids() {
+    let Some(store) = Seaweed::start(false).await else { return };
+    store.enable_versioning().await;
+    let (proxy, url) = FaultyProxy::start(&store).await;
+    let cluster = start_with_robots(&store.format_settings(&url), &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    proxy.set_fault(Some(Fault::UnknownVersions));
+    restart_nodes(&cluster, |_| ()).await;
+    incident.assert_unchanged(&cluster).await;
+    erase_stores(&cluster).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains(" 0 damaged"));
+    assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
 }
 
 #[tokio::test]

@@ -99,3 +99,68 @@ async fn irreparable_archive_object_is_named_and_is_served_again_once_it_is_rest
     cluster.run("scrub").await.assert_success();
     incident.assert_unchanged(&cluster).await;
 }
+
+fn delete_files(cluster: &TestCluster, pattern: &str) {
+    let files = find_files(cluster, pattern);
+    assert!(!files.is_empty(), "{pattern}");
+    files.iter().for_each(|(_, path)| std::fs::remove_file(path).unwrap());
+}
+
+#[tokio::test]
+async fn history_survives_the_loss_of_the_indexes_on_all_replicas() {
+    for node_settings in [DIRECTORY_ARCHIVE, NO_ARCHIVE] {
+        let cluster = start_with_robots(node_settings, &["cart"]).await;
+        let incident = Incident::record(&cluster, &create_events("lidar")).await;
+        archive_everything(&cluster).await;
+        cluster.nodes.stop().await.unwrap();
+        delete_files(&cluster, ".index");
+        restart_nodes(&cluster, |_| ()).await;
+        incident.assert_unchanged(&cluster).await;
+
+        // The same while the nodes run.
+        delete_files(&cluster, ".index");
+        assert_scrub_repairs(&cluster).await;
+        incident.assert_unchanged(&cluster).await;
+    }
+}
+
+#[tokio::test]
+async fn deleted_catalogue_entry_is_read_from_its_mirror_and_restored() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    for pattern in ["/catalog/", "/mirror/"] {
+        delete_files(&cluster, pattern);
+        erase_stores(&cluster).await;
+        assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+        cluster.run("scrub").await.assert_success();
+        assert_eq!(find_files(&cluster, pattern).len(), 1);
+    }
+    for pattern in ["/catalog/", "/mirror/"] {
+        delete_files(&cluster, pattern);
+    }
+    assert_scrub_repairs(&cluster).await;
+    erase_stores(&cluster).await;
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+}
+
+#[tokio::test]
+async fn object_that_neither_the_catalogue_nor_an_index_names_is_not_blamed_on_the_robot() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
+    let incident = Incident::record(&cluster, &create_events("lidar")).await;
+    archive_everything(&cluster).await;
+    let path = find_files(&cluster, "/catalog/").remove(0).1;
+    let entry = std::fs::read(&path).unwrap();
+    cluster.nodes.stop().await.unwrap();
+    for pattern in ["/catalog/", "/mirror/", "/store/"] {
+        delete_files(&cluster, pattern);
+    }
+    futures::future::try_join_all((0..3).map(|index| cluster.nodes.start_node(index))).await.unwrap();
+    let has_finding = async || cluster.run("findings").await.stdout.contains("storage_damage").then_some(());
+    wait_until("the lost entry is a finding", has_finding).await;
+    assert_eq!(list_reasons(&run_query(&cluster, &incident.selection).await), ["cart replicas_unavailable"]);
+
+    std::fs::write(path, entry).unwrap();
+    cluster.nodes.wait_until_ready().await.unwrap();
+    assert!(run_query(&cluster, &incident.selection).await["events"] == incident.events);
+}

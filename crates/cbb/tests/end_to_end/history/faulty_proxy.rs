@@ -27,6 +27,8 @@ pub enum Fault {
     LostCommitReply,
     /// The upload of a catalogue entry is neither forwarded nor answered.
     StalledCommit,
+    /// A request that names a version gets status 400, as from MinIO for another store's id.
+    UnknownVersions,
 }
 
 pub struct FaultyProxy {
@@ -70,6 +72,9 @@ impl FaultyProxy {
             Some(Fault::Outage) => return Some(StatusCode::SERVICE_UNAVAILABLE.into_response()),
             Some(Fault::StalledRead) if is_read && self.read_count.fetch_add(1, Ordering::Relaxed) == 0 => {
                 tokio::time::sleep(Duration::from_secs(3600)).await;
+            }
+            Some(Fault::UnknownVersions) if url.contains("versionId=") => {
+                return Some(StatusCode::BAD_REQUEST.into_response());
             }
             Some(Fault::StalledCommit) if is_upload && url.contains("/catalog/") => std::future::pending().await,
             _ => {}

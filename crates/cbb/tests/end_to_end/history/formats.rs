@@ -18,7 +18,7 @@ fn lock_addresses() -> std::fs::File {
 }
 
 /// Copies the files below `source`, except those of a running process.
-fn copy_files(source: &Path, target: &Path) {
+pub fn copy_files(source: &Path, target: &Path) {
     for entry in walkdir::WalkDir::new(source).into_iter().map(Result::unwrap) {
         let is_transient =
             ["node.log", "node.pid", "faults.json", "root.json"].iter().any(|name| entry.file_name() == *name);
@@ -94,6 +94,13 @@ async fn write_fixture() {
     copy_files(&cluster.get_path(""), &target);
 }
 
+/// Makes the nodes run one day after the set was written, so that its token never expires.
+fn set_clocks_after(workspace: &Workspace, expected: &Value) {
+    let age = Timestamp::now().duration_since(expected["time"].as_str().unwrap().parse().unwrap());
+    let faults = NodeFaults { clock_offset_ns: DAY_NS - age.as_nanos() as i64, ..NodeFaults::default() };
+    faults.write_file(&workspace.get_path("cluster/faults.json")).unwrap();
+}
+
 async fn check_fixture(directory: &Path) {
     let workspace = Workspace::new();
     copy_files(directory, &workspace.get_path(""));
@@ -104,10 +111,7 @@ async fn check_fixture(directory: &Path) {
     assert_eq!(list_recorded_fields(&offline_answer), expected["events"]);
     workspace.run("restore backup --config cluster/node-1/node.toml --node node-1").await.assert_success();
 
-    // The nodes run one day after the set was written, so that its token never expires.
-    let age = Timestamp::now().duration_since(expected["time"].as_str().unwrap().parse().unwrap());
-    let faults = NodeFaults { clock_offset_ns: DAY_NS - age.as_nanos() as i64, ..NodeFaults::default() };
-    faults.write_file(&workspace.get_path("cluster/faults.json")).unwrap();
+    set_clocks_after(&workspace, &expected);
     let cluster = TestCluster::start_in(workspace, 3, "").await;
     let answer = run_query(&cluster, selection).await;
     assert_eq!(list_recorded_fields(&answer), expected["events"]);
@@ -134,4 +138,24 @@ async fn opens_every_committed_format_version() {
     for directory in directories {
         check_fixture(&directory).await;
     }
+}
+
+#[tokio::test]
+async fn archive_without_a_marker_is_adopted_only_where_its_objects_are() {
+    let (_lock, workspace) = (lock_addresses(), Workspace::new());
+    let directory = Path::new(FIXTURES_DIRECTORY).join("version-1");
+    copy_files(&directory, &workspace.get_path(""));
+    let expected: Value = serde_json::from_slice(&std::fs::read(directory.join("expected.json")).unwrap()).unwrap();
+    set_clocks_after(&workspace, &expected);
+    let (archive, volume) = (workspace.get_path("53538f6ec26604bf43126ed4e1bddedd"), workspace.get_path("volume"));
+    std::fs::rename(&archive, &volume).unwrap();
+    let cluster = TestCluster::start_in(workspace, 3, "").await;
+    super::identity::wait_for_problem(&cluster, "sampled objects").await;
+    cluster.run("archive run --all").await.assert_error(1, "check the mount");
+    assert!(!archive.exists());
+
+    std::fs::rename(&volume, &archive).unwrap();
+    archive_everything(&cluster).await;
+    let answer = run_query(&cluster, expected["selection"].as_str().unwrap()).await;
+    assert_eq!(list_recorded_fields(&answer), expected["events"]);
 }

@@ -4,6 +4,7 @@ mod bucket;
 mod damage;
 mod faulty_proxy;
 mod formats;
+mod identity;
 mod orphans;
 mod restore;
 mod retention;

@@ -70,6 +70,10 @@ async fn expiry_deletes_the_duplicate_of_a_second_steward_and_a_partial_upload()
     archive_without_import(&cluster, || {
         entry_path = find_files(&cluster, "/catalog/").remove(0).1;
         std::fs::rename(&entry_path, &hidden_path).unwrap();
+        std::fs::remove_file(&find_files(&cluster, "/mirror/")[0].1).unwrap();
+        // A pass keeps its marker until it has committed.
+        let object_path = find_files(&cluster, "/objects/").remove(0).1;
+        std::fs::write(object_path.to_str().unwrap().replace("/objects/", "/uploads/") + "_0", "").unwrap();
     })
     .await;
     archive_everything(&cluster).await;

@@ -73,6 +73,12 @@ impl Seaweed {
         output.status.success().then(|| String::from_utf8_lossy(&output.stdout).into_owned())
     }
 
+    pub async fn enable_versioning(&self) {
+        let configuration = "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>";
+        let options = ["-X", "PUT", "-H", "content-type:application/xml", "--data", configuration];
+        self.send_request("?versioning=", &options).await.unwrap();
+    }
+
     pub fn create_client(&self) -> AmazonS3 {
         let builder = AmazonS3Builder::new().with_endpoint(&self.endpoint).with_allow_http(true);
         let builder = builder.with_access_key_id(ACCESS_KEY_ID).with_secret_access_key(SECRET_ACCESS_KEY);

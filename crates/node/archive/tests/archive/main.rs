@@ -1,5 +1,6 @@
 //! Tests of the codec, and of passes on one store. `crates/cbb/tests` has those on whole clusters.
 
+mod bad_sectors;
 mod codec;
 mod passes;
 mod retention;

@@ -6,14 +6,16 @@ use cbb_archive::{Archive, ArchiveError, ArchiveOptions, Backend, Cluster, Expir
 use cbb_format::{RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp};
 use cbb_platform::Platform;
 use cbb_storage::testing::DIGEST_SECRET;
-use cbb_storage::{DamageReport, Store, StoreConfig};
+use cbb_storage::{DamageKind, DamageReport, Store, StoreConfig};
 
 /// The robots from 0 up to this number form the only shard.
 pub const ROBOT_COUNT: u32 = 8;
 
 #[derive(Default)]
-struct SingleShard {
-    archive_id: OnceLock<u64>,
+pub struct SingleShard {
+    pub archive_id: OnceLock<u64>,
+    /// Whether repaired damage is no failure.
+    pub expects_repairs: bool,
 }
 
 #[async_trait::async_trait]
@@ -54,7 +56,7 @@ impl Cluster for SingleShard {
     }
 
     fn report_damage(&self, report: DamageReport) {
-        panic!("{report:?}");
+        assert!(self.expects_repairs && report.kind == DamageKind::RepairedArchive, "{report:?}");
     }
 }
 
@@ -65,9 +67,19 @@ pub async fn open_node(
     backend: Backend,
     options: ArchiveOptions,
 ) -> (Store, Archive) {
+    open_node_in(SingleShard::default(), platform, config, backend, options).await
+}
+
+/// Like [`open_node`], in `cluster`.
+pub async fn open_node_in(
+    cluster: SingleShard,
+    platform: Platform,
+    config: StoreConfig,
+    backend: Backend,
+    options: ArchiveOptions,
+) -> (Store, Archive) {
     let store = Store::open(platform.clone(), config).await.unwrap();
     let options = ArchiveOptions { hot_period: None, ..options };
-    let archive =
-        Archive::start(platform, store.clone(), Arc::new(SingleShard::default()), backend, DIGEST_SECRET, options);
+    let archive = Archive::start(platform, store.clone(), Arc::new(cluster), backend, DIGEST_SECRET, options);
     (store, archive.unwrap())
 }

@@ -150,7 +150,7 @@ impl StateStore {
         log: Arc<Journal<Log>>,
     ) -> Result<Arc<Self>, ControlError> {
         let path = directory.join(SNAPSHOT_FILE_NAME);
-        let bytes = read_optional_file(platform, &path).await?.map(Bytes::from);
+        let bytes = read_optional_file(platform, &path).await?.map(|(contents, _)| Bytes::from(contents));
         let decoded = bytes.as_ref().map(|bytes| AppliedState::decode_snapshot(bytes, &path)).transpose()?.flatten();
         let was_damaged = decoded.is_none() && (bytes.is_some() || log.lock().applied.is_some());
         if was_damaged {

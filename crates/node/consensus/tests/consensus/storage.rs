@@ -60,14 +60,25 @@ async fn node_with_a_full_disk_starts_with_its_state() {
 
 #[tokio::test(start_paused = true)]
 async fn damaged_file_is_reported_and_repaired_from_peers() {
-    for (file_name, offset) in [("raft.log", 3), ("raft.log", 100), ("snapshot", 200)] {
-        let mut cluster = Cluster::start(3, offset).await;
+    const ENODATA: i32 = 61;
+    // `u64::MAX` is the file's last byte, where only a bad sector differs from a torn write.
+    let flipped_bits =
+        [("raft.log", 3), ("raft.log", 100), ("snapshot", 200)].map(|(name, offset)| (name, offset, false));
+    let bad_sectors =
+        [("raft.log", 3), ("raft.log", u64::MAX), ("snapshot", 200)].map(|(name, offset)| (name, offset, true));
+    for (file_name, offset, is_bad_sector) in [flipped_bits, bad_sectors].concat() {
+        let mut cluster = Cluster::start(3, offset % 1000).await;
         for index in 0..5 {
             cluster.create_site(1, &format!("site-{index}")).await.unwrap();
         }
         let leader = cluster.get_leader();
         cluster.crash_node(leader);
-        cluster.disks[&leader].flip_bit(&Path::new(DIRECTORY).join(file_name), offset);
+        let (disk, path) = (&cluster.disks[&leader], Path::new(DIRECTORY).join(file_name));
+        let (_, length) = disk.list_files().into_iter().find(|(other, _)| *other == path).unwrap();
+        match is_bad_sector {
+            true => disk.damage_sector(&path, offset.min(length - 1), ENODATA),
+            false => disk.flip_bit(&path, offset),
+        }
         cluster.start_node(leader);
         sleep_seconds(10).await;
         let state = cluster.assert_convergence().await;

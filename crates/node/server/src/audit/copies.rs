@@ -174,10 +174,14 @@ impl Copies {
         length.await.unwrap_or(0)
     }
 
-    /// Returns no bytes for a missing or unreadable copy, which fails verification against its head.
+    /// Returns the bytes before the first bad sector, and none of a missing copy. They fail verification
+    /// against the head.
     pub(super) async fn read_local_copy(&self, chain: Hash) -> Bytes {
         let path = self.get_path(chain);
-        self.run_on_disk(move |file_system| file_system.read_file(&path)).await.unwrap_or_default().into()
+        let (mut bytes, lost_offset) =
+            self.run_on_disk(move |file_system| file_system.salvage_file(&path)).await.unwrap_or_default();
+        bytes.truncate(lost_offset.map_or(usize::MAX, |offset| offset as usize));
+        bytes.into()
     }
 
     pub(super) async fn list_local_chains(&self) -> Vec<Hash> {

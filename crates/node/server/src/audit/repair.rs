@@ -103,8 +103,8 @@ pub(super) async fn repair_copies(copies: Arc<Copies>) {
 /// Returns whether the local copy reaches `head`, after fetching it if it did not.
 async fn repair_copy(copies: &Copies, head: &AuditHead) -> bool {
     sleep(VERIFICATION_PAUSE).await;
+    let observed_length = copies.get_local_length(head.chain).await;
     let bytes = copies.read_local_copy(head.chain).await;
-    let observed_length = bytes.len() as u64;
     let local = copies.verify_copy(head.chain, bytes, WorkClass::Background).await;
     if local.contains_head(head) {
         return true;

@@ -152,3 +152,52 @@ async fn refuses_a_newer_format_version_without_changing_anything() {
     assert!(matches!(result, Err(StoreError::UnsupportedVersion { actual: 99, .. })));
     assert_eq!(disk.list_files(), files);
 }
+
+/// `EIO`, `ENODATA`, `EILSEQ`, `EBADMSG` and `EUCLEAN` on Linux.
+const MEDIA_ERRORS: [i32; 5] = [5, 61, 84, 74, 117];
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_in_any_file_is_damage_that_stops_neither_a_start_nor_a_scrub() {
+    let (original, chains) = create_filled_disk().await;
+    for error_number in MEDIA_ERRORS {
+        for (path, kind) in [
+            (list_files(&original, "data")[3].0.clone(), DamageKind::Block),
+            (list_files(&original, "index")[3].0.clone(), DamageKind::Index),
+            ("/store/MANIFEST".into(), DamageKind::Manifest),
+        ] {
+            let disk = original.copy_after_power_loss(0);
+            disk.damage_sector(&path, 0, error_number);
+            let store = open_store(&disk).await;
+            store.scrub(|_| ()).await.unwrap();
+            assert_eq!(take_damage_kinds(&store).first(), Some(&kind), "{path:?}, {error_number}");
+            insert_chains(&store, &chains).await;
+            assert_complete(&store, &chains).await;
+        }
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_bad_sector_in_the_last_frame_of_a_log_is_no_torn_write() {
+    for error_number in MEDIA_ERRORS {
+        let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 20));
+        let store = open_store(&disk).await;
+        for record in chain.build_records(10) {
+            insert_one(&store, record, Priority::Live).await;
+        }
+        let disk = disk.cut_power(1);
+        disk.damage_sector(&list_files(&disk, "log")[0].0, 4096, error_number);
+        let store = open_store(&disk).await;
+        assert_eq!(take_damage_kinds(&store), [DamageKind::Log]);
+        assert_eq!(store.get_ranges(&chain.stream), [chain.get_range(0, 9)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lack_of_memory_during_a_read_discards_nothing() {
+    const ENOMEM: i32 = 12;
+    let (disk, chains) = create_filled_disk().await;
+    disk.damage_sector(&list_files(&disk, "data")[3].0, 0, ENOMEM);
+    let store = open_store(&disk).await;
+    assert!(matches!(store.scrub(|_| ()).await, Err(StoreError::Io { .. })));
+    assert!(chains.iter().all(|chain| store.get_ranges(&chain.stream) == [chain.get_range(0, 599)]));
+}

@@ -157,15 +157,15 @@ impl Frame {
         self.get_body_offset() + u64::from(self.body_bytes)
     }
 
-    /// Returns the body, or `None` if it is truncated or fails its checksum.
+    /// Returns the body, or `None` if it is truncated, unreadable or fails its checksum.
     pub(super) fn read_body(&self, file: &dyn File) -> io::Result<Option<Bytes>> {
         if self.body_bytes as usize > cbb_format::limits::MAX_SEGMENT_BYTES {
             return Ok(None);
         }
         let mut body = vec![0; self.body_bytes as usize];
-        match file.read_exact_at(&mut body, self.get_body_offset()) {
+        match file.salvage_at(&mut body, self.get_body_offset()) {
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-            result => result.map(|()| (compute_checksum(&body) == self.body_checksum).then(|| body.into())),
+            result => result.map(|_| (compute_checksum(&body) == self.body_checksum).then(|| body.into())),
         }
     }
 }
@@ -173,28 +173,30 @@ impl Frame {
 /// Returns the frame at `offset`, if a valid header is there.
 pub(super) fn read_frame(file: &dyn File, offset: u64) -> io::Result<Option<Frame>> {
     let mut header = [0; HEADER_BYTES];
-    match file.read_exact_at(&mut header, offset) {
+    match file.salvage_at(&mut header, offset) {
         Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => Ok(None),
-        result => result.map(|()| Frame::parse_header(&header, offset)),
+        result => result.map(|_| Frame::parse_header(&header, offset)),
     }
 }
 
-/// Returns every frame of `file` that has a valid header, also those after a damaged one.
-pub(super) fn scan_frames(file: &dyn File, file_bytes: u64) -> io::Result<Vec<Frame>> {
+/// Returns every frame of `file` that has a valid header, also those after a damaged one, and whether a bad
+/// sector follows the last of them.
+pub(super) fn scan_frames(file: &dyn File, file_bytes: u64) -> io::Result<(Vec<Frame>, bool)> {
     const SEARCH_BYTES: u64 = 64 << 10;
     let mut frames = Vec::new();
-    let mut offset = 0;
+    let (mut offset, mut is_end_unreadable) = (0, false);
     while offset + HEADER_BYTES as u64 <= file_bytes {
         if let Some(frame) = read_frame(file, offset)? {
             offset = frame.get_end_offset();
             frames.push(frame);
+            is_end_unreadable = false;
             continue;
         }
         let mut block = vec![0; (file_bytes - offset).min(SEARCH_BYTES) as usize];
-        file.read_exact_at(&mut block, offset)?;
+        is_end_unreadable |= file.salvage_at(&mut block, offset)?.is_some();
         offset += (block.windows(HEADER_BYTES).zip(offset..))
             .take_while(|(header, offset)| Frame::parse_header(header, *offset).is_none())
             .count() as u64;
     }
-    Ok(frames)
+    Ok((frames, is_end_unreadable))
 }

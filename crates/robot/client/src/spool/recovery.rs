@@ -44,6 +44,8 @@ pub(crate) struct SpoolContents {
     pub next_file_number: u64,
     /// The intact frames of the last write, whose sync may not have succeeded.
     unconfirmed_frames: Vec<(FileName, Frame)>,
+    /// Whether a bad sector follows the last frame. It may hide seals that have left the robot.
+    is_end_unreadable: bool,
     /// The remains of an interrupted rebatch.
     obsolete_files: Vec<String>,
 }
@@ -62,7 +64,10 @@ impl SpoolContents {
         let Some(last_frame) = contents.scan_files(directory)? else {
             return Ok(contents);
         };
-        contents.check_last_write(directory, &last_frame)?;
+        // Truncating a torn write would also remove the bad sector, and the chain could then be continued.
+        if !contents.is_end_unreadable {
+            contents.check_last_write(directory, &last_frame)?;
+        }
         contents.read_chain_state(directory, &last_frame)?;
         Ok(contents)
     }
@@ -90,7 +95,8 @@ impl SpoolContents {
             let scanned_file = directory.access_file(name, |file_system, path| {
                 let file = file_system.open(path, OpenMode::Read)?;
                 let length = file.get_length()?;
-                let mut frames = scan_frames(&*file, length)?;
+                let (mut frames, is_end_unreadable) = scan_frames(&*file, length)?;
+                self.is_end_unreadable = is_end_unreadable || self.is_end_unreadable && frames.is_empty();
                 last_frame = frames.last().copied().or(last_frame);
                 for frame in frames.extract_if(.., |frame| frame.kind == FrameKind::SavedRanges) {
                     if let Some(Ok(ranges)) = frame.read_body(&*file)?.map(|body| postcard::from_bytes(&body)) {
@@ -176,6 +182,7 @@ impl SpoolContents {
     /// may have died before a sync, or seen one fail, and its writes may exist only in the page cache.
     pub fn repair(&mut self, directory: &SpoolDirectory) -> Result<(), ClientError> {
         directory.file_system.create_directories(&directory.path).map_err(ClientError::from_io(&directory.path))?;
+        self.chain_state.take_if(|_| self.is_end_unreadable);
         for (name, frame) in &self.unconfirmed_frames {
             directory.access_file(name, |file_system, path| {
                 let file = file_system.open(path, OpenMode::Write)?;

@@ -192,6 +192,44 @@ async fn starts_a_new_chain_instead_of_forking_when_the_last_write_before_a_cras
     assert!(!cluster.lock_store().is_forked);
 }
 
+const ENODATA: i32 = 61;
+
+#[tokio::test(start_paused = true)]
+async fn uploads_the_backlog_around_a_bad_sector() {
+    for offset in [20, 5000] {
+        let cluster = FakeCluster::start().await;
+        let machine = TestRobot::enroll(&cluster, 1);
+        machine.open_with_backlog(150 * SECOND).shutdown().unwrap();
+        machine.disk.damage_sector(&machine.list_spool_files()[2].0, offset, ENODATA);
+        assert_eq!(machine.drain().await, machine.chain);
+        let store = cluster.lock_store();
+        let entries = store.list_chain(machine.chain);
+        let lost_count = entries.last().unwrap().header.sequence + 1 - entries.len() as u64;
+        assert!((1..2500).contains(&lost_count) && store.errors.is_empty(), "{lost_count}");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn starts_a_new_chain_instead_of_forking_when_bad_sectors_hide_the_last_frames() {
+    for lost_bytes in [1, 1000, 3000] {
+        let cluster = FakeCluster::start().await;
+        let machine = TestRobot::enroll(&cluster, 1);
+        let robot = machine.start();
+        for seed in 0..3 {
+            robot.record(&Event { urgent: true, ..create_event(&generate_payload(seed, 2000)) }).unwrap();
+            robot.wait_until_saved().await;
+        }
+        drop(robot);
+        sleep(SECOND).await;
+        let (path, length) = machine.list_spool_files().pop().unwrap();
+        (length - lost_bytes..length).for_each(|offset| machine.disk.damage_sector(&path, offset, ENODATA));
+        let new_chain = machine.drain().await;
+        assert_ne!(new_chain, machine.chain, "{lost_bytes}");
+        assert_eq!(machine.drain().await, new_chain);
+        assert!(!cluster.lock_store().is_forked);
+    }
+}
+
 #[tokio::test(start_paused = true)]
 async fn starts_a_new_chain_on_a_wiped_spool() {
     let cluster = FakeCluster::start().await;

@@ -36,6 +36,9 @@ pub struct NodeFaults {
     pub tracks_unsynced_writes: bool,
     /// Makes the node undo its unsynced writes and kill itself.
     pub has_lost_power: bool,
+    /// The inodes of the files whose sectors are all bad, from the next time that they are opened.
+    #[serde(default)]
+    pub unreadable_inodes: Vec<u64>,
 }
 
 impl NodeFaults {
@@ -141,7 +144,9 @@ impl FileSystem for FaultyMachine {
                 undo_logs.entry(std::fs::metadata(path)?.ino()).or_insert_with(|| Arc::new(Mutex::new(log))).clone(),
             );
         }
-        Ok(Arc::new(FaultyFile { file, undo_log, injector: self.0.clone() }))
+        let inodes = self.0.faults.read().unreadable_inodes.clone();
+        let is_unreadable = !inodes.is_empty() && inodes.contains(&std::fs::metadata(path)?.ino());
+        Ok(Arc::new(FaultyFile { file, is_unreadable, undo_log, injector: self.0.clone() }))
     }
 
     fn create_directories(&self, path: &Path) -> io::Result<()> {
@@ -174,6 +179,7 @@ impl FileSystem for FaultyMachine {
 
 struct FaultyFile {
     file: Arc<dyn File>,
+    is_unreadable: bool,
     undo_log: Option<Arc<Mutex<UndoLog>>>,
     injector: Arc<Injector>,
 }
@@ -189,6 +195,9 @@ impl FaultyFile {
 
 impl File for FaultyFile {
     fn read_exact_at(&self, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+        if self.is_unreadable {
+            return Err(rustix::io::Errno::NODATA.into());
+        }
         self.file.read_exact_at(buffer, offset)
     }
 

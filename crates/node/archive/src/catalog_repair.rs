@@ -1,0 +1,123 @@
+//! Detects lost catalogue entries, and restores them from their other copy or from the index.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use cbb_format::ShardId;
+use cbb_storage::cold::ObjectName;
+use cbb_storage::{DamageKind, DamageReport};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::archive::Context;
+use crate::catalog::{CatalogEntry, EntryName, ExtentId, MAX_CONCURRENT_READS, get_extent_id};
+use crate::envelope::encode_envelope;
+use crate::objects::{get_shard_prefix, parse_object_id};
+use crate::{ArchiveError, ShardView};
+
+impl Context {
+    /// Returns the extents that the intact entries of `sources` name.
+    pub async fn list_named_extents(&self, sources: Vec<ShardId>) -> Result<BTreeSet<ExtentId>, ArchiveError> {
+        let mut named = BTreeSet::new();
+        for source in sources {
+            let mut entries = self.read_entries(source, self.list_entries(source, 0).await?);
+            while let Some((_, entry)) = entries.next().await {
+                named.extend(self.skip_damage(entry)?.extents.iter().map(get_extent_id));
+            }
+        }
+        Ok(named)
+    }
+
+    /// Returns the paths, by id, of the objects that can have history of `shards` and have no upload marker.
+    /// A later listing of the catalogue has their entries.
+    pub async fn list_committed_objects(&self, shards: &[ShardView]) -> Result<BTreeMap<u64, String>, ArchiveError> {
+        let mut sources = BTreeSet::from_iter(self.list_forgotten_shards().await?);
+        sources.extend(shards.iter().flat_map(|shard| shard.ancestors.iter().chain([&shard.id])));
+        let mut objects = BTreeMap::new();
+        for source in sources {
+            let paths = self.objects.list(&get_shard_prefix(source), None).await?;
+            objects.extend(paths.into_iter().filter_map(|path| Some((parse_object_id(&path)?, path))));
+            for marker in self.list_markers(source).await? {
+                objects.remove(&marker.object_id);
+            }
+        }
+        Ok(objects)
+    }
+
+    /// Fails if one of the committed `objects` still exists, and no relative of `shards` names it.
+    pub async fn check_unnamed_objects(
+        &self,
+        shards: &[ShardView],
+        mut objects: BTreeMap<u64, String>,
+    ) -> Result<(), ArchiveError> {
+        if objects.is_empty() {
+            return Ok(());
+        }
+        let relatives: BTreeSet<_> = shards.iter().flat_map(|shard| shard.relatives.clone()).collect();
+        for (object_id, _) in self.list_named_extents(Vec::from_iter(relatives)).await? {
+            objects.remove(&object_id);
+        }
+        for path in objects.into_values() {
+            if self.objects.has_object(&ObjectName::new_current(&path)).await? {
+                let reason = "its catalogue entry is lost; run `cbb scrub`, or restore the entry, or move the \
+                              object out of the archive to give up its events";
+                let error = ArchiveError::Damaged { path, reason: reason.into() };
+                self.skip_damage(Err(error.clone()))?;
+                return Err(error);
+            }
+        }
+        Ok(())
+    }
+
+    /// Restores one copy of an entry from the other. Only the original's damage is reported, because
+    /// an interrupted commit and an archive of version 1 have no mirror.
+    async fn repair_entry(&self, source: ShardId, name: EntryName) -> Result<Option<DamageReport>, ArchiveError> {
+        let [path, mirror_path] = name.to_paths(source);
+        // In this order, a concurrent commit cannot look like a lost original.
+        match (self.read_entry_copy(&mirror_path).await, self.read_entry_copy(&path).await) {
+            (Ok((_, bytes)), Err(ArchiveError::Damaged { path, reason })) => {
+                self.objects.write_verified(path.clone(), bytes).await?;
+                let report = DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() };
+                self.cluster.report_damage(report.clone());
+                Ok(Some(report))
+            }
+            (Err(ArchiveError::Damaged { .. }), Ok((_, bytes))) => {
+                self.objects.write_verified(mirror_path, bytes).await.map(|_| None)
+            }
+            (Ok(_), Ok(_)) | (Err(ArchiveError::Damaged { .. }), Err(ArchiveError::Damaged { .. })) => Ok(None),
+            (Err(error), _) | (_, Err(error)) => Err(error),
+        }
+    }
+
+    /// Repairs the entries that `shard` reads: all with `reads_all`, or else those that a listing lacks.
+    pub async fn repair_entries(&self, shard: &ShardView, reads_all: bool) -> Result<Vec<DamageReport>, ArchiveError> {
+        let mut repairs = Vec::new();
+        for source in self.list_sources(shard).await? {
+            let [originals, mirrors] = self.list_entry_copies(source, 0).await?;
+            let names = if reads_all { &originals | &mirrors } else { &originals ^ &mirrors };
+            repairs.extend(names.into_iter().map(|name| self.repair_entry(source, name)));
+        }
+        let reports: Vec<_> = stream::iter(repairs).buffered(MAX_CONCURRENT_READS).try_collect().await?;
+        Ok(reports.into_iter().flatten().collect())
+    }
+
+    /// Writes a new entry with the indexed extents of `shard` that no intact entry names.
+    pub async fn relist_extents(&self, shard: &ShardView) -> Result<Option<DamageReport>, ArchiveError> {
+        let mut extents = self.list_shard_extents(shard).await?;
+        if extents.is_empty() {
+            return Ok(None);
+        }
+        let named = self.list_named_extents(self.list_sources(shard).await?).await?;
+        extents.retain(|extent| !named.contains(&get_extent_id(extent)));
+        if extents.is_empty() {
+            return Ok(None);
+        }
+        let report = DamageReport {
+            kind: DamageKind::Index,
+            path: format!("catalog/{}", shard.id),
+            reason: format!("no intact entry named {} extents; they are listed again", extents.len()),
+            ranges: Vec::new(),
+        };
+        let entry = CatalogEntry { extents, replaced: Vec::new() };
+        self.commit_entry(shard.id, encode_envelope(&entry)).await?;
+        Ok(Some(report))
+    }
+}
