@@ -580,7 +580,7 @@ def verify_segment(encoded: bytes, keys: list[bytes]) -> Segment:
     for entry in entries:
         require(entry.type, "an entry has an empty type")
         require((entry.type == "cbb.genesis") == (entry.sequence == 0), "misplaced cbb.genesis")
-        if entry.type.startswith("cbb."):
+        if entry.type.startswith("cbb.") and not entry.type.startswith("cbb.schema:"):
             check_system_payload(entry.type, entry.payload)
     if first_sequence == 0:
         require(previous_hash == bytes(32), "previous_hash of entry 0 is not zero")

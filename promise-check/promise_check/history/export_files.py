@@ -3,6 +3,7 @@
 import base64
 import csv
 import json
+import re
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -30,7 +31,7 @@ def read_jsonl(path: Path) -> FileContents:
 def read_csv(path: Path) -> FileContents:
     with path.open(encoding="utf-8-sig", newline="") as file:
         events: list[dict[str, Any]] = [
-            {column: cell.removeprefix("'") for column, cell in row.items()}
+            {column: re.sub(r"(^|[;\t\r\n])'", r"\1", cell) for column, cell in row.items()}
             for row in csv.DictReader(file)
         ]
     for event in events:

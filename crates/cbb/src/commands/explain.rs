@@ -88,9 +88,13 @@ fn describe_ancestors(response: &AncestorsResponse) -> anyhow::Result<String> {
 
 fn describe_relation(first: &str, second: &str, response: &RelationResponse) -> anyhow::Result<String> {
     let basis = response.time_basis.as_deref().unwrap_or_default().replace('_', " ");
+    let path_basis = match response.proven_by_hashes {
+        true => "along this hash path",
+        false => "by signed sequence numbers only; hashes do not prove it",
+    };
     let sentence = match response.relation.as_str() {
-        "happened_before" => format!("{first} happened before {second}, along this hash path:"),
-        "happened_after" => format!("{first} happened after {second}, along this hash path:"),
+        "happened_before" => format!("{first} happened before {second}, {path_basis}:"),
+        "happened_after" => format!("{first} happened after {second}, {path_basis}:"),
         "earlier_by_time" => {
             format!("{first} is earlier than {second} by {basis} time bounds; no hash path was found.")
         }
@@ -104,8 +108,7 @@ fn describe_relation(first: &str, second: &str, response: &RelationResponse) -> 
         text += &format!("\n{}", EventTable::new(&response.time_zone)?.format_events(&response.path));
     }
     if response.edges.iter().any(|edge| edge == "chain_with_omissions") {
-        text +=
-            "\nSome entries between two steps of one chain were not read; their sequence numbers order those steps.\n";
+        text += "\nSome entries between two steps of one chain are missing or were not read, and could hide a fork.\n";
     }
     if !response.search_complete {
         text += "A path may exist through entries that were not searched.\n";

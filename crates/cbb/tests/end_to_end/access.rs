@@ -103,18 +103,19 @@ async fn site_scope_hides_and_protects_other_sites() {
     assert_eq!(list_field(&run("site list --format json").await.parse_json()["sites"], "name"), ["plant"]);
     assert_eq!(list_field(&run("status --format json").await.parse_json()["sites"], "name"), ["plant"]);
     assert_eq!(list_field(&run("robot list --format json").await.parse_json()["robots"], "name"), ["cart"]);
-    assert_eq!(list_field(&run("audit --format json").await.parse_json()["entries"], "site"), ["plant"; 2]);
+    assert_eq!(list_field(&run("audit --format json").await.parse_json()["entries"], "site"), ["plant"; 3]);
     assert_eq!(list_field(&run("token list --format json").await.parse_json()["tokens"], "name"), ["local"]);
     run(&format!("query --site plant {WINDOW}")).await.assert_success();
     for command in [
         &format!("query --site depot {WINDOW}"),
-        "robot revoke lift",
-        "robot move lift --site plant",
         "robot move cart --site depot",
         "robot invite other --site depot",
         "token create wider --role investigator --site plant --site depot",
     ] {
         run(command).await.assert_error(1, "no access to site \"depot\"");
+    }
+    for command in ["robot revoke lift", "robot move lift --site plant"] {
+        run(command).await.assert_error(1, "no access to the site of robot \"lift\"");
     }
     run("robot enroll lift --site plant --replace --robot-dir stolen").await.assert_error(2, "at another site");
     run("token create wider --role investigator").await.assert_error(1, "restricted to sites");

@@ -18,4 +18,5 @@ mod registry;
 mod robot_faults;
 mod robot_session;
 mod simulation;
+mod site_scope;
 mod transparency;

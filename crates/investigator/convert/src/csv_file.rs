@@ -1,5 +1,6 @@
 //! CSV whose text a spreadsheet neither evaluates nor converts.
 
+use std::borrow::Cow;
 use std::ops::Range;
 
 use base64::Engine;
@@ -15,6 +16,9 @@ wall_time,saved,context,unsealed,after_revocation,urgent,retained,observed,redac
 subjects,citations,payload,payload_base64\r\n";
 /// Excel continues a cell of over 32,767 characters as a new cell, which it may evaluate.
 const MAX_PAYLOAD_TEXT_BYTES: usize = 32_000;
+/// A spreadsheet whose delimiter is not the comma ignores this file's quotes, and starts a cell after these.
+const SEPARATORS: [char; 4] = [';', '\t', '\r', '\n'];
+const FORMULA_STARTS: [char; 8] = ['=', '+', '-', '@', '＝', '＋', '－', '＠'];
 /// The words that a spreadsheet accepts inside a number, a date or a time.
 const VALUE_WORDS: [&str; 28] = [
     "e",
@@ -127,14 +131,22 @@ impl Row {
         if event.citations().len() > 0 {
             write_citation_array(event, &mut self.cell);
         }
-        self.push_cell();
+        self.push_json_cell();
         let payload = payload.unwrap_or_default();
         self.push_text(decode_text(payload).filter(|text| text.len() <= MAX_PAYLOAD_TEXT_BYTES).unwrap_or_default());
         let mut base64_text = std::mem::take(&mut self.base64_text);
         base64_text.clear();
         BASE64_STANDARD.encode_string(payload, &mut base64_text);
-        self.push_text(&base64_text);
+        self.push_guarded(&base64_text, needs_apostrophe(&base64_text));
         self.base64_text = base64_text;
+    }
+
+    /// Pushes the JSON in `cell`, in which a semicolon can only be part of a string.
+    fn push_json_cell(&mut self) {
+        if self.cell.contains(&b';') {
+            self.cell = Vec::from_iter(self.cell.split(|&byte| byte == b';')).join(&br"\u003b"[..]);
+        }
+        self.push_cell();
     }
 
     fn push_cell(&mut self) {
@@ -143,7 +155,12 @@ impl Row {
     }
 
     fn push_text(&mut self, text: &str) {
-        if !needs_apostrophe(text) {
+        let escaped = escape_formulas(text);
+        self.push_guarded(&escaped, needs_apostrophe(text) && !escaped.starts_with('\''));
+    }
+
+    fn push_guarded(&mut self, text: &str, has_apostrophe: bool) {
+        if !has_apostrophe {
             return self.cells.push_field(text.as_bytes());
         }
         self.cell.push(b'\'');
@@ -172,8 +189,22 @@ impl Row {
         if let Some(value) = value {
             serde_json::to_writer(&mut self.cell, &value).expect("writing to a Vec cannot fail");
         }
-        self.push_cell();
+        self.push_json_cell();
     }
+}
+
+/// Inserts an apostrophe wherever a spreadsheet could start a formula in `text`: at its start, and after
+/// each of [`SEPARATORS`]. Removing one apostrophe at each of those positions restores `text`.
+pub fn escape_formulas(text: &str) -> Cow<'_, str> {
+    let is_skipped =
+        |character: char| character == '"' || (character.is_whitespace() && !SEPARATORS.contains(&character));
+    let is_unsafe =
+        |part: &str| part.starts_with('\'') || part.trim_start_matches(is_skipped).starts_with(FORMULA_STARTS);
+    let has_separator = text.bytes().fold(false, |is_found, byte| is_found | (byte == b';') | (byte < b' '));
+    if !has_separator && !is_unsafe(text) {
+        return Cow::Borrowed(text);
+    }
+    text.split_inclusive(SEPARATORS).flat_map(|part| [if is_unsafe(part) { "'" } else { "" }, part]).collect()
 }
 
 /// Returns whether a spreadsheet could read `text` as a formula, a number, a date or a Boolean.
@@ -181,7 +212,7 @@ impl Row {
 fn needs_apostrophe(text: &str) -> bool {
     match text.chars().next() {
         None | Some('{' | '[') => false,
-        Some('=' | '+' | '-' | '@' | '\'' | '#' | '＝' | '＋' | '－' | '＠') => true,
+        Some(first) if matches!(first, '\'' | '#') || FORMULA_STARTS.contains(&first) => true,
         Some(first) if first.is_whitespace() || first.is_control() => true,
         Some(_) if ["true", "false"].iter().any(|word| text.eq_ignore_ascii_case(word)) => true,
         Some(_) => {
@@ -194,7 +225,20 @@ fn needs_apostrophe(text: &str) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use super::needs_apostrophe;
+    use super::{escape_formulas, needs_apostrophe};
+
+    #[test]
+    fn escapes_a_formula_after_each_separator() {
+        for (text, expected) in [
+            ("x;=1+1;y", "x;'=1+1;y"),
+            ("x\t@A1\r\n+1", "x\t'@A1\r\n'+1"),
+            ("x; \"=1\";'a", "x;' \"=1\";''a"),
+            ("-1;;＝1", "'-1;;'＝1"),
+            ("a;b\n  \"c\": -1;", "a;b\n  \"c\": -1;"),
+        ] {
+            assert_eq!(escape_formulas(text), expected);
+        }
+    }
 
     #[test]
     fn protects_formulas_numbers_and_dates() {

@@ -8,7 +8,7 @@ mod parquet_file;
 mod perfetto_file;
 mod table;
 
-pub use csv_file::CsvEncoder;
+pub use csv_file::{CsvEncoder, escape_formulas};
 pub use encoder::{ExportError, FileEncoder, split_into_parts};
 pub use mcap_file::McapEncoder;
 pub use parquet_file::ParquetEncoder;

@@ -31,8 +31,10 @@ pub struct Answer {
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
     /// One element per lane.
     pub(crate) payloads: Arc<[Mutex<LanePayloads>]>,
-    /// The events of [`Answer::withhold_context_payloads`], sorted.
+    /// The entries whose payload is outside the caller's [`SiteScope`](crate::SiteScope), sorted.
     pub(crate) withheld: Vec<EventId>,
+    /// The entries whose header is outside it too, sorted.
+    pub(crate) hidden: Vec<EventId>,
 }
 
 /// Authenticates `evidence` and answers its selection.
@@ -84,6 +86,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
         excerpted_robots,
         payloads,
         withheld: Vec::new(),
+        hidden: Vec::new(),
     };
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
@@ -141,6 +144,13 @@ fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> V
 }
 
 impl Answer {
+    /// Applies a change of context entries to [`Listing::Omitted`].
+    pub(crate) fn remove_omitted_events(&mut self) {
+        let listed_count = self.listed.len();
+        self.listed.retain(|&id| self.listings.get(id) != Listing::Omitted);
+        self.summary.context_count -= listed_count - self.listed.len();
+    }
+
     /// Returns the number of listed events, context included.
     pub fn len(&self) -> usize {
         self.listed.len()

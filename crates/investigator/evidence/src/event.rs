@@ -64,6 +64,11 @@ impl<'a> Event<'a> {
         &self.robot.record.name
     }
 
+    /// The registry's state for the robot.
+    pub fn robot_record(&self) -> &'a crate::RobotRecord {
+        &self.robot.record
+    }
+
     /// The chain's id.
     pub fn chain(&self) -> ChainId {
         self.branch.chain
@@ -187,6 +192,11 @@ impl<'a> Event<'a> {
     #[inline]
     pub(crate) fn is_withheld(&self) -> bool {
         self.answer.withheld.binary_search(&self.id).is_ok()
+    }
+
+    /// Whether the entry is of another site than the caller's, and is loaded only to order other entries.
+    pub fn is_hidden(&self) -> bool {
+        self.answer.hidden.binary_search(&self.id).is_ok()
     }
 
     /// Whether the entry is flagged as urgent.

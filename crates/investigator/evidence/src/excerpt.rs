@@ -70,9 +70,12 @@ impl DecodedRobot {
     }
 
     fn can_be_excerpted(&self, header: &EvidenceHeader) -> bool {
-        !self.is_accountable(header)
-            && list_boot_ends(&self.presence_seals).next().is_none()
-            && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
+        self.gives_only_context(header) && matches!(&self.branches[..], [trunk] if trunk.class == StreamClass::Sealed)
+    }
+
+    /// Returns whether no claim of the answer depends on the robot's segments.
+    pub(crate) fn gives_only_context(&self, header: &EvidenceHeader) -> bool {
+        !self.is_accountable(header) && list_boot_ends(&self.presence_seals).next().is_none()
     }
 
     /// Returns whether the robot's entries are excerpts.

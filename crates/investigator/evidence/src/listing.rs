@@ -91,7 +91,7 @@ impl Listings {
         let mut citations = builder.list_result_citations();
         builder.list_retained();
         builder.listings.outlined = OutlinedTargets::new(robots, table);
-        std::mem::take(&mut builder.listings.outlined.loaded).into_iter().for_each(|id| builder.add_context(id));
+        builder.listings.outlined.loaded.clone().into_iter().for_each(|id| builder.add_context(id));
         for depth in 1..=header.context_depth {
             builder.list_targets(&citations);
             citations.clear();

@@ -2,7 +2,6 @@
 
 use std::sync::{Arc, Mutex, OnceLock, Weak};
 
-use cbb_format::system::is_system_type;
 use cbb_format::{DecodedSegment, Entry, FormatError, Payload};
 
 use crate::{Answer, Event, EvidenceError};
@@ -93,13 +92,6 @@ impl<'a> PayloadReader<'a> {
 }
 
 impl Answer {
-    /// Redacts, in every output of this answer, the context events for which `is_withheld` holds.
-    pub fn withhold_context_payloads(&mut self, is_withheld: impl Fn(&Event<'_>) -> bool) {
-        let context = self.iter_by_chain().filter(|event| event.is_context() && !is_system_type(event.event_type()));
-        self.withheld = context.filter(is_withheld).map(|event| event.id()).collect();
-        self.withheld.sort_unstable();
-    }
-
     /// Returns about how much memory the payload readers of this answer share.
     pub fn estimate_payload_cache_bytes(&self) -> usize {
         let get_largest_length = |robot: &crate::DecodedRobot| {

@@ -39,17 +39,22 @@ impl EvidenceHeader {
 }
 
 impl RobotRecord {
-    /// Describes `robot`, with the defects that its recorded findings report.
-    pub fn from_registry(state: &ControlState, robot: &Robot) -> Self {
+    /// Describes only where `robot` has been.
+    pub fn from_placements(state: &ControlState, robot: &Robot) -> Self {
         let ends = robot.site_history.iter().skip(1).map(|next| Some(next.since)).chain([robot.retired_at]);
         let placements = robot.site_history.iter().zip(ends).map(|(stay, to)| Placement {
             site: state.sites.get(stay.site).map(|site| site.name.clone()).unwrap_or_default(),
             from: stay.since,
             to,
         });
+        Self { placements: placements.collect(), ..Self::default() }
+    }
+
+    /// Describes `robot`, with the defects that its recorded findings report.
+    pub fn from_registry(state: &ControlState, robot: &Robot) -> Self {
         Self {
             name: robot.name.clone(),
-            placements: placements.collect(),
+            placements: Self::from_placements(state, robot).placements,
             keys: robot.keys.iter().map(|key| key.public_key).collect(),
             chains: robot
                 .chains

@@ -244,17 +244,8 @@ impl DecodedRobot {
     }
 
     /// Returns the parts of `window` whose events belong to the selected site.
-    ///
-    /// Only a move bounds them. Events from before an enrolment or after a retirement are evidence.
     pub(crate) fn list_event_windows(&self, header: &EvidenceHeader, window: Window) -> Vec<Window> {
-        let mut record = RobotRecord { placements: self.record.placements.clone(), ..RobotRecord::default() };
-        if let Some(first) = record.placements.first_mut() {
-            first.from = i64::MIN;
-        }
-        if let Some(last) = record.placements.last_mut() {
-            last.to = None;
-        }
-        record.list_site_windows(&header.selection.site, window)
+        crate::SiteScope::Sites([header.selection.site.clone()].into()).list_windows(&self.record, window)
     }
 
     fn index_branch(&self, branch: &Branch, header: &EvidenceHeader, windows: &[Window]) -> BranchIndex {

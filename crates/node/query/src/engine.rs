@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cbb_causality::Window;
 use cbb_consensus::Control;
-use cbb_evidence::{Answer, EvidenceError, Selection};
+use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
 use cbb_format::{ChainId, NodeId, RobotId, TimeInterval};
 use cbb_platform::Platform;
 use cbb_protocol::Mesh;
@@ -205,6 +205,32 @@ impl QueryEngine {
         }))
     }
 
+    /// Returns the interface that answers a caller who may read `sites`.
+    pub fn with_scope(&self, sites: SiteScope) -> ScopedEngine {
+        ScopedEngine(self.0.clone(), Arc::new(sites))
+    }
+
+    /// Returns the counters.
+    pub fn get_stats(&self) -> &QueryStats {
+        &self.0.stats
+    }
+
+    /// Returns the memory that queries hold.
+    pub fn get_reserved_bytes(&self) -> u64 {
+        self.0.responder.budget.get_reserved_bytes()
+    }
+
+    /// Returns the size of the spill files.
+    pub fn get_spilled_bytes(&self) -> u64 {
+        self.0.responder.spilled_bytes.load(Ordering::Relaxed)
+    }
+}
+
+/// The only source of answers. Each has no more than its [`SiteScope`] permits, in every encoding.
+#[derive(Clone)]
+pub struct ScopedEngine(pub(crate) Arc<Engine>, Arc<SiteScope>);
+
+impl ScopedEngine {
     /// Answers `selection`. Dropping the future or the result cancels the work.
     pub async fn run_query(&self, selection: Selection) -> Result<QueryResult, QueryError> {
         let selection = &selection;
@@ -224,21 +250,6 @@ impl QueryEngine {
     pub async fn search(&self, search: Search) -> Result<(QueryResult, EventList), QueryError> {
         let search = &search;
         self.run_attempts(|session| async move { (session.search(search).await, session) }).await
-    }
-
-    /// Returns the counters.
-    pub fn get_stats(&self) -> &QueryStats {
-        &self.0.stats
-    }
-
-    /// Returns the memory that queries hold.
-    pub fn get_reserved_bytes(&self) -> u64 {
-        self.0.responder.budget.get_reserved_bytes()
-    }
-
-    /// Returns the size of the spill files.
-    pub fn get_spilled_bytes(&self) -> u64 {
-        self.0.responder.spilled_bytes.load(Ordering::Relaxed)
     }
 
     /// Admits a query, and counts its outcome.
@@ -332,6 +343,7 @@ impl QueryEngine {
         timer.end_phase("registry");
         Session {
             timer,
+            sites: self.1.clone(),
             holders: Arc::new(HolderClient::new(engine.clone())),
             is_state_confirmed,
             state: engine.control.get_state(),

@@ -9,6 +9,9 @@ pub enum QueryError {
     /// The request names a site, robot, zone or event that the cluster does not know.
     #[error("{0}")]
     NotFound(String),
+    /// The answer would disclose what a robot recorded at another site than the caller's.
+    #[error("the answer involves an event outside the caller's sites")]
+    OutsideScope,
     /// The result does not fit the node's memory limit for queries.
     #[error(
         "the result needs at least {} MiB of memory, and the limit is {} MiB: \

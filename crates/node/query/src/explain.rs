@@ -1,7 +1,6 @@
 //! What led to one event, and how two events are ordered.
 
 use std::collections::BTreeSet;
-use std::sync::Arc;
 
 use cbb_evidence::{Answer, EdgeKind, Event, EventId, Reason, RelationKind, Selection, TimeBasis};
 use cbb_format::system::is_system_type;
@@ -74,6 +73,10 @@ impl EventReference {
                 false => format!("there is no event {robot}:{sequence} in the evidence"),
             }));
         }
+        events.retain(|event| !event.is_hidden());
+        if events.is_empty() {
+            return Err(QueryError::OutsideScope);
+        }
         let candidates = list_events(&events);
         events.retain(|event| event.hash().to_string().starts_with(hash_prefix));
         match events[..] {
@@ -116,6 +119,8 @@ struct RelationFields {
     time_zone: String,
     /// False if a path may exist that was not found.
     search_complete: bool,
+    /// Whether an unbroken path of hashes proves the relation.
+    proven_by_hashes: bool,
     /// How each step of the path follows from the one before.
     edges: Vec<EdgeKind>,
 }
@@ -158,6 +163,9 @@ impl Question {
             }
             Self::Relation(first, second) => {
                 let mut relation = answer.relate(first.resolve(answer)?.id(), second.resolve(answer)?.id());
+                if relation.path.iter().any(|step| answer.get_event_by_id(step.node).is_hidden()) {
+                    return Err(QueryError::OutsideScope);
+                }
                 let is_doubtful = relation.path.iter().any(|step| {
                     step.edge == EdgeKind::ChainWithOmissions && is_forked(answer, answer.get_event_by_id(step.node))
                 });
@@ -168,6 +176,8 @@ impl Question {
                     relation: relation.kind,
                     time_basis: relation.time_basis,
                     time_zone,
+                    proven_by_hashes: !relation.path.is_empty()
+                        && relation.path.iter().all(|step| step.edge != EdgeKind::ChainWithOmissions),
                     search_complete: !relation.path.is_empty() || (is_exhaustive && !is_doubtful),
                     edges: relation.path.iter().map(|step| step.edge).collect(),
                 };
@@ -187,7 +197,8 @@ fn is_forked(answer: &Answer, event: Event<'_>) -> bool {
 
 /// Returns `event`, the entries that it cites and its latest `limit` ancestors, and whether it has more.
 fn list_ancestors<'a>(answer: &'a Answer, event: Event<'a>, limit: usize) -> (Vec<Event<'a>>, bool) {
-    let mut events = answer.list_ancestors(event.id(), limit + 1, |event| !is_system_type(event.event_type()));
+    let mut events =
+        answer.list_ancestors(event.id(), limit + 1, |it| !is_system_type(it.event_type()) && !it.is_hidden());
     let is_truncated = events.len() > limit;
     events.truncate(limit);
     events.extend(event.citations().filter_map(|citation| citation.target).map(|id| answer.get_event_by_id(id)));
@@ -198,8 +209,12 @@ fn list_ancestors<'a>(answer: &'a Answer, event: Event<'a>, limit: usize) -> (Ve
 impl Session {
     pub(crate) async fn explain(&self, question: &Question) -> Result<(Answer, EventList), QueryError> {
         let references = question.list_references();
-        let site = self.find_robot(&references[0].robot)?.get_site().and_then(|site| self.state.sites.get(site));
-        let site = site.expect("a robot that has a name has a site");
+        let find_last_site = |reference: &&EventReference| {
+            let stays = self.find_robot(&reference.robot)?.site_history.iter();
+            let mut sites = stays.filter_map(|stay| self.state.sites.get(stay.site));
+            sites.rfind(|site| self.sites.contains(&site.name)).ok_or(QueryError::OutsideScope)
+        };
+        let site = references.iter().map(find_last_site).collect::<Result<Vec<_>, _>>()?[0];
         // No robot is in the site at this time, so every entry is loaded as context only.
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
         let mut entries = EntrySet::default();
@@ -214,6 +229,7 @@ impl Session {
             Err(QueryError::NotFound(cause)) if !loader.header.is_fork_absence_confirmed => {
                 Err(QueryError::Unavailable(format!("too few replicas answered, and {cause}")))
             }
+            Ok(event) if !self.sites.overlaps(event.robot_record(), event.interval()) => Err(QueryError::OutsideScope),
             result => result,
         };
         let (answer, is_exhaustive) = match question {
@@ -257,7 +273,9 @@ async fn load_ancestors(
         loader.load_entries(entries).await?;
         let mut answer = loader.take_snapshot().await?;
         let (events, is_truncated) = list_ancestors(&answer, reference.resolve(&answer)?, limit);
-        let cited = events.iter().flat_map(|event| event.citations()).map(|citation| *citation.token);
+        // What led to an event of another site is not the caller's to know.
+        let own_events = events.iter().filter(|it| loader.session.sites.overlaps(it.robot_record(), it.interval()));
+        let cited = own_events.clone().flat_map(|event| event.citations()).map(|citation| *citation.token);
         new_tokens.extend(cited.filter(|token| reached.insert(*token)));
         // An idle robot records only heartbeats, so its previous event can be far back.
         let has_earlier_entries = reached.iter().any(|token| token.sequence > lookback);
@@ -266,7 +284,7 @@ async fn load_ancestors(
             new_tokens.extend(&reached);
         }
         if new_tokens.is_empty() {
-            let ids: Vec<EventId> = events.iter().map(Event::id).collect();
+            let ids: Vec<EventId> = own_events.map(Event::id).collect();
             answer.mark_targets_as_looked_up(&ids);
         }
         if new_tokens.is_empty() || round == MAX_ANCESTOR_ROUNDS {
@@ -313,15 +331,6 @@ async fn load_path(
         }
     }
     Ok((loader.take_snapshot().await?, is_exhaustive))
-}
-
-impl Loader<'_> {
-    /// Orders a copy of the entries that are loaded so far.
-    async fn take_snapshot(&mut self) -> Result<Answer, QueryError> {
-        self.load_cited_records().await?;
-        let header = Arc::unwrap_or_clone(self.header.clone());
-        Ok(self.inspect_robots(move |_, robots| cbb_evidence::assemble(header, robots.to_vec())).await?)
-    }
 }
 
 #[cfg(test)]

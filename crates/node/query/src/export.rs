@@ -20,7 +20,7 @@ use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
 use crate::plan::RobotPlan;
 use crate::seal_proofs::SealProofs;
 use crate::session::Session;
-use crate::{QueryEngine, QueryError, QueryResult};
+use crate::{QueryError, QueryResult, ScopedEngine};
 
 /// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers
 /// an election, and another replica's takeover of a shard's trees.
@@ -45,7 +45,7 @@ pub struct BundleSources {
     is_retryable: bool,
 }
 
-impl QueryEngine {
+impl ScopedEngine {
     /// Answers `selection` for a bundle.
     ///
     /// Without witnesses, the bundle has proofs of what is logged already, and nothing waits.
@@ -159,6 +159,10 @@ async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, 
         let (id, header) = (session.find_robot(&robot.record.name)?.id, loader.header.clone());
         let decode = move || decode_robot(&header, robot, DecodeOptions::default());
         loader.robots.insert(id, session.engine.platform.run_blocking(WorkClass::Query, decode).await?);
+    }
+    // The proof holds the headers of all these entries.
+    if loader.robots.values().any(|robot| session.sites.excludes_any_entry(robot)) {
+        return Err(QueryError::OutsideScope);
     }
     Ok(loader)
 }

@@ -23,6 +23,9 @@ impl Session {
     /// Checks that the cluster knows every name in `selection`, and returns its site.
     pub(crate) async fn resolve_selection(&self, selection: &Selection) -> Result<&Site, QueryError> {
         selection.validate().map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        if !self.sites.contains(&selection.site) {
+            return Err(QueryError::OutsideScope);
+        }
         let site = self.state.sites.get_by_name(&selection.site);
         let site = site.ok_or_else(|| QueryError::NotFound(format!("unknown site {:?}", selection.site)))?;
         for name in &selection.robots {

@@ -47,7 +47,7 @@ mod timing;
 mod views;
 mod window_search;
 
-pub use engine::{QueryEngine, QueryOptions, QueryStats};
+pub use engine::{QueryEngine, QueryOptions, QueryStats, ScopedEngine};
 pub use error::QueryError;
 pub use event_list::EventList;
 pub use explain::{EventReference, Question};

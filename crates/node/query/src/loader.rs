@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use cbb_control_state::{Robot, Site};
 use cbb_evidence::{
-    Answer, CitedEntry, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader, EvidenceSegment,
-    FindingRecord, RobotEvidence, SegmentBatch, Selection, decode_robot,
+    Answer, Assembler, CitedEntry, DecodeOptions, DecodedRobot, DefectRecord, EvidenceError, EvidenceHeader,
+    EvidenceSegment, FindingRecord, RobotEvidence, SegmentBatch, Selection, decode_robot,
 };
 use cbb_format::{ChainId, CitationDigest, Finding, NameHash, RobotId, SequenceRange, SequenceSet};
 use cbb_platform::WorkClass;
@@ -329,13 +329,19 @@ impl<'a> Loader<'a> {
         result
     }
 
+    /// Orders a copy of the entries that are loaded so far.
+    pub(crate) async fn take_snapshot(&mut self) -> Result<Answer, QueryError> {
+        self.load_cited_records().await?;
+        let (header, sites) = (Arc::unwrap_or_clone(self.header.clone()), self.session.sites.clone());
+        Ok(self
+            .inspect_robots(move |_, robots| sites.assemble(cbb_evidence::assemble, header, robots.to_vec()))
+            .await?)
+    }
+
     /// Turns the loaded robots into an answer with `assemble`.
-    pub(crate) async fn finish(
-        self,
-        assemble: fn(EvidenceHeader, Vec<DecodedRobot>) -> Result<Answer, EvidenceError>,
-    ) -> Result<Answer, QueryError> {
-        let (header, robots) = (Arc::unwrap_or_clone(self.header), self.robots);
-        let job = move || assemble(header, robots.into_values().collect());
+    pub(crate) async fn finish(self, assemble: Assembler) -> Result<Answer, QueryError> {
+        let (header, robots, sites) = (Arc::unwrap_or_clone(self.header), self.robots, self.session.sites.clone());
+        let job = move || sites.assemble(assemble, header, robots.into_values().collect());
         let answer = self.session.engine.platform.run_blocking(WorkClass::Query, job).await?;
         self.session.timer.end_phase("order");
         Ok(answer)

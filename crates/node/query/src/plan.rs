@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{ReplicaSet, Robot, Shard};
+use cbb_evidence::{Interval, RobotRecord};
 use cbb_format::{NodeId, SequenceSet, StreamKey};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
@@ -68,12 +69,42 @@ impl RobotPlan {
 }
 
 impl Session {
-    /// Returns a plan for each robot of `needs`, ordered by shard.
+    /// Returns a plan for each robot of `needs`. It leaves out the parts of the window that a robot
+    /// spent outside the caller's sites, because a bundle holds the header of every entry that is read.
     pub(crate) async fn plan_reads(
         &self,
         scope: &Scope,
-        needs: Vec<(Arc<Robot>, Need)>,
+        mut needs: Vec<(Arc<Robot>, Need)>,
     ) -> Result<Vec<RobotPlan>, QueryError> {
+        let get_record = |robot: &Robot| RobotRecord::from_placements(&self.state, robot);
+        let window = Interval::new(scope.window.from, scope.window.to);
+        let moved = Vec::from_iter(needs.extract_if(.., |(robot, need)| {
+            robot.site_history.len() > 1
+                && !matches!(need, Need::Entries(_))
+                && !self.sites.covers(&get_record(robot), window)
+        }));
+        let plan_moved = |(robot, mut need): (Arc<Robot>, Need)| async move {
+            if let Need::Window { accepts_seals } = &mut need {
+                *accepts_seals = false;
+            }
+            let mut plan = RobotPlan::new(robot.clone(), true);
+            for window in self.sites.list_windows(&get_record(&robot), scope.window) {
+                let needs = vec![(robot.clone(), need.clone())];
+                for part in self.plan_shards(&Scope { window, ..scope.clone() }, needs).await? {
+                    plan.has_subjects |= part.has_subjects;
+                    plan.spans_window |= part.spans_window;
+                    plan.extend(part);
+                }
+            }
+            Ok(plan)
+        };
+        let moved = try_join_all(Vec::from_iter(moved.into_iter().map(plan_moved)));
+        let (mut plans, moved_plans) = futures::try_join!(self.plan_shards(scope, needs), moved)?;
+        plans.extend(moved_plans);
+        Ok(plans)
+    }
+
+    async fn plan_shards(&self, scope: &Scope, needs: Vec<(Arc<Robot>, Need)>) -> Result<Vec<RobotPlan>, QueryError> {
         let start_shard = |(shard, needs): (&Shard, _)| {
             let (scope, shard) = (scope.clone(), shard.clone());
             self.spawn(async move |session| session.plan_shard(&scope, &shard, needs).await)

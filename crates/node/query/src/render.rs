@@ -126,12 +126,6 @@ impl QueryResult {
         (*self.charged).as_ref()
     }
 
-    /// Applies [`Answer::withhold_context_payloads`].
-    pub fn withhold_context_payloads(&mut self, is_withheld: impl Fn(&cbb_evidence::Event<'_>) -> bool) {
-        let contents = Arc::get_mut(&mut self.charged).and_then(|charged| charged.contents.as_mut());
-        contents.expect("only a body shares the answer").0.withhold_context_payloads(is_withheld);
-    }
-
     /// Starts streaming what `encode` produces from the answer.
     pub fn into_body(self, encode: impl FnOnce(Platform, Arc<ChargedAnswer>) -> Body) -> Body {
         let source = encode(self.engine.platform.clone(), self.charged);

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{Robot, Shard};
-use cbb_evidence::{Answer, Event, EventId, Reason, Selection};
+use cbb_evidence::{Answer, Event, EventId, Reason, RobotRecord, Selection, SiteScope, Window};
 use cbb_format::{RobotId, SequenceRange, StreamClass, StreamKey};
 use futures::future::try_join_all;
 use serde::Serialize;
@@ -102,6 +102,7 @@ impl Search {
         let (mut ids, mut payloads) = (Vec::new(), answer.payload_reader());
         for event in events {
             let is_match = event.interval().overlaps(self.selection.window())
+                && event.robot_record().iter_sites(event.interval()).any(|site| site == self.selection.site)
                 && self.selection.accepts_robot(event.robot())
                 && self.filter.matches_header(
                     event.event_type(),
@@ -144,17 +145,26 @@ impl Session {
         let site = self.resolve_selection(selection).await?;
         // No robot is in the site at this time, so the matches are loaded without any coverage.
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
-        let scope = Scope { window: selection.window(), ..loader.scope.clone() };
         let robots = (self.state.robots.iter_site(site.id)).filter(|robot| {
             robot.was_in_site(site.id, selection.from, selection.to) && selection.accepts_robot(&robot.name)
         });
-        let groups = self.group_by_shard(robots.map(|robot| (robot.clone(), ())));
+        // A robot that moved is scanned only while it was in the site, so that no other match fills the limit.
+        let (site_scope, mut robots_by_window) = (SiteScope::Sites([site.name.clone()].into()), BTreeMap::new());
+        for robot in robots {
+            let record = RobotRecord::from_placements(&self.state, robot);
+            for Window { from, to } in site_scope.list_windows(&record, selection.window()) {
+                robots_by_window.entry((from, to)).or_insert_with(Vec::new).push((robot.clone(), ()));
+            }
+        }
+        let groups = robots_by_window.into_iter().flat_map(|((from, to), robots)| {
+            let scope = Scope { window: Window { from, to }, ..loader.scope.clone() };
+            self.group_by_shard(robots).into_iter().map(move |(shard, robots)| (shard, robots, scope.clone()))
+        });
         // One match beyond the limit shows that there are more.
         let mut best =
             BestMatches { matches: Vec::new(), limit: search.limit + 1, is_newest_first: search.is_newest_first };
-        let scans = groups
-            .into_iter()
-            .map(|(shard, robots)| self.scan_shard(shard, robots, &scope, &search.filter, best.clone()));
+        let scans =
+            groups.map(|(shard, robots, scope)| self.scan_shard(shard, robots, scope, &search.filter, best.clone()));
         let (mut reasons, mut is_timed_out) = (BTreeMap::new(), false);
         for scan in try_join_all(scans.collect::<Vec<_>>()).await? {
             best.add(scan.best.matches);
@@ -188,7 +198,7 @@ impl Session {
         &self,
         shard: &Shard,
         robots: Vec<(Arc<Robot>, ())>,
-        scope: &Scope,
+        scope: Scope,
         filter: &EventFilter,
         best: BestMatches,
     ) -> Result<ShardScan, QueryError> {

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet, Robot, Shard};
+use cbb_evidence::SiteScope;
 use cbb_format::{ChainId, NodeId};
 use cbb_protocol::Rpc;
 use futures::FutureExt;
@@ -30,6 +31,8 @@ const NEWER_VERSION_TIMEOUT: Duration = Duration::from_secs(1);
 pub(crate) struct Session {
     pub(crate) engine: Arc<Engine>,
     pub(crate) state: Arc<ControlState>,
+    /// The sites that the caller may read.
+    pub(crate) sites: Arc<SiteScope>,
     pub(crate) is_state_confirmed: bool,
     pub(crate) reservation: Arc<Reservation>,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.

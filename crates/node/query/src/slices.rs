@@ -19,7 +19,7 @@ use tokio::sync::OwnedSemaphorePermit;
 use crate::loader::{Loader, estimate_plan_memory};
 use crate::render::encode_events;
 use crate::session::Session;
-use crate::{Body, JsonLayout, QueryEngine, QueryError, QueryResult};
+use crate::{Body, JsonLayout, QueryError, QueryResult, ScopedEngine};
 
 /// The most entries that one query reads. The first pass over them takes about a minute.
 const MAX_SLICED_ENTRIES: u64 = 100_000_000;
@@ -42,7 +42,7 @@ struct Slice {
 
 /// A result whose coverage is known, and whose events are read when they are sent.
 pub struct SlicedResult {
-    engine: QueryEngine,
+    engine: ScopedEngine,
     /// Names robots in place of any area.
     selection: Selection,
     summary: AnswerSummary,
@@ -50,8 +50,8 @@ pub struct SlicedResult {
     slot: OwnedSemaphorePermit,
 }
 
-impl QueryEngine {
-    /// Answers a `selection` that [`QueryEngine::run_query`] has refused as too large. The result has
+impl ScopedEngine {
+    /// Answers a `selection` that [`ScopedEngine::run_query`] has refused as too large. The result has
     /// no cited context.
     pub async fn run_sliced_query(&self, mut selection: Selection) -> Result<SlicedResult, QueryError> {
         let slot = self.acquire_open_slot()?;
@@ -249,21 +249,20 @@ impl SlicedResult {
         &self.summary
     }
 
-    /// Starts streaming the result as JSON. One slice at a time is in memory, and passes through `redact`.
-    pub fn into_json(self, layout: JsonLayout, redact: impl Fn(&mut QueryResult) + Send + Sync + 'static) -> Body {
+    /// Starts streaming the result as JSON. One slice at a time is in memory.
+    pub fn into_json(self, layout: JsonLayout) -> Body {
         let Self { engine, selection, summary, slices, slot } = self;
         let prefix = layout.encode_prefix(&summary);
-        let source = (engine, selection, summary, redact, slot);
+        let source = (engine, selection, summary, slot);
         let bodies =
             stream::try_unfold((source, slices.into_iter(), true), move |(source, mut slices, is_first)| async move {
                 let Some(Slice { window, ranges }) = slices.next() else {
                     return Ok(None);
                 };
-                let (engine, selection, summary, redact, _) = &source;
-                let mut result =
+                let (engine, selection, summary, _) = &source;
+                let result =
                     engine.run_query(Selection { from: window.from, to: window.to, ..selection.clone() }).await?;
                 check_coverage(&result, summary)?;
-                redact(&mut result);
                 let list_ids = move || {
                     let mut lanes = BTreeMap::new();
                     let is_listed = |event: &Event<'_>| {

@@ -194,7 +194,7 @@ pub(crate) async fn collect_metrics(node: &Node) -> Snapshot {
     add_ingest_metrics(&mut metrics, node);
     add_storage_and_query_metrics(&mut metrics, node);
     if node.control.is_leader() {
-        add_cluster_metrics(&mut metrics, &collect_cluster_status(node, |_| true).await);
+        add_cluster_metrics(&mut metrics, &collect_cluster_status(node, &cbb_evidence::SiteScope::All).await);
         if node.config.webhook.is_some() {
             let state = node.control.get_state();
             let count = (state.findings.len() as u64).saturating_sub(state.access.webhook_cursor);

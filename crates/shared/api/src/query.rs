@@ -350,6 +350,9 @@ pub struct RelationResponse {
     pub time_zone: String,
     /// False if a path may exist that was not found.
     pub search_complete: bool,
+    /// Whether an unbroken path of hashes proves the relation. Across a `chain_with_omissions` edge, only
+    /// the sequence numbers that the robot signed order the two steps.
+    pub proven_by_hashes: bool,
     /// For each step of `path`: `start`, `citation`, `chain` or `chain_with_omissions`.
     pub edges: Vec<String>,
     /// From the earlier event to the later; empty if no hash path connects them.

@@ -31,6 +31,11 @@ pub fn is_system_type(event_type: &str) -> bool {
     event_type.starts_with(TYPE_PREFIX)
 }
 
+/// Returns whether a segment may hold the digest of a payload of `event_type` in place of the payload.
+pub fn is_redactable_type(event_type: &str) -> bool {
+    !is_system_type(event_type) || event_type.starts_with(crate::ChannelSchema::TYPE_PREFIX)
+}
+
 /// The last entry of a chain, as its successor knows it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ChainHead {

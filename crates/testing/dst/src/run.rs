@@ -91,7 +91,7 @@ impl Investigator {
     /// Returns whether every replica set could be read, or the error that prevented an answer.
     async fn check_query(self, node: Arc<Node>, selection: Selection) -> Result<bool, String> {
         let asked_at = self.true_clock.get_wall_time();
-        let result = node.queries.run_query(selection.clone()).await;
+        let result = node.queries.with_scope(cbb_evidence::SiteScope::All).run_query(selection.clone()).await;
         let mut truth = self.truth.lock();
         truth.count(if result.is_ok() { "answers" } else { "refused queries" }, 1);
         let result = result.map_err(|error| error.to_string())?;

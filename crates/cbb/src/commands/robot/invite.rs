@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 use anyhow::Context as _;
 use cbb_api::access::{CreateEnrollmentTokens, CreatedTokens, ENROLLMENT_TOKENS_PATH, RobotPlacement};
 use cbb_api::{Client, ClientConfig, Secret};
+use cbb_convert::escape_formulas;
 
 use super::roster::parse_roster;
 use crate::context::Context;
@@ -79,14 +80,14 @@ fn write_tokens(
     robots: &[RobotPlacement],
     invitations: impl Iterator<Item = Secret>,
 ) -> anyhow::Result<()> {
-    // A spreadsheet would run a cell that starts with one of these characters as a formula.
-    let escape_formula = |text: &str| {
-        if text.starts_with(['=', '+', '-', '@']) { format!("'{text}") } else { text.to_owned() }
-    };
     let mut writer = csv::Writer::from_writer(Vec::new());
     writer.write_record(["name", "site", "token"])?;
     for (robot, invitation) in robots.iter().zip(invitations) {
-        writer.write_record([&escape_formula(&robot.name), &escape_formula(&robot.site), invitation.expose_text()])?;
+        writer.write_record([
+            &*escape_formulas(&robot.name),
+            &*escape_formulas(&robot.site),
+            invitation.expose_text(),
+        ])?;
     }
     Ok(cbb_api::write_secret_file(path, &writer.into_inner()?)?)
 }

@@ -2,7 +2,7 @@
 
 use bytes::BufMut;
 use cbb_format::codec::Reader;
-use cbb_format::system::is_system_type;
+use cbb_format::system::is_redactable_type;
 use cbb_format::{FormatError, Hash, PublicKey, Signature, SigningKey};
 use serde::{Deserialize, Serialize};
 
@@ -11,7 +11,7 @@ use crate::{AnswerSummary, Reason, TrustRoot, VerifyError};
 
 const SIGNATURE_DOMAIN: &[u8] = b"cbb manifest v1\0";
 
-/// The payloads that the exporter withholds. Headers and system entries are never withheld.
+/// The payloads that the exporter withholds. Headers, and system entries other than schemas, are never withheld.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct Redaction {
@@ -26,7 +26,7 @@ impl Redaction {
     #[inline]
     pub fn applies_to(&self, robot: &str, event_type: &str) -> bool {
         (self.types.iter().any(|name| name == event_type) || self.robots.iter().any(|name| name == robot))
-            && !is_system_type(event_type)
+            && is_redactable_type(event_type)
     }
 }
 

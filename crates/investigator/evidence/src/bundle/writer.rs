@@ -82,7 +82,9 @@ impl BundleWriter {
     /// Returns the last bytes of the bundle. `export.redaction` must be the one that the sections
     /// were encoded with.
     pub fn finish(self, answer: &Answer, mut export: ExportInfo, key: &SigningKey) -> Bytes {
-        for name in answer.withheld.iter().map(|&id| answer.get_event_by_id(id).robot().to_owned()) {
+        let withheld = answer.withheld.iter().map(|&id| answer.get_event_by_id(id));
+        // A verifier also lists the retained entries that a site scope has hidden.
+        for name in withheld.filter(|it| it.is_listed() || it.is_retained()).map(|it| it.robot().to_owned()) {
             if !export.redaction.robots.contains(&name) {
                 export.redaction.robots.push(name);
             }

@@ -72,7 +72,12 @@ pub(super) async fn protect_hold(
     }
     let mut slices = vec![(hold.from, hold.to)];
     while let Some((from, to)) = slices.pop() {
-        let result = match node.queries.run_query(Selection { from, to, ..selection.clone() }).await {
+        let result = match node
+            .queries
+            .with_scope(cbb_evidence::SiteScope::All)
+            .run_query(Selection { from, to, ..selection.clone() })
+            .await
+        {
             Err(QueryError::TooLarge { .. }) if from.abs_diff(to) > MIN_SLICE_NS => {
                 slices.extend([(from, from.midpoint(to)), (from.midpoint(to), to)]);
                 continue;

@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 
 use super::authentication::OneUseToken;
 use super::lookup::{find_robot, find_site, get_site_name};
+use super::state::split_by_site;
 use super::{AppState, HttpError, Json, Principal};
 
 /// Robots per command, which bounds the size of a Raft entry.
@@ -123,9 +124,9 @@ async fn enroll_robots(
     let commands = request.robots.iter().map(|robot| build_enroll_command(&registry, robot, request.replace, now));
     let commands = commands.collect::<Result<Vec<_>, _>>()?;
     for (robots, commands) in request.robots.chunks(ROBOTS_PER_COMMAND).zip(commands.chunks(ROBOTS_PER_COMMAND)) {
-        let site = robots.iter().all(|robot| robot.site == robots[0].site).then_some(&*robots[0].site);
-        let details = json!({ "robots": robots, "replace": request.replace });
-        state.propose_audited(&principal, "robot.enroll", site, &details, Command::Atomic(commands.to_vec())).await?;
+        let robots = robots.iter().map(|robot| ([robot.site.clone()].into(), robot));
+        let acts = split_by_site(robots, |robots| json!({ "robots": robots, "replace": request.replace }));
+        state.propose_audited_acts(&principal, "robot.enroll", acts, Command::Atomic(commands.to_vec())).await?;
     }
     let registry = state.node.control.get_state();
     let robots = request.robots.iter().map(|robot| describe_enrolled_robot(&registry, &robot.name));

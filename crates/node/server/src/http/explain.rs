@@ -4,19 +4,18 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::query::{
     AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, DEFAULT_SEARCH_LIMIT, ExplainRequest, RelationResponse, SearchRequest,
     SearchResponse,
 };
-use cbb_evidence::{ExportInfo, Interval, Selection};
+use cbb_evidence::{ExportInfo, Selection};
 use cbb_query::{QueryError, Question, Search};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::lookup::{find_robot, get_site_name};
 use super::query::resolve_selection;
+use super::state::repeat_at_sites;
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
@@ -54,25 +53,16 @@ async fn explain_events(
 ) -> Result<Response, HttpError> {
     principal.authorize_any_site(Permission::Investigate)?;
     let question = convert_question(&request)?;
-    let control_state = state.get_recent_state().await;
-    let authorize_robot = |name: &str, interval| {
-        let robot = find_robot(&control_state, name)?;
-        if principal.can_access_events(&control_state, robot, interval) {
-            return Ok(get_site_name(&control_state, robot.get_site()));
-        }
-        Err(HttpError::new(ErrorCode::Forbidden, "the answer involves a robot outside the caller's sites"))
-    };
-    let sites: Vec<&str> = question
-        .list_references()
+    let queries = principal.open_queries(&state);
+    let outcome = queries.explain(question).await;
+    // Only the answer tells at which sites its events were recorded.
+    let events = outcome
         .iter()
-        .map(|it| authorize_robot(&it.robot, Interval::UNBOUNDED))
-        .collect::<Result<_, _>>()?;
-    state.record_audit(&principal, "explain", Some(sites[0]), &request).await?;
-    let (result, list) = state.node.queries.explain(question).await?;
-    for id in list.get_ids() {
-        let event = result.get_answer().get_event_by_id(*id);
-        authorize_robot(event.robot(), event.interval())?;
-    }
+        .flat_map(|(result, list)| list.get_ids().iter().map(|&id| result.get_answer().get_event_by_id(id)));
+    let sites = events.flat_map(|event| event.robot_record().iter_sites(event.interval()));
+    let acts = repeat_at_sites(Vec::from_iter(sites.filter(|site| principal.can_access_site(site))), &request)?;
+    state.record_acts(&principal, "explain", acts).await?;
+    let (result, list) = outcome?;
     if !request.proof {
         return Ok(respond_with_events(result, list));
     }
@@ -86,7 +76,7 @@ async fn explain_events(
         exported_at: state.node.get_wall_time(),
         ..ExportInfo::default()
     };
-    let (result, log) = state.node.queries.export_path(result, [first, last], &state.node.transparency).await?;
+    let (result, log) = queries.export_path(result, [first, last], &state.node.transparency).await?;
     Ok(super::query::respond_with_bundle(result, log, export))
 }
 
@@ -100,7 +90,7 @@ async fn search_events(
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let search = convert_search(&request, selection)?;
     state.record_audit(&principal, "search", Some(&request.selection.site), &request).await?;
-    let (result, list) = state.node.queries.search(search).await?;
+    let (result, list) = principal.open_queries(&state).search(search).await?;
     Ok(respond_with_events(result, list))
 }
 

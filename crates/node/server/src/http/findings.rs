@@ -10,28 +10,20 @@ use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
 use cbb_api::findings::{AnnotateFinding, FindingFilter, FindingInfo, FindingList};
-use cbb_control_state::{Annotation, Command, CommandError, ControlState, FindingRecord, Robot};
-use cbb_format::Finding;
+use cbb_control_state::{Annotation, Command, CommandError, ControlState, FindingRecord};
+use cbb_evidence::SiteScope;
 use serde_json::json;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::lookup::{find_robot, find_site};
+use super::scope::{contains_evidence, contains_finding, list_finding_sites};
+use super::state::repeat_at_sites;
 use super::{AppState, HttpError, Json, Principal, Query};
 use crate::findings::describe_finding;
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(list_findings)).routes(routes!(annotate_finding))
-}
-
-fn concerns_robot(state: &ControlState, finding: &Finding, is_match: impl Fn(&Robot) -> bool) -> bool {
-    let robots = finding.robot.into_iter().chain(finding.other_robot);
-    robots.filter_map(|id| state.robots.get(id)).any(|robot| is_match(robot))
-}
-
-/// A finding about no robot concerns the whole cluster, so a caller with a site scope does not see it.
-fn can_access_finding(principal: &Principal, state: &ControlState, finding: &Finding) -> bool {
-    principal.sites.is_empty() || concerns_robot(state, finding, |robot| principal.can_access_robot(state, robot))
 }
 
 /// Lists findings, including those that have not reached the control plane yet.
@@ -47,12 +39,10 @@ async fn list_findings(
     }
     if filter.evidence {
         principal.authorize_any_site(Permission::Investigate)?;
-        let details = json!({ "robot": filter.robot, "kind": filter.kind });
-        state.record_audit(&principal, "finding.read_evidence", filter.site.as_deref(), &details).await?;
     }
     let registry = state.get_recent_state().await;
     let robot_id = filter.robot.as_ref().map(|name| find_robot(&registry, name).map(|robot| robot.id)).transpose()?;
-    let site_id = filter.site.as_ref().map(|name| find_site(&registry, name).map(|site| site.id)).transpose()?;
+    filter.site.as_ref().map(|name| find_site(&registry, name)).transpose()?;
     let list = state.node.control.list_findings(robot_id).await;
     // The findings can be newer than the first snapshot, and name robots that it lacks.
     let registry = state.node.control.get_state();
@@ -60,22 +50,31 @@ async fn list_findings(
         .pending
         .into_iter()
         .map(|finding| Arc::new(FindingRecord { id: finding.get_id(), finding, version: 0, annotations: Vec::new() }));
-    let records: Vec<_> = list.recorded.into_iter().chain(pending).collect();
-    let mut robots = records.iter().flat_map(|record| [record.finding.robot, record.finding.other_robot]).flatten();
-    if let Some(id) = robots.find(|id| registry.robots.get(*id).is_none()) {
+    let mut records: Vec<_> = list.recorded.into_iter().chain(pending).collect();
+    let robots = Vec::from_iter(records.iter().flat_map(|it| [it.finding.robot, it.finding.other_robot]).flatten());
+    if let Some(id) = robots.into_iter().find(|id| registry.robots.get(*id).is_none()) {
         return Err(HttpError::new(
             ErrorCode::Unavailable,
             format!("this node's registry does not have robot {id} yet"),
         ));
     }
-    let is_selected = |finding: &Finding| {
-        can_access_finding(&principal, &registry, finding)
-            && filter.kind.is_none_or(|kind| kind == finding.kind)
-            && site_id
-                .is_none_or(|id| concerns_robot(&registry, finding, |robot| robot.was_in_site(id, i64::MIN, i64::MAX)))
-    };
-    let findings = records.iter().filter(|record| is_selected(&record.finding)).map(|record| FindingInfo {
-        evidence_base64: filter.evidence.then(|| BASE64_STANDARD.encode(record.finding.get_disclosable_evidence())),
+    let scope = principal.get_scope();
+    let listed_scope = filter.site.clone().map_or(scope.clone(), |site| SiteScope::Sites([site].into()));
+    records.retain(|it| {
+        contains_finding(&listed_scope, &registry, &it.finding)
+            && filter.kind.is_none_or(|kind| kind == it.finding.kind)
+    });
+    if filter.evidence {
+        let sites = match &listed_scope {
+            SiteScope::Sites(sites) => sites.clone(),
+            SiteScope::All => records.iter().flat_map(|it| list_finding_sites(&registry, &it.finding)).collect(),
+        };
+        let acts = repeat_at_sites(sites, &json!({ "robot": filter.robot, "kind": filter.kind }))?;
+        state.record_acts(&principal, "finding.read_evidence", acts).await?;
+    }
+    let findings = records.iter().map(|record| FindingInfo {
+        evidence_base64: (filter.evidence && contains_evidence(&scope, &registry, &record.finding))
+            .then(|| BASE64_STANDARD.encode(record.finding.get_disclosable_evidence())),
         ..describe_finding(&registry, record)
     });
     let has_quorum = list.unreachable_nodes.len() * 2 < registry.nodes.count_members();
@@ -92,19 +91,19 @@ async fn annotate_finding(
     Json(request): Json<AnnotateFinding>,
 ) -> Result<Json<FindingInfo>, HttpError> {
     principal.authorize_any_site(Permission::AnnotateFindings)?;
-    let describe = |registry: &ControlState| {
-        let record = registry
-            .findings
-            .get(&request.id)
-            .filter(|record| can_access_finding(&principal, registry, &record.finding));
-        record
-            .map(|record| describe_finding(registry, record))
-            .ok_or_else(|| CommandError::not_found("finding", request.id))
+    let find_record = |registry: &ControlState| {
+        registry.findings.get(&request.id).cloned().ok_or_else(|| CommandError::not_found("finding", request.id))
     };
-    describe(&*state.get_confirmed_state().await?)?;
+    let registry = state.get_confirmed_state().await?;
+    let finding = &find_record(&registry)?.finding;
+    if !contains_finding(&principal.get_scope(), &registry, finding) {
+        return Err(HttpError::new(ErrorCode::Forbidden, "the finding is outside the caller's sites"));
+    }
+    let acts = repeat_at_sites(list_finding_sites(&registry, finding), &request)?;
     let annotation =
         Annotation { author: principal.name.clone(), time: state.node.get_wall_time(), text: request.text.clone() };
     let command = Command::AnnotateFinding { finding: request.id, annotation };
-    state.propose_audited(&principal, "finding.annotate", None, &request, command).await?;
-    Ok(Json(describe(&state.node.control.get_state())?))
+    state.propose_audited_acts(&principal, "finding.annotate", acts, command).await?;
+    let registry = state.node.control.get_state();
+    Ok(Json(describe_finding(&registry, &*find_record(&registry)?)))
 }

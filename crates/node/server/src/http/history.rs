@@ -50,11 +50,11 @@ fn describe_hold(state: &ControlState, hold: &Hold) -> HoldInfo {
     }
 }
 
-/// Returns the hold `name`, as if it did not exist when the caller has no access to its site.
+/// Returns the hold `name`, if the caller has access to its site.
 fn find_hold(state: &ControlState, principal: &Principal, name: &str) -> Result<HoldInfo, HttpError> {
-    let hold = state.holds.get(name).map(|hold| describe_hold(state, hold));
-    let hold = hold.filter(|hold| principal.can_access_site(&hold.selection.site));
-    Ok(hold.ok_or_else(|| CommandError::not_found("hold", name))?)
+    let hold = describe_hold(state, state.holds.get(name).ok_or_else(|| CommandError::not_found("hold", name))?);
+    principal.authorize_owner(Permission::ManageHolds, &hold.selection.site, &format!("hold {name:?}"))?;
+    Ok(hold)
 }
 
 /// Lists the holds of the caller's sites.
@@ -76,7 +76,7 @@ async fn create_hold(
 ) -> Result<Json<CreatedHold>, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::ManageHolds, &request.selection).await?;
     // A hold with a misspelt robot or zone would keep nothing.
-    let expired_robots: BTreeSet<String> = match state.node.queries.run_query(selection.clone()).await {
+    let expired_robots: BTreeSet<String> = match principal.open_queries(&state).run_query(selection.clone()).await {
         Ok(result) => (result.get_answer().get_summary().incomplete.iter())
             .filter(|span| span.reason == Reason::Expired)
             .map(|span| span.robot.clone())

@@ -25,6 +25,7 @@ pub mod report;
 mod request_metrics;
 mod robots;
 mod salvage;
+pub(crate) mod scope;
 mod server;
 mod sites;
 mod state;

@@ -6,8 +6,6 @@ use axum::extract::FromRequestParts;
 use axum::http::request::Parts;
 use cbb_api::ErrorCode;
 use cbb_api::access::{Permission, Role};
-use cbb_control_state::{ControlState, Robot};
-use cbb_evidence::Interval;
 
 use super::HttpError;
 
@@ -55,20 +53,13 @@ impl Principal {
         self.sites.is_empty() || self.sites.contains(site)
     }
 
-    /// Returns whether `robot` is or was at a site in the caller's scope.
-    pub fn can_access_robot(&self, state: &ControlState, robot: &Robot) -> bool {
-        self.can_access_events(state, robot, Interval::UNBOUNDED)
-    }
-
-    /// Returns whether what `robot` recorded at some time of `interval` belongs to a site in the
-    /// caller's scope. As in a query, only a move bounds the events of a site.
-    pub fn can_access_events(&self, state: &ControlState, robot: &Robot, interval: Interval) -> bool {
-        let moves = robot.site_history.get(1..).unwrap_or_default();
-        let first_index = moves.partition_point(|stay| stay.since < interval.earliest);
-        let last_index = moves.partition_point(|stay| stay.since <= interval.latest);
-        let stays = robot.site_history.iter().take(last_index + 1).skip(first_index);
-        let mut sites = stays.filter_map(|stay| state.sites.get(stay.site));
-        self.sites.is_empty() || sites.any(|site| self.can_access_site(&site.name))
+    /// Requires `permission` at `site`, which the request does not name: the refusal names only `subject`.
+    pub fn authorize_owner(&self, permission: Permission, site: &str, subject: &str) -> Result<(), HttpError> {
+        self.authorize_any_site(permission)?;
+        if self.can_access_site(site) {
+            return Ok(());
+        }
+        Err(self.build_refusal(&format!("has no access to the site of {subject}")))
     }
 
     fn build_refusal(&self, cause: &str) -> HttpError {

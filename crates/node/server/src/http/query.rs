@@ -11,7 +11,7 @@ use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
 use cbb_api::query::{ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest};
 use cbb_api::window::WindowError;
-use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Interval, Redaction, Selection};
+use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Redaction, Selection};
 use cbb_format::system::is_system_type;
 use cbb_query::{BundleSources, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
@@ -30,6 +30,7 @@ impl From<QueryError> for HttpError {
         let code = match error {
             QueryError::InvalidInput(_) => ErrorCode::InvalidInput,
             QueryError::NotFound(_) => ErrorCode::NotFound,
+            QueryError::OutsideScope => ErrorCode::Forbidden,
             QueryError::TooLarge { .. } | QueryError::Unsliceable(_) => ErrorCode::TooLarge,
             QueryError::Unavailable(_) | QueryError::Interrupted(_) => ErrorCode::Unavailable,
             QueryError::Evidence(_) => ErrorCode::Internal,
@@ -99,21 +100,6 @@ pub(super) async fn resolve_selection(
     convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)
 }
 
-/// Redacts the context that was recorded outside the sites of `principal`. A retained entry stays
-/// in force after a move, so it is visible at its robot's later sites too.
-pub(super) fn withhold_other_sites(state: &AppState, principal: &Principal, result: &mut QueryResult) {
-    if principal.sites.is_empty() {
-        return;
-    }
-    let control_state = state.node.control.get_state();
-    result.withhold_context_payloads(|event| {
-        let interval = event.interval();
-        let interval = if event.header().flags.retained { Interval { latest: i64::MAX, ..interval } } else { interval };
-        let robot = control_state.robots.get_by_name(event.robot());
-        !robot.is_some_and(|robot| principal.can_access_events(&control_state, robot, interval))
-    });
-}
-
 /// Streams the events of a selection in causal order, after its coverage and findings.
 ///
 /// A body that fails midway is aborted, so a complete response is a complete result.
@@ -125,7 +111,7 @@ async fn run_query(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
-    let queries = &state.node.queries;
+    let queries = &principal.open_queries(&state);
     let ((), result) = tokio::try_join!(audit, async { Ok(queries.run_query(selection.clone()).await) })?;
     let QueryRequest { format, summary_line, .. } = request;
     if let (Err(QueryError::TooLarge { .. }), Some(layout)) = (&result, get_json_layout(format))
@@ -134,11 +120,10 @@ async fn run_query(
         let result = queries.run_sliced_query(selection).await?;
         let headers =
             (describe_encoding(result.get_summary(), format, summary_line), describe_summary(result.get_summary()));
-        let body = result.into_json(layout, move |slice| withhold_other_sites(&state, &principal, slice));
+        let body = result.into_json(layout);
         return Ok((headers, Body::from_stream(body)).into_response());
     }
-    let mut result = result?;
-    withhold_other_sites(&state, &principal, &mut result);
+    let result = result?;
     let headers = describe_result(&result);
     let encoding = describe_encoding(result.get_answer().get_summary(), format, summary_line);
     let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
@@ -154,10 +139,9 @@ async fn export_bundle(
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "export", Some(&request.selection.site), &request);
-    let ((), (mut result, log)) = tokio::try_join!(audit, async {
-        Ok(state.node.queries.run_export(selection, &state.node.transparency).await?)
+    let ((), (result, log)) = tokio::try_join!(audit, async {
+        Ok(principal.open_queries(&state).run_export(selection, &state.node.transparency).await?)
     })?;
-    withhold_other_sites(&state, &principal, &mut result);
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let control_state = state.node.control.get_state();
     for name in &request.redacted_robots {

@@ -84,8 +84,7 @@ async fn export_and_verify<T: Send + 'static>(
 ) -> Result<T, HttpError> {
     let node = &state.node;
     let slot = state.verification_slots.clone().acquire_owned().await.map_err(HttpError::internal)?;
-    let (mut result, log) = node.queries.run_export(selection, &node.transparency).await?;
-    super::query::withhold_other_sites(state, &principal, &mut result);
+    let (result, log) = principal.open_queries(state).run_export(selection, &node.transparency).await?;
     let export = ExportInfo { exported_by: principal.name, exported_at: node.get_wall_time(), ..ExportInfo::default() };
     let reservation = result.reserve_verification_memory(&log).ok_or_else(|| {
         let cause = "the answer takes over half of query.memory_mib, so a node cannot also verify it; \

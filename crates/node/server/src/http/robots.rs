@@ -15,6 +15,7 @@ use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::lookup::{find_robot, find_site, get_site_name};
+use super::state::repeat_at_sites;
 use super::{AppState, HttpError, Json, Principal, Query};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
@@ -88,11 +89,16 @@ async fn change_robot(
     let registry = state.get_confirmed_state().await?;
     let robot = find_robot(&registry, name)?;
     let site = get_site_name(&registry, robot.get_site());
-    principal.authorize_site(Permission::ManageRobots, site)?;
+    principal.authorize_owner(Permission::ManageRobots, site, &format!("robot {name:?}"))?;
     // Another node, with a slightly faster clock, may have made the previous change.
     let last_change = robot.site_history.last().map_or(i64::MIN, |stay| stay.since);
     let command = build_command(&registry, robot, state.node.get_wall_time().max(last_change))?;
-    state.propose_audited(principal, action, Some(site), details, command).await?;
+    let new_site = match &command {
+        Command::MoveRobot { site, .. } => Some(get_site_name(&registry, Some(*site))),
+        _ => None,
+    };
+    let acts = repeat_at_sites([site].into_iter().chain(new_site), details)?;
+    state.propose_audited_acts(principal, action, acts, command).await?;
     let registry = state.node.control.get_state();
     Ok(Json(describe_robot(&registry, find_robot(&registry, name)?)))
 }

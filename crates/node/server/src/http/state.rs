@@ -1,11 +1,13 @@
 //! What every handler can reach.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{Command, ControlState, Outcome};
 use governor::{DefaultKeyedRateLimiter, Quota};
 use serde::Serialize;
+use serde_json::Value;
 use tokio::sync::Semaphore;
 
 use super::oidc::OidcVerifier;
@@ -83,8 +85,60 @@ impl AppState {
         details: &(impl Serialize + Sync),
         command: Command,
     ) -> Result<Outcome, HttpError> {
+        self.propose_audited_acts(principal, action, repeat_at_sites(site, details)?, command).await
+    }
+
+    /// Like [`Self::record_audit`], for an act that can concern several sites.
+    pub(super) async fn record_acts(
+        &self,
+        principal: &Principal,
+        action: &str,
+        acts: SiteActs,
+    ) -> Result<(), HttpError> {
+        for (site, details) in acts {
+            self.record_audit(principal, action, site.as_deref(), &details).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::propose_audited`], for a command that can concern several sites.
+    pub(super) async fn propose_audited_acts(
+        &self,
+        principal: &Principal,
+        action: &str,
+        acts: SiteActs,
+        command: Command,
+    ) -> Result<Outcome, HttpError> {
         ControlState::clone(&*self.get_confirmed_state().await?).apply(command.clone())?;
-        self.record_audit(principal, action, site, details).await?;
+        self.record_acts(principal, action, acts).await?;
         Ok(self.node.control.propose(command).await?)
     }
+}
+
+/// The audit entries of one act: the details for each site's auditor. `None` is the whole cluster.
+pub(super) type SiteActs = BTreeMap<Option<String>, Value>;
+
+/// Returns an entry with `details` for each of `sites` or, if there are none, for the cluster.
+pub(super) fn repeat_at_sites(
+    sites: impl IntoIterator<Item: ToString>,
+    details: &impl Serialize,
+) -> Result<SiteActs, HttpError> {
+    let sites = sites.into_iter().map(|site| site.to_string()).collect();
+    let details = serde_json::to_value(details).map_err(HttpError::internal)?;
+    Ok(split_by_site([(sites, ())], |_| details.clone()))
+}
+
+/// Returns an entry for each site of `items`, which `describe` makes of that site's items alone.
+pub(super) fn split_by_site<T: Clone>(
+    items: impl IntoIterator<Item = (BTreeSet<String>, T)>,
+    describe: impl Fn(Vec<T>) -> Value,
+) -> SiteActs {
+    let mut groups = BTreeMap::<_, Vec<T>>::new();
+    for (sites, item) in items {
+        let cluster = sites.is_empty().then_some(None);
+        for site in sites.into_iter().map(Some).chain(cluster) {
+            groups.entry(site).or_default().push(item.clone());
+        }
+    }
+    groups.into_iter().map(|(site, items)| (site, describe(items))).collect()
 }

@@ -31,9 +31,7 @@ async fn get_cluster_status(
 ) -> Result<Json<ClusterStatus>, HttpError> {
     principal.authorize_any_site(Permission::ReadStatus)?;
     state.get_recent_state().await;
-    let is_site_visible =
-        |site: Option<&str>| site.map_or(principal.sites.is_empty(), |site| principal.can_access_site(site));
-    Ok(Json(collect_cluster_status(&state.node, is_site_visible).await))
+    Ok(Json(collect_cluster_status(&state.node, &principal.get_scope()).await))
 }
 
 #[derive(Deserialize, utoipa::IntoParams)]

@@ -15,6 +15,7 @@ use utoipa_axum::routes;
 
 use super::enrollment::{authorize_placements, check_placement};
 use super::lookup::find_site;
+use super::state::{repeat_at_sites, split_by_site};
 use super::{AppState, HttpError, Json, Principal};
 use crate::bootstrap::list_endpoints;
 use crate::credentials::{TokenSecret, format_token_id};
@@ -70,7 +71,7 @@ fn authorize_token(principal: &Principal, token: &AccessToken) -> Result<(), Htt
     };
     match get_token_sites(token) {
         sites if sites.is_empty() => principal.authorize_all_sites(permission),
-        sites => sites.iter().try_for_each(|site| principal.authorize_site(permission, site)),
+        sites => sites.iter().try_for_each(|site| principal.authorize_owner(permission, site, "the token")),
     }
 }
 
@@ -91,9 +92,10 @@ async fn create_tokens(
     tokens.iter().try_for_each(|token| authorize_token(principal, token))?;
     let time = state.node.get_wall_time();
     for tokens in tokens.chunks(TOKENS_PER_COMMAND) {
-        let details = json!({ "tokens": tokens.iter().map(|token| describe_token(token, time)).collect::<Vec<_>>() });
+        let descriptions = tokens.iter().map(|token| (get_token_sites(token), describe_token(token, time)));
+        let acts = split_by_site(descriptions, |tokens| json!({ "tokens": tokens }));
         let command = Command::Access(AccessCommand::CreateTokens { tokens: tokens.to_vec(), time });
-        state.propose_audited(principal, "token.create", None, &details, command).await?;
+        state.propose_audited_acts(principal, "token.create", acts, command).await?;
     }
     let registry = state.node.control.get_state();
     let created = secrets.iter().zip(&tokens).map(|(secret, token)| CreatedToken {
@@ -191,6 +193,7 @@ async fn revoke_token(
     let time = state.node.get_wall_time();
     let revoked = describe_token(&AccessToken { revoked_at: Some(time), ..AccessToken::clone(token) }, time);
     let command = Command::Access(AccessCommand::RevokeToken { digest: token.digest, time });
-    state.propose_audited(&principal, "token.revoke", None, &revoked, command).await?;
+    let acts = repeat_at_sites(&revoked.sites, &revoked)?;
+    state.propose_audited_acts(&principal, "token.revoke", acts, command).await?;
     Ok(Json(revoked))
 }

@@ -46,7 +46,7 @@ async fn run_audited_query(
 ) -> Result<QueryResult, HttpError> {
     let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(principal, action, Some(&request.selection.site), request);
-    Ok(tokio::try_join!(audit, async { Ok(state.node.queries.run_query(selection).await?) })?.1)
+    Ok(tokio::try_join!(audit, async { Ok(principal.open_queries(state).run_query(selection).await?) })?.1)
 }
 
 /// Returns a selection's coverage and its events without payloads, as binary columns.
@@ -140,5 +140,8 @@ async fn list_robot_statuses(
 ) -> Result<Json<RobotStatusList>, HttpError> {
     principal.authorize_site(Permission::ReadStatus, &filter.site)?;
     let registry = state.get_recent_state().await;
-    Ok(Json(collect_robot_statuses(&state.node, &registry, find_site(&registry, &filter.site)?).await))
+    Ok(Json(
+        collect_robot_statuses(&state.node, &registry, find_site(&registry, &filter.site)?, &principal.get_scope())
+            .await,
+    ))
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use cbb_api::status::{ClusterStatus, MemberStatus, MissingCopies, NodeState, NodeStatus, SiteStatus};
 use cbb_control_state::{ControlState, Site};
+use cbb_evidence::SiteScope;
 use cbb_format::{NANOSECONDS_PER_SECOND, RobotId};
 use cbb_protocol::{MeshLane, Rpc};
 use futures::future::join_all;
@@ -14,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use super::{collect_node_status, count_missing_copies};
 use crate::Node;
 use crate::findings::format_finding_kind;
+use crate::http::scope::contains_finding;
 
 /// Longer than a node waits for a paused peer while it counts missing copies.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -71,9 +73,9 @@ fn summarize_site(state: &ControlState, site: &Site, backlogs: &BTreeMap<RobotId
     status
 }
 
-fn count_findings(state: &ControlState, is_visible: impl Fn(Option<RobotId>) -> bool) -> BTreeMap<String, u64> {
+fn count_findings(state: &ControlState, scope: &SiteScope) -> BTreeMap<String, u64> {
     let mut totals = BTreeMap::new();
-    for record in state.findings.iter().filter(|record| is_visible(record.finding.robot)) {
+    for record in state.findings.iter().filter(|record| contains_finding(scope, state, &record.finding)) {
         *totals.entry(record.finding.kind).or_default() += 1;
     }
     totals.into_iter().map(|(kind, count)| (format_finding_kind(kind), count)).collect()
@@ -103,11 +105,8 @@ fn list_problems(node: &Node, members: &[MemberStatus]) -> Vec<String> {
     problems
 }
 
-/// Asks every member for its status. `is_site_visible` selects the sites and findings of the result.
-pub(crate) async fn collect_cluster_status(
-    node: &Node,
-    is_site_visible: impl Fn(Option<&str>) -> bool,
-) -> ClusterStatus {
+/// Asks every member for its status. `scope` selects the sites and findings of the result.
+pub(crate) async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterStatus {
     let state = node.control.get_state();
     let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &GetStatus, STATUS_TIMEOUT));
     let mut backlogs = BTreeMap::<RobotId, Backlog>::new();
@@ -132,8 +131,7 @@ pub(crate) async fn collect_cluster_status(
     let missing_copies = || details().filter_map(|details| details.missing_copies);
     let backlog_bytes: f64 = backlogs.values().map(|backlog| backlog.bytes as f64).sum();
     let backlog_rate: f64 = details().map(|details| details.backlog_bytes_per_second).sum();
-    let get_site_name = |robot: RobotId| Some(state.sites.get(state.robots.get(robot)?.get_site()?)?.name.as_str());
-    let sites = state.sites.iter().filter(|site| is_site_visible(Some(&site.name)));
+    let sites = state.sites.iter().filter(|site| scope.contains(&site.name));
     let checkpoint_time = state.transparency.rounds.get_latest().map(|round| round.time_ns);
     ClusterStatus {
         fleet: state.fleet.name.clone(),
@@ -146,7 +144,7 @@ pub(crate) async fn collect_cluster_status(
         },
         backlog_remaining_seconds: (backlog_bytes > 0.0 && backlog_rate > 0.0).then(|| backlog_bytes / backlog_rate),
         pending_citations: details().map(|details| details.pending_citations).sum(),
-        findings: count_findings(&state, |robot| is_site_visible(robot.and_then(get_site_name))),
+        findings: count_findings(&state, scope),
         checkpoint_age_seconds: checkpoint_time
             .map(|time| node.get_wall_time().saturating_sub(time).max(0) as f64 / NANOSECONDS_PER_SECOND as f64),
         days_until_full: details().filter_map(|details| details.days_until_full).min_by(f64::total_cmp),

@@ -7,6 +7,7 @@ use std::time::Duration;
 use cbb_api::window::format_time;
 use cbb_api::workbench::{RobotStatus, RobotStatusList};
 use cbb_control_state::{ControlState, Robot, Site};
+use cbb_evidence::SiteScope;
 use cbb_format::{NodeId, RobotId, SequenceRange, StreamClass};
 use cbb_protocol::{MeshLane, Rpc};
 use cbb_storage::StoreError;
@@ -14,6 +15,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
+use crate::http::scope::contains_finding;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -75,7 +77,12 @@ async fn find_last_seal(node: &Node, robot: RobotId) -> Result<Option<LastSeal>,
 }
 
 /// Asks the replicas of every robot in service at `site`.
-pub(crate) async fn collect_robot_statuses(node: &Node, state: &ControlState, site: &Site) -> RobotStatusList {
+pub(crate) async fn collect_robot_statuses(
+    node: &Node,
+    state: &ControlState,
+    site: &Site,
+    scope: &SiteScope,
+) -> RobotStatusList {
     let is_in_service = |robot: &&Arc<Robot>| robot.get_site() == Some(site.id) && robot.retired_at.is_none();
     let robots: Vec<&Arc<Robot>> = state.robots.iter_site(site.id).filter(is_in_service).collect();
     let mut requests = BTreeMap::<NodeId, Vec<RobotId>>::new();
@@ -90,7 +97,8 @@ pub(crate) async fn collect_robot_statuses(node: &Node, state: &ControlState, si
             views.entry(*id).or_default().push(view);
         }
     }
-    let robots = robots.iter().map(|robot| merge_views(state, robot, &views.remove(&robot.id).unwrap_or_default()));
+    let robots =
+        robots.iter().map(|robot| merge_views(state, robot, scope, &views.remove(&robot.id).unwrap_or_default()));
     RobotStatusList { robots: robots.collect(), time: format_time(node.get_wall_time()) }
 }
 
@@ -98,7 +106,7 @@ fn list_replicas(state: &ControlState, robot: &Robot) -> impl Iterator<Item = No
     state.shards.get(robot.shard).into_iter().flat_map(|shard| shard.replicas)
 }
 
-fn merge_views(state: &ControlState, robot: &Robot, views: &[RobotView]) -> RobotStatus {
+fn merge_views(state: &ControlState, robot: &Robot, scope: &SiteScope, views: &[RobotView]) -> RobotStatus {
     let backlog = views.iter().filter_map(|view| view.backlog).max();
     let last_seal = views.iter().filter_map(|view| view.last_seal).max();
     let connection = match backlog {
@@ -113,6 +121,10 @@ fn merge_views(state: &ControlState, robot: &Robot, views: &[RobotView]) -> Robo
         backlog_events: backlog.map(|(event_count, _)| event_count),
         backlog_bytes: backlog.map(|(_, byte_count)| byte_count),
         clock_error_ms: last_seal.and_then(|seal| seal.clock_error_ns).map(|error_ns| error_ns as f64 / 1e6),
-        finding_count: state.findings.iter_robot(robot.id).count(),
+        finding_count: state
+            .findings
+            .iter_robot(robot.id)
+            .filter(|it| contains_finding(scope, state, &it.finding))
+            .count(),
     }
 }

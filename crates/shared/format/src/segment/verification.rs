@@ -78,7 +78,7 @@ impl DecodedSegment {
             return Err(FormatError::malformed("type", "it is empty"));
         }
         for index in 0..self.rows.len() {
-            if !system::is_system_type(&self.names[self.rows[index].event_type as usize]) {
+            if system::is_redactable_type(&self.names[self.rows[index].event_type as usize]) {
                 continue;
             }
             let entry = self.get_entry(index);

@@ -1,0 +1,152 @@
+//! The sites that a caller may read, and the reduction of an answer to them.
+//!
+//! An entry belongs to each site in which its robot was at some time of the entry's interval.
+
+use std::collections::BTreeSet;
+
+use cbb_format::system::is_redactable_type;
+
+use crate::listing::Listing;
+use crate::{Answer, DecodedRobot, Event, EvidenceError, EvidenceHeader, FindingRecord, Interval, Reason, Window};
+use crate::{EventId, RobotRecord};
+
+/// The sites whose recorded data a caller may read.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum SiteScope {
+    /// Every site.
+    All,
+    /// Only these sites.
+    Sites(BTreeSet<String>),
+}
+
+/// [`assemble`](crate::assemble) or [`assemble_unordered`](crate::assemble_unordered).
+pub type Assembler = fn(EvidenceHeader, Vec<DecodedRobot>) -> Result<Answer, EvidenceError>;
+
+impl RobotRecord {
+    /// Returns each site of the robot with the period whose events belong to it.
+    ///
+    /// Only a move bounds a period. Events from before an enrolment or after a retirement are evidence.
+    pub fn iter_stays(&self) -> impl Iterator<Item = (&str, Window)> {
+        self.placements.iter().enumerate().map(|(index, placement)| {
+            let from = if index == 0 { i64::MIN } else { placement.from };
+            (&*placement.site, Window { from, to: self.placements.get(index + 1).map_or(i64::MAX, |next| next.from) })
+        })
+    }
+
+    /// Returns the sites to which what the robot recorded at some time of `interval` belongs.
+    pub fn iter_sites(&self, interval: Interval) -> impl Iterator<Item = &str> {
+        self.iter_stays().filter(move |(_, stay)| interval.overlaps(*stay)).map(|(site, _)| site)
+    }
+}
+
+impl SiteScope {
+    /// Returns whether the scope has `site`.
+    pub fn contains(&self, site: &str) -> bool {
+        match self {
+            Self::All => true,
+            Self::Sites(sites) => sites.contains(site),
+        }
+    }
+
+    /// Returns whether the robot of `record` was in the scope at some time of `interval`.
+    pub fn overlaps(&self, record: &RobotRecord, interval: Interval) -> bool {
+        *self == Self::All || record.iter_sites(interval).any(|site| self.contains(site))
+    }
+
+    /// Returns whether the robot of `record` was in the scope during all of `interval`.
+    pub fn covers(&self, record: &RobotRecord, interval: Interval) -> bool {
+        self.overlaps(record, interval) && record.iter_sites(interval).all(|site| self.contains(site))
+    }
+
+    /// Returns the parts of `window` in which the robot of `record` was in the scope.
+    pub fn list_windows(&self, record: &RobotRecord, window: Window) -> Vec<Window> {
+        let stays = record.iter_stays().filter(|(site, _)| self.contains(site));
+        let parts = stays.map(|(_, stay)| Window { from: stay.from.max(window.from), to: stay.to.min(window.to) });
+        parts.filter(|part| part.from <= part.to).collect()
+    }
+
+    /// Returns whether a decoded entry of `robot` is outside the scope.
+    pub fn excludes_any_entry(&self, robot: &DecodedRobot) -> bool {
+        let mut times = robot.branches.iter().flat_map(|branch| &branch.timeline.times);
+        !self.covers(&robot.record, Interval::UNBOUNDED)
+            && times.any(|time| !self.overlaps(&robot.record, time.interval))
+    }
+
+    /// Assembles the answer that a caller with this scope may see, in any encoding.
+    ///
+    /// Entries of other sites still take part in the order. One that an entry in the scope cites
+    /// keeps its header, and the others are hidden.
+    pub fn assemble(
+        &self,
+        assemble: Assembler,
+        header: EvidenceHeader,
+        mut robots: Vec<DecodedRobot>,
+    ) -> Result<Answer, EvidenceError> {
+        if robots.iter().all(|robot| self.covers(&robot.record, Interval::UNBOUNDED)) {
+            return assemble(header, robots);
+        }
+        robots.iter_mut().for_each(|robot| self.restrict_record(robot));
+        let mut answer = assemble(header, robots)?;
+        self.restrict_entries(&mut answer);
+        Ok(answer)
+    }
+
+    fn restrict_record(&self, robot: &mut DecodedRobot) {
+        if self.covers(&robot.record, Interval::UNBOUNDED) {
+            return;
+        }
+        let mut findings = std::mem::take(&mut robot.findings);
+        findings.retain(|finding| self.contains_finding(robot, finding));
+        robot.findings = findings;
+        if !self.overlaps(&robot.record, Interval::UNBOUNDED) {
+            robot.record.placements.clear();
+            robot.record.defects.retain(|defect| defect.reason == Reason::Expired);
+        }
+    }
+
+    /// Returns whether `finding` was reported while `robot` was in the scope, or names a loaded entry of the scope.
+    fn contains_finding(&self, robot: &DecodedRobot, finding: &FindingRecord) -> bool {
+        let reported_at = finding.reported_at.as_ref().and_then(|text| text.parse::<jiff::Timestamp>().ok());
+        let reported_at = reported_at.and_then(|time| i64::try_from(time.as_nanosecond()).ok());
+        let sequences = finding.sequence.zip(finding.last_sequence).map(|(first, last)| first..=last);
+        let branches = robot.branches.iter().filter(|branch| Some(branch.chain) == finding.chain);
+        let mut entries = branches.flat_map(|branch| branch.entries.iter().zip(&branch.timeline.times));
+        reported_at.is_some_and(|time| self.overlaps(&robot.record, Interval::new(time, time)))
+            || sequences.is_some_and(|sequences| {
+                entries
+                    .any(|(it, time)| sequences.contains(&it.sequence) && self.overlaps(&robot.record, time.interval))
+            })
+    }
+
+    fn restrict_entries(&self, answer: &mut Answer) {
+        let is_outside = Vec::from_iter(answer.robots.iter().map(|robot| self.excludes_any_entry(robot)));
+        let list_events = |index| answer.list_entry_ids(index).map(|id| answer.get_event_by_id(id));
+        // A retained entry stays in force after a move, so it belongs to its robot's later sites too.
+        let is_readable = |event: &Event<'_>| {
+            let latest = if event.is_retained() { i64::MAX } else { event.interval().latest };
+            self.overlaps(event.robot_record(), Interval { latest, ..event.interval() })
+        };
+        let outside = (0..is_outside.len()).filter(|&index| is_outside[index]).flat_map(list_events);
+        let outside = Vec::from_iter(outside.filter(|event| !is_readable(event)));
+        if outside.is_empty() {
+            return;
+        }
+        let citing = (0..is_outside.len()).flat_map(list_events).filter(is_readable);
+        let cited = citing.flat_map(|event| event.citations()).filter_map(|citation| citation.target);
+        let cited: BTreeSet<EventId> = cited.chain(answer.listings.outlined.loaded.iter().copied()).collect();
+        let withheld = outside.iter().filter(|event| is_redactable_type(event.event_type())).map(Event::id).collect();
+        let hidden = Vec::from_iter(outside.iter().map(Event::id).filter(|id| !cited.contains(id)));
+
+        for &id in &hidden {
+            answer.listings.set(id, Listing::Omitted);
+        }
+        answer.remove_omitted_events();
+        (answer.withheld, answer.hidden) = (withheld, hidden);
+        // A segment would disclose the headers of its other entries.
+        let mut is_excerpted = answer.choose_excerpted_robots();
+        for (index, robot) in answer.robots.iter().enumerate() {
+            is_excerpted[index] |= is_outside[index] && robot.gives_only_context(&answer.header);
+        }
+        answer.excerpted_robots = is_excerpted.into();
+    }
+}
