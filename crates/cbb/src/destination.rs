@@ -6,12 +6,15 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::Context as _;
+use cbb_evidence::BUNDLE_MAGIC;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use tempfile::NamedTempFile;
 
 use crate::exit::BadInput;
+use crate::output_check::starts_with;
 
-/// Standard output or a file. A regular file appears only once it is complete.
+/// Standard output or a file. A regular file appears only once it is complete, and a
+/// bundle that had its path is kept under another name.
 pub enum Destination {
     /// Standard output.
     Stdout,
@@ -27,6 +30,9 @@ impl Destination {
         let Some(path) = path.filter(|path| *path != "-") else {
             return Ok(Self::Stdout);
         };
+        // A symbolic link must not be written through if it leads to a bundle.
+        let target = path.canonicalize().ok().filter(|_| path.is_symlink() && starts_with(path, BUNDLE_MAGIC));
+        let path = target.as_deref().unwrap_or(path);
         let destination = if path.symlink_metadata().is_ok_and(|metadata| !metadata.is_file()) {
             File::create(path).map(|file| Self::Direct(file, path.into()))
         } else {
@@ -66,7 +72,7 @@ impl Destination {
             Self::Stdout => Ok(io::stdout().flush()?),
             Self::Direct(..) => Ok(()),
             Self::Staged(file, path) => {
-                let result = file.persist(&path).map(drop);
+                let result = persist_file(file, &path);
                 result.with_context(|| format!("cannot create {}", path.display()))
             }
         }
@@ -79,6 +85,27 @@ impl Destination {
             return ProgressBar::hidden();
         }
         start_spinner(message)
+    }
+}
+
+/// Gives `file` the name `path`. A bundle there moves to the first free one of `NAME.1.EXTENSION` and so on.
+fn persist_file(mut file: NamedTempFile, path: &Path) -> io::Result<()> {
+    loop {
+        file = match file.persist_noclobber(path) {
+            Ok(_) => return Ok(()),
+            Err(error) => error.file,
+        };
+        if !starts_with(path, BUNDLE_MAGIC) {
+            return Ok(file.persist(path).map(drop)?);
+        }
+        let extension = path.extension().unwrap_or_default();
+        let mut candidates =
+            (1u64..).map(|number| path.with_extension(number.to_string()).with_added_extension(extension));
+        let kept_path = candidates.find(|it| it.symlink_metadata().is_err()).expect("the numbers do not end");
+        // Creating the name first keeps a concurrent export from choosing it too.
+        File::create_new(&kept_path)?;
+        std::fs::rename(path, &kept_path)?;
+        eprintln!("kept the existing bundle {} as {}", path.display(), kept_path.display());
     }
 }
 

@@ -9,6 +9,7 @@ mod help;
 mod input;
 mod logging;
 mod output;
+mod output_check;
 mod scenario;
 mod selection;
 mod storage_job;
@@ -48,5 +49,6 @@ fn main() -> ExitCode {
     let matches = help::add_inherited_examples(Arguments::command()).get_matches();
     let arguments = Arguments::from_arg_matches(&matches).unwrap_or_else(|error| error.exit());
     let context = Context::new(arguments.config);
-    exit::report_result(commands::run_command(arguments.command, &context))
+    let checked = output_check::check_outputs(&matches).map_err(anyhow::Error::from);
+    exit::report_result(checked.and_then(|()| commands::run_command(arguments.command, &context)))
 }

@@ -1,6 +1,7 @@
 """Queries and evidence bundles."""
 
 import dataclasses
+import itertools
 import json
 import os
 from collections.abc import Sequence
@@ -17,6 +18,8 @@ if TYPE_CHECKING:
 IncompleteSpan = TypedDict(
     "IncompleteSpan", {"robot": str, "reason": str, "from": str, "to": str, "last_zone": str | None}
 )
+
+_BUNDLE_MAGIC = b"cbb bundle\n"
 
 
 @dataclasses.dataclass(frozen=True)
@@ -91,8 +94,18 @@ class Client:
         return QueryResult(self._connection.run_query(selection.to_json()))
 
     def export_bundle(self, selection: Selection, output_path: str | os.PathLike[str]) -> None:
-        """Write the evidence bundle of `selection` to `output_path`."""
-        Path(output_path).write_bytes(self._connection.export_bundle(selection.to_json()))
+        """Write the evidence bundle of `selection` to `output_path`.
+
+        An existing bundle at that path is kept as `NAME.1.EXTENSION`, or with the next free number.
+        """
+        bundle, path = self._connection.export_bundle(selection.to_json()), Path(output_path)
+        if path.is_file():
+            with path.open("rb") as file:
+                is_bundle = file.read(len(_BUNDLE_MAGIC)) == _BUNDLE_MAGIC
+            if is_bundle:
+                names = (path.with_suffix(f".{n}{path.suffix}") for n in itertools.count(1))
+                path.rename(next(name for name in names if not os.path.lexists(name)))
+        path.write_bytes(bundle)
 
 
 def verify_bundle(

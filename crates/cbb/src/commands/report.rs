@@ -90,10 +90,6 @@ fn read_map(path: &Path) -> anyhow::Result<serde_json::Value> {
 /// Runs the command.
 pub async fn run(arguments: Arguments) -> CommandResult {
     let Arguments { source, output, title, note, events } = arguments;
-    let is_output = |path: &PathBuf| path.canonicalize().is_ok_and(|path| output.canonicalize().ok() == Some(path));
-    if source.file.iter().chain(&source.trust_root).any(is_output) {
-        return Err(BadInput::new(format!("--output {} would overwrite an input", output.display())).into());
-    }
     let mut destination = Destination::open(Some(&output))?;
     let file = source.open_file()?.expect("--output requires a bundle");
     let contents = ReportContents { title, note, events };

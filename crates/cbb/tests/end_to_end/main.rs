@@ -13,6 +13,7 @@ mod investigation;
 mod login;
 mod monitoring;
 mod operations;
+mod output_files;
 mod recordings;
 mod registry;
 mod robot_faults;

@@ -22,7 +22,8 @@ use crate::{Node, NodeIdentity};
 /// A backup file is this line, the SHA-256 of the rest, and a [`Backup`] in postcard.
 const HEADER: &str = "cbb backup 2\n";
 const VERSION_1_HEADER: &str = "cbb backup 1\n";
-const HEADER_PREFIX: &str = "cbb backup ";
+/// The start of a backup of any version.
+pub const HEADER_PREFIX: &str = "cbb backup ";
 const PEER_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A backup cannot be read or restored.
