@@ -23,6 +23,7 @@ mod parity;
 mod pass;
 mod repair;
 mod retention;
+mod salts;
 mod scrub;
 mod writer;
 

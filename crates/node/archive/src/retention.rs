@@ -248,6 +248,7 @@ impl StreamPlan {
             }
         }
         output.extend(deleted.map(create_tombstone));
+        crate::salts::conceal_seeds(&mut output, digest_secret);
         (output, counts)
     }
 

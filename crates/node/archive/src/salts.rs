@@ -1,0 +1,75 @@
+//! Removes the salt seeds with which an expired payload could be guessed from its digest.
+
+use cbb_format::{
+    Compression, DecodedSegment, Entry, FormatError, Payload, Segment, SegmentBuilder, SequenceRange, SequenceSet,
+    StoredRecord, SummaryFlags, widen_to_salt_runs,
+};
+
+/// If some of `records` lack payloads, leaves a seed only in the salt runs that they hold in full.
+pub(crate) fn conceal_seeds(records: &mut [StoredRecord], digest_secret: u64) {
+    let is_whole = |record: &&StoredRecord| {
+        !record.is_tombstone() && !record.get_summary().flags.intersects(SummaryFlags::REDACTED)
+    };
+    if records.iter().all(|record| is_whole(&record)) {
+        return;
+    }
+    let whole = SequenceSet::from_iter(records.iter().filter(is_whole).map(|it| it.get_summary().range.sequences));
+    let concealed = widen_to_salt_runs(SequenceSet::from_iter([SequenceRange::ALL]).subtract(&whole).get_ranges());
+    for record in records.iter_mut().filter(|it| !it.is_tombstone()) {
+        let sequences = record.get_summary().range.sequences;
+        if concealed.overlaps(sequences)
+            && let Err(error) = conceal_record(record, &concealed, digest_secret)
+        {
+            tracing::error!(stream = ?record.get_summary().stream, %sequences, %error, "cannot remove a salt seed");
+        }
+    }
+}
+
+fn conceal_record(record: &mut StoredRecord, concealed: &SequenceSet, digest_secret: u64) -> Result<(), FormatError> {
+    let (segment, mut decoded) = (Segment::parse(record.segment.clone())?, DecodedSegment::default());
+    decoded.decode(&segment)?;
+    if !decoded.iter_entries().any(|entry| matches!(entry.payload, Payload::Seeded { .. })) {
+        return Ok(());
+    }
+    let mut builder = SegmentBuilder::new(segment.chain, segment.sequences.first, segment.previous_hash);
+    for entry in decoded.iter_entries() {
+        let sequence = entry.header.sequence;
+        let payload = if concealed.contains(sequence) { entry.payload.conceal_seed(sequence) } else { entry.payload };
+        builder.push_entry(&Entry { payload, ..entry });
+    }
+    segment.seals.iter().for_each(|seal| builder.push_seal(seal));
+    let segment = Segment::parse(builder.finish(Compression::None))?;
+    let digest_secret = (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
+    *record = StoredRecord::new(record.get_summary().clone(), &segment, &decoded, digest_secret);
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_storage::testing::TestChain;
+
+    use super::*;
+    use crate::retention::create_tombstone;
+
+    #[test]
+    fn keeps_the_hashes_and_only_the_seeds_of_whole_runs() {
+        let chain = TestChain::generate(1, 700);
+        let original = [(0, 99), (100, 299), (300, 699)].map(|(first, last)| chain.build_record(first, last));
+        let decode = |record: &StoredRecord| {
+            let mut decoded = DecodedSegment::default();
+            decoded.decode(&Segment::parse(record.segment.clone()).unwrap()).map(|()| decoded).unwrap()
+        };
+        let mut records = original.clone();
+        conceal_seeds(&mut records, 0);
+        assert!(records.iter().zip(&original).all(|(left, right)| left.segment == right.segment));
+        records[0] = create_tombstone(records[0].get_summary().clone());
+        conceal_seeds(&mut records, 0);
+        for (record, original) in records.iter().zip(&original).skip(1) {
+            let decoded = decode(record);
+            assert_eq!(decoded.get_hashes(), decode(original).get_hashes());
+            for Entry { header, payload, .. } in decoded.iter_entries() {
+                assert_eq!(matches!(payload, Payload::Seeded { .. }), (256..512).contains(&header.sequence));
+            }
+        }
+    }
+}
