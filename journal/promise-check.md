@@ -111,7 +111,7 @@ The rate is the requested one. The check is one Python process, and reached abou
 | B | Complete or named | A revoked key gave a second of coverage, and the span before it stayed `backlog_pending` | An upload to an old disk and a stale peer, just after the revocation; seen once | 04532ef, eaf2f2b |
 | C | Provable | `export` exited 0 with a bundle that did not verify: a seal named a key that "is not registered" | A key rotation during the export | b50445d |
 | D | Keys | The previous signing key stayed on the robot permanently | A power loss during a rotation | 22982a2 |
-| E | One faulty node | An export exited 3 after 13 s, without a cosignature | Three successive faults of one node each | Open |
+| E | One faulty node | An export exited 3 after 13 s, without a cosignature | Three successive faults of one node each | Below |
 | F | Same in every tier | From the archive, a few context events had intervals that differed by up to 3 ms, or `unchecked` citations. Every interval was true | None | Open |
 | G | Detected | `cbb findings` lacked a finding that it had listed for 5 s | The node that was asked had just returned with an old disk | a8903c3, after the last run |
 
@@ -134,6 +134,12 @@ finding appeared once the data was archived and the nodes' stores were removed. 
 No checker requires the stitcher's findings; the comparison with the archive's answer showed it. The stitcher kept its
 progress as sequence numbers, so a branch that arrived after another had been examined at those numbers was skipped. It now
 examines again what a forked stream gains where its branches overlap.
+
+**E** was a defect. An export gave the cosignature a fixed 8 s once its data was logged, and took that timeout as an outage of
+the witnesses. But the leader collects cosignatures, so an election, reads from a paused replica (2 s each) and a failed save all
+ran on the same clock: 13 s is 5 s of logging and those 8 s. The run's logs were not kept, so this is from the code and the
+figure. The export now asks the leader how long the witnesses have failed, and otherwise uses all of its 20 s. It also no longer
+gives up its retries merely because logging took 8 s.
 
 ## Wrong guesses of the check
 

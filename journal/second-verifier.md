@@ -53,6 +53,14 @@ Three more cannot be rejected, and had no label. `late_witness` compared the wit
 operator chooses when it logs a rewritten chain; it now compares with the window too. A roster that is witnessed late, or before
 the window ends, is now labelled as well.
 
+## The same verdict, with different statements
+
+The vectors fixed the verdict, the coverage and the events, and each verifier worded its own report. The Python one listed robots
+that were covered only by presence seals under Proven, and omitted ten caveats, among them `forks_unconfirmed`. Comparing codes alone
+would have missed a wrong count, so each authentic vector now has the whole report, and both verifiers must produce its texts. That
+needed the statuses of unresolved citations in Python, and two vectors for the caveats that no bundle had. `timestamped` and
+`order_unconfirmed` stay Rust's alone, since the Python verifier does neither check and says so.
+
 ## Lesson
 
 Two implementations that agree show that the specification is clear, not that it is right. All six forgeries were faults of the

@@ -55,6 +55,36 @@ made an honest bundle contradict its own proofs, and the command exited 0.
 Without a witness the roster proves nothing, so a contradicted one is dropped and nothing waits. If five retries fail, or the
 witnesses do not answer, the bundle is still written, since evidence must be exportable in an outage, and the command exits 3.
 
+## Proofs of entries that the bundle lacks
+
+Exports failed verification while robots filled holes. An outline has whole records, so it extends past its plan, and proofs are
+requested for all of it. If it is then read again from another replica, whose records of a range that was sent twice end elsewhere,
+it can shrink. Each path had to keep proofs and entries in step; now the finished answer drops the proofs that it does not need, by
+the verifier's own test. That cause is from reading the code. On a machine with a load of over 100, the released build showed the
+fault in one export of a run with 300 robots and power losses, and in none with 180, 60 or 45 robots.
+
+## Lateness after archiving
+
+`late_witness` compared a run's last leaf with the window. An archived block is read whole, so honest runs ended minutes later.
+
+| Option | Outcome |
+|---|---|
+| Cut runs at export | Leaves existing bundles accused, and changes which anchors bound the times |
+| Judge each leaf by its own receipt | The operator chooses the receipts of a chain that it logs late |
+| Exempt leaves after the first anchor from after the window | Wrong: a forger omits the earlier leaves and receipts (`long-run-without-early-leaves`) |
+| Require one prompt leaf at or after that anchor, and judge the others by their receipts | Chosen |
+
+A presence seal from the end of an archived block really was witnessed late, so there the export changes: it takes the robot's head
+in the shard tree from 5 s after the window, if that proves the same.
+
+## A witness's outage
+
+A range was proven only in the first checkpoint that met the cluster's threshold, which a witness that was down never cosigned.
+Adding the latest checkpoint fails during a second outage, and dates honest data late. A linear search reads four records for each
+second of the outage. So each record now lists the last size of each absent witness, which never decreases, and the skip list finds
+a witness's next cosignature. Two relatives: a witness slower than 300 ms was never recorded, and an idle log never went back to a
+witness that had returned.
+
 ## Left open
 
 The log is append-only but not free of duplicates, so an operator can log a rewritten chain late. Verifiers label that. Refuting it

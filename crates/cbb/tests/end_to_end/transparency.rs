@@ -31,6 +31,11 @@ async fn save_trust_root(cluster: &TestCluster, path: &str) {
 pub async fn start_witness(cluster: &TestCluster, name: &str) -> Child {
     save_trust_root(cluster, "witness-root.json").await;
     let key = cluster.run(&format!("witness init {name} --data-dir {name}")).await.assert_success().stdout;
+    serve_witness(cluster, name, &key).await
+}
+
+/// Starts the witness in the directory `name` on a new port, and registers that.
+async fn serve_witness(cluster: &TestCluster, name: &str, key: &str) -> Child {
     let command_line = format!("witness serve --data-dir {name} --trust-root witness-root.json --listen 127.0.0.1:0");
     let mut child = cluster.build_command(command_line.split_whitespace()).spawn().unwrap();
     let line = BufReader::new(child.stdout.take().unwrap()).lines().next_line().await.unwrap().unwrap();
@@ -258,6 +263,39 @@ async fn export_is_witnessed_whichever_replica_has_a_full_disk() {
         restart_node("").await;
         cluster.nodes.wait_until_ready().await.unwrap();
     }
+}
+
+#[tokio::test]
+async fn trust_root_with_one_witness_accepts_a_window_of_its_outage() {
+    let cluster = TestCluster::start().await;
+    let _operator = start_witness(&cluster, "operator").await;
+    let mut insurer = start_witness(&cluster, "insurer").await;
+    let mut trust_root = cluster.run("trust-root").await.parse_json();
+    let keys = trust_root["log"]["witnesses"].as_array_mut().unwrap();
+    keys.retain(|key| key.as_str().unwrap().starts_with("insurer"));
+    let key = keys[0].as_str().unwrap().to_owned();
+    std::fs::write(cluster.get_path("insurer.json"), trust_root.to_string()).unwrap();
+    insurer.kill().await.unwrap();
+    enroll_robot(&cluster, "cart").await;
+    let selection = record_event(&cluster, "cart").await;
+    // The window ends after the shutdown, so its bundle extends into this next boot.
+    record_event(&cluster, "cart").await;
+    export_until(&cluster, &selection, "outage.cbb", "witnessed_before").await;
+    verify_bundle(&cluster, "outage.cbb", "insurer.json").await.assert_error(1, "witness");
+
+    // The latest checkpoint has no cosignature of the insurer either, because of a second outage.
+    insurer = serve_witness(&cluster, "insurer", &key).await;
+    for is_running in [true, false] {
+        wait_until("the insurer's state shows in the latest checkpoint", async || {
+            let note = get_log_status(&cluster).await["witnessed_checkpoint"].take();
+            (note.as_str().unwrap().contains(" insurer ") == is_running).then_some(())
+        })
+        .await;
+        insurer.kill().await.unwrap();
+        cluster.run(&format!("site create site-{is_running}")).await.assert_success();
+    }
+    export_until(&cluster, &selection, "later.cbb", "witnessed_before").await;
+    verify_bundle(&cluster, "later.cbb", "insurer.json").await.assert_success();
 }
 
 /// An export extends each run to the end of a leaf, which adds the events saved since its survey.

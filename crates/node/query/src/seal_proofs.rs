@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use cbb_control_state::Robot;
 use cbb_evidence::DecodedRobot;
-use cbb_format::{RobotId, Seal, SequenceRange, StreamClass, StreamKey};
+use cbb_format::{ChainId, RobotId, Seal, SequenceRange, StreamClass, StreamKey};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
 use cbb_protocol::{MeshLane, Rpc};
@@ -26,6 +26,8 @@ use crate::session::Session;
 
 /// How long seals are awaited from one replica before another is asked too.
 const SEAL_HEDGE_DELAY: Duration = Duration::from_millis(100);
+/// By this long after a window, a connected robot has a logged seal from after that window.
+const LOGGING_DELAY_NS: i64 = 5 * cbb_format::NANOSECONDS_PER_SECOND;
 const ROBOTS_PER_JOB: usize = 256;
 
 /// Asks for the seals at the given sequences.
@@ -42,8 +44,16 @@ impl Rpc for ReadSeals {
 #[derive(Default)]
 pub(crate) struct SealProofs {
     pub(crate) proofs: LogProofs,
-    /// For each robot with a seal inside a leaf: its leaves, and the seals that end them.
-    replacements: BTreeMap<RobotId, (Vec<RangeLeaf>, Vec<Seal>)>,
+    replacements: BTreeMap<RobotId, Replacement>,
+}
+
+/// The seals that can replace those of one robot.
+struct Replacement {
+    leaves: Vec<RangeLeaf>,
+    /// The seals that end the leaves which have a presence seal inside.
+    leaf_end_seals: Vec<Seal>,
+    /// The result of [`read_prompt_seals`].
+    prompt_seal: Option<Seal>,
 }
 
 impl SealProofs {
@@ -56,21 +66,25 @@ impl SealProofs {
     ) -> RemoteHandle<Self> {
         let mut ranges = Vec::new();
         for plan in plans {
-            ranges.extend(plan.presence.iter().flat_map(|proof| proof.iter_seals()).map(|Seal { body, .. }| {
-                RangeRequest {
-                    robot: plan.robot.id,
-                    chain: body.chain,
-                    sequences: SequenceRange::new(body.sequence, body.sequence),
-                }
-            }));
+            let seals = plan.presence.iter().flat_map(|proof| proof.iter_seals());
+            ranges.extend(seals.map(|seal| create_range_request(plan.robot.id, seal)));
         }
         let (mut request, log) = (log.create_request(loader, ranges.clone(), timeout), log.clone());
         request.site = None;
+        let window_end = loader.header.selection.to;
         loader.session.spawn(async move |session| {
             if ranges.is_empty() {
                 return Self::default();
             }
-            let proofs = log.request_proofs(request).await;
+            let mut proofs = log.request_proofs(request.clone()).await;
+            let mut prompt_seals = BTreeMap::new();
+            if !session.state.transparency.settings.witnesses.is_empty() {
+                prompt_seals = read_prompt_seals(&session, &log, &proofs, window_end).await;
+                request.ranges = prompt_seals.iter().map(|(&robot, seal)| create_range_request(robot, seal)).collect();
+                if !request.ranges.is_empty() {
+                    proofs.merge(log.request_proofs(request).await);
+                }
+            }
             let mut leaves = group_leaves(&session, &proofs);
             let find_leaf_end = |range: &RangeRequest| {
                 let sequence = range.sequences.first;
@@ -82,9 +96,14 @@ impl SealProofs {
                 Some((session.state.robots.get(range.robot)?.clone(), end))
             };
             let requests = Vec::from_iter(ranges.iter().filter_map(find_leaf_end));
-            let robots = BTreeSet::from_iter(requests.iter().map(|(robot, _)| robot.id));
+            let robots =
+                BTreeSet::from_iter(requests.iter().map(|(robot, _)| robot.id).chain(prompt_seals.keys().copied()));
             let mut seals = read_seals(&session, requests).await;
-            let take = |id| (id, (leaves.remove(&id).unwrap_or_default(), seals.remove(&id).unwrap_or_default()));
+            let take = |id| {
+                let (leaves, leaf_end_seals) =
+                    (leaves.remove(&id).unwrap_or_default(), seals.remove(&id).unwrap_or_default());
+                (id, Replacement { leaves, leaf_end_seals, prompt_seal: prompt_seals.remove(&id) })
+            };
             Self { proofs, replacements: robots.into_iter().map(take).collect() }
         })
     }
@@ -101,12 +120,13 @@ impl SealProofs {
         let mut jobs = Vec::new();
         while robots.peek().is_some() {
             let (batch, header) = (Vec::from_iter(robots.by_ref().take(ROBOTS_PER_JOB)), loader.header.clone());
-            let replace =
-                move |(id, mut robot, replacement): (RobotId, DecodedRobot, Option<(_, (Vec<_>, Vec<_>))>)| {
-                    let is_aligned = replacement
-                        .is_none_or(|(_, (leaves, seals))| robot.replace_presence_seals(&header, &leaves, &seals));
-                    (id, robot, is_aligned)
-                };
+            let replace = move |(id, mut robot, replacement): (RobotId, DecodedRobot, Option<(_, Replacement)>)| {
+                let is_aligned = replacement.is_none_or(|(_, Replacement { leaves, leaf_end_seals, prompt_seal })| {
+                    prompt_seal.into_iter().for_each(|seal| robot.shorten_presence_seals(&header, seal));
+                    robot.replace_presence_seals(&header, &leaves, &leaf_end_seals)
+                });
+                (id, robot, is_aligned)
+            };
             let job = move || Vec::from_iter(batch.into_iter().map(replace));
             jobs.push(loader.session.engine.platform.run_blocking(WorkClass::Query, job));
         }
@@ -132,6 +152,33 @@ impl SealProofs {
         self.proofs.retain_leaves(|leaf| !chains.contains(&leaf.chain));
         loader.load_plans(session.plan_reads(&loader.scope, needs).await?).await
     }
+}
+
+fn create_range_request(robot: RobotId, Seal { body, .. }: &Seal) -> RangeRequest {
+    RangeRequest { robot, chain: body.chain, sequences: SequenceRange::new(body.sequence, body.sequence) }
+}
+
+/// Returns a seal from just after `window_end` for each robot that has a much later leaf in `proofs`. The index
+/// has only the last seal of an archived block, and the witnesses may have seen that minutes after the window.
+async fn read_prompt_seals(
+    session: &Session,
+    log: &ProofSource,
+    proofs: &LogProofs,
+    window_end: i64,
+) -> BTreeMap<RobotId, Seal> {
+    let late_leaves =
+        proofs.iter_leaves().filter(|it| it.first_received_ns > window_end.saturating_add(2 * LOGGING_DELAY_NS));
+    let chains = BTreeSet::from_iter(late_leaves.map(|leaf| ChainId(leaf.chain)));
+    let robots =
+        chains.into_iter().filter_map(|chain| Some((session.state.robots.get_by_chain(&chain)?.clone(), chain)));
+    let searches = session.group_by_shard(robots).into_iter().map(|(shard, robots)| async move {
+        let heads = log.transparency.list_logged_heads(shard.id, window_end.saturating_add(LOGGING_DELAY_NS)).await;
+        // The later seal is still a valid proof.
+        let heads = heads.inspect_err(|error| tracing::warn!(%error, "cannot read a shard tree")).unwrap_or_default();
+        Vec::from_iter(robots.into_iter().filter_map(|(robot, chain)| Some((robot, *heads.get(&chain)?))))
+    });
+    let seals = read_seals(session, join_all(Vec::from_iter(searches)).await.concat()).await;
+    seals.into_iter().filter_map(|(robot, mut seals)| Some((robot, seals.pop()?))).collect()
 }
 
 /// Returns the seals that some replica has at the given sequences of the robots' first chains.

@@ -13,17 +13,21 @@ use cbb_merkle::{Note, NoteSignature, build_timestamp_request, extract_timestamp
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
-use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, timeout_at};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
 
 use crate::LogError;
 use crate::context::Context;
+use crate::cosignatures::AttestedCheckpoint;
 use crate::log_reader::{LogReader, sign_head};
-use crate::records::RecordBody;
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long other witnesses may still answer after the threshold is met.
 const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
+/// The same once in each [`SLOW_ROUND_INTERVAL`], so that a distant witness is not always left out.
+const SLOW_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
+const SLOW_ROUND_INTERVAL: Duration = Duration::from_secs(15);
+/// After this long without a new checkpoint, the witnesses that missed the latest one are asked again.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
 const QUOTED_CHARACTER_COUNT: usize = 200;
@@ -45,23 +49,15 @@ pub trait HttpClient: Send + Sync {
     async fn post_bytes(&self, url: &str, content_type: &str, body: Vec<u8>) -> Result<HttpResponse, String>;
 }
 
-/// A checkpoint for which outside parties vouch.
-#[derive(Debug, Serialize, Deserialize)]
-pub(crate) struct AttestedCheckpoint {
-    /// The signed note, with any cosignatures.
-    pub note: String,
-    /// An RFC 3161 token over the note's text, or nothing.
-    pub token: Vec<u8>,
-}
-
-impl RecordBody for AttestedCheckpoint {
-    const EVENT_TYPE: &'static str = "cbb.log.attestation.v1";
-}
-
 pub(crate) fn start(context: &Arc<Context>) {
     for kind in [AttestationKind::Cosignatures, AttestationKind::Timestamp] {
-        let attester =
-            Attester { context: context.clone(), kind, witness_sizes: Mutex::default(), warned_at: Mutex::default() };
+        let attester = Attester {
+            context: context.clone(),
+            kind,
+            witness_sizes: Mutex::default(),
+            slow_round_at: Mutex::default(),
+            warned_at: Mutex::default(),
+        };
         context.tasks.spawn(attester.run());
     }
 }
@@ -71,6 +67,8 @@ struct Attester {
     kind: AttestationKind,
     /// The size that each witness, by name, last cosigned or reported.
     witness_sizes: Mutex<BTreeMap<String, u64>>,
+    /// When stragglers were last given [`SLOW_STRAGGLER_TIMEOUT`].
+    slow_round_at: Mutex<Option<Instant>>,
     /// When each outside party's failure was last logged.
     warned_at: Mutex<BTreeMap<String, Instant>>,
 }
@@ -80,12 +78,18 @@ impl Attester {
         let control = &self.context.control;
         let (mut states, mut failure_count) = (control.subscribe(), 0);
         loop {
-            let Ok(state) = states.wait_for(|state| self.has_work(state)).await.map(|state| state.clone()) else {
-                return;
+            let work = async { states.wait_for(|state| self.has_work(state)).await.map(|state| state.clone()) };
+            let state = tokio::select! {
+                biased;
+                state = work => state,
+                () = self.wait_for_absent_witness(), if self.kind == AttestationKind::Cosignatures => continue,
             };
-            let delay = match control.is_leader() {
-                true => self.attest_head(state, failure_count).await,
-                false => Ok(RETRY_DELAY),
+            let Ok(state) = state else { return };
+            let delay = if control.is_leader() {
+                self.attest_head(state, failure_count).await
+            } else {
+                *self.context.witness_outage_start.lock() = None;
+                Ok(RETRY_DELAY)
             };
             let delay = delay.unwrap_or_else(|error| {
                 failure_count += usize::from(matches!(error, LogError::Save(_)));
@@ -93,6 +97,34 @@ impl Attester {
                 RETRY_DELAY
             });
             sleep(delay).await;
+        }
+    }
+
+    /// Waits until a witness that missed the latest checkpoint answers, and then has the log extended.
+    /// An idle log would otherwise never record a cosignature of that witness over its last entries.
+    async fn wait_for_absent_witness(&self) {
+        let context = &self.context;
+        loop {
+            sleep(IDLE_TIMEOUT).await;
+            let state = context.control.get_state();
+            let witnesses = &state.transparency.settings.witnesses;
+            if context.control.is_leader()
+                && let Ok(Some((_, latest))) = context.read_latest_cosigned(&state).await
+            {
+                let (signers, note) = (latest.list_signers(), sign_head(&state));
+                let absent = witnesses.iter().filter(|witness| !signers.contains(witness.key.name()));
+                let mut requests = FuturesUnordered::new();
+                for witness in absent {
+                    requests.push(timeout(WITNESS_TIMEOUT, self.request_cosignature(&state, witness, &note)));
+                }
+                while let Some(result) = requests.next().await {
+                    if matches!(result, Ok(Ok(_))) {
+                        *self.slow_round_at.lock() = None;
+                        context.inbox.lock().are_rosters_requested = true;
+                        return;
+                    }
+                }
+            }
         }
     }
 
@@ -114,14 +146,20 @@ impl Attester {
                     .request_timestamp(service, &note)
                     .await
                     .map_err(|cause| self.note_failure("the timestamp authority", &cause));
-                let attested = token.ok().map(|token| AttestedCheckpoint { note: note.to_string(), token });
+                let (note, absent_witnesses) = (note.to_string(), BTreeMap::new());
+                let attested = token.ok().map(|token| AttestedCheckpoint { note, token, absent_witnesses });
                 (attested, Duration::from_secs(service.interval_seconds.into()))
             }
             _ => {
-                let attested = self
-                    .collect_cosignatures(&state, note)
-                    .await
-                    .map(|note| AttestedCheckpoint { note: note.to_string(), token: Vec::new() });
+                let latest = context.read_latest_cosigned(&state).await?;
+                let started_at = Instant::now();
+                let attested = self.collect_cosignatures(&state, note).await.map(|note| {
+                    let mut absent_witnesses = latest.map(|(size, it)| it.list_signed_sizes(size)).unwrap_or_default();
+                    absent_witnesses.retain(|name, _| note.signatures.iter().all(|line| line.get_key_name() != name));
+                    AttestedCheckpoint { note: note.to_string(), token: Vec::new(), absent_witnesses }
+                });
+                let mut outage_start = context.witness_outage_start.lock();
+                *outage_start = attested.is_none().then(|| outage_start.unwrap_or(started_at));
                 let delay = if attested.is_some() { Duration::ZERO } else { RETRY_DELAY };
                 (attested, delay)
             }
@@ -167,7 +205,7 @@ impl Attester {
                     cosigned.signatures.push(cosignature);
                     cosignature_count += 1;
                     if cosignature_count == threshold {
-                        deadline = Instant::now() + STRAGGLER_TIMEOUT;
+                        deadline = Instant::now() + self.choose_straggler_timeout();
                     }
                 }
                 Err(cause) => self.note_failure(witness.key.name(), &cause),
@@ -180,6 +218,15 @@ impl Attester {
             );
         }
         (cosignature_count >= threshold).then_some(cosigned)
+    }
+
+    fn choose_straggler_timeout(&self) -> Duration {
+        let mut slow_round_at = self.slow_round_at.lock();
+        if slow_round_at.is_some_and(|time| time.elapsed() < SLOW_ROUND_INTERVAL) {
+            return STRAGGLER_TIMEOUT;
+        }
+        *slow_round_at = Some(Instant::now());
+        SLOW_STRAGGLER_TIMEOUT
     }
 
     async fn request_cosignature(

@@ -12,7 +12,7 @@ use cbb_protocol::{Mesh, Rpc};
 use cbb_replica::Replica;
 use cbb_storage::Store;
 use parking_lot::Mutex;
-use tokio::time::{Interval, MissedTickBehavior};
+use tokio::time::{Instant, Interval, MissedTickBehavior};
 
 use crate::HttpClient;
 use crate::records::RecordCache;
@@ -46,6 +46,8 @@ pub(crate) struct Context {
     pub inbox: Mutex<Inbox>,
     /// For each shard of which this node is the steward, the entries that wait for a tree.
     pub unlogged_counts: Mutex<BTreeMap<ShardId, u64>>,
+    /// Since when too few witnesses have cosigned what this node sent them as the leader.
+    pub witness_outage_start: Mutex<Option<Instant>>,
     pub stats: Stats,
     pub tasks: TaskGroup,
 }

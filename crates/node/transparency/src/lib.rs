@@ -12,6 +12,7 @@
 
 mod attestation;
 mod context;
+mod cosignatures;
 mod error;
 mod log_reader;
 mod prover;
@@ -25,8 +26,9 @@ mod tree_builder;
 
 pub use attestation::{HttpClient, HttpResponse};
 pub use context::Stats;
+pub use cosignatures::COSIGNATURE_TIMEOUT;
 pub use error::LogError;
 pub use log_reader::sign_head;
-pub use prover::{COSIGNATURE_TIMEOUT, ProofRequest, RangeRequest};
+pub use prover::{ProofRequest, RangeRequest};
 pub use sequencer::{Inbox, Round, Sequencer, Submission};
 pub use transparency::Transparency;

@@ -1,6 +1,7 @@
 //! Assembles the log proofs of a bundle.
 
 use std::collections::BTreeMap;
+use std::collections::btree_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -17,16 +18,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
 use crate::LogError;
-use crate::attestation::AttestedCheckpoint;
 use crate::context::Context;
+use crate::cosignatures::{AttestedCheckpoint, SizedCheckpoint};
 use crate::error::skip_lost;
 use crate::log_reader::{LogReader, sign_frontier};
 use crate::rosters::RosterSource;
 use crate::sequencer::{RequestRosters, Round};
 use crate::shard_tree::{ShardTree, StreamLeaves};
 
-/// The most of [`ProofRequest::timeout`] that is spent on witnesses, once everything is logged.
-pub const COSIGNATURE_TIMEOUT: Duration = Duration::from_secs(8);
 const MAX_CONCURRENT_SHARDS: usize = 64;
 const MAX_CONCURRENT_ROUNDS: usize = 8;
 /// How long a replica may take to search its trees. On another node, each step of the search would transfer one.
@@ -164,18 +163,12 @@ impl Context {
 
         let last_index =
             shards.iter().map(|proof| proof.log_index).chain(roster.iter().map(|proof| proof.log_index)).max();
-        let is_witnessed = |state: &Arc<ControlState>| {
-            let log = &state.transparency;
-            log.settings.witnesses.is_empty()
-                || last_index < Some(log.get_attestations(AttestationKind::Cosignatures).get_log_position())
-        };
-        let deadline = deadline.min(Instant::now() + COSIGNATURE_TIMEOUT);
-        let _ = timeout_at(deadline, self.control.subscribe().wait_for(is_witnessed)).await;
+        self.wait_until_cosigned(last_index, deadline).await;
 
         let mut assembler = Assembler {
             reader: LogReader::new(self, self.control.get_state()),
             checkpoints: BTreeMap::new(),
-            satisfies_policy: BTreeMap::new(),
+            later_checkpoints: BTreeMap::new(),
         };
         for proof in shards {
             let paths = skip_lost(assembler.prove_entry(proof.log_index).await)?.unwrap_or_default();
@@ -351,8 +344,8 @@ async fn open_roster(context: &Context, round: &Round, SiteId(site): SiteId) -> 
 struct Assembler<'a> {
     reader: LogReader<'a>,
     checkpoints: BTreeMap<u64, CheckpointProofs>,
-    /// Whether the cosignatures of each checkpoint, by size, meet the present threshold.
-    satisfies_policy: BTreeMap<u64, bool>,
+    /// The result of [`Context::list_later_checkpoints`] for each size.
+    later_checkpoints: BTreeMap<u64, Vec<SizedCheckpoint>>,
 }
 
 impl Assembler<'_> {
@@ -361,8 +354,8 @@ impl Assembler<'_> {
     }
 
     /// Returns the checkpoint sizes and inclusion proofs for entry `index`. That is the first
-    /// witnessed checkpoint, which shows the earliest time; and the latest one too, if the witnesses
-    /// have changed since. An entry that is not witnessed is proven in the head of its own round.
+    /// witnessed checkpoint, which shows the earliest time, and later ones for the witnesses that
+    /// missed it. An entry that is not witnessed is proven in the head of its own round.
     async fn prove_entry(&mut self, index: u64) -> Result<Vec<(u64, Vec<cbb_merkle::Hash>)>, LogError> {
         let (context, state) = (self.reader.context, self.reader.state.clone());
         let history = state.transparency.get_attestations(AttestationKind::Cosignatures);
@@ -370,13 +363,13 @@ impl Assembler<'_> {
         if let Some((first, attested)) =
             context.find_first_record::<AttestedCheckpoint>(history, |link| link.log_position > index).await?
         {
-            sizes.push(self.add_checkpoint(first.log_position, || attested.note.clone()));
-            let is_sufficient = *self.satisfies_policy.entry(first.log_position).or_insert_with(|| {
-                count_cosigners(&state, &attested.note) >= state.transparency.settings.witness_threshold
-            });
-            if let Some(latest) = history.get_latest().filter(|latest| !is_sufficient && *latest != first) {
-                let attested = context.read_record::<AttestedCheckpoint>(latest.address).await?;
-                sizes.push(self.add_checkpoint(latest.log_position, || attested.note.clone()));
+            let first = (first.log_position, attested);
+            let later = match self.later_checkpoints.entry(first.0) {
+                Entry::Occupied(entry) => entry.into_mut(),
+                Entry::Vacant(entry) => entry.insert(context.list_later_checkpoints(&state, &first).await?),
+            };
+            for (size, attested) in [first].into_iter().chain(later.clone()) {
+                sizes.push(self.add_checkpoint(size, || attested.note.clone()));
             }
         } else {
             let round = self.reader.read_round(index).await?;
@@ -426,11 +419,4 @@ impl Assembler<'_> {
         }
         Ok(proofs)
     }
-}
-
-/// Returns how many of the present witnesses have a line in `note`. They were verified on receipt.
-fn count_cosigners(state: &ControlState, note: &str) -> usize {
-    let signatures = note.parse::<Note>().map(|note| note.signatures).unwrap_or_default();
-    let witnesses = state.transparency.settings.witnesses.iter();
-    witnesses.filter(|witness| signatures.iter().any(|line| line.names_key(&witness.key))).count()
 }

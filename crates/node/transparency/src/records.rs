@@ -27,6 +27,8 @@ const DECODED_SIZE_FACTOR: u64 = 4;
 pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// The entry's type, which also names the version of the encoding.
     const EVENT_TYPE: &'static str;
+    /// The type of an earlier encoding, which lacks the last field. That field is a map.
+    const PREVIOUS_EVENT_TYPE: Option<&'static str> = None;
 }
 
 /// A record, with the history that precedes it.
@@ -97,11 +99,18 @@ fn decode_record<T: RecordBody>(
 ) -> Result<(Record<T>, u64), Box<dyn std::error::Error + Send + Sync>> {
     let mut decoded = DecodedSegment::default();
     decoded.decode_unverified(&Segment::parse(bytes)?)?;
-    let entry = decoded
-        .iter_entries()
-        .find(|entry| entry.header.sequence == address.sequence && entry.event_type == T::EVENT_TYPE);
-    let payload = entry.and_then(|entry| entry.payload.get_bytes()).ok_or("the entry has another type")?;
-    Ok((postcard::from_bytes(payload)?, payload.len() as u64))
+    let entry = decoded.iter_entries().find(|entry| entry.header.sequence == address.sequence);
+    let entry = entry.ok_or("the segment lacks the entry")?;
+    Ok(decode_payload(entry.event_type, entry.payload.get_bytes().unwrap_or_default())?)
+}
+
+pub(crate) fn decode_payload<T: RecordBody>(event_type: &str, payload: &[u8]) -> Result<(Record<T>, u64), String> {
+    let record = match event_type {
+        _ if event_type == T::EVENT_TYPE => postcard::from_bytes(payload),
+        _ if Some(event_type) == T::PREVIOUS_EVENT_TYPE => postcard::from_bytes(&[payload, &[0]].concat()),
+        _ => return Err(format!("the entry has the type {event_type:?}")),
+    };
+    Ok((record.map_err(|error| error.to_string())?, payload.len() as u64))
 }
 
 impl Context {

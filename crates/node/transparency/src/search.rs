@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use cbb_control_state::{AttestationKind, History, RecordLink};
-use cbb_format::SiteId;
+use cbb_format::{ChainId, ShardId, SiteId, StreamClass};
 use futures::future::join_all;
 
 use crate::LogError;
-use crate::attestation::AttestedCheckpoint;
 use crate::context::Context;
+use crate::cosignatures::AttestedCheckpoint;
 use crate::error::skip_lost;
 use crate::records::Record;
 use crate::sequencer::Round;
@@ -87,6 +87,15 @@ impl Context {
                 trees.extend(tree.map(|tree| (link.number, (link, tree))));
             }
         }
+    }
+
+    /// Returns the last sealed entry of each chain that `shard` had logged in its first tree from `time_ns` on.
+    pub async fn list_logged_heads(&self, shard: ShardId, time_ns: i64) -> Result<BTreeMap<ChainId, u64>, LogError> {
+        let history = self.control.get_state().transparency.get_trees(shard);
+        let tree = self.find_first_record::<ShardTree>(&history, |link| link.time_ns >= time_ns).await?;
+        let rows =
+            tree.iter().flat_map(|(_, tree)| &tree.streams).filter(|row| row.stream.class == StreamClass::Sealed);
+        Ok(rows.filter_map(|row| Some((row.stream.chain, row.logged.0.first()?.get_ranges().last()?.last))).collect())
     }
 
     /// Caches the records that lead to `time_ns` in each skip list that a proof for `site` searches.

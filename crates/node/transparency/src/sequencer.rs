@@ -83,7 +83,7 @@ impl Rpc for RequestRosters {
 #[derive(Default)]
 pub struct Inbox {
     pub submissions: BTreeMap<ShardId, Submission>,
-    are_rosters_requested: bool,
+    pub(crate) are_rosters_requested: bool,
 }
 
 pub(crate) fn start(context: &Arc<Context>) {

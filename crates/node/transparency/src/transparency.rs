@@ -1,20 +1,20 @@
 //! The handle through which the rest of a node uses the log.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_consensus::Control;
-use cbb_control_state::{AttestationKind, ControlState};
+use cbb_control_state::ControlState;
+use cbb_format::{ChainId, ShardId};
 use cbb_merkle::{LogEntry, LogProofs};
 use cbb_platform::Platform;
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
 
-use crate::attestation::AttestedCheckpoint;
 use crate::context::Context;
-use crate::error::skip_lost;
 use crate::log_reader::LogReader;
 use crate::{HttpClient, LogError, ProofRequest, Stats, attestation, records, sequencer, tree_builder};
 
@@ -42,11 +42,13 @@ impl Transparency {
             cache: Default::default(),
             inbox: Default::default(),
             unlogged_counts: Default::default(),
+            witness_outage_start: Default::default(),
             stats: Default::default(),
             tasks: Default::default(),
         });
         records::start(&context);
         crate::prover::start(&context);
+        crate::cosignatures::start(&context);
         sequencer::start(&context);
         attestation::start(&context);
         context.tasks.spawn(tree_builder::supervise_shards(context.clone()));
@@ -79,6 +81,11 @@ impl Transparency {
         self.0.list_leaf_sequences(range, time_ns).await
     }
 
+    /// Returns the last sealed entry of each chain that `shard` had logged in its first tree from `time_ns` on.
+    pub async fn list_logged_heads(&self, shard: ShardId, time_ns: i64) -> Result<BTreeMap<ChainId, u64>, LogError> {
+        self.0.list_logged_heads(shard, time_ns).await
+    }
+
     /// Reads what [`Self::prove`] will need for a window of the site `site_name` that ends at `time_ns`.
     pub async fn prefetch_records(&self, site_name: &str, time_ns: i64) {
         if let Some(site) = self.0.control.get_state().sites.get_by_name(site_name) {
@@ -88,11 +95,7 @@ impl Transparency {
 
     /// Returns the latest checkpoint of `state` that enough witnesses have cosigned, as a signed note.
     pub async fn read_witnessed_checkpoint(&self, state: &ControlState) -> Result<Option<String>, LogError> {
-        let Some(latest) = state.transparency.get_attestations(AttestationKind::Cosignatures).get_latest() else {
-            return Ok(None);
-        };
-        let record = skip_lost(self.0.read_record::<AttestedCheckpoint>(latest.address).await)?;
-        Ok(record.map(|record| record.note.clone()))
+        Ok(self.0.read_latest_cosigned(state).await?.map(|(_, record)| record.note.clone()))
     }
 
     /// Returns the entries from `indexes` that the log of `state` has.

@@ -4,11 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
-use axum::extract::{DefaultBodyLimit, State};
+use axum::extract::{DefaultBodyLimit, Path, State};
 use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
-use axum::routing::post;
+use axum::routing::{get, post};
 use cbb_merkle::witness::{ADD_CHECKPOINT_PATH, Refusal, SIZE_CONTENT_TYPE};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
@@ -29,6 +29,7 @@ const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
 pub async fn serve_witness(listener: TcpListener, witness: Witness) {
     let router = Router::new()
         .route(&format!("/{ADD_CHECKPOINT_PATH}"), post(add_checkpoint))
+        .route("/{origin_hash}/checkpoint", get(get_checkpoint))
         .layer(DefaultBodyLimit::max(MAX_REQUEST_BYTES))
         .with_state(Arc::new(witness));
     let mut connections = JoinSet::new();
@@ -65,6 +66,15 @@ async fn add_checkpoint(State(witness): State<Arc<Witness>>, body: String) -> Re
     }
 }
 
+async fn get_checkpoint(State(witness): State<Arc<Witness>>, Path(origin_hash): Path<String>) -> Response {
+    match tokio::task::spawn_blocking(move || witness.read_checkpoint(&origin_hash)).await {
+        Ok(Ok(Some(note))) => note.to_string().into_response(),
+        Ok(Ok(None)) => StatusCode::NOT_FOUND.into_response(),
+        Ok(Err(error)) => AddCheckpointError::from(error).into_response(),
+        Err(_) => StatusCode::INTERNAL_SERVER_ERROR.into_response(),
+    }
+}
+
 impl IntoResponse for AddCheckpointError {
     fn into_response(self) -> Response {
         let status = match &self {
@@ -72,10 +82,13 @@ impl IntoResponse for AddCheckpointError {
             Self::UnknownOrigin(_) => StatusCode::NOT_FOUND,
             Self::Untrusted(_) => StatusCode::FORBIDDEN,
             Self::Refused(Refusal::Inconsistent { .. }) => StatusCode::UNPROCESSABLE_ENTITY,
+            Self::Refused(Refusal::Rewritten { old_size, size }) if old_size == size => {
+                StatusCode::UNPROCESSABLE_ENTITY
+            }
             Self::Refused(
                 Refusal::WrongOldSize { cosigned_size, .. }
                 | Refusal::RolledBack { cosigned_size, .. }
-                | Refusal::Rewritten { size: cosigned_size },
+                | Refusal::Rewritten { size: cosigned_size, .. },
             ) => {
                 return (StatusCode::CONFLICT, [(CONTENT_TYPE, SIZE_CONTENT_TYPE)], format!("{cosigned_size}\n"))
                     .into_response();

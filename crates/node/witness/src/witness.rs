@@ -41,6 +41,13 @@ impl Witness {
         Ok(Self { directory, logs: LogPolicy { log_keys, ..LogPolicy::default() }, directory_lock })
     }
 
+    /// Returns the latest cosigned checkpoint of the log whose origin has the SHA-256 digest `origin_hash`, in hex.
+    pub fn read_checkpoint(&self, origin_hash: &str) -> Result<Option<Note>, DirectoryError> {
+        let mut origins = self.logs.log_keys.iter().map(VerifierKey::name);
+        let origin = origins.find(|origin| cbb_crypto::sha256(&[origin.as_bytes()]).to_string() == origin_hash);
+        origin.map_or(Ok(None), |origin| self.directory.read_checkpoint(origin))
+    }
+
     /// Handles the body of an `add-checkpoint` request. It blocks until the new state is durable.
     pub fn add_checkpoint(&self, body: &str) -> Result<NoteSignature, AddCheckpointError> {
         let mut request: AddCheckpoint = body.parse()?;

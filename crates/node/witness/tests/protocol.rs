@@ -71,7 +71,8 @@ async fn cosigns_extensions_and_reports_rewrites_and_rollbacks() {
     assert_eq!(list_report_kinds(directory.path()), []);
 
     for _ in 0..2 {
-        assert_eq!(post(build_body(5, "aXcde")).await, (409, "5\n".into()));
+        assert_eq!(post(build_body(5, "aXcde")).await.0, 422);
+        assert_eq!(post(build_body(0, "aXcde")).await, (409, "5\n".into()));
         assert_eq!(post(build_body(5, "aXcdefg")).await.0, 422);
         assert_eq!(post(build_body(3, "abcd")).await, (409, "5\n".into()));
     }
@@ -96,6 +97,22 @@ async fn refuses_bad_requests_without_a_report() {
         assert_eq!(post(body.clone()).await.0, 400, "{body:?}");
     }
     assert_eq!(list_report_kinds(directory.path()), []);
+}
+
+#[tokio::test]
+async fn serves_its_latest_checkpoint_to_monitors() {
+    let (directory, listener) = (TempDir::new().unwrap(), TcpListener::bind("127.0.0.1:0").await.unwrap());
+    let (prefix, witness) =
+        (format!("http://{}", listener.local_addr().unwrap()), open_witness(directory.path()).unwrap());
+    let cosignature = witness.add_checkpoint(&build_body(0, "abc")).unwrap();
+    tokio::spawn(serve_witness(listener, witness));
+    let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let get =
+        |origin: &str| client.get(format!("{prefix}/{}/checkpoint", cbb_crypto::sha256(&[origin.as_bytes()]))).send();
+    let expected = format!("{}{cosignature}", build_request(&build_log_signer(ORIGIN, 1), 0, "abc").note);
+    assert_eq!(get(ORIGIN).await.unwrap().text().await.unwrap(), expected);
+    assert_eq!(get("example.com/other").await.unwrap().status(), 404);
 }
 
 #[test]

@@ -198,6 +198,11 @@ pub struct NoteSignature {
 }
 
 impl NoteSignature {
+    /// Returns the name of the key that the line claims to be from.
+    pub fn get_key_name(&self) -> &str {
+        &self.key_name
+    }
+
     /// Parses one or more newline-terminated signature lines.
     pub fn parse_lines(lines: &str) -> Result<Vec<Self>, NoteError> {
         let lines = lines

@@ -38,9 +38,9 @@ pub enum Refusal {
     /// Status 409. A delayed or replayed request looks the same.
     #[error("the log was rolled back from size {cosigned_size} to {size}")]
     RolledBack { size: u64, cosigned_size: u64 },
-    /// Status 409. The two signed checkpoints prove it.
+    /// Status 422, or 409 if `old_size` is not `size`. The two signed checkpoints prove it.
     #[error("the log was rewritten: it signed two different roots for size {size}")]
-    Rewritten { size: u64 },
+    Rewritten { old_size: u64, size: u64 },
     /// Status 422.
     #[error("size {size} is not shown to extend the cosigned size {cosigned_size}: {source}")]
     Inconsistent { size: u64, cosigned_size: u64, source: MerkleError },
@@ -58,7 +58,7 @@ impl AddCheckpoint {
         } else if size < cosigned_size {
             Err(Refusal::RolledBack { size, cosigned_size })
         } else if cosigned.is_some() && size == cosigned_size && checkpoint.root != cosigned_root {
-            Err(Refusal::Rewritten { size })
+            Err(Refusal::Rewritten { old_size, size })
         } else if old_size != cosigned_size {
             Err(Refusal::WrongOldSize { old_size, cosigned_size })
         } else {

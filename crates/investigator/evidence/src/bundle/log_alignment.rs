@@ -62,12 +62,26 @@ impl DecodedRobot {
                 *seal = replacement.clone();
             }
         }
+        self.restore_seals_unless_equivalent(header, original);
+        self.list_leaf_end_seals(leaves).is_empty()
+    }
+
+    /// Makes the earlier `seal` the last presence seal, if that gives the same coverage.
+    pub fn shorten_presence_seals(&mut self, header: &EvidenceHeader, seal: Seal) {
+        let original = (self.presence_seals.clone(), self.reference_seal.clone());
+        if self.presence_seals.last().is_some_and(|last| last.body.sequence > seal.body.sequence) {
+            self.presence_seals.retain(|earlier| earlier.body.sequence < seal.body.sequence);
+            self.presence_seals.push(seal);
+            self.restore_seals_unless_equivalent(header, original);
+        }
+    }
+
+    fn restore_seals_unless_equivalent(&mut self, header: &EvidenceHeader, original: (Vec<Seal>, Option<Seal>)) {
         if self.create_decoder(header).verify_seals(self.list_standalone_seals()).is_err()
             || !assess_coverage(self, header).is_ok_and(|coverage| coverage == self.coverage)
         {
             (self.presence_seals, self.reference_seal) = original;
         }
-        self.list_leaf_end_seals(leaves).is_empty()
     }
 
     /// Makes the robot's coverage depend on its segments, which the caller then adds.

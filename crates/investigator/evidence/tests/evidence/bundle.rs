@@ -70,6 +70,27 @@ fn rejects_a_file_of_empty_or_tiny_sections_before_it_lists_them_all() {
 }
 
 #[test]
+fn presence_seals_end_with_an_earlier_seal_only_if_that_is_after_the_window() {
+    let mut robot = Robot::start("cart");
+    for second in 1..100 {
+        robot.record(at(second * 1000), Input::in_zone("move", "yard"));
+        robot.anchor(at(second * 1000 + 1));
+    }
+    let find_seal = |second: i64| {
+        parse(robot.segments.iter().find(|segment| segment.received_at > at(second * 1000)).unwrap()).seals[0].clone()
+    };
+    let mut evidence =
+        read_bundle(&export(&[robot.clone()], select_dock()).into(), &create_trust_root(0), &Serial).unwrap().evidence;
+    *evidence.robots[0].presence_seals.last_mut().unwrap() = find_seal(99);
+    let mut decoded =
+        cbb_evidence::decode_robot(&evidence.header, evidence.robots.remove(0), DecodeOptions::default()).unwrap();
+    for (second, expected_second) in [(12, 99), (20, 20), (30, 20)] {
+        decoded.shorten_presence_seals(&evidence.header, find_seal(second));
+        assert_eq!(decoded.list_standalone_seals().last(), Some(&find_seal(expected_second)));
+    }
+}
+
+#[test]
 fn survives_random_damage_that_the_recorder_signs() {
     let file = export_witnessed(&record_incident("brake"), select_dock());
     let original = read_bundle(&file.clone().into(), &create_trust_root(2), &Serial).unwrap();

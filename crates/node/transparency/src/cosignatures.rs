@@ -1,0 +1,173 @@
+//! The records of attested checkpoints, and the search for those that each witness cosigned.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{AttestationKind, ControlState, History};
+use cbb_merkle::Note;
+use cbb_protocol::{MeshLane, Rpc};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::LogError;
+use crate::context::Context;
+use crate::error::skip_lost;
+use crate::records::{Record, RecordBody};
+
+/// How long an export waits for witnesses that do not cosign what they are sent.
+pub const COSIGNATURE_TIMEOUT: Duration = Duration::from_secs(8);
+const OUTAGE_POLL_INTERVAL: Duration = Duration::from_millis(250);
+
+/// A checkpoint for which outside parties vouch.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct AttestedCheckpoint {
+    /// The signed note, with any cosignatures.
+    pub note: String,
+    /// An RFC 3161 token over the note's text, or nothing.
+    pub token: Vec<u8>,
+    /// For each witness that cosigned an earlier record and not this one: the size that it last cosigned.
+    pub absent_witnesses: BTreeMap<String, u64>,
+}
+
+impl RecordBody for AttestedCheckpoint {
+    const EVENT_TYPE: &'static str = "cbb.log.attestation.v2";
+    const PREVIOUS_EVENT_TYPE: Option<&'static str> = Some("cbb.log.attestation.v1");
+}
+
+impl AttestedCheckpoint {
+    /// Returns the names on the note's signature lines. They were verified on receipt.
+    pub fn list_signers(&self) -> BTreeSet<String> {
+        let signatures = self.note.parse::<Note>().map(|note| note.signatures).unwrap_or_default();
+        signatures.iter().map(|line| line.get_key_name().to_owned()).collect()
+    }
+
+    /// Returns the size that each signer last signed, if this checkpoint has `size`.
+    pub fn list_signed_sizes(&self, size: u64) -> BTreeMap<String, u64> {
+        let signers = self.list_signers().into_iter().map(|name| (name, size));
+        self.absent_witnesses.clone().into_iter().chain(signers).collect()
+    }
+}
+
+/// A record and the size of its checkpoint.
+pub(crate) type SizedCheckpoint = (u64, Arc<Record<AttestedCheckpoint>>);
+
+/// Asks the leader for how long too few witnesses have cosigned the checkpoints that it sent them.
+#[derive(Serialize, Deserialize)]
+struct GetWitnessOutage;
+
+impl Rpc for GetWitnessOutage {
+    const METHOD: &'static str = "log.get_witness_outage";
+    const LANE: MeshLane = MeshLane::Control;
+    type Response = Option<Duration>;
+}
+
+pub(crate) fn start(context: &Arc<Context>) {
+    context.register(|context, GetWitnessOutage| async move {
+        context.witness_outage_start.lock().map(|start| start.elapsed())
+    });
+}
+
+impl Context {
+    /// Returns the latest cosigned checkpoint of `state`, unless it has none or that record is lost.
+    pub async fn read_latest_cosigned(&self, state: &ControlState) -> Result<Option<SizedCheckpoint>, LogError> {
+        let Some(link) = state.transparency.get_attestations(AttestationKind::Cosignatures).get_latest() else {
+            return Ok(None);
+        };
+        Ok(skip_lost(self.read_record(link.address).await)?.map(|record| (link.log_position, record)))
+    }
+
+    /// Returns the checkpoints after `first` that a trust root with other witnesses or another threshold
+    /// needs: the next one of each witness that missed `first`, and the latest if no other has all its signers.
+    pub async fn list_later_checkpoints(
+        &self,
+        state: &ControlState,
+        (first_size, first): &SizedCheckpoint,
+    ) -> Result<Vec<SizedCheckpoint>, LogError> {
+        let Some((latest_size, latest)) = self.read_latest_cosigned(state).await? else {
+            return Ok(Vec::new());
+        };
+        let history = state.transparency.get_attestations(AttestationKind::Cosignatures);
+        let (signers, mut later) = (first.list_signers(), BTreeMap::new());
+        for (name, size) in latest.list_signed_sizes(latest_size) {
+            if size > *first_size && !signers.contains(&name) {
+                later.extend(skip_lost(self.find_next_cosigned(history, &name, *first_size).await)?.flatten());
+            }
+        }
+        if !later.values().chain([first]).any(|record| record.list_signers().is_superset(&latest.list_signers())) {
+            later.insert(latest_size, latest);
+        }
+        Ok(later.into_iter().collect())
+    }
+
+    /// Returns the first record of `history` that is larger than `size` and that `witness` cosigned.
+    async fn find_next_cosigned(
+        &self,
+        history: &History,
+        witness: &str,
+        size: u64,
+    ) -> Result<Option<SizedCheckpoint>, LogError> {
+        let (mut links, mut searched_size, mut found) = (history.get_links().to_vec(), size, None);
+        while let Some(link) = links.iter().copied().find(|link| link.log_position > searched_size) {
+            let record = self.read_record::<AttestedCheckpoint>(link.address).await?;
+            if record.list_signed_sizes(link.log_position).get(witness) > Some(&size) {
+                links = record.history.get_links().to_vec();
+                found = Some((link.log_position, record));
+            } else {
+                searched_size = link.log_position;
+            }
+        }
+        Ok(found)
+    }
+
+    /// Waits until entry `index` is cosigned, the witnesses are known to fail, or `deadline`.
+    pub async fn wait_until_cosigned(&self, index: Option<u64>, deadline: Instant) {
+        let is_cosigned = |state: &Arc<ControlState>| {
+            let log = &state.transparency;
+            log.settings.witnesses.is_empty()
+                || index < Some(log.get_attestations(AttestationKind::Cosignatures).get_log_position())
+        };
+        let get_outage = || async move {
+            let leader = self.control.get_status().leader?;
+            self.mesh.call(leader, &GetWitnessOutage, OUTAGE_POLL_INTERVAL).await.ok()?
+        };
+        let mut states = self.control.subscribe();
+        tokio::select! {
+            biased;
+            _ = timeout_at(deadline, states.wait_for(is_cosigned)) => {}
+            () = wait_for_witness_outage(get_outage) => {}
+        }
+    }
+}
+
+/// Returns after [`COSIGNATURE_TIMEOUT`], once the leader's requests to the witnesses have failed for as
+/// long. An election or a slow replica delays cosignatures too, and must not end an export's wait.
+async fn wait_for_witness_outage<F: Future<Output = Option<Duration>>>(get_outage: impl Fn() -> F) {
+    sleep(COSIGNATURE_TIMEOUT).await;
+    while get_outage().await < Some(COSIGNATURE_TIMEOUT) {
+        sleep(OUTAGE_POLL_INTERVAL).await;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::records::decode_payload;
+
+    #[tokio::test(start_paused = true)]
+    async fn time_without_requests_to_the_witnesses_does_not_count_as_their_outage() {
+        for (outage_start_s, expected_s) in [(0, 8), (9, 17)] {
+            let start = Instant::now();
+            let get_outage = || async move { start.elapsed().checked_sub(Duration::from_secs(outage_start_s)) };
+            wait_for_witness_outage(get_outage).await;
+            assert_eq!(start.elapsed().as_secs(), expected_s);
+        }
+    }
+
+    #[test]
+    fn opens_a_version_1_record() {
+        let payload = postcard::to_stdvec(&(History::default(), "note", &b"token"[..])).unwrap();
+        let (record, _) = decode_payload::<AttestedCheckpoint>("cbb.log.attestation.v1", &payload).unwrap();
+        assert_eq!((&*record.note, &*record.token, record.absent_witnesses.len()), ("note", &b"token"[..], 0));
+    }
+}
