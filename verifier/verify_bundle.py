@@ -659,6 +659,15 @@ class Manifest(JsonObject):
     sections: list[Bytes32]
 
 
+def shift_box_near(box: tuple[int, ...], x: float, y: float) -> tuple[int, ...]:
+    """Return the alias of `box`, whose millimetres are modulo 2**32, that is nearest to a point."""
+    shifts = [
+        int(((value * 1000 - (box[axis] + box[axis + 2]) / 2) / 2**32 + 0.5) // 1) * 2**32
+        for axis, value in enumerate((x, y))
+    ]
+    return tuple(limit + shifts[index % 2] for index, limit in enumerate(box))
+
+
 class Disc(JsonObject):
     x: float
     y: float
@@ -667,6 +676,7 @@ class Disc(JsonObject):
     def meets_box(self, box: tuple[int, ...] | None) -> bool:
         if box is None:
             return False
+        box = shift_box_near(box, self.x, self.y)
         dx = max(box[0] / 1000 - self.x, self.x - box[2] / 1000, 0)
         dy = max(box[1] / 1000 - self.y, self.y - box[3] / 1000, 0)
         return dx * dx + dy * dy <= self.radius * self.radius
@@ -1214,6 +1224,17 @@ def find_fork_sequence(robot: Robot, chain: bytes) -> int | None:
     return min([defect.first_sequence for defect in defects] + shown, default=None)
 
 
+LOSS_TYPES = {f"cbb.loss:{4**exponent}" for exponent in range(17)}
+
+
+def find_entry_before_loss(trunk: list[Entry], loss: Entry) -> Entry | None:
+    age_ns = max(0, loss.monotonic_time - int.from_bytes(loss.payload or b"", "little"))
+    age_ms = -(-age_ns // 10**6)
+    start = (loss.boot, loss.monotonic_time - age_ms * 10**6 if age_ms < 2**32 - 1 else -1)
+    earlier = (e for e in reversed(trunk) if e.sequence < loss.sequence)
+    return next((e for e in earlier if (e.boot, e.monotonic_time) <= start), None)
+
+
 def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[MissingSpan]:
     chains = robot.record.chains
     chain = chains[chain_index].id if chains else b""
@@ -1246,6 +1267,8 @@ def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[M
             add_span(linked, entry.time.latest, "unclean_restart")
         elif entry.type == "cbb.overflow":
             add_span(linked, entry.time.latest, "overflow")
+        if entry.type in LOSS_TYPES and entry.payload and len(entry.payload) == 8:
+            add_span(find_entry_before_loss(trunk, entry), entry.time.latest, "overflow")
         previous, next_sequence = entry, entry.sequence + 1
     for defect in (d for d in robot.record.defects if d.chain == chain and d.reason == "expired"):
         expired = [e for e in trunk if defect.first_sequence <= e.sequence <= defect.last_sequence]
@@ -1448,7 +1471,8 @@ def verify_path(path: list[PathStep], entries: dict[Token, Entry]) -> list[Entry
 
 def find_retained_entries(branch: Branch, window: Interval) -> list[Entry]:
     retained = [entry for entry in branch.entries if entry.flags & 2]
-    last_before = {(e.type, e.source): e for e in retained if e.time.is_before(window)}
+    before = [entry for entry in retained if entry.time.is_before(window)]
+    last_before = {(e.type, e.source.partition("mcap_times=")[0]): e for e in before}
     return [*last_before.values(), *(entry for entry in retained if entry.time.overlaps(window))]
 
 

@@ -2,7 +2,10 @@
 
 #![no_main]
 
-use cbb_agent::vda5050::MessageMapper;
+use std::time::Instant;
+
+use cbb_agent::vda5050::{EventSink, MessageMapper, MqttMessage};
+use cbb_client::Event;
 use cbb_format::Token;
 use cbb_fuzz::{join_parts, split_parts};
 use serde_json::json;
@@ -24,13 +27,23 @@ fn list_seeds() -> Vec<Vec<u8>> {
     vec![join_parts(messages.iter().flat_map(|(name, body)| [format!("uagv/v2/acme/7/{name}"), body.to_string()]))]
 }
 
+struct ValidatingSink;
+
+impl EventSink for ValidatingSink {
+    fn record_event(&mut self, event: &Event<'_>) -> Option<Token> {
+        event.validate().unwrap();
+        Some(Token::new(Default::default(), &Default::default(), Default::default()))
+    }
+
+    fn report_loss(&mut self, _message_count: u64, _start_time: Instant) {}
+}
+
 fn check_input(input: &[u8]) -> Option<()> {
     let (mut mapper, mut result) = (MessageMapper::default(), None);
     for [topic, payload] in split_parts(input).as_chunks().0 {
-        let outcome = mapper.map_message(str::from_utf8(topic).ok()?, payload, &mut |event| {
-            event.validate().unwrap();
-            Some(Token::new(Default::default(), &Default::default(), Default::default()))
-        });
+        let (topic, is_retained) = (str::from_utf8(topic).ok()?, payload.len() % 7 == 0);
+        let message = MqttMessage { topic, payload, is_retained, received_at: Instant::now() };
+        let outcome = mapper.map_message(message, &mut ValidatingSink);
         result = result.or(outcome.ok());
     }
     result

@@ -30,7 +30,12 @@ typedef enum CbbStatus {
    */
   CBB_STATUS_QUEUED = 1,
   /**
-   * An argument is null, is not UTF-8, or exceeds a limit. Nothing was recorded.
+   * The event is recorded without an invalid field, which `cbb_get_last_error` names. Its span
+   * is marked incomplete.
+   */
+  CBB_STATUS_PARTIAL = 2,
+  /**
+   * An argument is null, is not UTF-8, or exceeds a limit. A refused event's span is marked incomplete.
    */
   CBB_STATUS_INVALID_ARGUMENT = -1,
   /**
@@ -163,8 +168,8 @@ enum CbbStatus cbb_connect(const char *socket_path,
                            struct CbbRecorder **recorder);
 
 /**
- * Records `event` without waiting for disk or network. On `CBB_STATUS_OK` it writes the event's
- * token to `token`, if that is not null.
+ * Records `event` without waiting for disk or network. On `CBB_STATUS_OK` and
+ * `CBB_STATUS_PARTIAL` it writes the event's token to `token`, if that is not null.
  *
  * # Safety
  * `recorder` is open, and each pointer is null or valid for its stated length.

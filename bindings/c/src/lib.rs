@@ -9,12 +9,12 @@ use std::time::Duration;
 
 use cbb_agent::messages::Command;
 use cbb_agent::{AgentError, Recorder};
-use cbb_client::Event;
+use cbb_client::{Event, Omissions};
 use cbb_format::{ChannelSchema, Citation, Name, Pose, SchemaDefinition, Token};
 
 use crate::arguments::{create_argument_error, read_optional_text, read_slice, read_text, require_argument};
 pub use crate::status::{CbbStatus, cbb_get_last_error};
-use crate::status::{Failure, guard_call};
+use crate::status::{Failure, guard_call, set_last_error};
 
 /// The size of a token in bytes.
 pub const CBB_TOKEN_SIZE: usize = 94;
@@ -141,8 +141,8 @@ fn encode_token(token: Token) -> CbbToken {
     CbbToken { bytes }
 }
 
-/// Records `event` without waiting for disk or network. On `CBB_STATUS_OK` it writes the event's
-/// token to `token`, if that is not null.
+/// Records `event` without waiting for disk or network. On `CBB_STATUS_OK` and
+/// `CBB_STATUS_PARTIAL` it writes the event's token to `token`, if that is not null.
 ///
 /// # Safety
 /// `recorder` is open, and each pointer is null or valid for its stated length.
@@ -155,33 +155,44 @@ pub unsafe extern "C" fn cbb_record(
     // SAFETY: the caller's contract covers each pointer. `token` may be one of the citations, so
     // it is written only after they have been copied.
     guard_call(|| unsafe {
-        let (recorder, event) = (require_argument(recorder, "recorder")?, require_argument(event, "event")?);
-        let citations = (read_slice(event.citations, event.citation_count, "citations")?.iter())
-            .map(|token| decode_token(token, "citations"))
-            .collect::<Result<Vec<_>, _>>()?;
-        let subjects = (read_slice(event.subjects, event.subject_count, "subjects")?.iter())
-            .map(|&name| read_text(name, "subjects").map(Name::from))
-            .collect::<Result<Vec<_>, _>>()?;
+        let recorder = &require_argument(recorder, "recorder")?.0;
+        let required =
+            require_argument(event, "event").and_then(|it| Ok((it, read_text(it.event_type, "event_type")?)));
+        let (event, event_type) = required.inspect_err(|_| drop(recorder.report_dropped_events(1, Duration::ZERO)))?;
+        let omissions = &mut Omissions::default();
+        let tokens = omissions.check("citations", read_slice(event.citations, event.citation_count, "citations"));
+        let citations: Vec<_> = (tokens.unwrap_or_default().iter())
+            .filter_map(|token| omissions.check("citation", decode_token(token, "citations")))
+            .collect();
+        let names = omissions.check("subjects", read_slice(event.subjects, event.subject_count, "subjects"));
+        let subjects: Vec<_> = (names.unwrap_or_default().iter())
+            .filter_map(|&name| omissions.check("subject", read_text(name, "subjects").map(Name::from)))
+            .collect();
         let pose = event.pose.as_ref().map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));
-        let recorded = recorder.0.record(&Event {
-            event_type: read_text(event.event_type, "event_type")?,
-            payload: read_slice(event.payload.cast(), event.payload_size, "payload")?,
-            zone: read_optional_text(event.zone, "zone")?,
+        let payload = omissions.check("payload", read_slice(event.payload.cast(), event.payload_size, "payload"));
+        let event = Event {
+            event_type,
+            payload: payload.unwrap_or_default(),
+            zone: omissions.check("zone", read_optional_text(event.zone, "zone")).unwrap_or(Some("")),
             citations: &citations,
-            pose: pose.transpose().map_err(|error| create_argument_error("pose", error))?,
+            pose: pose.and_then(|pose| omissions.check("pose", pose)),
             subjects: &subjects,
             source: None,
             urgent: event.urgent,
             retained: event.retained,
             observed: event.observed,
-        })?;
+        };
+        let recorded = recorder.record_with_omissions(&event, omissions)?;
+        if !omissions.is_empty() {
+            set_last_error(&format!("recorded without {omissions}"));
+        }
         let Some(recorded) = recorded else {
             return Ok(CbbStatus::Queued);
         };
         if !token.is_null() {
             token.write(encode_token(recorded));
         }
-        Ok(CbbStatus::Ok)
+        Ok(if omissions.is_empty() { CbbStatus::Ok } else { CbbStatus::Partial })
     })
 }
 

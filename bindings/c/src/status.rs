@@ -15,7 +15,10 @@ pub enum CbbStatus {
     Ok = 0,
     /// The event is queued for an agent that has not answered yet, so it has no token.
     Queued = 1,
-    /// An argument is null, is not UTF-8, or exceeds a limit. Nothing was recorded.
+    /// The event is recorded without an invalid field, which `cbb_get_last_error` names. Its span
+    /// is marked incomplete.
+    Partial = 2,
+    /// An argument is null, is not UTF-8, or exceeds a limit. A refused event's span is marked incomplete.
     InvalidArgument = -1,
     /// The spool or a buffer is full. The event is counted, and its span is marked incomplete.
     Overflow = -2,
@@ -30,6 +33,12 @@ pub(crate) struct Failure(CbbStatus, String);
 impl Failure {
     pub(crate) fn new(status: CbbStatus, message: impl Into<String>) -> Self {
         Self(status, message.into())
+    }
+}
+
+impl std::fmt::Display for Failure {
+    fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        formatter.write_str(&self.1)
     }
 }
 
@@ -57,10 +66,14 @@ pub(crate) fn guard_call(body: impl FnOnce() -> Result<CbbStatus, Failure>) -> C
         Ok(Err(failure)) => failure,
         Err(_) => Failure::new(CbbStatus::Failure, "internal error: the recorder panicked"),
     };
+    set_last_error(&message);
+    status
+}
+
+pub(crate) fn set_last_error(message: &str) {
     let message = CString::new(message.replace('\0', "\\0")).unwrap_or_default();
     // The message is unavailable only while the thread's storage is being destroyed.
     let _ = LAST_ERROR.try_with(|last_error| last_error.replace(message));
-    status
 }
 
 /// Returns the message of this thread's last error. It is valid until this thread's next error.

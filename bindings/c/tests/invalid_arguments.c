@@ -32,10 +32,10 @@ int main(int argc, char **argv) {
   expect_status(cbb_record(recorder, &(CbbEvent){.event_type = "cbb.boot"}, NULL), invalid,
                 "reserved");
   expect_status(cbb_record(recorder, &(CbbEvent){.event_type = "a", .payload_size = 1}, NULL),
-                invalid, "payload");
+                CBB_STATUS_PARTIAL, "payload");
   expect_status(
       cbb_record(recorder, &(CbbEvent){.event_type = "a", .pose = &(CbbPose){.x = NAN}}, NULL),
-      invalid, "pose");
+      CBB_STATUS_PARTIAL, "pose");
   expect_status(cbb_parse_token("not a token", &token), invalid, "text");
   expect_status(cbb_get_status(recorder, 30000, buffer, 4), invalid, "required_size");
 

@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use cbb_agent::AgentError;
 use cbb_agent::messages::Command;
-use cbb_client::{Event, RecordError};
+use cbb_client::{Event, Omissions, RecordError};
 use cbb_format::{ChannelSchema, Citation, Name, Pose, SchemaDefinition, Token};
+use pyo3::exceptions::PyRuntimeWarning;
 use pyo3::prelude::*;
 use pyo3::pybacked::{PyBackedBytes, PyBackedStr};
-use pyo3::types::{PyString, PyTuple};
+use pyo3::types::{PyDict, PyFloat, PyInt, PyList, PyString, PyTuple};
 
 use crate::{SpoolFullError, create_error, create_input_error};
 
@@ -34,10 +35,31 @@ fn convert_timeout(seconds: f64) -> PyResult<Duration> {
 }
 
 fn extract_payload<'a>(payload: &'a Bound<'_, PyAny>, storage: &'a mut Option<PyBackedBytes>) -> PyResult<&'a [u8]> {
-    match payload.cast::<PyString>() {
-        Ok(text) => Ok(text.to_str()?.as_bytes()),
-        Err(_) => Ok(storage.insert(payload.extract()?)),
+    if let Ok(text) = payload.cast::<PyString>() {
+        return Ok(text.to_str()?.as_bytes());
     }
+    let is_json = payload.is_instance_of::<PyDict>()
+        || payload.is_instance_of::<PyList>()
+        || payload.is_instance_of::<PyInt>()
+        || payload.is_instance_of::<PyFloat>();
+    Ok(storage.insert(match is_json {
+        true => payload.py().import("json")?.call_method1("dumps", (payload,))?.call_method0("encode")?.extract()?,
+        false => payload.extract()?,
+    }))
+}
+
+/// Returns the valid elements of a sequence of strings.
+fn extract_list<T: std::str::FromStr<Err: std::fmt::Display>>(
+    list: Option<Bound<'_, PyAny>>,
+    name: &str,
+    omissions: &mut Omissions,
+) -> Vec<T> {
+    let elements = list.and_then(|list| omissions.check(name, list.extract::<Vec<Bound<'_, PyAny>>>()));
+    let parse_element = |element: Bound<'_, PyAny>| {
+        let text = omissions.check(name, element.extract::<PyBackedStr>())?;
+        omissions.check(name, text.parse())
+    };
+    elements.into_iter().flatten().filter_map(parse_element).collect()
 }
 
 /// Identifies a recorded event.
@@ -105,42 +127,51 @@ impl Recorder {
         Self::new(cbb_agent::Recorder::connect(&socket_path, source, convert_timeout(response_timeout)?), false)
     }
 
-    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = Vec::new(), pose = None, subjects = Vec::new(), urgent = false, retained = false, observed = false))]
+    #[pyo3(signature = (event_type, payload = None, *, zone = None, citations = None, pose = None, subjects = None, source = None, urgent = false, retained = false, observed = false))]
     #[expect(clippy::too_many_arguments, reason = "they are keyword arguments in Python")]
     fn record(
         &self,
         python: Python<'_>,
-        event_type: &str,
+        event_type: Bound<'_, PyAny>,
         payload: Option<Bound<'_, PyAny>>,
-        zone: Option<&str>,
-        citations: Vec<PyBackedStr>,
-        pose: Option<(f64, f64, f64)>,
-        subjects: Vec<PyBackedStr>,
-        urgent: bool,
-        retained: bool,
-        observed: bool,
+        zone: Option<Bound<'_, PyAny>>,
+        citations: Option<Bound<'_, PyAny>>,
+        pose: Option<Bound<'_, PyAny>>,
+        subjects: Option<Bound<'_, PyAny>>,
+        source: Option<&str>,
+        #[pyo3(from_py_with = PyAnyMethods::is_truthy)] urgent: bool,
+        #[pyo3(from_py_with = PyAnyMethods::is_truthy)] retained: bool,
+        #[pyo3(from_py_with = PyAnyMethods::is_truthy)] observed: bool,
     ) -> PyResult<Option<Receipt>> {
-        let citations = citations.iter().map(|text| text.parse()).collect::<Result<Vec<Citation>, _>>();
-        let pose = pose.map(|(x, y, heading)| Pose::from_metres(x, y, heading)).transpose();
-        let mut storage = None;
+        let (recorder, omissions, mut storage) = (self.get_recorder()?, &mut Omissions::default(), None);
+        let event_type = event_type
+            .extract::<PyBackedStr>()
+            .inspect_err(|_| drop(recorder.report_dropped_events(1, Duration::ZERO)))?;
+        let payload = payload.as_ref().and_then(|it| omissions.check("payload", extract_payload(it, &mut storage)));
+        let zone = zone.map(|zone| omissions.check("zone", zone.extract::<PyBackedStr>()));
+        let pose = pose.and_then(|pose| omissions.check("pose", pose.extract::<[f64; 3]>()));
         let event = Event {
-            event_type,
-            payload: payload.as_ref().map_or(Ok(&[][..]), |payload| extract_payload(payload, &mut storage))?,
-            zone,
-            citations: &citations.map_err(create_input_error)?,
-            pose: pose.map_err(create_input_error)?,
-            subjects: &subjects.iter().map(Name::new).collect::<Vec<_>>(),
-            source: None,
+            event_type: &event_type,
+            payload: payload.unwrap_or_default(),
+            zone: zone.as_ref().map(|zone| zone.as_deref().unwrap_or_default()),
+            citations: &extract_list::<Citation>(citations, "citations", omissions),
+            pose: pose.and_then(|[x, y, heading]| omissions.check("pose", Pose::from_metres(x, y, heading))),
+            subjects: &extract_list::<Name>(subjects, "subjects", omissions),
+            source,
             urgent,
             retained,
             observed,
         };
-        let recorder = self.get_recorder()?;
         let token = match self.is_embedded && event.payload.len() < MIN_DETACHED_PAYLOAD_BYTES {
-            true => recorder.record(&event),
-            false => python.detach(|| recorder.record(&event)),
+            true => recorder.record_with_omissions(&event, omissions),
+            false => python.detach(|| recorder.record_with_omissions(&event, omissions)),
         };
-        Ok(token.map_err(convert_error)?.map(Receipt))
+        let token = token.map_err(convert_error)?;
+        if !omissions.is_empty() {
+            let message = format!("recorded type={:?} without {omissions}", event.event_type);
+            python.import("warnings")?.call_method1("warn", (message, python.get_type::<PyRuntimeWarning>()))?;
+        }
+        Ok(token.map(Receipt))
     }
 
     #[pyo3(signature = (event_type, *, message_encoding, name, encoding, data))]
@@ -159,9 +190,20 @@ impl Recorder {
         python.detach(|| recorder.record_schema(event_type, &schema)).map_err(convert_error)
     }
 
-    fn report_dropped_events(&self, python: Python<'_>, event_count: u64) -> PyResult<()> {
-        let recorder = self.get_recorder()?;
-        python.detach(|| recorder.report_dropped_events(event_count)).map_err(convert_error)
+    #[pyo3(signature = (event_count, age = 0.0))]
+    fn report_dropped_events(&self, python: Python<'_>, event_count: u64, age: f64) -> PyResult<()> {
+        let (recorder, age) = (self.get_recorder()?, convert_timeout(age)?);
+        python.detach(|| recorder.report_dropped_events(event_count, age)).map_err(convert_error)
+    }
+
+    #[pyo3(signature = (name, timeout = DEFAULT_TIMEOUT_SECONDS))]
+    fn open_input(&self, python: Python<'_>, name: String, timeout: f64) -> PyResult<()> {
+        self.execute_command(python, Command::OpenInput { name }, timeout).map(drop)
+    }
+
+    #[pyo3(signature = (timeout = DEFAULT_TIMEOUT_SECONDS))]
+    fn close_input(&self, python: Python<'_>, timeout: f64) -> PyResult<()> {
+        self.execute_command(python, Command::CloseInput {}, timeout).map(drop)
     }
 
     #[pyo3(signature = (timeout = DEFAULT_TIMEOUT_SECONDS))]

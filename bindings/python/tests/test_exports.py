@@ -4,6 +4,7 @@ import base64
 import csv
 import json
 import os
+import re
 import time
 from datetime import UTC, datetime
 from pathlib import Path
@@ -14,6 +15,7 @@ import pytest
 from conftest import Fleet, run_command
 from mcap.reader import make_reader
 from mcap.records import Channel, Message, Schema
+from rosbags.highlevel import AnyReader
 
 import cbb
 
@@ -211,3 +213,21 @@ def test_recording_returns_with_its_payloads_and_schemas(fleet: Fleet, name: str
     expected = list_recorded_messages(original)
     assert list_recorded_messages(export_file(fleet, "mcap")) == expected
     assert list_recorded_messages(export_from_bundle(fleet, "mcap")) == expected
+
+
+def test_mcap_with_ros2_messages_opens_in_rosbags(fleet: Fleet) -> None:
+    names = {"message_encoding": "cdr", "name": "std_msgs/msg/Int8", "encoding": "ros2msg"}
+    for role in ["7-cart", "forklift"]:
+        with cbb.Recorder.open(fleet.enroll_robot(role)) as recorder:
+            recorder.record_schema("/speed", **names, data=b"int8 data")
+            recorder.record("/speed", b"\0\1\0\0\7")
+            recorder.record("radio.message", '{"a": 1}')
+            recorder.record("radio.message", BINARY_PAYLOAD)
+    with AnyReader([export_file(fleet, "mcap")]) as reader:
+        topics = {connection.topic for connection in reader.connections}
+        messages: list[Any] = [
+            reader.deserialize(data, c.msgtype) for c, _, data in reader.messages()
+        ]
+    assert len(topics) == 6 and all(re.fullmatch(r"(/[A-Za-z]\w*)+", topic) for topic in topics)
+    values = [m.data if isinstance(m.data, int | str) else bytes(m.data) for m in messages]
+    assert values == [7, '{"a": 1}', BINARY_PAYLOAD] * 2

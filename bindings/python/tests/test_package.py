@@ -72,11 +72,8 @@ def test_empty_result_has_columns_and_names_the_incomplete_robot(fleet: Fleet) -
     [
         ({"event_type": ""}, "empty"),
         ({"event_type": "cbb.boot"}, "reserved"),
-        ({"event_type": "a", "citations": ["x"]}, "token"),
-        ({"event_type": "a", "pose": (float("nan"), 0, 0)}, "pose"),
-        ({"event_type": "a", "payload": bytes(9 << 20)}, "payload"),
     ],
-    ids=range(5),
+    ids=range(2),
 )
 def test_invalid_event_names_its_cause(fleet: Fleet, arguments: Any, cause: str) -> None:
     recorder = cbb.Recorder.open(fleet.enroll_robot("cart"), offline=True)
@@ -86,6 +83,47 @@ def test_invalid_event_names_its_cause(fleet: Fleet, arguments: Any, cause: str)
     assert not recorder.close()
     with pytest.raises(cbb.CbbError, match="shut down"):
         recorder.record("late")
+
+
+def test_event_is_kept_without_its_invalid_field(fleet: Fleet) -> None:
+    fields: list[dict[str, Any]] = [
+        {"citations": ["x", None]},
+        {"pose": (float("nan"), 0, 0)},
+        {"pose": (1, 2)},
+        {"payload": bytes(9 << 20)},
+        {"payload": object()},
+    ]
+    agent, socket_path = fleet.start_agent("cart")
+    for recorder in [
+        cbb.Recorder.open(fleet.enroll_robot("forklift")),
+        cbb.Recorder.connect(socket_path),
+    ]:
+        with recorder:
+            recorder.record("brake", {"speed": 1.2}, pose=(500_000.25, 5_400_000.5, 1))
+            for field in fields:
+                with pytest.warns(RuntimeWarning, match=next(iter(field))):
+                    recorder.record("stop", urgent=True, **field)
+    stop_process(agent)
+    result = cbb.Client().run_query(fleet.create_selection())
+    for robot in fleet.robots:
+        brake, *stops = [row for row in result.to_arrow().to_pylist() if row["robot"] == robot]
+        assert (brake["payload"], brake["y"]) == (b'{"speed": 1.2}', 5_400_000.5)
+        assert [row["urgent"] for row in stops] == [True] * len(fields)
+        assert (robot, "overflow") in {(s["robot"], s["reason"]) for s in result.incomplete}
+
+
+def test_programs_of_one_interpreter_keep_their_own_retained_events(fleet: Fleet) -> None:
+    agent, socket_path = fleet.start_agent("cart")
+    program = (
+        "import cbb, os, sys\n"
+        "with cbb.Recorder.connect(sys.argv[1]) as recorder:\n"
+        "    recorder.record('version', f'{sys.argv[2]} {os.getpid()}', retained=True)"
+    )
+    for name in ["planner", "perception", "planner"]:
+        run_command(sys.executable, "-c", program, socket_path, name)
+    stop_process(agent)
+    first_planner, perception, second_planner = (row["source"] for row in fleet.list_events())
+    assert first_planner == second_planner != perception
 
 
 def test_unknown_site_is_invalid_input(fleet: Fleet) -> None:

@@ -11,12 +11,14 @@ from typing import Any
 import pytest
 import rclpy
 from conftest import REPOSITORY, Fleet, stop_process, wait_until
+from geometry_msgs.msg import PoseWithCovarianceStamped
 from rclpy.qos import DurabilityPolicy, QoSProfile
 from rclpy.serialization import deserialize_message
 from std_msgs.msg import String
 
 import cbb
-from cbb.ros2 import RecordingPublisher, TokenSubscription
+from cbb.ros2 import RecordingPublisher, TokenSubscription, TopicRecorder
+from cbb.ros2.topic_reader import SUBSCRIPTION_DEPTH
 
 EXAMPLE = REPOSITORY / "bindings/python/examples/ros2_reaction.py"
 
@@ -103,4 +105,48 @@ def test_recorder_node_keeps_a_latched_topic_as_retained(fleet: Fleet, node: Any
     assert {
         (e["type"], deserialize_message(e["payload"], String).data, e["retained"], e["observed"])
         for e in fleet.list_events()
-    } == {("/map", "hall 2", True, True), ("/status", "ok", False, True)}
+    } == {("/map", "hall 2", True, False), ("/status", "ok", False, False)}
+
+
+def spin_until(node: Any, description: str, probe: Any) -> None:
+    wait_until(description, lambda: rclpy.spin_once(node, timeout_sec=0) or probe())
+
+
+def test_recorder_node_keeps_each_publisher_of_a_latched_topic(fleet: Fleet, node: Any) -> None:
+    latched = QoSProfile(depth=1, durability=DurabilityPolicy.TRANSIENT_LOCAL)
+    mounts = {name: rclpy.create_node(name) for name in ["camera", "laser"]}
+    for name, mount in mounts.items():
+        mount.create_publisher(String, "/mounts", latched).publish(String(data=name))
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        TopicRecorder(node, recorder, ["/mounts"])
+        spin_until(node, "both are saved", lambda: len(fleet.list_events()) == 2)
+    assert {event["source"] for event in fleet.list_events()} == {"node=/camera", "node=/laser"}
+
+
+def test_recorder_node_takes_poses_from_a_topic(fleet: Fleet, node: Any) -> None:
+    publisher = node.create_publisher(PoseWithCovarianceStamped, "/amcl_pose", 10)
+    message = PoseWithCovarianceStamped()
+    pose = message.pose.pose
+    pose.position.x, pose.position.y, pose.orientation.z, pose.orientation.w = 1.5, -2.0, 0.5, 0.5
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        TopicRecorder(node, recorder, [], pose_topic="/amcl_pose")
+        spin_until(node, "it is subscribed", publisher.get_subscription_count)
+        publisher.publish(message)
+        spin_until(node, "it is saved", fleet.list_events)
+    assert [(e["x"], e["y"], e["heading"]) for e in fleet.list_events()] == [(1.5, -2, 1.5708)]
+
+
+def test_recorder_node_counts_what_overflows_its_queue(fleet: Fleet, node: Any) -> None:
+    publisher = node.create_publisher(String, "/fast", 10)
+    with cbb.Recorder.open(fleet.enroll_robot("cart")) as recorder:
+        topic_recorder = TopicRecorder(node, recorder, ["/fast"])
+        spin_until(node, "it is subscribed", publisher.get_subscription_count)
+        publisher.publish(String(data="first"))
+        spin_until(node, "the first message is saved", fleet.list_events)
+        for number in range(SUBSCRIPTION_DEPTH + 500):
+            publisher.publish(String(data=str(number)))
+        topic_recorder.close()
+        assert recorder.get_status()["refused_event_count"] == 500
+    assert len(fleet.list_events()) == 1 + SUBSCRIPTION_DEPTH
+    incomplete = cbb.Client().run_query(fleet.create_selection()).incomplete
+    assert "overflow" in {span["reason"] for span in incomplete}

@@ -1,5 +1,6 @@
 """The VDA 5050 bridge, against a real Mosquitto on loopback."""
 
+import getpass
 import json
 import os
 import socket
@@ -73,9 +74,9 @@ class Vehicle:
         return self._encode("state", header_id, fields)
 
 
-def start_broker(fleet: Fleet, port: int) -> subprocess.Popen[bytes]:
+def start_broker(fleet: Fleet, port: int, settings: str = "") -> subprocess.Popen[bytes]:
     config_path = fleet.directory / "mosquitto.conf"
-    config_path.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\n")
+    config_path.write_text(f"listener {port} 127.0.0.1\nallow_anonymous true\n{settings}")
     return fleet.start_process("mosquitto", "-c", config_path)
 
 
@@ -102,16 +103,13 @@ def list_present_reasons(fleet: Fleet) -> set[str]:
 @pytest.mark.parametrize("version", ["2.1.0", "3.0.1"])
 def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) -> None:
     vehicle = Vehicle(version)
-    with socket.create_server(("127.0.0.1", 0)) as listener:
-        port = listener.getsockname()[1]
+    port = find_free_port()
     broker = start_broker(fleet, port)
-    options = [f"--robot-dir={fleet.enroll_robot('bridge')}", "--host=127.0.0.1", f"--port={port}"]
-    bridge = fleet.start_process("cbb", "bridge", "vda5050", *options)
+    bridge = start_bridge(fleet, port)
 
     def publish_messages(messages: list[tuple[str, bytes]]) -> None:
         paho.mqtt.publish.multiple([(*m, 1, False) for m in messages], "127.0.0.1", port)
 
-    wait_for_events(fleet, "vda5050.broker", 1)
     first_messages = [
         vehicle.create_order(0, "a"),
         vehicle.create_state(0, "a", is_stopped=False),
@@ -148,4 +146,56 @@ def test_bridge_records_and_labels_what_it_observes(fleet: Fleet, version: str) 
     assert error["urgent"] and json.loads(error["payload"])["errorType"] == "bumper"
     assert safety["urgent"] and json.loads(safety["payload"])["activeEmergencyStop"] == "MANUAL"
     table_rows = [row for row in fleet.run_cli_query().splitlines() if "vda5050." in row]
-    assert table_rows and all("observed" in row for row in table_rows)
+    assert table_rows and all(
+        ("observed" in row) != ("vda5050.broker" in row) for row in table_rows
+    )
+    assert {event["source"] for event in events} == {"Müller/7"}
+
+
+def start_bridge(fleet: Fleet, port: int) -> subprocess.Popen[bytes]:
+    options = [f"--robot-dir={fleet.enroll_robot('bridge')}", "--host=127.0.0.1", f"--port={port}"]
+    bridge = fleet.start_process("cbb", "bridge", "vda5050", *options)
+    wait_for_events(fleet, "vda5050.broker", 1)
+    return bridge
+
+
+def find_free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        return int(listener.getsockname()[1])
+
+
+def test_oversized_retained_message_ends_no_session(fleet: Fleet) -> None:
+    port, topic = find_free_port(), "uagv/v2/hall/acme/7/state"
+    start_broker(fleet, port)
+
+    def is_listening() -> bool:
+        with socket.socket() as connection:
+            return connection.connect_ex(("127.0.0.1", port)) == 0
+
+    wait_until("the broker listens", is_listening)
+    paho.mqtt.publish.single(topic, bytes(20 << 20), 1, True, "127.0.0.1", port)
+    bridge = start_bridge(fleet, port)
+    stop = json.dumps({"safetyState": {"eStop": "MANUAL"}})
+    paho.mqtt.publish.single(topic, stop, 1, False, "127.0.0.1", port)
+    wait_for_events(fleet, "vda5050.safety", 1)
+    stop_process(bridge)
+    names = [event["type"].removeprefix("vda5050.") for event in fleet.list_events()]
+    assert names == ["broker", "redelivered.invalid", "state", "safety"]
+
+
+def test_bridge_that_may_read_nothing_is_not_covered(fleet: Fleet) -> None:
+    port, access_list = find_free_port(), fleet.directory / "acl"
+    access_list.write_text("topic write #\n")
+    start_broker(fleet, port, f"user {getpass.getuser()}\nacl_file {access_list}\n")
+    command = ["cbb", "bridge", "vda5050", "--host=127.0.0.1", f"--port={port}"]
+    bridge = subprocess.Popen(
+        [*command, f"--robot-dir={fleet.enroll_robot('bridge')}"], stderr=subprocess.PIPE
+    )
+    fleet.processes.append(bridge)
+    wait_for_events(fleet, "vda5050.broker", 1)
+    fleet.start = datetime.now(UTC) + timedelta(seconds=1)
+    fleet.end = fleet.start + timedelta(milliseconds=1)
+    paho.mqtt.publish.single("uagv/v2/acme/7/state", "{}", 1, False, "127.0.0.1", port)
+    assert bridge.stderr and any(b"access list" in line for line in bridge.stderr)
+    stop_process(bridge)
+    assert cbb.Client().run_query(fleet.create_selection()).covered == []

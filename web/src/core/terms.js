@@ -14,7 +14,7 @@ export const MISSING_REASONS = {
   },
   gap: { title: "Gap", explanation: "The robot did not deliver these entries." },
   fork: { title: "Fork", explanation: "The robot's key signed two conflicting histories." },
-  overflow: { title: "Dropped events", explanation: "The robot's spool was full, or it lost its input." },
+  overflow: { title: "Dropped events", explanation: "Events were invalid, the spool was full, or the input was lost." },
   unclean_restart: {
     title: "Unclean restart",
     explanation: "The robot restarted without a shutdown; events may be lost.",

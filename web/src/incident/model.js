@@ -80,7 +80,7 @@ export class Timeline {
     this.typeIndexes = readColumn("type_index", Uint32Array);
     this.flags = readColumn("flags", Uint8Array);
     this.poseEvents = readColumn("pose_event", Uint32Array);
-    this.poses = readColumn("pose", Int32Array);
+    this.poses = readColumn("pose", Float64Array);
     this.edgeCauses = readColumn("edge_cause", Uint32Array);
     this.edgeEffects = readColumn("edge_effect", Uint32Array);
     this.edgeKinds = readColumn("edge_kind", Uint8Array);

@@ -7,9 +7,6 @@ import { findLowerBound, findPartitionPoint } from "../core/math.js";
  * @import { Point } from "../ui/canvas-surface.js"
  */
 
-const UNITS_PER_METRE = 1000;
-const UNITS_PER_RADIAN = 10_000;
-
 export class Track {
   #timeline;
 
@@ -28,9 +25,9 @@ export class Track {
   getPose(poseIndex) {
     const { poses, poseEvents, times } = this.#timeline;
     /** @type {Point} */
-    const position = [poses[3 * poseIndex] / UNITS_PER_METRE, poses[3 * poseIndex + 1] / UNITS_PER_METRE];
+    const position = [poses[3 * poseIndex], poses[3 * poseIndex + 1]];
     const event = poseEvents[poseIndex];
-    return { position, heading: poses[3 * poseIndex + 2] / UNITS_PER_RADIAN, event, time: times.causal[event] };
+    return { position, heading: poses[3 * poseIndex + 2], event, time: times.causal[event] };
   }
 
   /**

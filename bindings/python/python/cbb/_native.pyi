@@ -48,12 +48,13 @@ class Recorder:
     def record(
         self,
         event_type: str,
-        payload: bytes | bytearray | str | None = None,
+        payload: bytes | bytearray | str | dict[str, Any] | list[Any] | float | None = None,
         *,
         zone: str | None = None,
         citations: Sequence[str] = (),
         pose: tuple[float, float, float] | None = None,
         subjects: Sequence[str] = (),
+        source: str | None = None,
         urgent: bool = False,
         retained: bool = False,
         observed: bool = False,
@@ -62,6 +63,9 @@ class Recorder:
 
         `pose` is x and y in metres and the heading in radians. Returns None if the agent has not
         answered within `response_timeout`; the event then stays queued, without a token.
+
+        A dict, list or number is recorded as JSON. An invalid field is omitted with a
+        RuntimeWarning, and makes the event's span incomplete.
         """
 
     def record_schema(
@@ -69,8 +73,14 @@ class Recorder:
     ) -> None:
         """Record the schema of the payloads of `event_type`, with MCAP's names for encodings."""
 
-    def report_dropped_events(self, event_count: int) -> None:
-        """Declare events that were lost before they could be recorded."""
+    def report_dropped_events(self, event_count: int, age: float = 0.0) -> None:
+        """Declare events as lost since `age` seconds ago. 0 with an age is an unknown number."""
+
+    def open_input(self, name: str, timeout: float = 30.0) -> None:
+        """Tell the agent that events are lost while this process, called `name`, is absent."""
+
+    def close_input(self, timeout: float = 30.0) -> None:
+        """End the input. Unless it is opened again, the robot stays covered without it."""
 
     def flush(self, timeout: float = 30.0) -> None:
         """Seal the chain, and wait until the seal is durable in the spool."""

@@ -50,6 +50,9 @@ struct Vda5050Arguments {
     /// The first level of the topics; may repeat
     #[arg(long = "interface", value_name = "NAME", default_values = ["uagv", "vda5050"])]
     interfaces: Vec<String>,
+    /// A vehicle whose states must arrive even if the broker delivers nothing else about it; may repeat
+    #[arg(long = "vehicle", value_name = "MANUFACTURER/SERIAL_NUMBER")]
+    vehicles: Vec<String>,
 }
 
 pub async fn run(arguments: Arguments) -> CommandResult {
@@ -75,6 +78,7 @@ pub async fn run(arguments: Arguments) -> CommandResult {
         credentials: arguments.user.map(|user| (user, password)),
         ca_certificates,
         interfaces: arguments.interfaces,
+        vehicles: arguments.vehicles,
     };
     let stop = listen_for_termination()?;
     // The recorder has its own runtime, which can be started and stopped only where blocking is allowed.

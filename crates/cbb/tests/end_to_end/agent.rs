@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use cbb_agent::Recorder;
+use cbb_agent::messages::Command;
 use cbb_client::Event;
 use jiff::Timestamp;
 use rustix::process::{Pid, Signal, kill_process};
@@ -22,13 +23,9 @@ async fn answers_each_line_in_order_and_records_the_valid_ones() {
     let invalid_lines = [
         ("not json", "JSON object"),
         (r#"{"payload": "x"}"#, "type"),
-        (r#"{"type": "a", "zones": "x"}"#, "zones"),
-        (r#"{"type": "a", "payload_base64": "!"}"#, "payload_base64"),
-        (r#"{"type": "a", "citations": ["x"]}"#, "citations[0]"),
-        (r#"{"type": "a", "pose": {"x": 1e99, "y": 0, "heading": 0}}"#, "pose"),
-        (r#"{"type": "a", "pose": {"x": NaN, "y": 0}}"#, "pose.x"),
-        (r#"{"type": "a", "payload": {"speed": 1}}"#, "payload: invalid type"),
+        (r#"{"type": 7}"#, "type: invalid type"),
         (r#"{"type": "cbb.shutdown"}"#, "reserved"),
+        (r#"{"command": "explode"}"#, "explode"),
         ("{\0\"\0t\0", "UTF-16"),
     ];
     let first_line =
@@ -59,6 +56,122 @@ async fn answers_each_line_in_order_and_records_the_valid_ones() {
     for (event, response) in events.iter().zip([responses[0], responses[responses.len() - 1]]) {
         assert_eq!((&event["sequence"], &event["hash"]), (&response["sequence"], &response["hash"]));
     }
+}
+
+#[tokio::test]
+async fn keeps_the_valid_fields_of_an_event_and_names_its_span() {
+    let cluster = TestCluster::start().await;
+    enroll_robot(&cluster, "cart").await;
+    let oversized_payloads = [8, 16].map(|size| format!(r#""payload": "{}""#, "x".repeat((size << 20) + 1)));
+    let invalid_fields = [
+        (r#""zones": "x""#, "zones"),
+        (r#""payload_base64": "!""#, "payload_base64"),
+        (r#""citations": ["x", null]"#, "citations[0]"),
+        (r#""pose": {"x": 1e99, "y": 0, "heading": 0}"#, "pose"),
+        (r#""pose": {"x": NaN, "y": 0}"#, "pose"),
+        (r#""subjects": 7"#, "subjects"),
+        (r#""payload": "cut"#, "line"),
+        (&oversized_payloads[0], "payload"),
+        (&oversized_payloads[1], "too long"),
+    ];
+    let (start, mut agent) = (Timestamp::now(), RunningAgent::start(&cluster, "cart", ""));
+    for (field, cause) in invalid_fields {
+        let response = agent.send_request(format!(r#"{{"type": "stop", "urgent": true, {field}}}"#)).await;
+        assert!(response["warning"].as_str().unwrap().contains(cause), "{response}");
+    }
+    assert!(agent.send_request("[]").await["error"].is_string());
+    let response = agent.send_request(r#"{"type": "brake", "payload": {"speed": 1.20}}"#).await;
+    assert!(response["warning"].is_null());
+    agent.finish().await;
+
+    let answer = run_query(&cluster, &format!("{} --include-system", select_since(start))).await;
+    let select = |event_type| Vec::from_iter(list_events(&answer).into_iter().filter(|it| it["type"] == event_type));
+    assert_eq!(select("stop").iter().filter(|event| event["urgent"] == true).count(), invalid_fields.len());
+    assert_eq!(decode_payload(select("brake")[0]), br#"{"speed": 1.20}"#);
+    let read_count = |entry: &Value| u64::from_le_bytes(decode_payload(entry)[..8].try_into().unwrap());
+    assert_eq!(select("cbb.overflow").into_iter().map(read_count).sum::<u64>(), invalid_fields.len() as u64 + 1);
+    assert!(list_field(&answer["incomplete"], "reason").contains(&"overflow"));
+}
+
+#[tokio::test]
+async fn selects_robots_by_utm_coordinates() {
+    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
+    // The stored millimetres of a northing wrap at 6,442,450.944 m.
+    let routes = [("near", [6_442_440.0, 6_442_455.5])];
+    for (robot, northings) in routes {
+        enroll_robot(&cluster, robot).await;
+        let lines =
+            northings.map(|y| json!({"type": "pose", "pose": {"x": 500_000.25, "y": y, "heading": -1.5}}).to_string());
+        run_agent(&cluster, robot, "", &lines.join("\n")).await.assert_success();
+    }
+    let answer = run_query(&cluster, &format!("{} --near 500000,6442455,2 --robot near", select_since(start))).await;
+    assert_eq!(list_events(&answer)[1]["pose"], json!({"x": 500_000.25, "y": 6_442_455.5, "heading": -1.5}));
+}
+
+/// Waits until `cart` has sealed an entry that is certainly after `time`, and returns why it is incomplete then.
+async fn list_reasons_at(cluster: &TestCluster, time: Timestamp, options: &str) -> BTreeSet<String> {
+    wait_until("the window is sealed", async || {
+        let answer = run_query(cluster, &format!("--site plant --from {time} --to {time} {options}")).await;
+        let reasons = BTreeSet::from_iter(list_field(&answer["incomplete"], "reason").into_iter().map(String::from));
+        (!reasons.contains("not_sealed") && !reasons.contains("backlog_pending")).then_some(reasons)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn names_a_loss_that_is_reported_after_its_window_was_sealed() {
+    let cluster = TestCluster::start().await;
+    enroll_robot(&cluster, "cart").await;
+    let mut agent = RunningAgent::start(&cluster, "cart", "");
+    agent.send_request(json!({"type": "brake", "zone": "dock-7"})).await;
+    agent.save_event(json!({"type": "start", "zone": "yard"})).await;
+    // Each wait passes at least one more sealed entry.
+    let mut times = Vec::new();
+    for _ in 0..7 {
+        times.push(Timestamp::now());
+        assert_eq!(list_reasons_at(&cluster, times[times.len() - 1], "").await, [].into());
+    }
+    let age_ms = Timestamp::now().duration_since(times[3]).as_millis();
+    agent.send_request(json!({"command": "report_dropped_events", "event_count": 2, "age_ms": age_ms})).await;
+    agent.finish().await;
+
+    assert_eq!(list_reasons_at(&cluster, times[0], "").await, [].into());
+    for options in ["", "--type brake", "--zone dock-7"] {
+        assert_eq!(list_reasons_at(&cluster, times[4], options).await, ["overflow".into()].into(), "{options}");
+    }
+    cluster.run(&format!("export --site plant --from {0} --to {0} --output loss.cbb", times[4])).await.assert_success();
+    let answer = run_query(&cluster, "--bundle loss.cbb --trust-root cluster/trust-root.json").await;
+    assert_eq!(list_field(&answer["incomplete"], "reason"), ["overflow"]);
+}
+
+#[tokio::test]
+async fn is_incomplete_while_an_input_has_failed() {
+    let cluster = TestCluster::start().await;
+    enroll_robot(&cluster, "cart").await;
+    let agent = start_socket_agent(&cluster).await;
+    let open_input = || {
+        let recorder = Recorder::connect(&cluster.get_path("agent.sock"), None, TIMEOUT).unwrap();
+        recorder.execute_command(Command::OpenInput { name: "/odom".into() }, TIMEOUT).unwrap();
+        recorder
+    };
+    let wait_for_reasons = async |expected: &[&str]| {
+        let is_expected = async || list_reasons_at(&cluster, Timestamp::now(), "").await.iter().eq(expected);
+        wait_until("the coverage follows the input", async || is_expected().await.then_some(())).await
+    };
+    drop(open_input());
+    for _ in 0..3 {
+        wait_for_reasons(&["overflow"]).await;
+    }
+    let recorder = open_input();
+    wait_for_reasons(&[]).await;
+    recorder.execute_command(Command::CloseInput {}, TIMEOUT).unwrap();
+    let closed_time = Timestamp::now();
+    for _ in 0..2 {
+        wait_for_reasons(&[]).await;
+    }
+    let _recorder = open_input();
+    stop_socket_agent(agent).await;
+    assert_eq!(list_reasons_at(&cluster, closed_time, "").await, ["overflow".into()].into());
 }
 
 #[tokio::test]

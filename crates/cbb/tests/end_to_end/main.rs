@@ -16,6 +16,7 @@ mod operations;
 mod output_files;
 mod recordings;
 mod registry;
+mod replay_inputs;
 mod robot_faults;
 mod robot_session;
 mod simulation;

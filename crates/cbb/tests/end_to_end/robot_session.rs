@@ -50,7 +50,7 @@ impl RunningAgent {
     }
 
     /// Sends `request` and returns its response.
-    pub async fn send_request(&mut self, request: Value) -> Value {
+    pub async fn send_request(&mut self, request: impl std::fmt::Display) -> Value {
         self.child.stdin.as_mut().unwrap().write_all(format!("{request}\n").as_bytes()).await.unwrap();
         loop {
             let line = self.read_line().await;

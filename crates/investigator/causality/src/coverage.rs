@@ -129,6 +129,12 @@ pub fn find_missing_spans(
         if let Some(reason) = reason {
             add_span(reason, previous_index, times[index].interval.latest);
         }
+        if let EntryKind::Loss { age_ms } = entry.kind {
+            let age_ns = if age_ms == u32::MAX { i64::MAX } else { i64::from(age_ms) * 1_000_000 };
+            let start = (entry.boot, entry.monotonic_time.saturating_sub(age_ns));
+            let earlier_count = entries[..index].partition_point(|entry| (entry.boot, entry.monotonic_time) <= start);
+            add_span(Reason::Overflow, earlier_count.checked_sub(1), times[index].interval.latest);
+        }
     }
 
     // Entries whose payloads have expired are still there, so they leave no hole.

@@ -16,6 +16,11 @@ pub enum EntryKind {
     Shutdown,
     /// The first entry after the spool refused events.
     Overflow,
+    /// Declares a loss that began before the preceding entry.
+    Loss {
+        /// How long before this entry it began, rounded up. `u32::MAX` is unbounded.
+        age_ms: u32,
+    },
 }
 
 /// One entry in a list of entries of one chain, in ascending sequence. The list may skip entries.

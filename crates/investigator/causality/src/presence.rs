@@ -22,12 +22,9 @@ pub struct Circle {
 impl Circle {
     /// Returns whether any point of `bounds` is inside the disc. A pose converts into `bounds`.
     pub fn intersects(&self, bounds: BoundingBox) -> bool {
-        let get_distance = |centre: f64, minimum_mm: i32, maximum_mm: i32| {
-            let [minimum, maximum] = [minimum_mm, maximum_mm].map(|value| f64::from(value) / 1000.0);
-            centre.max(minimum).min(maximum) - centre
-        };
-        let dx = get_distance(self.x, bounds.min_x_mm, bounds.max_x_mm);
-        let dy = get_distance(self.y, bounds.min_y_mm, bounds.max_y_mm);
+        let get_distance = |centre: f64, [minimum, maximum]: [f64; 2]| centre.max(minimum).min(maximum) - centre;
+        let [x_limits, y_limits] = bounds.to_metres_near([self.x, self.y]);
+        let (dx, dy) = (get_distance(self.x, x_limits), get_distance(self.y, y_limits));
         dx * dx + dy * dy <= self.radius * self.radius
     }
 }

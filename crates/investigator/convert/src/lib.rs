@@ -6,6 +6,7 @@ mod encoder;
 mod mcap_file;
 mod parquet_file;
 mod perfetto_file;
+mod ros2_profile;
 mod table;
 
 pub use csv_file::{CsvEncoder, escape_formulas};

@@ -4,12 +4,13 @@ use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
 use cbb_evidence::{Answer, Event};
-use cbb_format::{ChainId, ChannelSchema};
+use cbb_format::{ChainId, ChannelSchema, OriginalTimes, SchemaDefinition};
 use mcap::records::{MessageHeader, Metadata};
 use mcap::write::NoSeek;
 
 use crate::causal_time::assign_causal_times;
 use crate::encoder::{COVERAGE_KEY, SharedBuffer, encode_coverage};
+use crate::ros2_profile::{TopicNames, Wrapper, is_ros2_channel};
 use crate::{ExportError, FileEncoder};
 
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -21,12 +22,16 @@ pub struct McapEncoder {
     /// The schema entries by chain, described event type and sequence number.
     schemas: HashMap<ChainId, HashMap<String, BTreeMap<u64, Option<ChannelSchema>>>>,
     has_several_robots: bool,
+    /// Whether any event is a ROS 2 message. The whole file then follows the `ros2` profile.
+    is_ros2: bool,
 }
 
 /// The file that messages are appended to.
 pub struct McapWriter {
     file: mcap::Writer<NoSeek<SharedBuffer>>,
     output: SharedBuffer,
+    /// Present in the `ros2` profile.
+    topic_names: Option<TopicNames>,
     redacted_count: usize,
 }
 
@@ -48,6 +53,7 @@ enum Encoding {
     Recorded(u64),
     Json,
     Opaque,
+    Wrapped(Wrapper),
 }
 
 impl FileEncoder for McapEncoder {
@@ -58,12 +64,19 @@ impl FileEncoder for McapEncoder {
     fn start_file(answer: &Answer) -> Result<(Self, McapWriter), ExportError> {
         let mut robots = answer.events().map(|event| event.robot());
         let has_several_robots = robots.next().is_some_and(|first| robots.any(|robot| robot != first));
-        let mut encoder =
-            Self { log_times: assign_causal_times(answer, 1), schemas: HashMap::new(), has_several_robots };
+        let mut encoder = Self {
+            log_times: assign_causal_times(answer, 1),
+            schemas: HashMap::new(),
+            has_several_robots,
+            is_ros2: false,
+        };
         encoder.load_schemas(answer)?;
+        let is_ros2_message = |event| encoder.find_schema(&event).is_some_and(|(_, schema)| is_ros2_channel(schema));
+        encoder.is_ros2 = !encoder.schemas.is_empty() && answer.events().any(is_ros2_message);
 
         let output = SharedBuffer::default();
         let mut file = mcap::WriteOptions::new()
+            .profile(if encoder.is_ros2 { "ros2" } else { "" })
             .library(concat!("cbb ", env!("CARGO_PKG_VERSION")))
             .disable_seeking(true)
             .chunk_size(Some(CHUNK_BYTES))
@@ -72,7 +85,8 @@ impl FileEncoder for McapEncoder {
             .create(NoSeek::new(output.clone()))?;
         let metadata = BTreeMap::from([("json".to_owned(), encode_coverage(answer))]);
         file.write_metadata(&Metadata { name: COVERAGE_KEY.into(), metadata })?;
-        Ok((encoder, McapWriter { file, output, redacted_count: 0 }))
+        let topic_names = encoder.is_ros2.then(TopicNames::default);
+        Ok((encoder, McapWriter { file, output, topic_names, redacted_count: 0 }))
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<McapPart, ExportError> {
@@ -84,9 +98,10 @@ impl FileEncoder for McapEncoder {
                 part.redacted_count += 1;
                 continue;
             };
-            let schema = self.find_schema(&event);
+            let schema = self.find_schema(&event).filter(|(_, schema)| !self.is_ros2 || is_ros2_channel(schema));
             let encoding = match schema {
                 Some((sequence, _)) => Encoding::Recorded(sequence),
+                None if self.is_ros2 => Encoding::Wrapped(Wrapper::select(payload)),
                 None if is_json_object(payload) => Encoding::Json,
                 None => Encoding::Opaque,
             };
@@ -95,14 +110,18 @@ impl FileEncoder for McapEncoder {
                 part.channels.push(self.describe_channel(&event, encoding, schema.map(|(_, schema)| schema)));
                 part.channels.len() - 1
             });
+            let original_times = event.source().and_then(|source| OriginalTimes::split_source(source).1);
             let header = MessageHeader {
                 channel_id: 0,
                 sequence: event.sequence() as u32,
                 log_time: self.log_times[position],
-                publish_time: event.wall_time().max(0) as u64,
+                publish_time: original_times.map_or(event.wall_time().max(0) as u64, |times| times.publish_time),
             };
             let start = part.payloads.len();
-            part.payloads.extend_from_slice(payload);
+            match encoding {
+                Encoding::Wrapped(wrapper) => wrapper.write_message(payload, &mut part.payloads),
+                _ => part.payloads.extend_from_slice(payload),
+            }
             part.messages.push((channel_index, header, start..part.payloads.len()));
         }
         Ok(part)
@@ -118,7 +137,7 @@ impl FileEncoder for McapEncoder {
             };
             channel_ids.push(writer.file.add_channel(
                 schema_id,
-                topic,
+                writer.topic_names.as_mut().map_or(topic, |names| names.assign_name(topic, channel)),
                 &channel.message_encoding,
                 &channel.metadata,
             )?);
@@ -168,10 +187,15 @@ impl McapEncoder {
         encoding: Encoding,
         schema: Option<&ChannelSchema>,
     ) -> (String, ChannelSchema) {
-        let mut channel = schema.cloned().unwrap_or_default();
-        if encoding == Encoding::Json {
-            channel.message_encoding = "json".into();
-        }
+        let mut channel = match encoding {
+            Encoding::Wrapped(wrapper) => wrapper.describe_channel(),
+            Encoding::Json => {
+                let (name, encoding, data) = ("Object".into(), "jsonschema".into(), r#"{"type": "object"}"#.into());
+                let schema = Some(SchemaDefinition { name, encoding, data });
+                ChannelSchema { message_encoding: "json".into(), schema, ..ChannelSchema::default() }
+            }
+            Encoding::Recorded(_) | Encoding::Opaque => schema.cloned().unwrap_or_default(),
+        };
         let (robot, event_type) = (event.robot(), event.event_type());
         let labels = list_labels(event).into_iter().filter(|(_, is_set)| *is_set).map(|(name, _)| (name, "true"));
         let metadata = [("cbb.robot", robot), ("cbb.type", event_type)].into_iter().chain(labels);

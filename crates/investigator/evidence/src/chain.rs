@@ -218,6 +218,10 @@ impl Linker<'_> {
                 let kind = match event {
                     SystemEvent::Shutdown => EntryKind::Shutdown,
                     SystemEvent::Overflow { .. } => EntryKind::Overflow,
+                    SystemEvent::Loss { first_monotonic_time, .. } => {
+                        let age_ns = decoded.get_header(*row).monotonic_time.saturating_sub(*first_monotonic_time);
+                        EntryKind::Loss { age_ms: age_ns.div_ceil(1_000_000).try_into().unwrap_or(u32::MAX) }
+                    }
                     _ => continue,
                 };
                 let token = decoded.get_token(*row);

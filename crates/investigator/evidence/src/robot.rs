@@ -296,7 +296,7 @@ impl DecodedRobot {
         let is_in_force = |&index: &u32| {
             let entry = self.get_entry(branch.locations[index as usize]);
             !branch.timeline.times[index as usize].interval.is_before(header.selection.window())
-                || replaced.insert((entry.event_type, entry.source))
+                || replaced.insert((entry.event_type, cbb_format::OriginalTimes::split_source(entry.source).0))
         };
         let retained = self.indexes[branch_index].retained.iter().rev().filter(|_| self.is_selected());
         retained.copied().filter(is_in_force).collect()

@@ -115,6 +115,7 @@ impl SegmentDecoder<'_> {
         let has_flag = |flag| summary.flags.intersects(flag);
         if has_flag(SummaryFlags::SHUTDOWN)
             || has_flag(SummaryFlags::OVERFLOW)
+            || cbb_format::loss::is_declared(summary)
             || loaded.segment.get_final_seal().is_none()
         {
             return Ok(None);

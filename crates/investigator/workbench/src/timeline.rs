@@ -81,7 +81,7 @@ impl Columns {
         let (header, interval) = (event.header(), event.interval());
         if let Some(pose) = header.pose {
             self.pose_event.extend((self.flags.len() as u32).to_le_bytes());
-            self.pose.extend([pose.x_mm, pose.y_mm, pose.heading].map(i32::to_le_bytes).as_flattened());
+            self.pose.extend(<[f64; 3]>::from(pose.to_metres()).map(f64::to_le_bytes).as_flattened());
         }
         let encode_offset = |other: i64| (subtract_to_ms(other, time) as f32).to_le_bytes();
         self.time.extend(subtract_to_ms(time, origin).to_le_bytes());

@@ -9,7 +9,7 @@ use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
 use crate::service::{Service, ServiceError};
-use crate::window_search::{find_proven_range, list_summaries, locate_window, narrow_to_records};
+use crate::window_search::{find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
@@ -189,8 +189,13 @@ fn survey_window(
         return Ok(None);
     }
     let status = &subject.status;
+    let losses = match subject.need {
+        Need::Window { .. } => find_losses(index, &summaries[narrowed.bracketed.clone()])?,
+        _ => Vec::new(),
+    };
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
         && status.key.class == StreamClass::Sealed
+        && losses.is_empty()
         && !status.is_forked;
     let planner = PresencePlanner {
         summaries: &summaries,
@@ -209,6 +214,7 @@ fn survey_window(
                 .unwrap_or_else(|| (narrowed.to_sequence_set(), start))
         }
     };
+    losses.into_iter().for_each(|range| needed.insert(range));
     crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let estimate_payload_bytes = |summary: &&Summary| {
         let sequences = summary.range.sequences;

@@ -29,8 +29,8 @@ struct Request {
     line: Vec<u8>,
     /// The events that are lost if the agent never executes this request.
     event_count: u64,
-    /// When the first of them happened.
-    event_time: Instant,
+    /// When the first of them happened, or `None` for a command that reports no event.
+    event_time: Option<Instant>,
 }
 
 struct Connection {
@@ -47,6 +47,8 @@ struct Connection {
     awaited: Vec<(u64, Option<Response>)>,
     /// The events that were lost and not yet reported, and when the first of them happened.
     dropped_events: Option<(u64, Instant)>,
+    /// The input that each new stream opens.
+    input: Option<String>,
     has_retry_thread: bool,
     last_call_end: Instant,
 }
@@ -70,6 +72,7 @@ impl AgentClient {
             next_request_id: 0,
             awaited: Vec::new(),
             dropped_events: None,
+            input: None,
             has_retry_thread: false,
             last_call_end: Instant::now(),
         };
@@ -82,7 +85,7 @@ impl AgentClient {
         let mut connection = self.connection.lock();
         connection.exchange_messages();
         let can_wait = connection.is_idle();
-        let id = connection.enqueue_request(request, 1)?;
+        let id = connection.enqueue_request(request, Some(Instant::now()))?;
         connection.awaited.push((id, None));
         let start = Instant::now();
         let deadline = start + if can_wait { self.response_timeout } else { Duration::ZERO };
@@ -102,7 +105,12 @@ impl AgentClient {
     pub(crate) fn send_command(&self, command: &Command, timeout: Duration) -> Result<Response, AgentError> {
         let start = Instant::now();
         let mut connection = self.connection.lock();
-        let id = connection.enqueue_request(command, 0)?;
+        let id = connection.enqueue_request(command, None)?;
+        match command {
+            Command::OpenInput { name } => connection.input = Some(name.clone()),
+            Command::CloseInput {} => connection.input = None,
+            _ => {}
+        }
         connection.awaited.push((id, None));
         loop {
             connection.exchange_messages();
@@ -115,9 +123,11 @@ impl AgentClient {
         }
     }
 
-    pub(crate) fn report_dropped_events(&self, event_count: u64) -> Result<(), AgentError> {
+    pub(crate) fn report_dropped_events(&self, event_count: u64, age: Duration) -> Result<(), AgentError> {
         let mut connection = self.connection.lock();
-        count_dropped_events(&mut connection.dropped_events, event_count, Instant::now());
+        let now = Instant::now();
+        let event_time = (event_count > 0 || !age.is_zero()).then(|| now.checked_sub(age).unwrap_or(now));
+        count_dropped_events(&mut connection.dropped_events, event_count, event_time);
         self.start_retry_thread(&mut connection)
     }
 
@@ -148,8 +158,8 @@ fn retry_until_idle(connection: &Weak<Mutex<Connection>>) {
     }
 }
 
-fn count_dropped_events(dropped_events: &mut Option<(u64, Instant)>, event_count: u64, event_time: Instant) {
-    if event_count > 0 {
+fn count_dropped_events(dropped_events: &mut Option<(u64, Instant)>, event_count: u64, event_time: Option<Instant>) {
+    if let Some(event_time) = event_time {
         let (count, first_time) = dropped_events.unwrap_or((0, event_time));
         *dropped_events = Some((count.saturating_add(event_count), first_time.min(event_time)));
     }
@@ -168,23 +178,24 @@ impl Connection {
         self.unsent.is_empty() && self.unanswered.is_empty() && self.dropped_events.is_none()
     }
 
-    fn enqueue_request(&mut self, request: &impl Serialize, event_count: u64) -> Result<u64, AgentError> {
+    fn enqueue_request(&mut self, request: &impl Serialize, event_time: Option<Instant>) -> Result<u64, AgentError> {
+        let event_count = event_time.is_some().into();
         if self.unsent_bytes >= SEND_BUFFER_BYTES {
-            count_dropped_events(&mut self.dropped_events, event_count, Instant::now());
+            count_dropped_events(&mut self.dropped_events, event_count, event_time);
             return Err(AgentError::SendBufferFull { limit_bytes: SEND_BUFFER_BYTES });
         }
         self.enqueue_drop_report();
-        Ok(self.push_request(request, event_count, Instant::now()))
+        Ok(self.push_request(request, event_count, event_time))
     }
 
     fn enqueue_drop_report(&mut self) {
         if let Some((event_count, event_time)) = self.dropped_events.take() {
             let age_ms = event_time.elapsed().as_millis() as u64 + 1;
-            self.push_request(&Command::ReportDroppedEvents { event_count, age_ms }, event_count, event_time);
+            self.push_request(&Command::ReportDroppedEvents { event_count, age_ms }, event_count, Some(event_time));
         }
     }
 
-    fn push_request(&mut self, request: &impl Serialize, event_count: u64, event_time: Instant) -> u64 {
+    fn push_request(&mut self, request: &impl Serialize, event_count: u64, event_time: Option<Instant>) -> u64 {
         let mut line = Vec::with_capacity(1024);
         append_line(&mut line, request);
         self.unsent_bytes += line.len();
@@ -212,6 +223,9 @@ impl Connection {
     fn write_or_disconnect(&mut self) {
         if self.stream.is_none() {
             self.stream = connect_stream(&self.path).ok();
+            if let Some(name) = self.input.clone().filter(|_| self.stream.is_some()) {
+                self.push_request(&Command::OpenInput { name }, 0, None);
+            }
         }
         if self.write_requests().is_err() {
             // The responses that precede the end of the stream are valid.
@@ -264,7 +278,7 @@ impl Connection {
                 Err(error) => return Err(error),
             };
             while let Some(line) = self.splitter.read_line(&mut input) {
-                let response = serde_json::from_slice(line.map_err(io::Error::other)?)?;
+                let response = serde_json::from_slice(line.bytes)?;
                 let request = self.unanswered.pop_front().ok_or(io::ErrorKind::InvalidData)?;
                 match self.awaited.iter_mut().find(|(id, _)| *id == request.id) {
                     Some((_, slot)) => *slot = Some(response),

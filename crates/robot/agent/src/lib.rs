@@ -7,11 +7,15 @@
 
 mod client;
 mod error;
+mod inputs;
+mod json;
 mod lines;
 pub mod messages;
+mod peer;
 mod recorder;
 #[cfg(feature = "mcap")]
 pub mod replay;
+mod request;
 mod session;
 mod socket;
 mod stdio;

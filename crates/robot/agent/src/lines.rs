@@ -6,9 +6,15 @@ pub(crate) const MAX_LINE_BYTES: usize = 2 * cbb_format::limits::MAX_PAYLOAD_BYT
 const BYTE_ORDER_MARK: &[u8] = b"\xEF\xBB\xBF";
 const RETAINED_BUFFER_BYTES: usize = 64 << 10;
 
-/// A line that was skipped because it is longer than [`MAX_LINE_BYTES`].
+/// A line, or the start of one that is longer than [`MAX_LINE_BYTES`].
+#[derive(Debug, PartialEq)]
+pub(crate) struct Line<'a> {
+    pub bytes: &'a [u8],
+    pub truncation: Option<LineTooLong>,
+}
+
 #[derive(Debug, PartialEq, thiserror::Error)]
-#[error("the line is too long: line_bytes={line_bytes}, limit_bytes={MAX_LINE_BYTES}")]
+#[error("it is too long: line_bytes={line_bytes}, limit_bytes={MAX_LINE_BYTES}")]
 pub(crate) struct LineTooLong {
     line_bytes: usize,
 }
@@ -23,7 +29,7 @@ pub(crate) struct LineSplitter {
 
 impl LineSplitter {
     /// Consumes `input` up to the end of the next line, or all of it if no line ends there.
-    pub(crate) fn read_line(&mut self, input: &mut &[u8]) -> Option<Result<&[u8], LineTooLong>> {
+    pub(crate) fn read_line(&mut self, input: &mut &[u8]) -> Option<Line<'_>> {
         loop {
             if std::mem::take(&mut self.is_line_complete) {
                 self.line.clear();
@@ -33,17 +39,13 @@ impl LineSplitter {
             let end = memchr::memchr2(b'\n', b'\r', input);
             let part = &input[..end.unwrap_or(input.len())];
             self.line_bytes += part.len();
-            if self.line_bytes <= MAX_LINE_BYTES {
-                self.line.extend_from_slice(part);
-            }
+            self.line.extend_from_slice(&part[..part.len().min(MAX_LINE_BYTES - self.line.len())]);
             *input = &input[end.map_or(input.len(), |end| end + 1)..];
             end?;
             self.is_line_complete = true;
-            if self.line_bytes > MAX_LINE_BYTES {
-                return Some(Err(LineTooLong { line_bytes: self.line_bytes }));
-            }
-            if !trim_line(&self.line).is_empty() {
-                return Some(Ok(trim_line(&self.line)));
+            let truncation = (self.line_bytes > MAX_LINE_BYTES).then_some(LineTooLong { line_bytes: self.line_bytes });
+            if truncation.is_some() || !trim_line(&self.line).is_empty() {
+                return Some(Line { bytes: trim_line(&self.line), truncation });
             }
         }
     }
@@ -62,7 +64,7 @@ mod tests {
         let mut lines = Vec::new();
         for mut chunk in input.chunks(chunk_bytes) {
             while let Some(line) = splitter.read_line(&mut chunk) {
-                lines.push(line.map(<[u8]>::to_vec));
+                lines.push(line.truncation.map_or(Ok(line.bytes.to_vec()), Err));
             }
         }
         lines

@@ -1,73 +1,62 @@
 //! The agent's JSON Lines protocol: one response per request, in order.
 
-use std::borrow::Cow;
+use std::collections::BTreeMap;
 
 use base64::Engine;
 use base64::prelude::BASE64_STANDARD;
 use cbb_client::{Event, RobotStatus};
 use cbb_format::{Name, Pose};
-use serde::{Deserialize, Deserializer, Serialize};
+use serde::de::IgnoredAny;
+use serde::{Deserialize, Serialize};
 
-/// A request to record one event.
-#[derive(Debug, Default, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
+/// A request to record one event, as a client writes it.
+#[derive(Serialize)]
 pub(crate) struct EventRequest<'a> {
-    #[serde(rename = "type", borrow)]
-    pub event_type: Cow<'a, str>,
+    #[serde(rename = "type")]
+    event_type: &'a str,
+    payload_base64: String,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub payload: Option<String>,
+    zone: Option<&'a str>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    citations: Vec<String>,
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub payload_base64: Option<String>,
+    pose: Option<PoseRequest>,
+    #[serde(skip_serializing_if = "<[_]>::is_empty")]
+    subjects: &'a [Name],
     #[serde(skip_serializing_if = "Option::is_none")]
-    pub zone: Option<Cow<'a, str>>,
-    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Vec::is_empty")]
-    pub citations: Vec<String>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub pose: Option<PoseRequest>,
-    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "Vec::is_empty")]
-    pub subjects: Vec<Name>,
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub source: Option<Cow<'a, str>>,
-    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
-    pub urgent: bool,
-    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
-    pub retained: bool,
-    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
-    pub observed: bool,
-    /// Answer with a signed token.
-    #[serde(default, deserialize_with = "deserialize_or_default", skip_serializing_if = "std::ops::Not::not")]
-    pub sign_token: bool,
+    source: Option<&'a str>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    urgent: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    retained: bool,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    observed: bool,
 }
 
-#[derive(Clone, Copy, Debug, Deserialize, Serialize)]
-#[serde(deny_unknown_fields)]
+#[derive(Deserialize, Serialize)]
 pub(crate) struct PoseRequest {
     pub x: f64,
     pub y: f64,
     #[serde(default)]
     pub heading: f64,
-}
-
-/// Reads `null` like an absent field. Go, for one, writes an empty list that way.
-fn deserialize_or_default<'de, T: Deserialize<'de> + Default, D: Deserializer<'de>>(input: D) -> Result<T, D::Error> {
-    Option::deserialize(input).map(Option::unwrap_or_default)
+    #[serde(flatten, skip_serializing)]
+    pub other_fields: BTreeMap<String, IgnoredAny>,
 }
 
 impl<'a> From<&Event<'a>> for EventRequest<'a> {
     fn from(event: &Event<'a>) -> Self {
+        let pose = event.pose.map(Pose::to_metres);
         Self {
-            event_type: event.event_type.into(),
-            payload: None,
-            payload_base64: Some(BASE64_STANDARD.encode(event.payload)),
-            zone: event.zone.map(Cow::from),
+            event_type: event.event_type,
+            payload_base64: BASE64_STANDARD.encode(event.payload),
+            zone: event.zone,
             citations: event.citations.iter().map(ToString::to_string).collect(),
-            pose: event.pose.map(Pose::to_metres).map(|(x, y, heading)| PoseRequest { x, y, heading }),
-            subjects: event.subjects.to_vec(),
-            source: event.source.map(Cow::from),
+            pose: pose.map(|(x, y, heading)| PoseRequest { x, y, heading, other_fields: BTreeMap::new() }),
+            subjects: event.subjects,
+            source: event.source,
             urgent: event.urgent,
             retained: event.retained,
             observed: event.observed,
-            sign_token: false,
         }
     }
 }
@@ -93,12 +82,20 @@ pub enum Command {
     RotateKey {},
     /// Declares events that the caller could not deliver, which makes that span incomplete.
     ReportDroppedEvents {
-        /// The number of events.
+        /// The number of events. 0 with an age is an unknown number.
         event_count: u64,
         /// How long ago the first of them happened.
         #[serde(default)]
         age_ms: u64,
     },
+    /// Declares that this connection relays events which also happen while it is closed. If it
+    /// ends without [`Command::CloseInput`], the robot is incomplete until `name` is opened again.
+    OpenInput {
+        /// Identifies the input across restarts of its process.
+        name: String,
+    },
+    /// Ends this connection's input. If it is opened again, the span in between is incomplete.
+    CloseInput {},
 }
 
 /// One line of the agent's output.
@@ -109,10 +106,13 @@ pub(crate) enum Response {
         sequence: u64,
         hash: String,
         token: String,
+        /// Names the invalid fields that the entry lacks.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        warning: Option<String>,
     },
     Error {
         error: String,
-        /// The event was valid, and is counted in a `cbb.overflow` entry.
+        /// The event was valid, but found no space.
         #[serde(default, skip_serializing_if = "std::ops::Not::not")]
         overflow: bool,
     },

@@ -4,7 +4,7 @@ use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_client::{Event, OfflineRobot, Robot, RobotStatus};
+use cbb_client::{Event, OfflineRobot, Omissions, Robot, RobotStatus};
 use cbb_format::{ChannelSchema, Citation, Token};
 use cbb_platform::Platform;
 use tokio::runtime::Runtime;
@@ -57,13 +57,27 @@ impl Recorder {
     /// Returns `None` if the agent has not answered within the response timeout. The event then
     /// stays queued, and is recorded when the agent continues.
     pub fn record(&self, event: &Event<'_>) -> Result<Option<Token>, AgentError> {
+        self.record_with_omissions(event, &mut Omissions::default())
+    }
+
+    /// Like [`Recorder::record`], for an event that already lacks `omissions`. Adds to them.
+    pub fn record_with_omissions(
+        &self,
+        event: &Event<'_>,
+        omissions: &mut Omissions,
+    ) -> Result<Option<Token>, AgentError> {
         let event = Event { source: event.source.or(self.source.as_deref()), ..*event };
         let client = match &self.backend {
-            Backend::Embedded { robot, .. } => return Ok(Some(robot.record(&event)?.token)),
+            Backend::Embedded { robot, .. } => return Ok(Some(robot.record_with_omissions(&event, omissions)?.token)),
             Backend::Agent(client) => client,
         };
-        event.validate()?;
-        match client.send_event(&EventRequest::from(&event))? {
+        let report_loss = || client.report_dropped_events(1, Duration::ZERO);
+        let event = event.omit_invalid_fields(omissions).or_else(|error| report_loss().and(Err(error.into())))?;
+        let response = client.send_event(&EventRequest::from(&event))?;
+        if !omissions.is_empty() {
+            report_loss()?;
+        }
+        match response {
             None => Ok(None),
             Some(Response::Receipt { token, .. }) => match token.parse::<Citation>() {
                 Ok(citation) => Ok(Some(citation.token)),
@@ -75,20 +89,18 @@ impl Recorder {
 
     /// Records `schema` as the retained description of the payloads of `event_type`.
     pub fn record_schema(&self, event_type: &str, schema: &ChannelSchema) -> Result<(), AgentError> {
-        self.record(&Event {
-            event_type: &ChannelSchema::get_entry_type(event_type),
-            payload: &schema.encode(),
-            retained: true,
-            ..Event::default()
-        })?;
-        Ok(())
+        let (event_type, payload) = (&ChannelSchema::get_entry_type(event_type), &schema.encode());
+        let event = Event { event_type, payload, retained: true, ..Event::default() };
+        self.record(&event)?;
+        Ok(event.validate()?)
     }
 
-    /// Declares `event_count` events as lost before they reached the recorder.
-    pub fn report_dropped_events(&self, event_count: u64) -> Result<(), AgentError> {
+    /// Declares `event_count` events, the first of them `age` ago, as lost before they reached the
+    /// recorder. An `event_count` of 0 with an age is an unknown number.
+    pub fn report_dropped_events(&self, event_count: u64, age: Duration) -> Result<(), AgentError> {
         match &self.backend {
-            Backend::Embedded { robot, .. } => robot.report_dropped_events(event_count, Duration::ZERO),
-            Backend::Agent(client) => client.report_dropped_events(event_count)?,
+            Backend::Embedded { robot, .. } => robot.report_dropped_events(event_count, age),
+            Backend::Agent(client) => client.report_dropped_events(event_count, age)?,
         }
         Ok(())
     }

@@ -1,17 +1,16 @@
 //! Executes the requests of one input stream.
 
+use std::sync::Arc;
 use std::time::Duration;
 
-use base64::Engine;
-use base64::prelude::BASE64_STANDARD;
-use cbb_client::{ClientError, Event, RecordError, Robot, RobotStatus};
-use cbb_format::limits::MAX_NAME_BYTES;
-use cbb_format::{Citation, Pose};
-use serde::Deserialize;
-use serde::de::IgnoredAny;
+use cbb_client::{ClientError, Event, Omissions, RecordError, Robot, RobotStatus};
+use cbb_format::Citation;
 
-use crate::lines::{LineSplitter, LineTooLong};
-use crate::messages::{Command, EventRequest, Response, append_line};
+use crate::inputs::{ClosedInputs, OpenInput};
+use crate::lines::{Line, LineSplitter};
+use crate::messages::{Command, Response, append_line};
+use crate::peer::Peer;
+use crate::request::ParsedRequest;
 
 /// The size of one read from an input stream.
 pub(crate) const READ_BUFFER_BYTES: usize = 32 << 10;
@@ -20,33 +19,14 @@ const WRITE_STALL_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Debug, thiserror::Error)]
 enum RequestError {
-    #[error(transparent)]
-    LineTooLong(#[from] LineTooLong),
-    #[error("the line is not UTF-8; UTF-16 and legacy encodings are not supported")]
-    Encoding,
-    #[error("invalid request: the line is not a JSON object")]
-    NotObject,
-    #[error("invalid request: {0}")]
-    Json(#[from] serde_json::Error),
-    #[error("invalid request: {0}")]
-    Field(#[from] serde_path_to_error::Error<serde_json::Error>),
-    #[error("payload and payload_base64 are mutually exclusive")]
-    TwoPayloads,
-    #[error("invalid payload_base64: {0}")]
-    Base64(#[from] base64::DecodeError),
-    #[error("invalid token in citations[{index}]: {cause}")]
-    Citation { index: usize, cause: String },
+    #[error("invalid request: expected a JSON object with the field type; {0}")]
+    NoType(Omissions),
+    #[error("invalid command: {0}")]
+    Command(#[from] serde_json::Error),
     #[error(transparent)]
     Record(#[from] RecordError),
     #[error(transparent)]
     Client(#[from] ClientError),
-}
-
-/// The process at the other end of a socket, as the kernel reports it.
-pub(crate) struct Peer {
-    pub process_name: String,
-    pub process_id: i32,
-    pub user_id: u32,
 }
 
 pub(crate) struct Session {
@@ -55,18 +35,15 @@ pub(crate) struct Session {
 }
 
 impl Session {
-    pub(crate) fn new(robot: Robot, peer: Option<Peer>) -> Self {
-        let executor = RequestExecutor { robot, peer, is_spool_stalled: false };
+    pub(crate) fn new(robot: Robot, peer: Option<Arc<Peer>>, closed_inputs: ClosedInputs) -> Self {
+        let executor = RequestExecutor { robot, peer, closed_inputs, input: None, is_spool_stalled: false };
         Self { splitter: LineSplitter::default(), executor }
     }
 
     /// Executes each line that ends in `input`, and appends the responses to `output`.
     pub(crate) async fn handle_input(&mut self, mut input: &[u8], output: &mut Vec<u8>) {
         while let Some(line) = self.splitter.read_line(&mut input) {
-            let result = match line {
-                Ok(line) => self.executor.execute_line(line).await,
-                Err(error) => Err(error.into()),
-            };
+            let result = self.executor.execute_line(line).await;
             let response = result.unwrap_or_else(|error| Response::Error {
                 overflow: matches!(&error, RequestError::Record(error) if error.is_overflow()),
                 error: error.to_string(),
@@ -78,39 +55,30 @@ impl Session {
 
 struct RequestExecutor {
     robot: Robot,
-    peer: Option<Peer>,
+    peer: Option<Arc<Peer>>,
+    closed_inputs: ClosedInputs,
+    input: Option<OpenInput>,
     is_spool_stalled: bool,
 }
 
 impl RequestExecutor {
-    async fn execute_line(&mut self, line: &[u8]) -> Result<Response, RequestError> {
-        #[derive(Deserialize)]
-        struct CommandProbe {
-            command: Option<IgnoredAny>,
+    async fn execute_line(&mut self, line: Line<'_>) -> Result<Response, RequestError> {
+        let mut request = ParsedRequest::parse(line.bytes);
+        if let Some(truncation) = line.truncation {
+            request.omissions.add("line", truncation);
         }
-        let text = str::from_utf8(line).ok().filter(|text| !text.contains('\0'));
-        let text = text.ok_or(RequestError::Encoding)?;
-        if !text.starts_with('{') {
-            return Err(RequestError::NotObject);
+        if request.has_command && request.event_type.is_none() {
+            let command = serde_json::from_slice(line.bytes)?;
+            if let Command::OpenInput { .. } | Command::CloseInput {} = command {
+                self.input.take().into_iter().for_each(OpenInput::close);
+            }
+            if let Command::OpenInput { name } = &command {
+                self.input = Some(self.closed_inputs.open_input(name.clone(), &self.robot));
+            }
+            return Ok(Response::Status { status: execute_command(&self.robot, command).await?.into() });
         }
-        match serde_json::from_str(text) {
-            Ok(request) => {
-                self.wait_for_spool().await;
-                self.record_event(request)
-            }
-            Err(_) if serde_json::from_str::<CommandProbe>(text).is_ok_and(|probe| probe.command.is_some()) => {
-                let status = execute_command(&self.robot, serde_json::from_str(text)?).await?;
-                Ok(Response::Status { status: status.into() })
-            }
-            // Only a rejected line is parsed again, with the slower parser that names the field.
-            Err(error) => {
-                match serde_path_to_error::deserialize::<_, EventRequest>(&mut serde_json::Deserializer::from_str(text))
-                {
-                    Err(error) => Err(error.into()),
-                    Ok(_) => Err(error.into()),
-                }
-            }
-        }
+        self.wait_for_spool().await;
+        self.record_event(request)
     }
 
     /// Slows input that arrives faster than the flash writes. A stall is waited for only once.
@@ -123,51 +91,41 @@ impl RequestExecutor {
         }
     }
 
-    fn record_event(&self, request: EventRequest<'_>) -> Result<Response, RequestError> {
-        let payload = match (request.payload, request.payload_base64) {
-            (Some(_), Some(_)) => return Err(RequestError::TwoPayloads),
-            (None, Some(encoded)) => BASE64_STANDARD.decode(encoded)?,
-            (text, None) => text.unwrap_or_default().into_bytes(),
+    fn record_event(&self, request: ParsedRequest) -> Result<Response, RequestError> {
+        let mut omissions = request.omissions;
+        let Some(event_type) = &request.event_type else {
+            self.robot.report_dropped_events(1, Duration::ZERO);
+            return Err(RequestError::NoType(omissions));
         };
-        let citations = (request.citations.iter().enumerate())
-            .map(|(index, text)| {
-                text.parse::<Citation>().map_err(|error| RequestError::Citation { index, cause: error.to_string() })
-            })
-            .collect::<Result<Vec<_>, _>>()?;
-        let peer_source = self.peer.as_ref().map(|peer| {
-            let name = request.source.as_deref().unwrap_or(&peer.process_name);
-            // A retained event replaces the one with the same type and source, also after its process restarts.
-            let credentials = match request.retained {
-                true => format!(" uid={}", peer.user_id),
-                false => format!(" pid={} uid={}", peer.process_id, peer.user_id),
-            };
-            format!("{}{credentials}", &name[..name.floor_char_boundary(MAX_NAME_BYTES - credentials.len())])
-        });
-        let pose = request.pose.map(|pose| Pose::from_metres(pose.x, pose.y, pose.heading));
-        let receipt = self.robot.record(&Event {
-            event_type: &request.event_type,
-            payload: &payload,
+        let peer_source =
+            self.peer.as_ref().map(|peer| peer.format_source(request.source.as_deref(), request.retained));
+        let event = Event {
+            event_type,
+            payload: request.payload.as_deref().unwrap_or_default(),
             zone: request.zone.as_deref(),
-            citations: &citations,
-            pose: pose.transpose().map_err(RecordError::from)?,
+            citations: &request.citations,
+            pose: request.pose,
             subjects: &request.subjects,
             source: peer_source.as_deref().or(request.source.as_deref()),
             urgent: request.urgent,
             retained: request.retained,
             observed: request.observed,
-        })?;
+        };
+        let receipt = self.robot.record_with_omissions(&event, &mut omissions)?;
         let token = match request.sign_token {
             true => self.robot.sign_token(&receipt.token).to_string(),
             false => Citation::from(receipt.token).to_string(),
         };
-        Ok(Response::Receipt { sequence: receipt.sequence, hash: receipt.token.hash.to_string(), token })
+        let warning = receipt.is_partial.then(|| format!("recorded without {omissions}"));
+        Ok(Response::Receipt { sequence: receipt.sequence, hash: receipt.token.hash.to_string(), token, warning })
     }
 }
 
 /// Executes `command` and returns the resulting status.
 pub(crate) async fn execute_command(robot: &Robot, command: Command) -> Result<RobotStatus, ClientError> {
     match command {
-        Command::GetStatus {} => {}
+        // An input belongs to a connection. An embedded recorder ends with its only process.
+        Command::GetStatus {} | Command::OpenInput { .. } | Command::CloseInput {} => {}
         Command::Flush {} => robot.flush().await?,
         Command::PauseUpload {} => robot.set_upload_paused(true),
         Command::ResumeUpload {} => robot.set_upload_paused(false),

@@ -17,8 +17,10 @@ use tokio::sync::watch;
 use tokio::task::JoinSet;
 
 use crate::AgentError;
+use crate::inputs::ClosedInputs;
 use crate::messages::{Response, append_line};
-use crate::session::{Peer, READ_BUFFER_BYTES, Session};
+use crate::peer::Peers;
+use crate::session::{READ_BUFFER_BYTES, Session};
 
 const MAX_CONNECTION_COUNT: usize = 256;
 /// The agent's user and group may record.
@@ -44,7 +46,7 @@ impl SocketServer {
     /// Serves connections until `stop` completes, then records what they have sent and closes them.
     pub async fn serve(self, robot: &Robot, stop: impl Future<Output = ()>) {
         robot.enable_stall_detection();
-        let mut connections = JoinSet::new();
+        let (mut connections, peers, closed_inputs) = (JoinSet::new(), Peers::default(), ClosedInputs::default());
         let (stop_connections, is_stopped) = watch::channel(());
         let mut stop = std::pin::pin!(stop);
         loop {
@@ -55,9 +57,14 @@ impl SocketServer {
             };
             match accepted {
                 Ok((stream, _)) if connections.len() < MAX_CONNECTION_COUNT => {
-                    connections.spawn(serve_connection(stream, robot.clone(), is_stopped.clone()));
+                    let peer = stream.peer_cred().ok().map(|it| peers.add_peer(it.pid().unwrap_or(0), it.uid()));
+                    let session = Session::new(robot.clone(), peer, closed_inputs.clone());
+                    connections.spawn(serve_connection(stream, session, is_stopped.clone()));
                 }
-                Ok((stream, _)) => refuse_connection(stream).await,
+                Ok((stream, _)) => {
+                    robot.report_dropped_events(0, Duration::from_nanos(1));
+                    refuse_connection(stream).await
+                }
                 Err(error) => {
                     tracing::warn!(%error, "cannot accept a connection");
                     tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
@@ -98,15 +105,7 @@ async fn refuse_connection(mut stream: UnixStream) {
 }
 
 /// Serves `stream` on a thread of its own, so that a request never waits for the upload's work.
-async fn serve_connection(stream: UnixStream, robot: Robot, mut is_stopped: watch::Receiver<()>) -> io::Result<()> {
-    let credentials = stream.peer_cred()?;
-    let process_id = credentials.pid().unwrap_or(0);
-    let process_name = match fs::read_to_string(format!("/proc/{process_id}/comm")) {
-        Ok(name) => name.trim_end().replace(char::is_control, "?"),
-        Err(_) => "unknown".to_owned(),
-    };
-    let peer = Peer { process_name, process_id, user_id: credentials.uid() };
-    let session = Session::new(robot, Some(peer));
+async fn serve_connection(stream: UnixStream, session: Session, mut is_stopped: watch::Receiver<()>) -> io::Result<()> {
     let stream = Arc::new(stream.into_std()?);
     stream.set_nonblocking(false)?;
     let (thread_stream, mut is_thread_stopped) = (stream.clone(), is_stopped.clone());

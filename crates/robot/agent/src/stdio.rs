@@ -89,7 +89,7 @@ async fn serve_requests(
     mut input: impl AsyncRead + Unpin,
     output: &mut (impl AsyncWrite + Unpin),
 ) -> io::Result<()> {
-    let mut session = Session::new(robot.clone(), None);
+    let mut session = Session::new(robot.clone(), None, Default::default());
     let mut buffer = vec![0; READ_BUFFER_BYTES];
     let mut lines = Vec::new();
     loop {

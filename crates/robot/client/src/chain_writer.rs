@@ -13,7 +13,7 @@ use cbb_platform::{Clock, Platform};
 
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
-use crate::{Event, InputState, Receipt, RecordError};
+use crate::{Event, InputState, Omissions, Receipt, RecordError};
 
 /// Entries that wait for the disk. A stall that outlasts this buffer is an overflow.
 const WRITE_BUFFER_BYTES: u64 = 16 << 20;
@@ -91,6 +91,7 @@ pub(crate) struct ChainWriter {
     refused_event_count: u64,
     /// `None` if the events originate on the robot.
     input_state: Option<InputState>,
+    lost_input_count: usize,
     /// The anchor that waits for the next entry of a connected input.
     deferred_anchor: Option<Anchor>,
     /// A longer time without an entry is a stall, in which events may have been lost or delayed.
@@ -123,6 +124,7 @@ impl ChainWriter {
             refusals: None,
             refused_event_count: 0,
             input_state: None,
+            lost_input_count: 0,
             deferred_anchor: None,
             stall_threshold_ns: None,
             is_shut_down: false,
@@ -169,8 +171,15 @@ impl ChainWriter {
         writer
     }
 
-    /// Records a validated `event`. The spool's files take `spool_bytes`.
-    pub fn record_event(&mut self, event: &Event<'_>, spool_bytes: u64) -> Result<Receipt, RecordError> {
+    /// Records the valid part of `event`, and counts it as refused if that is not all of it.
+    /// The spool's files take `spool_bytes`.
+    pub fn record_event(
+        &mut self,
+        event: &Event<'_>,
+        omissions: &mut Omissions,
+        spool_bytes: u64,
+    ) -> Result<Receipt, RecordError> {
+        let event = &event.omit_invalid_fields(omissions).inspect_err(|_| self.count_refusals(1, 0))?;
         if let Err(error) = self.check_space(event.estimate_stored_bytes(), event.urgent, spool_bytes) {
             self.count_refusals(1, 0);
             return Err(error);
@@ -180,7 +189,10 @@ impl ChainWriter {
         if event.urgent {
             self.seal_head();
         }
-        Ok(Receipt { sequence: token.sequence, token })
+        if !omissions.is_empty() {
+            self.count_refusals(1, 0);
+        }
+        Ok(Receipt { sequence: token.sequence, token, is_partial: !omissions.is_empty() })
     }
 
     /// Records a heartbeat, anchor or key entry. A full spool refuses these without counting them.
@@ -227,8 +239,10 @@ impl ChainWriter {
     pub fn record_shutdown(&mut self) {
         if !std::mem::replace(&mut self.is_shut_down, true) {
             // A remote source continues without the recorder, so the span until the next boot is incomplete.
-            if self.input_state.is_none() {
+            if self.input_state.is_none() || self.refusals.is_some() {
                 self.append_deferred_entries();
+            }
+            if self.input_state.is_none() {
                 self.append_system_event(&SystemEvent::Shutdown);
             }
             self.close_segment();
@@ -241,8 +255,9 @@ impl ChainWriter {
     }
 
     /// Counts `count` events, the first of them `age_ns` ago, for the next `cbb.overflow` entry.
+    /// A `count` of 0 with an age is an unknown number.
     pub fn count_refusals(&mut self, count: u64, age_ns: u64) {
-        if self.is_shut_down || count == 0 {
+        if self.is_shut_down || (count, age_ns) == (0, 0) {
             return;
         }
         let now = self.clock.get_monotonic_time();
@@ -254,12 +269,26 @@ impl ChainWriter {
         self.refused_event_count = self.refused_event_count.saturating_add(count);
     }
 
+    pub fn set_spool_limit(&mut self, spool_limit_bytes: u64) {
+        self.spool_limit_bytes = spool_limit_bytes;
+    }
+
+    pub fn get_spool_limit(&self) -> u64 {
+        self.spool_limit_bytes
+    }
+
     pub fn set_stall_threshold(&mut self, threshold: std::time::Duration) {
         self.stall_threshold_ns = Some(threshold.as_nanos() as u64);
     }
 
     pub fn set_input_state(&mut self, input_state: InputState) {
         self.input_state = Some(input_state);
+    }
+
+    pub fn count_lost_inputs(&mut self, change: isize) {
+        self.lost_input_count = self.lost_input_count.saturating_add_signed(change);
+        // The span up to the end of a failure is incomplete too.
+        self.count_refusals(0, 1);
     }
 
     /// Returns the bytes that the spool can still take from events that are not urgent.
@@ -298,12 +327,16 @@ impl ChainWriter {
     fn append_deferred_entries(&mut self) {
         let get_silence_ns = || self.clock.get_monotonic_time().saturating_sub(self.head.monotonic_time);
         let has_stalled = self.stall_threshold_ns.is_some_and(|threshold_ns| get_silence_ns() > threshold_ns);
-        if has_stalled || self.input_state == Some(InputState::Lost) {
+        if has_stalled || self.lost_input_count > 0 || self.input_state == Some(InputState::Lost) {
             let (first_monotonic_time, last_monotonic_time) =
                 (self.head.monotonic_time, self.clock.get_monotonic_time());
             self.refusals.get_or_insert(Refusals { count: 0, first_monotonic_time, last_monotonic_time });
         }
         if let Some(Refusals { count, first_monotonic_time, last_monotonic_time }) = self.refusals.take() {
+            if first_monotonic_time < self.head.monotonic_time {
+                let max_age_ns = self.clock.get_monotonic_time().saturating_sub(first_monotonic_time);
+                self.append_system_event(&SystemEvent::Loss { first_monotonic_time, max_age_ns });
+            }
             self.append_system_event(&SystemEvent::Overflow {
                 refused_count: count,
                 first_monotonic_time,

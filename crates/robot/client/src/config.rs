@@ -7,7 +7,7 @@ use cbb_format::{FleetId, Name};
 use cbb_protocol::robot::NodeContact;
 use serde::{Deserialize, Serialize};
 
-const MIN_SPOOL_LIMIT_BYTES: u64 = 64 << 10;
+pub(crate) const MIN_SPOOL_LIMIT_BYTES: u64 = 64 << 10;
 const MAX_INTERVAL_MS: u64 = 3_600_000;
 
 /// Who the robot is and how it finds its cluster.

@@ -84,8 +84,7 @@ impl Enrollment {
         contents.repair(&spool)?;
         if contents.head.is_none_or(|(_, head)| head.chain != self.chain) {
             let segment = EncodedSegment { descriptor: self.descriptor, bytes: self.genesis_segment.clone() };
-            SpoolWriter::new(spool, contents.next_file_number, options.spool_limit_bytes)
-                .append_segments(&[segment], None)?;
+            SpoolWriter::new(spool, contents.next_file_number).append_segments(&[segment], None)?;
         }
         let Genesis { fleet, robot: name, .. } = self.genesis.clone();
         self.directory.write_config(&RobotConfig { fleet, name, options, nodes })

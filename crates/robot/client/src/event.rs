@@ -1,5 +1,8 @@
 //! The input and output of a record call.
 
+use std::fmt::{self, Display};
+
+use cbb_format::limits::{MAX_CITATIONS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_SUBJECTS};
 use cbb_format::{ChannelSchema, Citation, Entry, EntryFlags, Header, Name, Payload, Pose, SaltSeed, Token, system};
 
 use crate::RecordError;
@@ -31,6 +34,50 @@ pub struct Event<'a> {
 pub struct Receipt {
     pub sequence: u64,
     pub token: Token,
+    /// An invalid field was omitted, so the event's span is incomplete.
+    pub is_partial: bool,
+}
+
+/// The invalid fields that were omitted from an event, each with its cause.
+#[derive(Debug, Clone, Default, PartialEq, Eq)]
+pub struct Omissions(Vec<String>);
+
+impl Omissions {
+    const MAX_LISTED_COUNT: usize = 8;
+    const MAX_CAUSE_BYTES: usize = 512;
+
+    /// Lists `field` as omitted.
+    #[cold]
+    pub fn add(&mut self, field: impl Display, cause: impl Display) {
+        if self.0.len() < Self::MAX_LISTED_COUNT {
+            let mut text = format!("{field}: {cause}");
+            text.truncate(text.floor_char_boundary(Self::MAX_CAUSE_BYTES));
+            self.0.push(text);
+        }
+    }
+
+    /// Returns the value of `field`, or lists the field as omitted.
+    pub fn check<T>(&mut self, field: impl Display, value: Result<T, impl Display>) -> Option<T> {
+        value.map_err(|cause| self.add(field, cause)).ok()
+    }
+
+    /// Lists `field` if `size` exceeds `limit`, and returns whether it does.
+    fn check_limit(&mut self, field: &str, size: usize, limit: usize) -> bool {
+        if size > limit {
+            self.add(field, format_args!("size={size} exceeds limit={limit}"));
+        }
+        size > limit
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+}
+
+impl Display for Omissions {
+    fn fmt(&self, formatter: &mut fmt::Formatter<'_>) -> fmt::Result {
+        formatter.write_str(&self.0.join("; "))
+    }
 }
 
 /// The state of a remote source of events, such as a bridge's broker.
@@ -51,6 +98,32 @@ impl<'a> Event<'a> {
             return Err(RecordError::ReservedType(self.event_type.chars().take(64).collect()));
         }
         Ok(self.to_entry(Header::default(), "", SaltSeed([0; 16])).validate()?)
+    }
+
+    /// Returns the event without what exceeds a limit. Fails if its type is invalid.
+    pub fn omit_invalid_fields(mut self, omissions: &mut Omissions) -> Result<Self, RecordError> {
+        if self.validate().is_ok() {
+            return Ok(self);
+        }
+        if omissions.check_limit("payload", self.payload.len(), MAX_PAYLOAD_BYTES) {
+            self.payload = &[];
+        }
+        if omissions.check_limit("zone", self.zone.map_or(0, str::len), MAX_NAME_BYTES) {
+            // The robot is no longer known to be in its previous zone.
+            self.zone = Some("");
+        }
+        if omissions.check_limit("source", self.source.map_or(0, str::len), MAX_NAME_BYTES) {
+            self.source = self.source.map(|source| &source[..source.floor_char_boundary(MAX_NAME_BYTES)]);
+        }
+        if omissions.check_limit("citations", self.citations.len(), MAX_CITATIONS) {
+            self.citations = &self.citations[..MAX_CITATIONS];
+        }
+        if omissions.check_limit("subjects", self.subjects.len(), MAX_SUBJECTS) {
+            self.subjects = &self.subjects[..MAX_SUBJECTS];
+        }
+        let is_too_long = |name: &Name| omissions.check_limit("subject", name.len(), MAX_NAME_BYTES);
+        self.subjects = self.subjects.split(is_too_long).next().unwrap_or_default();
+        self.validate().map(|()| self)
     }
 
     /// Returns an upper estimate of the bytes that the event adds to the spool.

@@ -10,7 +10,7 @@ use cbb_platform::Platform;
 
 use crate::chain_writer::ChainWriter;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
-use crate::{ClientError, Event, Observer, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions};
+use crate::{ClientError, Event, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions};
 
 /// An open robot directory without tasks, timers or sockets.
 ///
@@ -79,7 +79,7 @@ impl OfflineRobot {
             ChainWriter::start_chain(&platform, identity_key.clone(), genesis, limit_bytes)
         };
         let mut robot = Self {
-            spool_writer: SpoolWriter::new(spool.clone(), contents.next_file_number, limit_bytes),
+            spool_writer: SpoolWriter::new(spool.clone(), contents.next_file_number),
             index: SpoolIndex::new(contents),
             unwritten_segments: Vec::new(),
             is_upload_paused: false,
@@ -102,8 +102,7 @@ impl OfflineRobot {
 
     /// Records `event`, and writes a segment if that fills one.
     pub fn record(&mut self, event: &Event<'_>) -> Result<Receipt, ClientError> {
-        event.validate()?;
-        let receipt = self.chain.record_event(event, self.index.get_file_bytes())?;
+        let receipt = self.chain.record_event(event, &mut Omissions::default(), self.index.get_file_bytes())?;
         self.write_closed_segments()?;
         Ok(receipt)
     }
@@ -124,6 +123,10 @@ impl OfflineRobot {
         if !self.chain.has_closed_segment() && self.unwritten_segments.is_empty() {
             return Ok(());
         }
+        let limit_bytes =
+            self.spool.get_limit_bytes(self.index.get_file_bytes(), self.config.options.spool_limit_bytes);
+        self.chain.set_spool_limit(limit_bytes);
+        self.spool_writer.set_spool_limit(limit_bytes);
         let closed_segments = self.chain.take_closed_segments();
         self.unwritten_segments
             .extend(closed_segments.into_iter().map(|segment| segment.encode(Compression::Thorough).0));

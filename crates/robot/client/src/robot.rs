@@ -16,7 +16,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 use crate::shared::{Recording, Shared, Uplink};
 use crate::uplink::{Pacer, run_backlog_lane, run_live_lane};
 use crate::writer::Writer;
-use crate::{ClientError, Event, InputState, Observer, OfflineRobot, Receipt, RecordError, RobotStatus};
+use crate::{ClientError, Event, InputState, Observer, OfflineRobot, Omissions, Receipt, RecordError, RobotStatus};
 
 /// Above this many unwritten bytes, a producer that can wait should flush.
 const CONGESTED_WRITE_BUFFER_BYTES: u64 = 2 << 20;
@@ -45,6 +45,15 @@ struct Tasks {
 pub struct Robot {
     shared: Arc<Shared>,
     tasks: Arc<Tasks>,
+}
+
+/// See [`Robot::report_lost_input`].
+pub struct LostInput(Arc<Shared>);
+
+impl Drop for LostInput {
+    fn drop(&mut self) {
+        self.0.recording.lock().chain.count_lost_inputs(-1);
+    }
 }
 
 impl Robot {
@@ -110,12 +119,17 @@ impl Robot {
 
     /// Records `event` in memory, and returns its token. It never waits for disk or network.
     ///
-    /// An event that is refused for lack of space is counted, and the next entry declares the loss.
+    /// A field that exceeds a limit is omitted. An event with an invalid type, or without space,
+    /// is refused. Either is counted, and the next entry declares the loss.
     pub fn record(&self, event: &Event<'_>) -> Result<Receipt, RecordError> {
-        event.validate()?;
+        self.record_with_omissions(event, &mut Omissions::default())
+    }
+
+    /// Like [`Robot::record`], for an event that already lacks `omissions`. Adds to them.
+    pub fn record_with_omissions(&self, event: &Event<'_>, omissions: &mut Omissions) -> Result<Receipt, RecordError> {
         let mut recording = self.shared.recording.lock();
         let spool_bytes = recording.spool_bytes;
-        let receipt = recording.chain.record_event(event, spool_bytes)?;
+        let receipt = recording.chain.record_event(event, omissions, spool_bytes)?;
         let should_wake_writer = std::mem::take(&mut recording.is_writer_idle) || recording.chain.is_seal_due();
         drop(recording);
         if should_wake_writer {
@@ -125,7 +139,7 @@ impl Robot {
     }
 
     /// Declares `event_count` events, the first of them `age` ago, as lost before they reached
-    /// the robot library. That span is then incomplete.
+    /// the robot library. That span is then incomplete. An `event_count` of 0 is an unknown number.
     pub fn report_dropped_events(&self, event_count: u64, age: Duration) {
         let age_ns = age.as_nanos().try_into().unwrap_or(u64::MAX);
         self.shared.recording.lock().chain.count_refusals(event_count, age_ns);
@@ -135,6 +149,12 @@ impl Robot {
     /// no entry, so the span until the next boot is incomplete.
     pub fn set_input_state(&self, input_state: InputState) {
         self.shared.recording.lock().chain.set_input_state(input_state);
+    }
+
+    /// Makes the chain incomplete until the result is dropped, because one of several inputs has failed.
+    pub fn report_lost_input(&self) -> LostInput {
+        self.shared.recording.lock().chain.count_lost_inputs(1);
+        LostInput(self.shared.clone())
     }
 
     /// Makes each span incomplete in which this process did not run, as an overdue heartbeat shows.
@@ -250,7 +270,8 @@ impl Robot {
         let upload_limit_bytes_per_second = shared.pacer.lock().get_limit().map(NonZeroU64::get);
         let recording = shared.recording.lock();
         let (head, spool_error) = (recording.chain.get_head().clone(), recording.spool_error.clone());
-        let refused_event_count = recording.chain.get_refused_event_count();
+        let (refused_event_count, spool_limit_bytes) =
+            (recording.chain.get_refused_event_count(), recording.chain.get_spool_limit());
         drop(recording);
         let uplink = shared.uplink.lock();
         RobotStatus {
@@ -267,7 +288,7 @@ impl Robot {
             unsaved_entry_count,
             backlog_bytes: uplink.index.get_backlog_bytes(),
             spool_bytes: uplink.index.get_file_bytes(),
-            spool_limit_bytes: shared.config.options.spool_limit_bytes,
+            spool_limit_bytes,
             refused_event_count,
             sent_bytes: shared.sent_bytes.load(Ordering::Relaxed),
             hedge_count: uplink.hedge_count,

@@ -255,4 +255,7 @@ fn write_segments(
             tracing::warn!(%error, "cannot remove a saved spool file");
         }
     }
+    let limit_bytes = disk.spool.get_limit_bytes(spool_bytes, shared.config.options.spool_limit_bytes);
+    disk.writer.set_spool_limit(limit_bytes);
+    shared.recording.lock().chain.set_spool_limit(limit_bytes);
 }

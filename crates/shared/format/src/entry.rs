@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::codec::WriteExt;
 use crate::limits::{MAX_CITATIONS, MAX_NAME_BYTES, MAX_PAYLOAD_BYTES, MAX_SUBJECTS};
-use crate::{Citation, FormatError, Hash, Name, Timestamp};
+use crate::{Citation, FormatError, Hash, Name, Pose, Timestamp};
 
 const ENTRY_DOMAIN: u8 = 0x10;
 const PAYLOAD_DOMAIN: u8 = 0x11;
@@ -108,46 +108,6 @@ impl<'a> Payload<'a> {
             Self::Redacted { digest } => return digest,
         };
         sha256(&[&build_payload_head(salt), bytes])
-    }
-}
-
-/// A position and orientation in the site's coordinates.
-#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Pose {
-    pub x_mm: i32,
-    pub y_mm: i32,
-    /// In units of 0.0001 radians.
-    pub heading: i32,
-}
-
-impl Pose {
-    const UNITS_PER_METRE: f64 = 1e3;
-    const UNITS_PER_RADIAN: f64 = 1e4;
-
-    /// Rounds metres and radians to the stored resolution.
-    pub fn from_metres(x: f64, y: f64, heading: f64) -> Result<Self, FormatError> {
-        let round = |name: &str, value: f64, scale: f64| {
-            let limit = f64::from(i32::MAX) / scale;
-            if value.abs() <= limit {
-                Ok((value * scale).round() as i32)
-            } else {
-                Err(FormatError::malformed("pose", format!("{name}={value} is outside ±{limit:.0}")))
-            }
-        };
-        Ok(Self {
-            x_mm: round("x", x, Self::UNITS_PER_METRE)?,
-            y_mm: round("y", y, Self::UNITS_PER_METRE)?,
-            heading: round("heading", heading, Self::UNITS_PER_RADIAN)?,
-        })
-    }
-
-    /// Returns x and y in metres and the heading in radians.
-    pub fn to_metres(self) -> (f64, f64, f64) {
-        (
-            f64::from(self.x_mm) / Self::UNITS_PER_METRE,
-            f64::from(self.y_mm) / Self::UNITS_PER_METRE,
-            f64::from(self.heading) / Self::UNITS_PER_RADIAN,
-        )
     }
 }
 

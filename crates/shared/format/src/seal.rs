@@ -23,6 +23,19 @@ impl From<Pose> for BoundingBox {
 }
 
 impl BoundingBox {
+    /// Returns the minimum and the maximum in metres, for x and for y. A box holds coordinates modulo
+    /// 2^32 mm, so this is the one of its aliases that is nearest to `reference`.
+    pub fn to_metres_near(self, reference: [f64; 2]) -> [[f64; 2]; 2] {
+        const PERIOD_MM: f64 = (1_u64 << 32) as f64;
+        [(self.min_x_mm, self.max_x_mm, reference[0]), (self.min_y_mm, self.max_y_mm, reference[1])].map(
+            |(minimum, maximum, reference)| {
+                let limits = [minimum, maximum].map(f64::from);
+                let period_count = ((reference * 1000.0 - (limits[0] + limits[1]) / 2.0) / PERIOD_MM + 0.5).floor();
+                limits.map(|limit| (limit + period_count * PERIOD_MM) / 1000.0)
+            },
+        )
+    }
+
     /// Returns the smallest box that contains both operands. `None` is the empty box.
     #[inline]
     pub fn union(left: Option<Self>, right: Option<Self>) -> Option<Self> {

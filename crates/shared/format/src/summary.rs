@@ -164,7 +164,8 @@ impl Summary {
             summary.flags.insert_if(header.flags.urgent, SummaryFlags::URGENT);
             summary.flags.insert_if(header.flags.retained, SummaryFlags::RETAINED);
             if header.flags.retained {
-                let hash = NameHash::new(&[entry.event_type, entry.source].join("\0"));
+                let hash =
+                    NameHash::new(&[entry.event_type, crate::OriginalTimes::split_source(entry.source).0].join("\0"));
                 insert_names(&mut summary.retained_types, [hash].into_iter());
             }
             summary.bounds = BoundingBox::union(summary.bounds, header.pose.map(BoundingBox::from));

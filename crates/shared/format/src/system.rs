@@ -4,7 +4,7 @@ use bytes::BufMut;
 use serde::{Deserialize, Serialize};
 
 use crate::codec::{Reader, WriteExt, write_option};
-use crate::{Beacon, ChainId, FleetId, FormatError, Hash, Name, PublicKey, TimeInterval};
+use crate::{Beacon, ChainId, FleetId, FormatError, Hash, Name, PublicKey, TimeInterval, loss};
 
 /// Event types with this prefix are reserved.
 pub const TYPE_PREFIX: &str = "cbb.";
@@ -87,6 +87,12 @@ pub enum SystemEvent {
     Key {
         public_key: PublicKey,
     },
+    /// Events were lost since `first_monotonic_time`, which is before the preceding entry.
+    Loss {
+        first_monotonic_time: u64,
+        /// The entry's type states this, rounded up.
+        max_age_ns: u64,
+    },
 }
 
 fn write_public_key(public_key: &PublicKey, output: &mut Vec<u8>) {
@@ -110,6 +116,7 @@ impl SystemEvent {
             Self::Shutdown => SHUTDOWN,
             Self::Overflow { .. } => OVERFLOW,
             Self::Key { .. } => KEY,
+            Self::Loss { max_age_ns, .. } => loss::get_entry_type(*max_age_ns),
         }
     }
 
@@ -141,6 +148,7 @@ impl SystemEvent {
                 output.put_u64_le(*last_monotonic_time);
             }
             Self::Key { public_key } => write_public_key(public_key, &mut output),
+            Self::Loss { first_monotonic_time, .. } => output.put_u64_le(*first_monotonic_time),
         }
         output
     }
@@ -176,7 +184,10 @@ impl SystemEvent {
                 last_monotonic_time: reader.read_u64()?,
             },
             KEY => Self::Key { public_key: read_public_key(&mut reader)? },
-            _ => return Ok(None),
+            _ => match loss::find_max_age_ns(event_type).filter(|_| payload.len() == size_of::<u64>()) {
+                Some(max_age_ns) => Self::Loss { first_monotonic_time: reader.read_u64()?, max_age_ns },
+                None => return Ok(None),
+            },
         };
         reader.finish()?;
         Ok(Some(event))

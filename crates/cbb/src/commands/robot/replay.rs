@@ -1,29 +1,36 @@
 //! `cbb robot replay`.
 
-use std::fs::File;
-use std::io::BufReader;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::time::Duration;
 
-use cbb_agent::replay::{MessageReader, ReplayError, ReplayTotals, replay_messages};
+use cbb_agent::replay::{Replay, ReplayError, ReplayOptions, list_recording_files};
 
-use crate::commands::agent::{UploadArguments, listen_for_termination};
+use crate::commands::agent::{UploadArguments, listen_for_termination, parse_seconds};
 use crate::destination::{set_progress_template, start_spinner};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 
-/// Record the messages of an MCAP file as live events, one type per topic, with their schemas
+/// Record the messages of MCAP recordings as live events, one type per topic, with their schemas
 #[derive(clap::Args)]
-#[command(after_help = "Examples:\n  cbb robot replay drive.mcap --robot-dir /tmp/cart-1 --speed 0")]
+#[command(
+    after_help = "Examples:\n  cbb robot replay drive.mcap --robot-dir /tmp/cart-1 --speed 0\n  cbb robot replay rosbag2_2027_01_08 --robot-dir /tmp/cart-1 --pose-topic /amcl_pose"
+)]
 pub struct Arguments {
-    /// The recording
-    #[arg(value_name = "FILE.mcap")]
-    file: PathBuf,
+    /// MCAP files, also as .mcap.zstd, or rosbag2 directories, in the order of replay
+    #[arg(value_name = "FILE.mcap", required = true)]
+    recordings: Vec<PathBuf>,
     /// The directory that `cbb robot enroll` created
     #[arg(long = "robot-dir", value_name = "DIR")]
     robot_directory: PathBuf,
     /// A multiple of the recorded rate; 0 is as fast as possible
     #[arg(long, value_name = "F", default_value = "1", value_parser = parse_speed)]
     speed: f64,
+    /// Shorten each longer pause of the recording to this
+    #[arg(long, value_name = "SECONDS", default_value = "5", value_parser = parse_seconds)]
+    max_pause: Duration,
+    /// Take the robot's pose, in the site's frame, from this topic of Odometry, PoseStamped or the like
+    #[arg(long, value_name = "TOPIC")]
+    pose_topic: Option<String>,
     #[command(flatten)]
     upload: UploadArguments,
 }
@@ -34,27 +41,51 @@ fn parse_speed(text: &str) -> anyhow::Result<f64> {
     Ok(speed)
 }
 
+fn classify_error(path: &Path, error: ReplayError) -> anyhow::Error {
+    match error {
+        ReplayError::Client(error) => error.into(),
+        error => BadInput::new(format!("{path:?}: {error}")).into(),
+    }
+}
+
 pub async fn run(arguments: Arguments) -> CommandResult {
-    let path = &arguments.file;
-    let file = File::open(path).map_err(|error| BadInput::new(format!("cannot open {path:?}: {error}")))?;
     let progress = start_spinner("opening the spool");
-    progress.set_length(file.metadata()?.len());
-    let mut reader = MessageReader::new(BufReader::new(progress.wrap_read(file)));
+    let (mut files, mut total_bytes) = (Vec::new(), 0);
+    for path in &arguments.recordings {
+        files.extend(list_recording_files(path).map_err(|error| classify_error(path, error))?);
+    }
+    // A wrong input is refused before anything is signed. A pipe can be read only once.
+    for file in files.iter().filter(|file| file.path.is_file() || !file.path.exists()) {
+        file.open(|file| file).map_err(|error| classify_error(&file.path, error))?;
+        total_bytes += file.path.metadata()?.len();
+    }
+    progress.set_length(total_bytes);
     let stop = listen_for_termination()?;
     let robot = arguments.upload.open_robot(&arguments.robot_directory)?.start(Arc::new(()));
     set_progress_template(&progress, "{wide_bar} {bytes}/{total_bytes} replayed");
-    let mut totals = ReplayTotals::default();
+    let Arguments { speed, max_pause, pose_topic, .. } = arguments;
+    let mut replay = Replay::new(&robot, ReplayOptions { speed, max_pause, pose_topic: pose_topic.clone() });
+    let replay_files = async {
+        for file in &files {
+            let reader = file.open(|file| progress.wrap_read(file));
+            let reader = reader.inspect_err(|_| robot.report_dropped_events(0, Duration::from_nanos(1)));
+            let result = async { replay.replay_file(reader?).await }.await;
+            result.map_err(|error| classify_error(&file.path, error))?;
+        }
+        anyhow::Ok(true)
+    };
     let result = tokio::select! {
-        result = replay_messages(&mut reader, &robot, arguments.speed, &mut totals) => result.map(|()| true),
+        result = replay_files => result,
         () = stop => Ok(false),
     };
     progress.finish_and_clear();
-    let status = arguments.upload.shut_down(&robot).await?;
+    let (status, totals) = (arguments.upload.shut_down(&robot).await?, replay.totals);
     println!("recorded {} messages, refused {}", totals.recorded_count, totals.refused_count);
-    match result {
-        Ok(true) if totals.refused_count == 0 => Ok(status),
-        Ok(_) => Ok(ExitStatus::Incomplete),
-        Err(ReplayError::Client(error)) => Err(error.into()),
-        Err(error) => Err(BadInput::new(format!("{path:?}: {error}")).into()),
+    match (result?, pose_topic) {
+        (true, Some(topic)) if totals.pose_count == 0 => {
+            Err(BadInput::new(format!("no message of --pose-topic {topic:?} has a pose")).into())
+        }
+        (true, _) if totals.refused_count == 0 => Ok(status),
+        _ => Ok(ExitStatus::Incomplete),
     }
 }

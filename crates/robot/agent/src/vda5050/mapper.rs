@@ -1,139 +1,208 @@
-//! Turns VDA 5050 messages into events. No I/O.
+//! Turns VDA 5050 messages into events, and notices those that did not arrive. No I/O.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use cbb_client::Event;
-use cbb_format::limits::MAX_NAME_BYTES;
+use cbb_format::limits::{MAX_NAME_BYTES, MAX_PAYLOAD_BYTES};
 use cbb_format::{Citation, Name, Pose, Token};
-use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+
+use crate::json::quote_non_finite_numbers;
 
 const MAX_VEHICLE_COUNT: usize = 16_384;
 const MAX_TOPICS_PER_VEHICLE: usize = 16;
 /// Keeps the source, the subject and the event type that a topic yields within the limit of a name.
-const MAX_TOPIC_BYTES: usize = MAX_NAME_BYTES - "vda5050.".len();
+const MAX_TOPIC_BYTES: usize = MAX_NAME_BYTES - "vda5050.redelivered.".len();
+/// A larger message is not parsed.
+const MAX_DOCUMENT_BYTES: usize = 2 * MAX_PAYLOAD_BYTES;
 /// How many of a vehicle's latest orders a state can be matched with.
 const MAX_ORDERS_PER_VEHICLE: usize = 64;
+/// The standard requires a state at least every 30 s.
+const STATE_TIMEOUT: Duration = Duration::from_secs(35);
 
 /// Why a message was recorded as `vda5050.invalid`.
 #[derive(Debug, thiserror::Error)]
 pub enum MapError {
-    /// The topic has the wrong number of levels.
+    /// The topic names no vehicle.
     #[error(
         "expected a topic of the form interface/version/manufacturer/serialNumber/name within {MAX_TOPIC_BYTES} bytes"
     )]
     Topic,
-    /// The payload is not JSON, or lacks a field that the bridge reads.
+    /// The payload is not a JSON object.
     #[error("invalid message: {0}")]
     Json(#[from] serde_json::Error),
-    /// The broker carries more vehicles or topics than the bridge tracks.
-    #[error("too many vehicles or topics: vehicle_limit={MAX_VEHICLE_COUNT}, topic_limit={MAX_TOPICS_PER_VEHICLE}")]
+    /// The broker carries more vehicles or topics than the bridge tracks, or the payload is too large.
+    #[error(
+        "a limit is exceeded: vehicle_limit={MAX_VEHICLE_COUNT}, topic_limit={MAX_TOPICS_PER_VEHICLE}, \
+         payload_limit_bytes={MAX_DOCUMENT_BYTES}"
+    )]
     Limit,
 }
 
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Header {
-    header_id: u32,
+/// One message from the broker.
+#[derive(Clone, Copy)]
+pub struct MqttMessage<'a> {
+    /// The topic that it was published on.
+    pub topic: &'a str,
+    /// Its bytes.
+    pub payload: &'a [u8],
+    /// The broker stored it before the bridge subscribed, so its age is unknown.
+    pub is_retained: bool,
+    /// When the bridge received it.
+    pub received_at: Instant,
 }
 
-#[derive(Clone, Deserialize, PartialEq)]
-#[serde(rename_all = "camelCase")]
-struct OrderKey {
-    order_id: String,
-    order_update_id: u64,
+/// Where the mapper's results go.
+pub trait EventSink {
+    /// Records `event`, and returns its token if one is available.
+    fn record_event(&mut self, event: &Event<'_>) -> Option<Token>;
+    /// Declares `message_count` messages as lost after `start_time`. 0 is an unknown number.
+    fn report_loss(&mut self, message_count: u64, start_time: Instant);
 }
 
-#[derive(Deserialize)]
-struct Position {
-    x: f64,
-    y: f64,
-    theta: f64,
-    #[serde(alias = "positionInitialized")]
-    localized: bool,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct Location {
-    #[serde(alias = "agvPosition")]
-    mobile_robot_position: Option<Position>,
-}
-
-#[derive(Clone, Deserialize, PartialEq, Serialize)]
-#[serde(rename_all = "camelCase")]
-struct SafetyState {
-    #[serde(alias = "eStop")]
-    active_emergency_stop: String,
-    field_violation: bool,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "camelCase")]
-struct State {
-    #[serde(flatten)]
-    order: OrderKey,
-    errors: Vec<Value>,
-    safety_state: SafetyState,
-}
+/// The `orderId` and the `orderUpdateId`.
+type OrderKey = (String, Option<u64>);
 
 #[derive(Default)]
 struct Vehicle {
-    header_ids: BTreeMap<String, u32>,
+    /// By topic name: the last `headerId`, and when it arrived.
+    header_ids: BTreeMap<String, (u32, Instant)>,
     orders: VecDeque<(OrderKey, Option<Token>)>,
     /// The order that the last state reported, and the message that it was matched with.
     reported_order: Option<(OrderKey, Option<Token>)>,
     errors: BTreeSet<String>,
-    safety_state: Option<SafetyState>,
+    /// The emergency stop and the field violation, each as last reported.
+    safety_state: [Value; 2],
+    /// Since when a state is expected: the last one, or the first sign of the vehicle.
+    state_expected_since: Option<Instant>,
+    is_offline: bool,
 }
 
 impl Vehicle {
     /// Matches `key` when a state first reports it. If the order was sent several times by then,
     /// or not yet, the bridge cannot know which message the vehicle received and cites none.
-    fn match_order(&mut self, key: &OrderKey) -> Option<Token> {
-        if self.reported_order.as_ref().is_none_or(|(reported, _)| reported != key) {
-            let mut candidates = self.orders.iter().filter(|(order, _)| order == key);
-            let token = match (candidates.next(), candidates.next()) {
-                (Some((_, token)), None) => *token,
+    fn match_order(&mut self, key: OrderKey, sink: &mut dyn EventSink) -> Option<Token> {
+        if self.reported_order.as_ref().is_none_or(|(reported, _)| *reported != key) {
+            let mut candidates = self.orders.iter().filter(|(order, _)| *order == key);
+            let token = match (candidates.next(), candidates.next(), self.state_expected_since) {
+                (Some((_, token)), None, _) => *token,
+                (None, _, Some(previous_state_time)) if self.reported_order.is_some() && !key.0.is_empty() => {
+                    // The vehicle has accepted an order that the broker did not deliver to the bridge.
+                    sink.report_loss(1, previous_state_time);
+                    None
+                }
                 _ => None,
             };
-            self.reported_order = Some((key.clone(), token));
+            self.reported_order = Some((key, token));
         }
         self.reported_order.as_ref()?.1
     }
-}
 
-/// Records an event, and returns its token if one is available.
-type RecordFunction<'a> = dyn FnMut(&Event<'_>) -> Option<Token> + 'a;
+    fn add_order(&mut self, key: OrderKey, token: Option<Token>) {
+        if self.orders.len() == MAX_ORDERS_PER_VEHICLE {
+            // Copies leave together, or the last copy would look unambiguous.
+            let oldest = self.orders[0].0.clone();
+            self.orders.retain(|(key, _)| *key != oldest);
+        }
+        self.orders.push_back((key, token));
+    }
+
+    fn check_header_id(&mut self, name: &str, header: (u32, Instant), event: &Event<'_>, sink: &mut dyn EventSink) {
+        let Some((previous_id, previous_time)) = self.header_ids.insert(name.into(), header) else {
+            return;
+        };
+        let header_id = header.0;
+        let (event_type, details) = match header_id.checked_sub(previous_id) {
+            Some(0 | 1) => return,
+            Some(distance) => {
+                let (first_id, last_id, count) = (previous_id + 1, header_id - 1, distance - 1);
+                sink.report_loss(count.into(), previous_time);
+                (
+                    "vda5050.dropped",
+                    json!({"topic": name, "firstHeaderId": first_id, "lastHeaderId": last_id, "count": count}),
+                )
+            }
+            None if previous_id == u32::MAX && header_id == 0 => return,
+            None => {
+                // A sender starts at 0 or 1.
+                if header_id > 1 {
+                    sink.report_loss(0, previous_time);
+                }
+                ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
+            }
+        };
+        sink.record_event(&Event { event_type, payload: details.to_string().as_bytes(), ..*event });
+    }
+
+    fn record_state_changes(&mut self, state: &Value, template: &Event<'_>, sink: &mut dyn EventSink) {
+        let mut record_change = |event_type, payload: &str, urgent| {
+            sink.record_event(&Event { event_type, payload: payload.as_bytes(), urgent, ..*template });
+        };
+        if let Some(reported_errors) = state["errors"].as_array() {
+            let mut errors = BTreeSet::new();
+            for error in reported_errors {
+                let text = error.to_string();
+                if !self.errors.remove(&text) && !errors.contains(&text) {
+                    record_change("vda5050.error", &text, error["errorLevel"] != "WARNING");
+                }
+                errors.insert(text);
+            }
+            for text in std::mem::replace(&mut self.errors, errors) {
+                record_change("vda5050.error_cleared", &text, false);
+            }
+        }
+        let safety = &state["safetyState"];
+        let (stop, violation) = (get_field(safety, ["activeEmergencyStop", "eStop"]), &safety["fieldViolation"]);
+        if safety.is_object() && [stop, violation] != self.safety_state.each_ref() {
+            let is_active = |value: &Value| !(value.is_null() || *value == false || *value == "NONE");
+            let payload = json!({"activeEmergencyStop": stop, "fieldViolation": violation}).to_string();
+            record_change("vda5050.safety", &payload, is_active(stop) || is_active(violation));
+            self.safety_state = [stop.clone(), violation.clone()];
+        }
+    }
+}
 
 /// The state that the bridge keeps about each vehicle.
 #[derive(Default)]
 pub struct MessageMapper {
     vehicles: BTreeMap<Name, Vehicle>,
+    has_heard_state: bool,
 }
 
 impl MessageMapper {
-    /// Records the message unchanged, and the events derived from it, through `record`.
+    /// Expects states of `vehicle` from `time` on, unless it is offline.
+    pub fn expect_vehicle(&mut self, vehicle: &str, time: Instant) {
+        self.vehicles.entry(vehicle.into()).or_default().state_expected_since.get_or_insert(time);
+    }
+
+    /// Whether a state has arrived. Until then, nothing shows that the broker lets the bridge read any.
+    pub fn has_heard_state(&self) -> bool {
+        self.has_heard_state
+    }
+
+    /// Returns the vehicle whose state is most overdue at `time`, and since when it is expected.
+    /// A broker's access list withholds messages without telling the subscriber.
+    pub fn find_silent_vehicle(&self, time: Instant) -> Option<(&str, Instant)> {
+        let online = self.vehicles.iter().filter(|(_, vehicle)| !vehicle.is_offline);
+        let expected = online.filter_map(|(name, vehicle)| Some((name.as_str(), vehicle.state_expected_since?)));
+        expected.min_by_key(|(_, since)| *since).filter(|(_, since)| time > *since + STATE_TIMEOUT)
+    }
+
+    /// Records the message unchanged, and the events derived from each of its valid fields.
     ///
     /// A message that cannot be interpreted is recorded too, as `vda5050.invalid`.
-    pub fn map_message(
-        &mut self,
-        topic: &str,
-        payload: &[u8],
-        record: &mut RecordFunction<'_>,
-    ) -> Result<(), MapError> {
-        let levels: Vec<&str> = topic.split('/').collect();
-        let (subjects, name) = match levels[..] {
-            [_, _, manufacturer, serial_number, name] if topic.len() <= MAX_TOPIC_BYTES => {
-                (vec![Name::from(format!("{manufacturer}/{serial_number}"))], name)
-            }
-            _ => (Vec::new(), ""),
-        };
-        let source = Some(&topic[..topic.floor_char_boundary(MAX_NAME_BYTES)]);
-        let message = Event { payload, subjects: &subjects, source, observed: true, ..Event::default() };
-        let result = self.map_valid_message(name, &message, record);
+    pub fn map_message(&mut self, message: MqttMessage<'_>, sink: &mut dyn EventSink) -> Result<(), MapError> {
+        let MqttMessage { topic, payload, .. } = message;
+        let parts = split_topic(topic);
+        let subject = parts.map(|(vehicle, _)| Name::from(vehicle));
+        let source = Some(subject.as_deref().unwrap_or(&topic[..topic.floor_char_boundary(MAX_NAME_BYTES)]));
+        let event = Event { payload, subjects: subject.as_slice(), source, observed: true, ..Event::default() };
+        let result =
+            parts.ok_or(MapError::Topic).and_then(|parts| self.map_valid_message(parts, message, &event, sink));
         if result.is_err() {
-            record(&Event { event_type: "vda5050.invalid", ..message });
+            let event_type = if message.is_retained { "vda5050.redelivered.invalid" } else { "vda5050.invalid" };
+            sink.record_event(&Event { event_type, ..event });
         }
         result
     }
@@ -141,171 +210,88 @@ impl MessageMapper {
     /// Records nothing if it returns an error.
     fn map_valid_message(
         &mut self,
-        name: &str,
-        message: &Event<'_>,
-        record: &mut RecordFunction<'_>,
+        (vehicle_name, name): (&str, &str),
+        message: MqttMessage<'_>,
+        event: &Event<'_>,
+        sink: &mut dyn EventSink,
     ) -> Result<(), MapError> {
-        let vehicle_name = message.subjects.first().ok_or(MapError::Topic)?;
-        let json = message.payload.strip_prefix(b"\xEF\xBB\xBF").unwrap_or(message.payload);
-        let document: Value = serde_json::from_slice(json)?;
-        let header = Header::deserialize(&document)?;
-        let position = Location::deserialize(&document)?.mobile_robot_position;
-        let order = (name == "order").then(|| OrderKey::deserialize(&document)).transpose()?;
-        let state = (name == "state").then(|| State::deserialize(&document)).transpose()?;
-
+        let document = parse_document(message.payload)?;
         if self.vehicles.len() >= MAX_VEHICLE_COUNT && !self.vehicles.contains_key(vehicle_name) {
             return Err(MapError::Limit);
         }
-        let vehicle = self.vehicles.entry(vehicle_name.clone()).or_default();
+        let vehicle = self.vehicles.entry(vehicle_name.into()).or_default();
         if vehicle.header_ids.len() >= MAX_TOPICS_PER_VEHICLE && !vehicle.header_ids.contains_key(name) {
             return Err(MapError::Limit);
         }
-        // The broker sends `connection` as a last will, with an outdated `headerId`.
-        if name != "connection"
-            && let Some(previous_id) = vehicle.header_ids.insert(name.into(), header.header_id)
-        {
-            record_header_id_jump(name, previous_id, header.header_id, message, record);
+        let order = document["orderId"].as_str().map(|id| (id.to_owned(), document["orderUpdateId"].as_u64()));
+        if name == "connection" {
+            vehicle.is_offline = document["connectionState"] != "ONLINE";
+            vehicle.state_expected_since = vehicle.state_expected_since.filter(|_| !vehicle.is_offline);
+        }
+        let is_sign_of_life = matches!(name, "connection" | "visualization" | "order" | "instantActions");
+        if is_sign_of_life && !vehicle.is_offline && (name == "connection" || !message.is_retained) {
+            vehicle.state_expected_since.get_or_insert(message.received_at);
+        }
+        if message.is_retained {
+            // Its position and its safety state may be long outdated.
+            sink.record_event(&Event { event_type: &format!("vda5050.redelivered.{name}"), ..*event });
+            order.filter(|_| name == "order").into_iter().for_each(|key| vehicle.add_order(key, None));
+            return Ok(());
         }
 
-        let order_token = state.as_ref().and_then(|state| vehicle.match_order(&state.order));
-        let message = Event {
-            event_type: &format!("vda5050.{name}"),
-            pose: position
-                .filter(|position| position.localized)
-                .and_then(|position| Pose::from_metres(position.x, position.y, position.theta).ok()),
-            ..*message
-        };
-        let citation = order_token.map(Citation::from);
-        let token = record(&Event { citations: citation.as_slice(), ..message });
-        if let Some(order) = order {
-            if vehicle.orders.len() == MAX_ORDERS_PER_VEHICLE {
-                // Copies leave together, or the last copy would look unambiguous.
-                let oldest = vehicle.orders[0].0.clone();
-                vehicle.orders.retain(|(key, _)| *key != oldest);
+        // The broker sends `connection` as a last will, with an outdated `headerId`.
+        if name != "connection" {
+            match document["headerId"].as_u64().and_then(|id| u32::try_from(id).ok()) {
+                Some(header_id) => vehicle.check_header_id(name, (header_id, message.received_at), event, sink),
+                // The message arrived, so its number is not missing.
+                None => vehicle.header_ids.get_mut(name).into_iter().for_each(|(id, _)| *id = id.wrapping_add(1)),
             }
-            vehicle.orders.push_back((order, token));
         }
-        if let Some(state) = state {
-            let citation = token.map(Citation::from);
-            record_state_changes(vehicle, state, &Event { citations: citation.as_slice(), ..message }, record);
+        let event = Event { event_type: &format!("vda5050.{name}"), pose: read_pose(&document), ..*event };
+        if name == "state" {
+            let citation = order.and_then(|key| vehicle.match_order(key, sink)).map(Citation::from);
+            (vehicle.state_expected_since, vehicle.is_offline) = (Some(message.received_at), false);
+            self.has_heard_state = true;
+            let citation = sink.record_event(&Event { citations: citation.as_slice(), ..event }).map(Citation::from);
+            vehicle.record_state_changes(&document, &Event { citations: citation.as_slice(), ..event }, sink);
+        } else {
+            let token = sink.record_event(&event);
+            order.filter(|_| name == "order").into_iter().for_each(|key| vehicle.add_order(key, token));
         }
         Ok(())
     }
 }
 
-fn record_header_id_jump(
-    name: &str,
-    previous_id: u32,
-    header_id: u32,
-    message: &Event<'_>,
-    record: &mut RecordFunction<'_>,
-) {
-    let (event_type, details) = match header_id.checked_sub(previous_id) {
-        Some(0 | 1) => return,
-        Some(distance) => (
-            "vda5050.dropped",
-            json!({"topic": name, "firstHeaderId": previous_id + 1, "lastHeaderId": header_id - 1, "count": distance - 1}),
-        ),
-        None if previous_id == u32::MAX && header_id == 0 => return,
-        None => {
-            ("vda5050.header_reset", json!({"topic": name, "previousHeaderId": previous_id, "headerId": header_id}))
-        }
+/// Returns the vehicle and the last level. The vehicle is all levels between that and the version,
+/// or the interface if no level is a version, because sites add and remove levels.
+fn split_topic(topic: &str) -> Option<(&str, &str)> {
+    let (prefix, name) = topic.rsplit_once('/').filter(|_| topic.len() <= MAX_TOPIC_BYTES)?;
+    let is_version = |level: &str| {
+        let number = level.trim_start_matches(['v', 'V']);
+        !number.is_empty() && number.bytes().all(|byte| byte.is_ascii_digit() || byte == b'.')
     };
-    record(&Event { event_type, payload: details.to_string().as_bytes(), ..*message });
+    let levels: Vec<&str> = prefix.split('/').collect();
+    let version_index = (1..levels.len().saturating_sub(1)).find(|&index| is_version(levels[index]));
+    let skipped_count = version_index.map_or(if levels.len() > 3 { 2 } else { 1 }, |index| index + 1);
+    Some((prefix.splitn(skipped_count + 1, '/').nth(skipped_count)?, name))
 }
 
-fn record_state_changes(vehicle: &mut Vehicle, state: State, template: &Event<'_>, record: &mut RecordFunction<'_>) {
-    let mut record_change = |event_type, payload: &str, urgent| {
-        record(&Event { event_type, payload: payload.as_bytes(), urgent, ..*template });
-    };
-    let mut errors = BTreeSet::new();
-    for error in &state.errors {
-        let text = error.to_string();
-        if !vehicle.errors.remove(&text) && !errors.contains(&text) {
-            record_change("vda5050.error", &text, error["errorLevel"] != "WARNING");
-        }
-        errors.insert(text);
+fn parse_document(payload: &[u8]) -> Result<Value, MapError> {
+    if payload.len() > MAX_DOCUMENT_BYTES {
+        return Err(MapError::Limit);
     }
-    for text in std::mem::replace(&mut vehicle.errors, errors) {
-        record_change("vda5050.error_cleared", &text, false);
-    }
-    let safety_state = state.safety_state;
-    if vehicle.safety_state.as_ref() != Some(&safety_state) {
-        let is_stopped = safety_state.field_violation || safety_state.active_emergency_stop != "NONE";
-        record_change("vda5050.safety", &json!(safety_state).to_string(), is_stopped);
-        vehicle.safety_state = Some(safety_state);
-    }
+    let text = String::from_utf8_lossy(payload);
+    let text = text.trim_start_matches('\u{feff}').trim_end_matches('\0');
+    Ok(Value::Object(serde_json::from_str(text).or_else(|_| serde_json::from_str(&quote_non_finite_numbers(text)))?))
 }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+/// Returns the field under its name in version 3, or else that in version 2.
+fn get_field<'a>(object: &'a Value, [name, older_name]: [&str; 2]) -> &'a Value {
+    object.get(name).unwrap_or(&object[older_name])
+}
 
-    /// Maps `messages` of one vehicle, and returns each event's type and cited sequence numbers.
-    fn map_messages(messages: &[(&str, Value)]) -> Vec<(String, Vec<u64>)> {
-        let mut mapper = MessageMapper::default();
-        let mut events = Vec::new();
-        for (name, message) in messages {
-            let _ =
-                mapper.map_message(&format!("uagv/v2/acme/7/{name}"), message.to_string().as_bytes(), &mut |event| {
-                    assert!(event.observed);
-                    assert_eq!(event.subjects, ["acme/7"]);
-                    let cited = event.citations.iter().map(|citation| citation.token.sequence);
-                    events.push((event.event_type["vda5050.".len()..].to_owned(), cited.collect()));
-                    let header = cbb_format::Header { sequence: events.len() as u64 - 1, ..Default::default() };
-                    Some(Token::new(Default::default(), &header, Default::default()))
-                });
-        }
-        events
-    }
-
-    fn create_order(header_id: u32) -> (&'static str, Value) {
-        ("order", json!({"headerId": header_id, "orderId": "a", "orderUpdateId": 0}))
-    }
-
-    fn create_state(header_id: u32) -> (&'static str, Value) {
-        let safety_state = json!({"eStop": "NONE", "fieldViolation": false});
-        (
-            "state",
-            json!({"headerId": header_id, "orderId": "a", "orderUpdateId": 0, "errors": [], "safetyState": safety_state}),
-        )
-    }
-
-    #[test]
-    fn records_a_message_with_an_overlong_topic_as_invalid() {
-        let (topic, mut event_types) = (format!("uagv/v2/{}/7/state", "é".repeat(200)), Vec::new());
-        let result = MessageMapper::default().map_message(&topic, b"{}", &mut |event| {
-            event.validate().unwrap();
-            event_types.push(event.event_type.to_owned());
-            None
-        });
-        assert!(matches!(result, Err(MapError::Topic)));
-        assert_eq!(event_types, ["vda5050.invalid"]);
-    }
-
-    #[test]
-    fn keeps_citing_the_matched_order_after_it_is_sent_again() {
-        let events = map_messages(&[create_order(0), create_state(0), create_order(1), create_state(1)]);
-        assert_eq!(events[1], ("state".into(), vec![0]));
-        assert_eq!(events[4], ("state".into(), vec![0]));
-    }
-
-    #[test]
-    fn cites_neither_of_two_identical_orders() {
-        let events = map_messages(&[create_order(0), create_order(0), create_state(0)]);
-        assert_eq!(events[2], ("state".into(), vec![]));
-    }
-
-    #[test]
-    fn does_not_cite_an_order_sent_after_the_vehicle_reported_it() {
-        let events = map_messages(&[create_state(0), create_order(1), create_state(1)]);
-        assert_eq!(events[3], ("state".into(), vec![]));
-    }
-
-    #[test]
-    fn distinguishes_dropped_messages_from_resets_and_invalid_messages() {
-        let events = map_messages(&[create_order(1), create_order(5), create_order(0), ("state", json!([]))]);
-        let types: Vec<_> = events.iter().map(|(event_type, _)| event_type.as_str()).collect();
-        assert_eq!(types, ["order", "dropped", "order", "header_reset", "order", "invalid"]);
-    }
+fn read_pose(document: &Value) -> Option<Pose> {
+    let position = get_field(document, ["mobileRobotPosition", "agvPosition"]);
+    (*get_field(position, ["localized", "positionInitialized"]) == true).then_some(())?;
+    Pose::from_metres(position["x"].as_f64()?, position["y"].as_f64()?, position["theta"].as_f64().unwrap_or(0.0)).ok()
 }

@@ -4,6 +4,8 @@
 
 mod mapper;
 mod subscriber;
+#[cfg(test)]
+mod tests;
 
-pub use mapper::{MapError, MessageMapper};
+pub use mapper::{EventSink, MapError, MessageMapper, MqttMessage};
 pub use subscriber::{BridgeOptions, run_bridge};

@@ -1,18 +1,21 @@
 //! The bridge's MQTT session.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use cbb_client::{Event, InputState};
+use cbb_client::{Event, InputState, Omissions, Robot};
+use cbb_format::Token;
 use rumqttc::{AsyncClient, MqttOptions, Packet, QoS, SubscribeReasonCode, TlsConfiguration, Transport};
 use serde_json::json;
 
-use super::MessageMapper;
+use super::{EventSink, MessageMapper, MqttMessage};
 use crate::{AgentError, Recorder};
 
 const RECONNECT_DELAY: Duration = Duration::from_secs(1);
 const KEEP_ALIVE_INTERVAL: Duration = Duration::from_secs(5);
-/// Above the payload limit, so that an oversized message is reported without ending the session.
-const MAX_PACKET_BYTES: usize = 2 * cbb_format::limits::MAX_PAYLOAD_BYTES;
+/// The protocol's own limit. A lower one ends the session, and a retained message would end every later one too.
+const MAX_PACKET_BYTES: usize = 1 << 28;
+/// The levels after the interface. The second filter is for brokers that refuse the first.
+const TOPIC_FILTERS: [&str; 2] = ["#", "+/+/+/+"];
 
 /// How the bridge reaches its broker.
 pub struct BridgeOptions {
@@ -28,14 +31,34 @@ pub struct BridgeOptions {
     pub ca_certificates: Option<Vec<u8>>,
     /// The first topic level of each interface to observe.
     pub interfaces: Vec<String>,
+    /// The vehicles whose states are expected even if the broker delivers nothing about them.
+    pub vehicles: Vec<String>,
+}
+
+impl EventSink for &Robot {
+    fn record_event(&mut self, event: &Event<'_>) -> Option<Token> {
+        let mut omissions = Omissions::default();
+        let result = self.record_with_omissions(event, &mut omissions);
+        match &result {
+            Err(error) => tracing::error!(source = ?event.source, %error, "cannot record a message"),
+            Ok(_) if omissions.is_empty() => {}
+            Ok(_) => tracing::error!(source = ?event.source, %omissions, "recorded a message in part"),
+        }
+        Some(result.ok()?.token)
+    }
+
+    fn report_loss(&mut self, message_count: u64, start_time: Instant) {
+        self.report_dropped_events(message_count, start_time.elapsed());
+    }
 }
 
 /// Records the broker's traffic until the future is dropped or the broker refuses the bridge.
 ///
 /// Each connection and disconnection is recorded as `vda5050.broker`. The bridge is incomplete
-/// from the broker's last packet before each failure until its next subscription.
+/// from the broker's last packet before each failure until its next subscription, and while
+/// the states of a vehicle that is online do not arrive.
 pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentError {
-    let Some(robot) = recorder.get_embedded_robot() else {
+    let Some(mut robot) = recorder.get_embedded_robot() else {
         return AgentError::Refused("the bridge needs its own robot directory, not an agent's socket".into());
     };
     robot.set_input_state(InputState::Lost);
@@ -47,46 +70,58 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
     if let Some(ca) = options.ca_certificates {
         mqtt_options.set_transport(Transport::Tls(TlsConfiguration::Simple { ca, alpn: None, client_auth: None }));
     }
-    let filters: Vec<_> = (options.interfaces.iter())
-        .map(|interface| rumqttc::SubscribeFilter::new(format!("{interface}/+/+/+/+"), QoS::AtLeastOnce))
-        .collect();
+    let list_filters = |index: usize| -> Vec<_> {
+        let paths = options.interfaces.iter().map(|interface| format!("{interface}/{}", TOPIC_FILTERS[index]));
+        paths.map(|path| rumqttc::SubscribeFilter::new(path, QoS::AtLeastOnce)).collect()
+    };
     let (client, mut event_loop) = AsyncClient::new(mqtt_options, 16);
     let mut mapper = MessageMapper::default();
-    let mut is_subscribed = false;
-    let mut record = |event: &Event<'_>| {
-        recorder.record(event).unwrap_or_else(|error| {
-            tracing::error!(topic = ?event.source, %error, "cannot record a message");
-            if matches!(error, AgentError::Record(error) if !error.is_overflow()) {
-                let _ = recorder.report_dropped_events(1);
-            }
-            None
-        })
-    };
+    options.vehicles.iter().for_each(|vehicle| mapper.expect_vehicle(vehicle, Instant::now()));
+    let (mut is_subscribed, mut filter_index, mut silence) = (false, 0, None);
+    let mut has_warned = false;
     loop {
         let broker_state = match event_loop.poll().await {
             Ok(rumqttc::Event::Incoming(Packet::Publish(message))) => {
-                if let Err(error) = mapper.map_message(&message.topic, &message.payload, &mut record) {
-                    tracing::warn!(topic = ?message.topic, %error, "recorded a message as vda5050.invalid");
+                let (topic, payload, is_retained) = (&message.topic, &message.payload, message.retain);
+                let message = MqttMessage { topic, payload, is_retained, received_at: Instant::now() };
+                if let Err(error) = mapper.map_message(message, &mut robot) {
+                    tracing::warn!(?topic, %error, "recorded a message as vda5050.invalid");
                 }
                 continue;
             }
-            Ok(rumqttc::Event::Incoming(Packet::ConnAck(_))) => match client.try_subscribe_many(filters.clone()) {
-                Ok(()) => continue,
-                Err(error) => {
-                    return AgentError::Refused(format!("cannot subscribe to {filters:?}: {error}"));
-                }
-            },
-            Ok(rumqttc::Event::Incoming(Packet::SubAck(response))) => {
-                if response.return_codes.contains(&SubscribeReasonCode::Failure) {
-                    return AgentError::Refused(format!("the broker refused the subscription {filters:?}"));
-                }
+            Ok(rumqttc::Event::Incoming(Packet::SubAck(response)))
+                if !response.return_codes.contains(&SubscribeReasonCode::Failure) =>
+            {
                 tracing::info!(host = options.host, port = options.port, "subscribed to the broker");
                 is_subscribed = true;
                 json!({"connected": true})
             }
+            Ok(rumqttc::Event::Incoming(packet @ (Packet::ConnAck(_) | Packet::SubAck(_)))) => {
+                filter_index = if matches!(packet, Packet::ConnAck(_)) { 0 } else { filter_index + 1 };
+                if filter_index == TOPIC_FILTERS.len() {
+                    return AgentError::Refused(format!("the broker refused the subscription {:?}", list_filters(0)));
+                }
+                if let Err(error) = client.try_subscribe_many(list_filters(filter_index)) {
+                    return AgentError::Refused(format!("cannot subscribe to {:?}: {error}", list_filters(0)));
+                }
+                continue;
+            }
             Ok(rumqttc::Event::Incoming(Packet::PingResp)) => {
-                // A full spool refuses it, and the overflow entry will account for that span.
-                let _ = robot.record_heartbeat();
+                match mapper.find_silent_vehicle(Instant::now()) {
+                    Some((vehicle, since)) if silence.as_ref().is_none_or(|(known_since, _)| *known_since != since) => {
+                        tracing::warn!(vehicle, "no state arrives; check the vehicle and the broker's access list");
+                        robot.report_loss(0, since);
+                        silence = Some((since, robot.report_lost_input()));
+                    }
+                    Some(_) => {}
+                    None => silence = None,
+                }
+                if mapper.has_heard_state() {
+                    // A full spool refuses it, and the overflow entry will account for that span.
+                    let _ = robot.record_heartbeat();
+                } else if !std::mem::replace(&mut has_warned, true) {
+                    tracing::warn!("no state has arrived yet; check --interface and the broker's access list");
+                }
                 continue;
             }
             Ok(_) => continue,
@@ -106,12 +141,7 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             }
         };
         let payload = broker_state.to_string();
-        record(&Event {
-            event_type: "vda5050.broker",
-            payload: payload.as_bytes(),
-            observed: true,
-            ..Event::default()
-        });
+        robot.record_event(&Event { event_type: "vda5050.broker", payload: payload.as_bytes(), ..Event::default() });
         if is_subscribed {
             robot.set_input_state(InputState::Connected);
         }

@@ -21,6 +21,7 @@ use cbb_format::ChainId;
 use cbb_platform::{File, FileSystem, OpenMode};
 
 use crate::ClientError;
+use crate::config::MIN_SPOOL_LIMIT_BYTES;
 pub(crate) use frame::{EncodedSegment, Frame, SegmentDescriptor};
 pub(crate) use index::{SavedRanges, SegmentKey, SpoolIndex};
 pub(crate) use live_queue::SegmentBatch;
@@ -29,6 +30,8 @@ pub(crate) use rebatch::rebatch_file;
 pub(crate) use recovery::{ChainState, SpoolContents};
 pub(crate) use writer::SpoolWriter;
 
+/// The most space that the spool leaves free on its file system.
+const MAX_FREE_BYTES: u64 = 1 << 30;
 /// The uncompressed size at which a segment is closed.
 pub(crate) const SEGMENT_TARGET_BYTES: usize = 256 << 10;
 /// The unsealed tail is written to these in turn, so a torn write leaves the previous copy.
@@ -98,6 +101,16 @@ impl SpoolDirectory {
             Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
             result => result,
         })
+    }
+
+    /// Returns the size that a spool of `spool_bytes` may reach without taking the last free space
+    /// of its file system, which the robot's other services need.
+    pub fn get_limit_bytes(&self, spool_bytes: u64, configured_limit_bytes: u64) -> u64 {
+        let Ok(available_bytes) = self.file_system.get_available_bytes(&self.path) else {
+            return configured_limit_bytes;
+        };
+        let usable_bytes = spool_bytes.saturating_add(available_bytes);
+        (usable_bytes - (usable_bytes / 4).min(MAX_FREE_BYTES)).max(MIN_SPOOL_LIMIT_BYTES).min(configured_limit_bytes)
     }
 
     /// Durably notes that the cluster holds conflicting entries of `chain`.

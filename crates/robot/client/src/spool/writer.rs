@@ -43,16 +43,21 @@ pub(crate) struct SpoolWriter {
 }
 
 impl SpoolWriter {
-    pub fn new(directory: Arc<SpoolDirectory>, next_file_number: u64, spool_limit_bytes: u64) -> Self {
+    pub fn new(directory: Arc<SpoolDirectory>, next_file_number: u64) -> Self {
         Self {
             directory,
             journal: None,
             next_file_number,
-            journal_limit_bytes: JOURNAL_TARGET_BYTES.min(spool_limit_bytes / 32),
+            journal_limit_bytes: JOURNAL_TARGET_BYTES,
             head: None,
             tail_files: [None, None],
             next_tail_index: 0,
         }
+    }
+
+    /// Keeps each file small enough that saved ones free most of a spool of `spool_limit_bytes`.
+    pub fn set_spool_limit(&mut self, spool_limit_bytes: u64) {
+        self.journal_limit_bytes = JOURNAL_TARGET_BYTES.min(spool_limit_bytes / 32);
     }
 
     /// Durably appends consecutive `segments`, after `saved_ranges` if given. Returns the file,

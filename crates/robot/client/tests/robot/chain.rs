@@ -3,8 +3,9 @@
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use cbb_client::{Event, InputState, RecordError};
+use cbb_client::{Event, InputState, Omissions, RecordError};
 use cbb_format::limits::{MAX_CITATIONS, MAX_PAYLOAD_BYTES};
+use cbb_format::system::SystemEvent;
 use cbb_format::{Citation, NANOSECONDS_PER_SECOND, Token};
 use cbb_platform::Clock;
 use tokio::time::sleep;
@@ -158,7 +159,7 @@ async fn rotates_its_key_while_offline_and_keeps_it_across_boots() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn accepts_events_at_the_limits_and_refuses_those_beyond() {
+async fn accepts_events_at_the_limits_and_declares_what_is_beyond() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
     let robot = machine.start();
@@ -169,12 +170,24 @@ async fn accepts_events_at_the_limits_and_refuses_those_beyond() {
     for (event, cause) in [
         (create_event(&payload), "payload"),
         (Event { citations: &citations, ..create_event(b"") }, "citation"),
-        (Event::default(), "empty"),
-        (Event { event_type: "cbb.shutdown", ..Event::default() }, "reserved"),
+        (Event { zone: Some(&"z".repeat(256)), ..create_event(b"") }, "zone"),
     ] {
+        let mut omissions = Omissions::default();
+        assert!(robot.record_with_omissions(&event, &mut omissions).unwrap().is_partial);
+        assert!(omissions.to_string().contains(cause), "{omissions}");
+    }
+    for (event, cause) in
+        [(Event::default(), "empty"), (Event { event_type: "cbb.shutdown", ..Event::default() }, "reserved")]
+    {
         let error: RecordError = robot.record(&event).unwrap_err();
         assert!(error.to_string().contains(cause) && !error.is_overflow(), "{error}");
     }
     assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
-    cluster.lock_store().verify_chain(machine.chain);
+    let entries = cluster.lock_store().verify_chain(machine.chain);
+    let refused_counts = entries.iter().filter_map(|entry| match entry.system_event {
+        Some(SystemEvent::Overflow { refused_count, .. }) => Some(refused_count),
+        _ => None,
+    });
+    assert_eq!(Vec::from_iter(refused_counts), [1, 1, 3]);
+    assert_eq!(entries.iter().filter(|entry| entry.event_type == "pose").count(), 5);
 }

@@ -306,3 +306,24 @@ async fn locks_the_directory_until_shutdown() {
     assert_eq!(robot.record(&create_event(b"")), Err(RecordError::Closed));
     assert_eq!(open().unwrap().get_chain(), enrollment.chain);
 }
+
+#[tokio::test(start_paused = true)]
+async fn leaves_free_space_on_a_small_file_system_and_continues_after_uploading() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let capacity_bytes = 4 << 20;
+    machine.disk.lock_faults().capacity_bytes = Some(capacity_bytes);
+    let (robot, payloads) =
+        (machine.start_paused(), Vec::from_iter((0..4000).map(|seed| generate_payload(seed, 2000))));
+    let mut refused_count = 0;
+    for payload in &payloads {
+        refused_count += usize::from(robot.record(&Event { urgent: true, ..create_event(payload) }).is_err());
+        sleep(SECOND / 100).await;
+    }
+    let used_bytes: u64 = machine.disk.list_files().iter().map(|(_, length)| length).sum();
+    assert!(refused_count > 0 && (capacity_bytes / 2..=capacity_bytes * 3 / 4).contains(&used_bytes), "{used_bytes}");
+    robot.set_upload_paused(false);
+    sleep(60 * SECOND).await;
+    robot.record(&create_event(&payloads[0])).unwrap();
+    assert!(robot.shutdown(DRAIN_TIMEOUT).await.unwrap());
+}

@@ -1,0 +1,177 @@
+//! Records the messages of MCAP files as live events.
+
+mod files;
+mod reader;
+mod ros;
+
+use std::collections::HashMap;
+use std::io::{self, Read};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_client::{ClientError, Event, Omissions, RecordError, Robot};
+use cbb_format::ChannelSchema;
+use tokio::time::Instant;
+
+pub use files::{RecordingFile, list_recording_files};
+use reader::MAX_DEFINITION_BYTES;
+pub use reader::{Channel, Message, MessageReader};
+
+const SPOOL_POLL_INTERVAL: Duration = Duration::from_millis(10);
+
+/// A failure that ends a replay. The messages before it are recorded.
+#[derive(Debug, thiserror::Error)]
+pub enum ReplayError {
+    /// The file cannot be read.
+    #[error("cannot read the recording: {0}")]
+    Read(#[from] io::Error),
+    /// The file is not MCAP, or is damaged.
+    #[error("invalid MCAP file: {0}")]
+    Format(#[from] mcap::McapError),
+    /// A record refers to a channel or schema that no earlier record defines.
+    #[error("invalid MCAP file: {kind} id={id} is used before it is defined")]
+    UndefinedId {
+        /// `channel` or `schema`.
+        kind: &'static str,
+        /// The identifier in the file.
+        id: u16,
+    },
+    /// The file defines more than can be held in memory.
+    #[error("the file's schemas and channels exceed limit_bytes={MAX_DEFINITION_BYTES}")]
+    DefinitionsTooLarge,
+    /// The input is a recording of another kind. The text names it, and its conversion.
+    #[error("{0}")]
+    Unsupported(String),
+    /// The spool cannot be written.
+    #[error(transparent)]
+    Client(#[from] ClientError),
+}
+
+/// How messages become events.
+pub struct ReplayOptions {
+    /// A multiple of the recorded rate, or 0 for no delay.
+    pub speed: f64,
+    /// A longer pause between two log times is shortened to this.
+    pub max_pause: Duration,
+    /// The topic whose messages have the robot's pose in the site's frame.
+    pub pose_topic: Option<String>,
+}
+
+/// The totals of a replay.
+#[derive(Debug, Default)]
+pub struct ReplayTotals {
+    /// The messages that were recorded whole.
+    pub recorded_count: u64,
+    /// The messages that were refused wholly or in part; each was logged and makes its span incomplete.
+    pub refused_count: u64,
+    /// The messages that were recorded with a pose.
+    pub pose_count: u64,
+}
+
+/// Records files one after the other, as fast as the options, the spool and the uplink allow.
+pub struct Replay<'a> {
+    robot: &'a Robot,
+    options: ReplayOptions,
+    /// Current also after an error or a cancellation.
+    pub totals: ReplayTotals,
+    channels_in_force: HashMap<String, Arc<Channel>>,
+    /// The latest log time, and when its message is due.
+    schedule: Option<(u64, Instant)>,
+}
+
+impl<'a> Replay<'a> {
+    /// Creates a replay into the chain of `robot`.
+    pub fn new(robot: &'a Robot, options: ReplayOptions) -> Self {
+        Self { robot, options, totals: ReplayTotals::default(), channels_in_force: HashMap::new(), schedule: None }
+    }
+
+    /// Records each message of `reader`. An error or a cancellation is declared as a loss.
+    pub async fn replay_file(&mut self, mut reader: MessageReader<impl Read>) -> Result<(), ReplayError> {
+        /// Declares a loss from `start_time` on, or else from now on, unless it is forgotten.
+        struct LossGuard<'a>(&'a Robot, Option<Instant>);
+        impl Drop for LossGuard<'_> {
+            fn drop(&mut self) {
+                self.0.report_dropped_events(0, self.1.map_or(Duration::from_nanos(1), |time| time.elapsed()));
+            }
+        }
+        let (start_time, mut guard) = (Instant::now(), LossGuard(self.robot, None));
+        let mut note_error = |error: &ReplayError| {
+            use mcap::McapError::{BadChunkCrc, UnexpectedEof};
+            // Any other damage can be noticed after messages that it has altered.
+            let is_located = matches!(error, ReplayError::Format(BadChunkCrc { .. } | UnexpectedEof));
+            guard.1 = (!is_located).then_some(start_time);
+        };
+        while let Some(message) = reader.read_message().inspect_err(&mut note_error)? {
+            self.wait_until_due(message.times.log_time).await;
+            wait_for_capacity(self.robot, message.payload.len()).await?;
+            let mut omissions = Omissions::default();
+            let result = self.record_message(&message, &mut omissions);
+            omissions.check("message", result);
+            if omissions.is_empty() {
+                self.totals.recorded_count += 1;
+            } else {
+                let index = self.totals.recorded_count + self.totals.refused_count;
+                tracing::error!(index, topic = ?message.channel.topic, %omissions, "cannot record a whole message");
+                self.totals.refused_count += 1;
+            }
+            tokio::task::coop::consume_budget().await;
+        }
+        std::mem::forget(guard);
+        Ok(())
+    }
+
+    async fn wait_until_due(&mut self, log_time: u64) {
+        let ReplayOptions { speed, max_pause, .. } = self.options;
+        if speed == 0.0 {
+            return;
+        }
+        let (latest_log_time, due_time) = self.schedule.get_or_insert((log_time, Instant::now()));
+        let distance = Duration::from_nanos(log_time.abs_diff(*latest_log_time));
+        if log_time > *latest_log_time {
+            if distance > max_pause {
+                tracing::warn!(log_time, pause = ?distance, ?max_pause, "shortening a pause of the recording");
+            }
+            *due_time += Duration::from_nanos((distance.min(max_pause).as_nanos() as f64 / speed) as u64);
+        }
+        // A small step back is a message out of order. A large one is a clock that was set.
+        if log_time > *latest_log_time || distance > max_pause {
+            *latest_log_time = log_time;
+        }
+        if *due_time > Instant::now() {
+            tokio::time::sleep_until(*due_time).await;
+        }
+    }
+
+    fn record_message(&mut self, message: &Message, omissions: &mut Omissions) -> Result<(), RecordError> {
+        let Message { channel, payload, times } = message;
+        let is_in_force = |current: &Arc<Channel>| Arc::ptr_eq(current, channel) || current == channel;
+        if !self.channels_in_force.get(&channel.topic).is_some_and(is_in_force) {
+            let (event_type, payload) = (&ChannelSchema::get_entry_type(&channel.topic), &channel.schema.encode());
+            self.robot.record(&Event { event_type, payload, retained: true, ..Event::default() })?;
+            self.channels_in_force.insert(channel.topic.clone(), channel.clone());
+        }
+        let has_pose = self.options.pose_topic.as_ref().is_some_and(|topic| *topic == channel.topic);
+        let pose = has_pose.then(|| omissions.check("pose", ros::decode_pose(&channel.schema, payload))).flatten();
+        let publisher = channel.is_latched.then(|| ros::identify_publisher(channel, payload));
+        let source = format!("{}{times}", publisher.as_deref().unwrap_or_default());
+        let (event_type, retained) = (&channel.topic, channel.is_latched);
+        let event = Event { event_type, payload, pose, source: Some(&source), retained, ..Event::default() };
+        self.robot.record_with_omissions(&event, omissions)?;
+        self.totals.pose_count += u64::from(pose.is_some());
+        Ok(())
+    }
+}
+
+async fn wait_for_capacity(robot: &Robot, payload_bytes: usize) -> Result<(), ClientError> {
+    if robot.is_write_buffer_congested() {
+        robot.flush().await?;
+    }
+    while robot.get_free_spool_bytes() < payload_bytes as u64 + (64 << 10) {
+        let status = robot.get_status();
+        if !status.is_connected || status.unsaved_entry_count == 0 {
+            break;
+        }
+        tokio::time::sleep(SPOOL_POLL_INTERVAL).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,170 @@
+use std::time::{Duration, Instant};
+
+use cbb_client::Event;
+use cbb_format::Token;
+use serde_json::{Value, json};
+
+use super::*;
+
+/// A mapper that receives one message a second.
+struct Fixture {
+    mapper: MessageMapper,
+    output: Output,
+    elapsed_seconds: u64,
+}
+
+struct Output {
+    start_time: Instant,
+    /// Each event's type with its marks, and each loss with its count and its start in seconds.
+    lines: Vec<String>,
+    sources: Vec<String>,
+}
+
+impl EventSink for Output {
+    fn record_event(&mut self, event: &Event<'_>) -> Option<Token> {
+        event.validate().unwrap();
+        assert!(event.observed);
+        let mut line = event.event_type["vda5050.".len()..].to_owned();
+        line.extend(event.citations.iter().map(|citation| format!(" cites={}", citation.token.sequence)));
+        line.extend([event.urgent.then_some(" urgent"), event.pose.map(|_| " pose")].into_iter().flatten());
+        let header = cbb_format::Header { sequence: self.lines.len() as u64, ..Default::default() };
+        self.lines.push(line);
+        self.sources.push(event.source.unwrap().into());
+        Some(Token::new(Default::default(), &header, Default::default()))
+    }
+
+    fn report_loss(&mut self, message_count: u64, start_time: Instant) {
+        self.lines.push(format!("loss count={message_count} since={}", (start_time - self.start_time).as_secs()));
+    }
+}
+
+impl Fixture {
+    fn new(messages: &[(&str, Value)]) -> Self {
+        let output = Output { start_time: Instant::now(), lines: Vec::new(), sources: Vec::new() };
+        let mut fixture = Self { mapper: MessageMapper::default(), output, elapsed_seconds: 0 };
+        for (name, message) in messages {
+            fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
+        }
+        fixture
+    }
+
+    fn get_time(&self, seconds: u64) -> Instant {
+        self.output.start_time + Duration::from_secs(seconds)
+    }
+
+    fn send_message(&mut self, topic: &str, payload: &str, is_retained: bool) {
+        let received_at = self.get_time(self.elapsed_seconds);
+        let message = MqttMessage { topic, payload: payload.as_bytes(), is_retained, received_at };
+        let _ = self.mapper.map_message(message, &mut self.output);
+        self.elapsed_seconds += 1;
+    }
+}
+
+fn list_lines(messages: &[(&str, Value)]) -> Vec<String> {
+    Fixture::new(messages).output.lines
+}
+
+fn create_order(header_id: u32) -> (&'static str, Value) {
+    ("order", json!({"headerId": header_id, "orderId": "a", "orderUpdateId": 0}))
+}
+
+fn create_state(header_id: u32) -> (&'static str, Value) {
+    ("state", json!({"headerId": header_id, "orderId": "a", "orderUpdateId": 0, "errors": []}))
+}
+
+#[test]
+fn keeps_citing_the_matched_order_after_it_is_sent_again() {
+    let lines = list_lines(&[create_order(0), create_state(0), create_order(1), create_state(1)]);
+    assert_eq!(lines, ["order", "state cites=0", "order", "state cites=0"]);
+}
+
+#[test]
+fn cites_neither_of_two_identical_orders() {
+    assert_eq!(list_lines(&[create_order(0), create_order(0), create_state(0)]), ["order", "order", "state"]);
+}
+
+#[test]
+fn does_not_cite_an_order_sent_after_the_vehicle_reported_it() {
+    assert_eq!(list_lines(&[create_state(0), create_order(1), create_state(1)]), ["state", "order", "state"]);
+}
+
+#[test]
+fn reports_skipped_header_ids_as_lost_since_the_previous_message_of_their_topic() {
+    let lines = list_lines(&[create_order(1), ("state", json!([])), create_order(5), create_order(0)]);
+    assert_eq!(lines, ["order", "invalid", "loss count=3 since=0", "dropped", "order", "header_reset", "order"]);
+    assert_eq!(list_lines(&[create_order(9), create_order(4)])[1], "loss count=0 since=0");
+}
+
+#[test]
+fn reports_an_accepted_order_that_the_bridge_did_not_receive() {
+    let lines = list_lines(&[create_state(0), create_state(1), ("state", json!({"headerId": 2, "orderId": "b"}))]);
+    assert_eq!(lines, ["state", "state", "loss count=1 since=1", "state"]);
+}
+
+#[test]
+fn records_an_emergency_stop_beside_any_invalid_field() {
+    let invalid_fields = [
+        r#""headerId": 1, "agvPosition": {"x": null, "positionInitialized": true}"#,
+        r#""headerId": 1, "agvPosition": {"x": NaN, "y": 1, "positionInitialized": true}"#,
+        r#""headerId": 1, "errors": null, "orderId": 7, "orderUpdateId": -1"#,
+        r#""headerId": "1""#,
+    ];
+    for fields in invalid_fields {
+        let mut fixture = Fixture::new(&[create_state(0)]);
+        let stop = format!(r#"{{{fields}, "safetyState": {{"eStop": "MANUAL"}}}}"#);
+        fixture.send_message("uagv/v2/acme/7/state", &stop, false);
+        fixture.send_message("uagv/v2/acme/7/state", &create_state(2).1.to_string(), false);
+        assert_eq!(fixture.output.lines, ["state", "state", "safety cites=1 urgent", "state"], "{fields}");
+    }
+}
+
+#[test]
+fn takes_the_pose_of_a_visualization_without_a_header() {
+    let position = json!({"agvPosition": {"x": 5e5, "y": 54e5, "theta": 0, "positionInitialized": true}});
+    assert_eq!(list_lines(&[("visualization", position)]), ["visualization pose"]);
+}
+
+#[test]
+fn derives_nothing_from_a_retained_message() {
+    let position = json!({"x": 1, "y": 2, "theta": 0, "positionInitialized": true});
+    let state = json!({"headerId": 9, "agvPosition": position, "safetyState": {"eStop": "MANUAL"}});
+    let mut fixture = Fixture::new(&[]);
+    fixture.send_message("uagv/v2/acme/7/state", &state.to_string(), true);
+    assert!(!fixture.mapper.has_heard_state());
+    fixture.send_message("uagv/v2/acme/7/state", &create_state(50).1.to_string(), false);
+    assert_eq!(fixture.output.lines, ["redelivered.state", "state"]);
+}
+
+#[test]
+fn finds_the_vehicle_in_a_topic_with_any_number_of_levels() {
+    let overlong_topic = format!("uagv/v2/{}/7/state", "é".repeat(200));
+    for (topic, line, source) in [
+        ("uagv/v2/acme/7/state", "state", "acme/7"),
+        ("uagv/v2/hall/acme/7/state", "state", "hall/acme/7"),
+        ("plant/uagv/2.0.0/acme/7/state", "state", "acme/7"),
+        ("uagv/acme/7/state", "state", "acme/7"),
+        ("uagv/v2/7/state", "state", "7"),
+        ("uagv/state", "invalid", "uagv/state"),
+        (&overlong_topic, "invalid", &overlong_topic[..254]),
+    ] {
+        let mut fixture = Fixture::new(&[]);
+        fixture.send_message(topic, "{}", false);
+        assert_eq!((fixture.output.lines, fixture.output.sources), (vec![line.into()], vec![source.into()]));
+    }
+}
+
+#[test]
+fn finds_an_online_vehicle_whose_states_do_not_arrive() {
+    let find_vehicle = |fixture: &Fixture, seconds| {
+        let (name, since) = fixture.mapper.find_silent_vehicle(fixture.get_time(seconds))?;
+        Some((name.to_owned(), (since - fixture.get_time(0)).as_secs()))
+    };
+    let fixture = Fixture::new(&[create_order(0), create_order(1)]);
+    assert_eq!([find_vehicle(&fixture, 30), find_vehicle(&fixture, 40)], [None, Some(("acme/7".into(), 0))]);
+    let fixture = Fixture::new(&[create_order(0), create_state(0)]);
+    assert_eq!(find_vehicle(&fixture, 40), Some(("acme/7".into(), 1)));
+    let mut fixture = Fixture::new(&[create_state(0), ("connection", json!({"connectionState": "OFFLINE"}))]);
+    assert_eq!(find_vehicle(&fixture, 40), None);
+    fixture.mapper.expect_vehicle("acme/8", fixture.get_time(2));
+    assert_eq!(find_vehicle(&fixture, 40), Some(("acme/8".into(), 2)));
+}

@@ -1,0 +1,44 @@
+//! The entries that declare a loss which began before their predecessor.
+//!
+//! The type, `cbb.loss:SECONDS`, bounds how far back the loss began. An index therefore finds the
+//! entries that concern a window from its summaries' types, without reading a payload.
+
+use std::sync::LazyLock;
+
+use crate::{NANOSECONDS_PER_SECOND, NameHash, Summary};
+
+/// Precedes the bound in the entry's type.
+const TYPE_PREFIX: &str = "cbb.loss:";
+
+/// Each type with its hash and its bound in nanoseconds, in ascending order.
+static TYPES: LazyLock<[(String, NameHash, u64); 17]> = LazyLock::new(|| {
+    std::array::from_fn(|exponent| {
+        let seconds = 4_u64.pow(exponent as u32);
+        let entry_type = format!("{TYPE_PREFIX}{seconds}");
+        let hash = NameHash::new(&entry_type);
+        (entry_type, hash, seconds * NANOSECONDS_PER_SECOND as u64)
+    })
+});
+
+/// Returns the type of an entry that declares a loss which began `age_ns` before it.
+pub(crate) fn get_entry_type(age_ns: u64) -> &'static str {
+    &TYPES.iter().find(|(.., bound_ns)| age_ns <= *bound_ns).unwrap_or(&TYPES[TYPES.len() - 1]).0
+}
+
+/// Returns the bound that `entry_type` states, if it is the type of such an entry.
+pub(crate) fn find_max_age_ns(entry_type: &str) -> Option<u64> {
+    TYPES.iter().find(|(known_type, ..)| known_type == entry_type).map(|(.., bound_ns)| *bound_ns)
+}
+
+/// Returns whether `summary` can have such an entry.
+pub fn is_declared(summary: &Summary) -> bool {
+    TYPES.iter().any(|(_, hash, _)| summary.types.contains(hash))
+}
+
+/// Returns whether `summary` can declare a loss that began at or before `monotonic_time` of `boot`.
+pub fn can_start_by(summary: &Summary, boot: u32, monotonic_time: u64) -> bool {
+    let first = summary.first;
+    let min_age_ns = if first.boot == boot { first.monotonic_time.saturating_sub(monotonic_time) } else { 0 };
+    first.boot <= boot
+        && TYPES.iter().any(|(_, hash, bound_ns)| min_age_ns <= *bound_ns && summary.types.contains(hash))
+}
