@@ -342,6 +342,31 @@ async fn refuses_requests_beyond_the_size_and_connection_limits() {
 }
 
 #[tokio::test]
+async fn refuses_a_body_of_too_many_values_and_too_many_large_bodies_at_once() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let cluster = TestCluster::start().await;
+    let (address, token) = (get_loopback_address(&cluster, 0), read_administrator_token(&cluster));
+    let body = json!({"selection": {"site": "plant", "types": vec!["a"; 200_001]}}).to_string();
+    let (status, response) = send_request(address, Method::POST, "/v1/query", &token, &body).await;
+    assert!(status == 413 && response.contains("200000 JSON values"), "{status} {response}");
+
+    let headers = format!(
+        "POST /v1/query HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n\
+         content-length: {}\r\nexpect: 100-continue\r\n\r\n",
+        32 << 20
+    );
+    let mut connections = Vec::new();
+    for expected_status in [100, 100, 100, 100, 503] {
+        let (mut connection, mut status_line) = (TcpStream::connect(address).await.unwrap(), [0; 12]);
+        connection.write_all(headers.as_bytes()).await.unwrap();
+        connection.read_exact(&mut status_line).await.unwrap();
+        assert_eq!(String::from_utf8_lossy(&status_line), format!("HTTP/1.1 {expected_status}"));
+        connections.push(connection);
+    }
+    assert_eq!(send_request(address, Method::POST, "/v1/sites", &token, r#"{"name": "depot"}"#).await.0, 200);
+}
+
+#[tokio::test]
 async fn one_user_over_the_rate_limit_does_not_affect_another() {
     let cluster = TestCluster::start_with(3, "http.limits = { requests_per_second = 1, request_burst = 300 }").await;
     let (greedy_token, other_token) =

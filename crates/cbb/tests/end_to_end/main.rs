@@ -17,6 +17,7 @@ mod output_files;
 mod recordings;
 mod registry;
 mod replay_inputs;
+mod revocation;
 mod robot_faults;
 mod robot_session;
 mod simulation;

@@ -5,8 +5,10 @@
 //! | `cbb_SECRET_VERSION` | A token. The control state holds the digest of `SECRET` from `VERSION` on |
 //! | `cbbnode_NODE_EXPIRY_SIGNATURE` | Proof of a node's key, with which an administrator recovers access |
 
+use std::sync::Arc;
+
 use cbb_api::Secret;
-use cbb_control_state::{AccessToken, ControlState, Grant};
+use cbb_control_state::{AccessToken, ControlState, Grant, Node};
 use cbb_crypto::sha256;
 use cbb_format::{FleetId, Hash, NANOSECONDS_PER_SECOND, NodeId, Signature};
 use cbb_platform::Platform;
@@ -78,8 +80,8 @@ pub fn create_node_credential(identity: &NodeIdentity, now: i64) -> Secret {
     format!("cbbnode_{node}_{expires_at}_{signature}").into()
 }
 
-/// Returns the name of the member that signed `text`, if it is a valid node credential.
-pub(crate) fn verify_node_credential(state: &ControlState, text: &str, now: i64) -> Option<String> {
+/// Returns the member that signed `text`, if it is a valid node credential.
+pub(crate) fn verify_node_credential(state: &ControlState, text: &str, now: i64) -> Option<Arc<Node>> {
     let (node, remainder) = text.strip_prefix("cbbnode_")?.split_once('_')?;
     let (expires_at, signature) = remainder.split_once('_')?;
     let (node, expires_at, signature): (NodeId, i64, Signature) =
@@ -87,5 +89,5 @@ pub(crate) fn verify_node_credential(state: &ControlState, text: &str, now: i64)
     let node = state.nodes.iter_members().find(|member| member.id == node)?;
     let is_current = (0..=2 * NODE_CREDENTIAL_LIFETIME_NS).contains(&expires_at.saturating_sub(now));
     let message = build_node_message(state.fleet.id, node.id, expires_at);
-    (is_current && node.key.public_key.verify(&message, &signature)).then(|| node.name.clone())
+    (is_current && node.key.public_key.verify(&message, &signature)).then(|| node.clone())
 }

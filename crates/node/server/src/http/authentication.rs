@@ -15,6 +15,7 @@ use cbb_control_state::{AccessToken, Grant};
 
 use super::{AppState, HttpError, Principal};
 use crate::credentials::{TokenSecret, verify_node_credential};
+use crate::revocations::Credential;
 
 /// How long a request waits for this node to learn a token that was just created.
 const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
@@ -31,15 +32,20 @@ fn get_credential(headers: &HeaderMap) -> Result<&str, HttpError> {
     }
 }
 
+/// Refuses `credential` if this node or a majority of the voters knows of its revocation.
+async fn check_revocation(state: &AppState, credential: Credential) -> Result<(), HttpError> {
+    let revocation = match credential.find_revocation(&state.node.control.get_state()) {
+        None => state.node.revocations.fetch_revocation(credential).await,
+        revocation => revocation,
+    };
+    revocation.map(build_refusal).map_or(Ok(()), Err)
+}
+
 /// Returns the token of `credential` if it is known, unexpired and not revoked.
 async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToken>, HttpError> {
     let unknown = || build_refusal("unknown token: it is mistyped, expired or from another cluster");
     let (secret, version) = TokenSecret::parse_credential(credential).ok_or_else(unknown)?;
     let control = &state.node.control;
-    if !control.get_status().can_vote {
-        // A node that has just started may have an old disk, which lacks a revocation.
-        state.get_recent_state().await;
-    }
     let find = || control.get_state().access.tokens.get(&secret.compute_digest()).cloned();
     if find().is_none() && control.get_state().version < version {
         // Another node has just created the token, unless the current state lacks it too.
@@ -49,19 +55,15 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
         })??;
     }
     let token = find().ok_or_else(unknown)?;
-    let mut revoked_at = token.revoked_at;
-    if let Some(isolation_time) = state.node.revocations.get_isolation_time().filter(|_| revoked_at.is_none()) {
-        let limit = state.node.config.http.limits.isolation_s;
-        if isolation_time.as_secs() >= limit.get().into() {
-            return Err(HttpError::unavailable(format!(
-                "this node has had no leader for http.limits.isolation_s={limit}, so it cannot tell which tokens are revoked"
-            )));
-        }
-        revoked_at = state.node.revocations.fetch_revocation(token.digest).await;
+    let limit = state.node.config.http.limits.isolation_s;
+    let is_isolated =
+        state.node.revocations.get_isolation_time().is_some_and(|time| time.as_secs() >= limit.get().into());
+    if is_isolated && token.revoked_at.is_none() {
+        return Err(HttpError::unavailable(format!(
+            "this node has had no leader for http.limits.isolation_s={limit}, so it cannot tell which tokens are revoked"
+        )));
     }
-    if let Some(revoked_at) = revoked_at {
-        return Err(build_refusal(format!("the token was revoked at {}", format_time(revoked_at))));
-    }
+    check_revocation(state, Credential::Token(token.digest)).await?;
     if state.node.get_wall_time() >= token.expires_at {
         return Err(build_refusal(format!("the token expired at {}", format_time(token.expires_at))));
     }
@@ -71,9 +73,12 @@ async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToke
 async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Principal, HttpError> {
     let credential = get_credential(headers)?;
     let node = &state.node;
-    if let Some(node_name) = verify_node_credential(&node.control.get_state(), credential, node.get_wall_time()) {
+    if let Some(signer) = verify_node_credential(&node.control.get_state(), credential, node.get_wall_time()) {
+        let credential = Credential::NodeKey(signer.id, signer.key.public_key);
+        check_revocation(state, credential).await?;
         return Ok(Principal {
-            name: format!("node:{node_name}"),
+            name: format!("node:{}", signer.name),
+            credential: Some(credential),
             role: Role::Administrator,
             sites: Default::default(),
         });
@@ -83,7 +88,12 @@ async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Princi
     }
     let token = find_token(state, credential).await?;
     match &token.grant {
-        Grant::Api { role, sites } => Ok(Principal { name: token.name.clone(), role: *role, sites: sites.clone() }),
+        Grant::Api { role, sites } => Ok(Principal {
+            name: token.name.clone(),
+            role: *role,
+            sites: sites.clone(),
+            credential: Some(Credential::Token(token.digest)),
+        }),
         _ => Err(build_refusal("a join or enrolment token is not an API token")),
     }
 }
@@ -128,6 +138,7 @@ impl OneUseToken {
         Principal {
             name: format!("token:{}", crate::credentials::format_token_id(&self.0.digest)),
             role: Role::Monitor,
+            credential: Some(Credential::Token(self.0.digest)),
             sites: Default::default(),
         }
     }

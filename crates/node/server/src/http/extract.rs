@@ -1,6 +1,7 @@
 //! Extractors whose rejections are [`HttpError`]s.
 
-use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::body::Bytes;
+use axum::extract::{DefaultBodyLimit, FromRequest, FromRequestParts, Request};
 use axum::http::StatusCode;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
@@ -9,6 +10,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use super::HttpError;
+use super::body_limits::check_value_count;
 
 /// A JSON request or response body.
 pub struct Json<T>(pub T);
@@ -17,13 +19,17 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Json<T> {
     type Rejection = HttpError;
 
     async fn from_request(request: Request, state: &S) -> Result<Self, HttpError> {
-        match axum::Json::from_request(request, state).await {
-            Ok(axum::Json(value)) => Ok(Self(value)),
-            Err(rejection) if rejection.status() == StatusCode::PAYLOAD_TOO_LARGE => {
-                Err(HttpError::new(ErrorCode::TooLarge, rejection.body_text()))
-            }
-            Err(rejection) => Err(HttpError::invalid_input(rejection.body_text())),
-        }
+        let headers = request.headers().clone();
+        let bytes = Bytes::from_request(request, state).await.map_err(|rejection| match rejection.status() {
+            StatusCode::PAYLOAD_TOO_LARGE => HttpError::new(ErrorCode::TooLarge, rejection.body_text()),
+            _ => HttpError::invalid_input(rejection.body_text()),
+        })?;
+        check_value_count(&bytes)?;
+        let mut request = Request::new(bytes.into());
+        *request.headers_mut() = headers;
+        DefaultBodyLimit::disable().apply(&mut request);
+        let json = axum::Json::from_request(request, state).await;
+        json.map(|json| Self(json.0)).map_err(|rejection| HttpError::invalid_input(rejection.body_text()))
     }
 }
 

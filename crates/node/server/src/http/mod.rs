@@ -3,6 +3,7 @@
 mod audit;
 mod authentication;
 mod backup;
+mod body_limits;
 mod enrollment;
 mod error;
 pub mod explain;
@@ -102,6 +103,7 @@ fn build_router(node: Arc<Node>) -> Router {
     let set_header = |name, value| SetResponseHeaderLayer::if_not_present(name, HeaderValue::from_static(value));
     Router::from(build_authenticated_routes())
         .fallback(refuse_unknown_route)
+        .layer(middleware::from_fn_with_state(body_limits::BodyBudget::new(request_bytes), body_limits::reserve_body))
         .layer(middleware::from_fn_with_state(state.clone(), authentication::authenticate_request))
         .merge(build_one_use_token_routes())
         .merge(build_public_routes())

@@ -137,6 +137,6 @@ impl OidcVerifier {
                 format!("{user:?} is signed in, but no entry of oidc.grants names this user or one of their groups"),
             )
         })?;
-        Ok(Principal { name: format!("oidc:{user}"), role: grant.role, sites: grant.sites.clone() })
+        Ok(Principal { name: format!("oidc:{user}"), role: grant.role, sites: grant.sites.clone(), credential: None })
     }
 }

@@ -8,6 +8,7 @@ use cbb_api::ErrorCode;
 use cbb_api::access::{Permission, Role};
 
 use super::HttpError;
+use crate::revocations::Credential;
 
 /// An authenticated caller. A handler extracts it and calls one `authorize_` method.
 #[derive(Clone, Debug)]
@@ -18,6 +19,8 @@ pub struct Principal {
     pub role: Role,
     /// The sites that the role applies to; empty means all.
     pub sites: BTreeSet<String>,
+    /// What the caller presented, unless it is a login, which only its provider can end.
+    pub(crate) credential: Option<Credential>,
 }
 
 impl Principal {

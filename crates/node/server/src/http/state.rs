@@ -66,6 +66,12 @@ impl AppState {
         site: Option<&str>,
         details: &(impl Serialize + Sync),
     ) -> Result<(), HttpError> {
+        // The request's body, or the confirmation of the state, may have come after a revocation.
+        let control_state = self.node.control.get_state();
+        if let Some(revocation) = principal.credential.and_then(|credential| credential.find_revocation(&control_state))
+        {
+            return Err(HttpError::new(cbb_api::ErrorCode::Unauthenticated, revocation));
+        }
         let act = Act {
             user: principal.name.clone(),
             role: principal.role.as_str().to_owned(),

@@ -19,6 +19,7 @@ use super::state::{repeat_at_sites, split_by_site};
 use super::{AppState, HttpError, Json, Principal};
 use crate::bootstrap::list_endpoints;
 use crate::credentials::{TokenSecret, format_token_id};
+use crate::revocations::Credential;
 
 /// Tokens per command, which bounds the size of a Raft entry.
 const TOKENS_PER_COMMAND: usize = 1000;
@@ -108,7 +109,7 @@ async fn create_tokens(
 
 /// Returns the caller's name, role and sites.
 #[utoipa::path(get, path = "/v1/caller", tag = "access", responses((status = 200, body = CallerInfo)))]
-async fn get_caller(Principal { name, role, sites }: Principal) -> Json<CallerInfo> {
+async fn get_caller(Principal { name, role, sites, .. }: Principal) -> Json<CallerInfo> {
     Json(CallerInfo { name, role, sites })
 }
 
@@ -195,5 +196,8 @@ async fn revoke_token(
     let command = Command::Access(AccessCommand::RevokeToken { digest: token.digest, time });
     let acts = repeat_at_sites(&revoked.sites, &revoked)?;
     state.propose_audited_acts(&principal, "token.revoke", acts, command).await?;
+    if !state.node.revocations.wait_for_majority(Credential::Token(token.digest)).await {
+        return Err(HttpError::unavailable("the revocation is committed, but most voters have not applied it yet"));
+    }
     Ok(Json(revoked))
 }
