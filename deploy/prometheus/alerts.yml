@@ -90,6 +90,21 @@ groups:
           summary: "Events are being saved, but the transparency log has had no checkpoint for a minute."
           runbook: the-checkpoint-is-old
 
+      - alert: CbbWitnessFailing
+        expr: max(cbb_log_failing_attesters) > 0
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: "A witness or the timestamp authority is unreachable, or refuses the log."
+          runbook: a-witness-fails
+
+      - alert: CbbRolledBack
+        expr: max(cbb_control_rolled_back) > 0
+        labels: { severity: critical }
+        annotations:
+          summary: "The archive has a later control state than the nodes. Enrolment, archiving and retention have stopped."
+          runbook: the-cluster-was-rolled-back
+
       - alert: CbbSiteOffline
         expr: max by (site) (cbb_cluster_offline_robots / cbb_cluster_robots) > 0.5
         for: 15m

@@ -74,3 +74,35 @@ tests:
         exp_samples:
           - labels: 'ALERTS{alertname="CbbArchiveFailing", alertstate="firing", instance="node-1", severity="warning"}'
             value: 1
+
+  - name: a failing witness alerts across a change of leader, and a rollback alerts at once
+    interval: 1m
+    input_series:
+      - { series: 'cbb_log_failing_attesters{instance="a"}', values: 1x2 0x10 }
+      - { series: 'cbb_log_failing_attesters{instance="b"}', values: 0x2 1x10 }
+      - { series: 'cbb_control_rolled_back{instance="a"}', values: 1x3 0x9 }
+    promql_expr_test:
+      - expr: 'ALERTS{alertstate="firing"}'
+        eval_time: 1m
+        exp_samples:
+          - labels: 'ALERTS{alertname="CbbRolledBack", alertstate="firing", severity="critical"}'
+            value: 1
+      - expr: 'ALERTS{alertstate="firing"}'
+        eval_time: 6m
+        exp_samples:
+          - labels: 'ALERTS{alertname="CbbWitnessFailing", alertstate="firing", severity="critical"}'
+            value: 1
+
+  - name: a site alerts when most of its robots stay offline
+    interval: 1m
+    input_series:
+      - { series: 'cbb_cluster_robots{site="plant"}', values: 906x20 }
+      - { series: 'cbb_cluster_offline_robots{site="plant"}', values: 905x20 }
+      - { series: 'cbb_cluster_robots{site="depot"}', values: 100x20 }
+      - { series: 'cbb_cluster_offline_robots{site="depot"}', values: 50x20 }
+    promql_expr_test:
+      - expr: ALERTS
+        eval_time: 16m
+        exp_samples:
+          - labels: 'ALERTS{alertname="CbbSiteOffline", alertstate="firing", severity="warning", site="plant"}'
+            value: 1

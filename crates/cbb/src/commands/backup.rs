@@ -3,9 +3,9 @@
 use std::path::PathBuf;
 
 use anyhow::Context as _;
-use cbb_api::Request;
 use cbb_api::operations::BACKUP_PATH;
 use cbb_api::window::format_time;
+use cbb_api::{Client, Request};
 use cbb_platform::Platform;
 use cbb_server::operations::backup::{Backup, BackupError};
 
@@ -20,9 +20,12 @@ pub struct BackupArguments {
     /// The file to write; only its owner can read it
     #[arg(long, value_name = "FILE")]
     output: PathBuf,
+    /// Authenticate with the key of the node whose node.toml this is; needed without a majority
+    #[arg(long, value_name = "FILE")]
+    as_node: Option<PathBuf>,
 }
 
-/// Recreate one node of a destroyed cluster from a backup; --config names its node.toml
+/// Recreate one node of a destroyed cluster from a backup and the archive; --config names its node.toml
 #[derive(clap::Args)]
 #[command(after_help = "Example, with all nodes stopped:
   cbb restore fleet.cbb-backup --config /etc/cbb/node.toml --node node-1 --control-state   # on one machine
@@ -51,7 +54,11 @@ fn describe_backup(backup: &Backup) -> String {
 }
 
 pub async fn run_backup(arguments: BackupArguments, context: &Context) -> CommandResult {
-    let bytes = context.create_client()?.fetch_bytes(&Request::get(BACKUP_PATH)).await?;
+    let client = match &arguments.as_node {
+        Some(path) => Client::new(&super::token::build_node_client_config(path)?)?,
+        None => context.create_client()?,
+    };
+    let bytes = client.fetch_bytes(&Request::get(BACKUP_PATH)).await?;
     let backup = Backup::decode(&bytes)?;
     let path = &arguments.output;
     cbb_api::write_secret_file(path, &bytes).with_context(|| format!("cannot write {}", path.display()))?;
@@ -69,7 +76,9 @@ pub async fn run_backup(arguments: BackupArguments, context: &Context) -> Comman
 pub async fn run_restore(arguments: RestoreArguments, context: &Context) -> CommandResult {
     match restore_node(&arguments, context).await.map_err(anyhow::Error::downcast::<BackupError>) {
         Ok(()) => Ok(ExitStatus::Success),
-        Err(Ok(error @ (BackupError::Io { .. } | BackupError::Control(_)))) => Err(error.into()),
+        Err(Ok(error @ (BackupError::Io { .. } | BackupError::Control(_) | BackupError::Archive(_)))) => {
+            Err(error.into())
+        }
         Err(Ok(error)) => Err(BadInput::new(error).into()),
         Err(Err(error)) => Err(error),
     }
@@ -79,7 +88,10 @@ async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow
     let (config, platform) = (super::node::load_config(context)?, Platform::system());
     let bytes = std::fs::read(&arguments.file)
         .map_err(|error| BadInput::new(format!("cannot read {}: {error}", arguments.file.display())))?;
-    let backup = Backup::decode(&bytes)?;
+    let mut backup = Backup::decode(&bytes)?;
+    for path in backup.update_from_archive(&platform, &config).await? {
+        eprintln!("The control state {path} in the archive is damaged, so an earlier one is used.");
+    }
     if arguments.control_state {
         backup.check_cluster_stopped(&platform).await?;
     }
@@ -88,7 +100,7 @@ async fn restore_node(arguments: &RestoreArguments, context: &Context) -> anyhow
     if arguments.control_state {
         backup.restore_control_state(&platform, &config).await?;
         print_line(format!("Restored {}.", describe_backup(&backup)))?;
-        print_line("Later changes are lost: repeat the enrolments, revocations, tokens and holds since then.")?;
+        print_line("Any later changes are lost: repeat the enrolments, revocations, tokens and holds since then.")?;
     }
     Ok(())
 }

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use cbb_api::operations::*;
-use cbb_api::{Client, Request};
+use cbb_api::{ApiError, Client, ErrorCode, Request};
 use cbb_format::PublicKey;
 use tokio::time::Instant;
 
@@ -49,11 +49,8 @@ pub enum Command {
         /// The node's name
         node: String,
     },
-    /// Remove a drained or lost node for good
-    Remove {
-        /// The node's name
-        node: String,
-    },
+    /// Remove a drained or lost node for good; waits until a lost node's shards have moved
+    Remove(WaitArguments),
     /// Change the given properties of a node; its shards move if they must
     Update {
         /// The node's name
@@ -149,13 +146,18 @@ pub async fn run(command: Command, context: &Context) -> CommandResult {
             change_membership(client, &node, MembershipAction::DeclareLost).await?;
             (true, format!("{node} is declared lost. Its shards move to any spare nodes; then remove it."))
         }
-        Command::Remove { node } => {
-            change_membership(client, &node, MembershipAction::Remove).await?;
-            let message = format!(
-                "{node} is removed. Stop its process. To stop trusting the keys on its disks, run `cbb discover` for \
-                 each client.toml, and `cbb log rotate-key`. Then take a new backup."
-            );
-            (true, message)
+        Command::Remove(WaitArguments { node, timeout }) => {
+            match Poller::new(timeout).wait_until_clear(async || try_removal(client, &node).await).await? {
+                true => (
+                    true,
+                    format!(
+                        "{node} is removed. Stop its process. To stop trusting the keys on its disks, run `cbb \
+                         discover` for each client.toml and `cbb log rotate-key`, and replace the archive's \
+                         credentials. Then take a new backup."
+                    ),
+                ),
+                false => (false, format!("{node} is not removed yet.")),
+            }
         }
         Command::Update { node, address, api_address, failure_domain, labels } => {
             let labels = labels.map(FromIterator::from_iter);
@@ -175,6 +177,16 @@ pub async fn run(command: Command, context: &Context) -> CommandResult {
 
 async fn change_membership(client: &Client, node: &str, action: MembershipAction) -> anyhow::Result<()> {
     Ok(client.post_json(MEMBERSHIP_PATH, &MembershipChange { node: node.to_owned(), action }).await?)
+}
+
+/// Removes the node `name`, or returns why the cluster is not ready for that yet.
+async fn try_removal(client: &Client, name: &str) -> anyhow::Result<Vec<String>> {
+    match change_membership(client, name, MembershipAction::Remove).await {
+        Err(error) if error.downcast_ref().and_then(ApiError::get_code) == Some(ErrorCode::Unavailable) => {
+            Ok(vec![error.to_string()])
+        }
+        result => result.map(|()| Vec::new()),
+    }
 }
 
 async fn fetch_node(client: &Client, name: &str) -> anyhow::Result<NodeInfo> {

@@ -132,7 +132,7 @@ async fn create_token(
     Ok((created, config))
 }
 
-fn build_node_client_config(node_config_path: &Path) -> anyhow::Result<ClientConfig> {
+pub fn build_node_client_config(node_config_path: &Path) -> anyhow::Result<ClientConfig> {
     let identity = NodeIdentity::load(&NodeConfig::load(node_config_path)?.identity_file)?;
     Ok(ClientConfig {
         endpoints: vec![format!("https://{}", identity.membership.api_address)],

@@ -71,6 +71,53 @@ async fn status_names_offline_robots_a_dead_node_and_missing_copies() {
     .await;
 }
 
+async fn wait_for_problem(cluster: &TestCluster, expected: &str) {
+    let has_problem = async || {
+        let output = cluster.run("status --check").await;
+        (output.status == 3 && output.stdout.contains(expected)).then_some(())
+    };
+    wait_until(expected, has_problem).await;
+}
+
+async fn wait_until_healthy(cluster: &TestCluster) {
+    wait_until("the cluster is healthy", async || (cluster.run("status --check").await.status == 0).then_some(()))
+        .await;
+}
+
+#[tokio::test]
+async fn status_check_fails_while_one_of_two_witnesses_is_dead() {
+    let cluster = TestCluster::start().await;
+    let _insurer = crate::transparency::start_witness(&cluster, "insurer").await;
+    let mut regulator = crate::transparency::start_witness(&cluster, "regulator").await;
+    crate::transparency::wait_for_attestation(&cluster, "witnessed_size").await;
+    wait_until_healthy(&cluster).await;
+    regulator.kill().await.unwrap();
+    wait_for_problem(&cluster, "witness regulator has attested no checkpoint").await;
+    let _regulator = crate::transparency::start_witness(&cluster, "regulator").await;
+    wait_until_healthy(&cluster).await;
+}
+
+#[tokio::test]
+async fn status_check_fails_while_most_robots_are_offline_and_robot_list_names_them() {
+    let cluster = TestCluster::start().await;
+    for name in ["cart", "door", "lift", "tug"] {
+        crate::robot_session::enroll_robot(&cluster, name).await;
+    }
+    let _agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");
+    wait_for_problem(&cluster, "3 of 4 robots of site plant are offline").await;
+    cluster.run("robot retire tug").await.assert_success();
+    wait_until_healthy(&cluster).await;
+
+    let has_expected_columns = async || {
+        let robots = cluster.run("robot list --format json").await.parse_json()["robots"].take();
+        let rows = robots.as_array().unwrap().iter().map(|it| format!("{} {}", it["connection"], it["backlog_events"]));
+        rows.eq(["\"online\" 0", "\"offline\" null", "\"offline\" null", "null null"]).then_some(())
+    };
+    wait_until("the list has each connection and backlog", has_expected_columns).await;
+    let table = cluster.run("robot list").await.assert_success().stdout;
+    assert!(["CONNECTION", "BACKLOG", "online", "offline"].iter().all(|text| table.contains(text)), "{table}");
+}
+
 #[tokio::test]
 async fn exports_every_metric_that_the_alerts_and_the_dashboard_use() {
     let url = start_mock_server(|_| axum::Router::new()).await;

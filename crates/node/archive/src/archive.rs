@@ -132,6 +132,10 @@ impl ColdTier for Context {
         self.report_repair(object, reason, self.repair_object(object).await)
     }
 
+    fn has_imported_catalog(&self) -> bool {
+        self.is_position_current()
+    }
+
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError> {
         Ok(self.import_entries(restarted_robots).await?)
     }
@@ -156,6 +160,9 @@ impl Context {
         self.check_identity().await?;
         self.import_entries(&[]).await?;
         let (shards, total) = (self.list_written_shards(), Mutex::new(PassReport::default()));
+        if !pass.is_dry_run && !shards.is_empty() {
+            self.cluster.archive_registry().await?;
+        }
         let add_progress = |report: PassReport| {
             if !pass.is_dry_run {
                 self.stats.lock().totals += report;
@@ -266,11 +273,12 @@ impl Archive {
         digest_secret: u64,
         options: ArchiveOptions,
     ) -> Result<Self, ArchiveError> {
+        let id_source = cluster.clone();
         let context = Arc::new(Context {
             platform,
             store,
             is_shared: backend.is_shared(),
-            objects: Objects::new(backend, cluster.clone(), options.injected_read_delay),
+            objects: Objects::new(backend, move || id_source.get_archive_id(), options.injected_read_delay),
             cluster,
             codec: BlockCodec { level: options.compression_level, ..BlockCodec::new(digest_secret) },
             options,

@@ -87,16 +87,19 @@ pub(crate) struct Position {
     cursors: BTreeMap<(ShardId, ShardId), Cursor>,
 }
 
-impl Position {
-    fn encode(&self) -> Bytes {
-        postcard::to_stdvec(self).expect("serialization to a Vec cannot fail").into()
-    }
-}
-
 impl Context {
     pub fn get_position(&self) -> Position {
         let bytes = self.store.get_import_checkpoint().position;
         bytes.and_then(|bytes| postcard::from_bytes(&bytes).ok()).unwrap_or_default()
+    }
+
+    /// Whether the stored position was reached since the latest restore. An earlier one has passed the
+    /// extents of robots that the cluster did not know then. The restoration's id follows the position.
+    pub fn is_position_current(&self) -> bool {
+        self.store.get_import_checkpoint().position.is_some_and(|bytes| {
+            let stored = postcard::from_bytes::<(Position, Option<u64>)>(&bytes).ok();
+            stored.and_then(|(_, restoration_id)| restoration_id) == self.cluster.get_restoration_id()
+        })
     }
 
     /// Returns the entries of `shard` from `first_number` on, in order.
@@ -218,11 +221,15 @@ impl Context {
             return Ok(());
         }
         let checkpoint = self.store.get_import_checkpoint();
+        let (restoration_id, is_current) = (self.cluster.get_restoration_id(), self.is_position_current());
+        let encode = |position: &Position| -> Bytes {
+            postcard::to_stdvec(&(position, restoration_id)).expect("serialization to a Vec cannot fail").into()
+        };
         let (shards, mut position) = (self.cluster.list_shards(), self.get_position());
         position.cursors.retain(|(id, _), _| {
             let is_restarted =
                 |shard: &ShardView| restarted_robots.iter().any(|robot| shard.robots.binary_search(robot).is_ok());
-            shards.iter().any(|shard| shard.id == *id && !is_restarted(shard))
+            is_current && shards.iter().any(|shard| shard.id == *id && !is_restarted(shard))
         });
         let (mut listings, forgotten) = (Vec::new(), self.list_forgotten_shards().await?);
         // A store that starts from nothing has only the objects to tell that the catalogue is incomplete.
@@ -258,13 +265,13 @@ impl Context {
                 position.is_shared = Some(self.is_shared);
                 if extents.len() >= MAX_EXTENTS_PER_IMPORT {
                     // A store without a position has not caught up, so the first is stored only at the end.
-                    let bytes = checkpoint.position.is_some().then(|| position.encode());
+                    let bytes = is_current.then(|| encode(&position));
                     self.store.import_extents(std::mem::take(&mut extents), checkpoint.advance(bytes)).await?;
                 }
             }
         }
         let completeness = self.check_unnamed_objects(&shards, unnamed_objects).await;
-        let bytes = completeness.is_ok().then(|| position.encode());
+        let bytes = completeness.is_ok().then(|| encode(&position));
         if !extents.is_empty() || bytes != checkpoint.position {
             self.store.import_extents(extents, checkpoint.advance(bytes)).await?;
         }

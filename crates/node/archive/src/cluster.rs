@@ -48,6 +48,16 @@ pub trait Cluster: Send + Sync {
         None
     }
 
+    /// Returns the id of the latest restore from a backup, if there was one.
+    fn get_restoration_id(&self) -> Option<u64> {
+        None
+    }
+
+    /// Returns once the archive has a control state with every robot that `list_shards` has returned.
+    async fn archive_registry(&self) -> Result<(), ArchiveError> {
+        Ok(())
+    }
+
     /// Returns a lower bound on the time, if two nodes' clocks agree.
     fn get_confirmed_time(&self) -> Option<Timestamp>;
 

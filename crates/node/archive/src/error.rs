@@ -20,6 +20,9 @@ pub enum ArchiveError {
     /// The holds or the rules could not be confirmed, or changed during the pass.
     #[error("retention was not applied: {0}")]
     Retention(String),
+    /// No record is archived or deleted while a restore could not tell whose it is.
+    #[error("the control state was not archived: {0}")]
+    ControlState(String),
     #[error(transparent)]
     Store(#[from] StoreError),
 }

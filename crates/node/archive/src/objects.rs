@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::ops::Range;
-use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -14,7 +13,7 @@ use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
 use parking_lot::Mutex;
 
 use crate::identity::get_marker_path;
-use crate::{ArchiveError, Backend, Cluster};
+use crate::{ArchiveError, Backend};
 
 /// A query's read is sent a second time after this delay, and the first reply wins.
 const HEDGE_DELAY: Duration = Duration::from_secs(1);
@@ -59,15 +58,24 @@ fn has_media_error(error: &Error) -> bool {
 /// Writes, deletions, listings and reports of a missing object fail unless the backend is the cluster's archive.
 pub(crate) struct Objects {
     backend: Backend,
-    cluster: Arc<dyn Cluster>,
+    get_archive_id: Box<dyn Fn() -> Option<u64> + Send + Sync>,
     injected_read_delay: Duration,
     /// The versions that are damaged or missing, and whose object's current version has been verified.
     superseded_versions: Mutex<BTreeSet<ObjectName>>,
 }
 
 impl Objects {
-    pub fn new(backend: Backend, cluster: Arc<dyn Cluster>, injected_read_delay: Duration) -> Self {
-        Self { backend, cluster, injected_read_delay, superseded_versions: Mutex::default() }
+    pub fn new(
+        backend: Backend,
+        get_archive_id: impl Fn() -> Option<u64> + Send + Sync + 'static,
+        injected_read_delay: Duration,
+    ) -> Self {
+        Self {
+            backend,
+            get_archive_id: Box::new(get_archive_id),
+            injected_read_delay,
+            superseded_versions: Mutex::default(),
+        }
     }
 
     /// Whether this is a private directory that nothing has been written to.
@@ -97,7 +105,7 @@ impl Objects {
 
     /// Fails if the cluster has adopted an archive, and the backend is not that one now.
     pub async fn check_location(&self) -> Result<(), ArchiveError> {
-        match self.cluster.get_archive_id() {
+        match (self.get_archive_id)() {
             Some(id) => self.find_identity_marker(id).await,
             None => Ok(()),
         }
@@ -105,7 +113,7 @@ impl Objects {
 
     /// Like [`Objects::check_location`], and also fails for a shared archive that the cluster has not adopted.
     async fn check_write_access(&self) -> Result<(), ArchiveError> {
-        if self.backend.is_shared() && self.cluster.get_archive_id().is_none() {
+        if self.backend.is_shared() && (self.get_archive_id)().is_none() {
             return Err(ArchiveError::Unconfirmed("the nodes have not confirmed it".into()));
         }
         self.check_location().await

@@ -73,6 +73,10 @@ pub enum Command {
     AdoptArchive { id: u64 },
     /// Announces a change of replicas, or withdraws the announcement.
     Move(MoveCommand),
+    /// Increments [`StateArchive::reserved_number`].
+    ReserveArchiveNumber,
+    /// Sets [`StateArchive::is_rolled_back`].
+    RecordRollback,
 }
 
 impl Command {

@@ -23,6 +23,7 @@ mod robots;
 mod shards;
 mod sites;
 mod state;
+mod state_archive;
 mod transparency;
 mod version_1;
 
@@ -40,5 +41,6 @@ pub use robots::*;
 pub use shards::*;
 pub use sites::*;
 pub use state::{ControlState, Fleet};
+pub use state_archive::StateArchive;
 pub use transparency::*;
 pub use version_1::Version1State;

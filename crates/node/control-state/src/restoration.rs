@@ -1,5 +1,7 @@
 //! What changes in a control state that is restored from a backup.
 
+use std::sync::Arc;
+
 use serde::{Deserialize, Serialize};
 
 use crate::{CommandError, ControlState};
@@ -26,7 +28,23 @@ impl ControlState {
         crate::names::validate_length("restoration list", self.restorations.len() + 1, MAX_RESTORATIONS)?;
         self.restorations.push_back(restoration);
         self.start_log_origin();
+        self.state_archive.is_rolled_back = false;
+        self.state_archive.changed_version = self.version + 1;
         Ok(())
+    }
+
+    /// Returns the transparency log to its head in the earlier state `backup`, and keeps its settings.
+    /// Proofs from a recent head need records that were not archived yet. What follows is logged again.
+    pub fn rewind_log(&mut self, backup: &Self) {
+        let mut log = backup.transparency.clone();
+        log.settings = self.transparency.settings.clone();
+        log.logged_finding_count = log.logged_finding_count.min(self.findings.len());
+        for shard in self.shards.iter() {
+            let mut lineage = std::iter::successors(Some(shard.id), |id| self.shards.get(*id)?.parent);
+            let trees = lineage.find_map(|id| backup.transparency.trees.get(&id));
+            log.trees.extend(trees.map(|trees| (shard.id, Arc::clone(trees))));
+        }
+        self.transparency = log;
     }
 
     /// Returns the id of the next row of a table that has `row_count` rows. Rows are never deleted.

@@ -77,6 +77,9 @@ pub struct ControlState {
     /// Delays what changed retention rules delete.
     #[serde(default)]
     pub retention_grace: RetentionGrace,
+    /// The progress of archiving this state.
+    #[serde(default)]
+    pub state_archive: StateArchive,
 }
 
 impl ControlState {
@@ -100,6 +103,7 @@ impl ControlState {
             archive_id: None,
             announced_moves: Default::default(),
             retention_grace: Default::default(),
+            state_archive: Default::default(),
         };
         state.start_log_origin();
         state
@@ -126,6 +130,7 @@ impl ControlState {
 
     /// Runs `command`. Handlers may fail halfway, because `apply_at` then discards the state.
     fn dispatch(&mut self, command: Command) -> Result<Outcome, CommandError> {
+        self.state_archive.admit_command(&command, self.version)?;
         if command.changes_registry() {
             self.registry_version = self.version;
         }
@@ -181,6 +186,14 @@ impl ControlState {
             Command::Retention(command) => self.retention.apply(command, &self.holds, &mut self.retention_grace),
             Command::AdoptArchive { id } => {
                 self.archive_id.get_or_insert(id);
+                Ok(())
+            }
+            Command::ReserveArchiveNumber => {
+                self.state_archive.reserved_number += 1;
+                Ok(())
+            }
+            Command::RecordRollback => {
+                self.state_archive.is_rolled_back = true;
                 Ok(())
             }
         }

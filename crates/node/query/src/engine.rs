@@ -105,6 +105,9 @@ pub(crate) struct Engine {
 impl Engine {
     /// Returns whether the leader or a majority of the voters confirms that this node's state is the latest.
     async fn confirm_state(&self) -> bool {
+        if self.control.get_state().state_archive.is_rolled_back {
+            return false;
+        }
         let ask_voters = async {
             loop {
                 tokio::time::sleep(CONFIRMATION_RETRY_DELAY).await;

@@ -126,6 +126,8 @@ fn add_node_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_log_leaves", "Ranges that the node has logged.", log.leaf_count.load(Relaxed));
     metrics.add_counter("cbb_log_record_bytes", "Bytes of its log records, before compression.", log.record_bytes.load(Relaxed));
     metrics.add_counter("cbb_log_attestation_failures", "Failed requests to witnesses and timestamp authorities.", log.attestation_failure_count.load(Relaxed));
+    metrics.add_gauge("cbb_log_failing_attesters", "Witnesses and timestamp authorities that attest nothing; only the leader counts them.", node.transparency.list_attestation_failures().len() as f64);
+    metrics.add_gauge("cbb_control_rolled_back", "Whether the archive has a later control state than the nodes.", node.control.get_state().state_archive.is_rolled_back.into());
     metrics.add_counter("cbb_panics", "Tasks that panicked.", process::get_panic_count());
     metrics.add_value("process_cpu_seconds", "User and kernel CPU time.", Value::Counter(status.cpu_seconds));
     metrics.add_gauge("process_resident_memory_bytes", "Resident memory.", process::read_memory_bytes("VmRSS") as f64);
@@ -160,7 +162,7 @@ fn add_storage_and_query_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_archive_written_bytes", "Bytes committed to the cold tier.", archive.totals.written_bytes);
     metrics.add_counter("cbb_archive_read_bytes", "Bytes read from the cold tier.", archive.read_bytes);
     metrics.add_counter("cbb_archive_failures", "Scheduled archiving and retention passes that failed.", archive.failure_count);
-    metrics.add_gauge("cbb_archive_healthy", "Whether the node can use the archive, and its latest scheduled work succeeded.", archive.last_error.or(archive.access_error).is_none().into());
+    metrics.add_gauge("cbb_archive_healthy", "Whether the node can use the archive, and its latest scheduled work succeeded.", archive.last_error.or(archive.access_error).or(node.history.state_archiver.get_last_error()).is_none().into());
     metrics.add_counter("cbb_scrubbed_bytes", "Bytes reread by the scrubber.", store.scrubbed_bytes);
     metrics.add_counter("cbb_damaged_blocks", "Reads that failed their checksum.", store.damage_count);
     metrics.add_gauge("cbb_query_memory_bytes", "Memory that queries hold.", node.queries.get_reserved_bytes() as f64);

@@ -141,6 +141,7 @@ impl Node {
             mesh.clone(),
             control.clone(),
             config.data_directory.join("audit"),
+            history.state_archiver.objects.clone(),
             key.clone(),
             &tasks,
         );

@@ -19,6 +19,7 @@ use crate::LogError;
 use crate::context::Context;
 use crate::cosignatures::AttestedCheckpoint;
 use crate::log_reader::{LogReader, sign_head};
+use crate::outages::TIMESTAMP_AUTHORITY;
 
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long other witnesses may still answer after the threshold is met.
@@ -26,7 +27,7 @@ const STRAGGLER_TIMEOUT: Duration = Duration::from_millis(300);
 /// The same once in each [`SLOW_ROUND_INTERVAL`], so that a distant witness is not always left out.
 const SLOW_STRAGGLER_TIMEOUT: Duration = Duration::from_secs(2);
 const SLOW_ROUND_INTERVAL: Duration = Duration::from_secs(15);
-/// After this long without a new checkpoint, the witnesses that missed the latest one are asked again.
+/// After this long without a new checkpoint, the witnesses are asked again.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 const RETRY_DELAY: Duration = Duration::from_secs(1);
 const WARNING_INTERVAL: Duration = Duration::from_secs(60);
@@ -89,6 +90,7 @@ impl Attester {
                 self.attest_head(state, failure_count).await
             } else {
                 *self.context.witness_outage_start.lock() = None;
+                self.context.outages.clear();
                 Ok(RETRY_DELAY)
             };
             let delay = delay.unwrap_or_else(|error| {
@@ -102,27 +104,30 @@ impl Attester {
 
     /// Waits until a witness that missed the latest checkpoint answers, and then has the log extended.
     /// An idle log would otherwise never record a cosignature of that witness over its last entries.
+    /// The others are asked too, so that an idle cluster notices a dead witness, or its own rollback.
     async fn wait_for_absent_witness(&self) {
         let context = &self.context;
         loop {
             sleep(IDLE_TIMEOUT).await;
             let state = context.control.get_state();
             let witnesses = &state.transparency.settings.witnesses;
-            if context.control.is_leader()
-                && let Ok(Some((_, latest))) = context.read_latest_cosigned(&state).await
-            {
-                let (signers, note) = (latest.list_signers(), sign_head(&state));
-                let absent = witnesses.iter().filter(|witness| !signers.contains(witness.key.name()));
-                let mut requests = FuturesUnordered::new();
-                for witness in absent {
-                    requests.push(timeout(WITNESS_TIMEOUT, self.request_cosignature(&state, witness, &note)));
-                }
-                while let Some(result) = requests.next().await {
-                    if matches!(result, Ok(Ok(_))) {
-                        *self.slow_round_at.lock() = None;
-                        context.inbox.lock().are_rosters_requested = true;
-                        return;
-                    }
+            if !context.control.is_leader() || witnesses.is_empty() {
+                context.outages.clear();
+                continue;
+            }
+            let (latest, note) = (context.read_latest_cosigned(&state).await.ok().flatten(), sign_head(&state));
+            let signers = latest.map(|(_, latest)| latest.list_signers());
+            let mut requests = FuturesUnordered::new();
+            for witness in witnesses {
+                let is_absent = signers.as_ref().is_some_and(|signers| !signers.contains(witness.key.name()));
+                let request = timeout(WITNESS_TIMEOUT, self.ask_witness(&state, witness, &note));
+                requests.push(async move { matches!(request.await, Ok(Some(_))) && is_absent });
+            }
+            while let Some(has_returned) = requests.next().await {
+                if has_returned {
+                    *self.slow_round_at.lock() = None;
+                    context.inbox.lock().are_rosters_requested = true;
+                    return;
                 }
             }
         }
@@ -142,10 +147,12 @@ impl Attester {
         let (context, log, note) = (&self.context, &state.transparency, sign_head(&state));
         let (attested, delay) = match (self.kind, &log.settings.timestamp_service) {
             (AttestationKind::Timestamp, Some(service)) => {
+                context.outages.note_request(TIMESTAMP_AUTHORITY);
                 let token = self
                     .request_timestamp(service, &note)
                     .await
-                    .map_err(|cause| self.note_failure("the timestamp authority", &cause));
+                    .inspect(|_| context.outages.note_attestation(TIMESTAMP_AUTHORITY))
+                    .map_err(|cause| self.note_failure(TIMESTAMP_AUTHORITY, &cause));
                 let (note, absent_witnesses) = (note.to_string(), BTreeMap::new());
                 let attested = token.ok().map(|token| AttestedCheckpoint { note, token, absent_witnesses });
                 (attested, Duration::from_secs(service.interval_seconds.into()))
@@ -196,19 +203,15 @@ impl Attester {
         let threshold = settings.witness_threshold.max(1);
         let mut cosigned = note.clone();
         let note = &note;
-        let request = |witness| async move { (witness, self.request_cosignature(state, witness, note).await) };
+        let request = |witness| async move { self.ask_witness(state, witness, note).await };
         let mut requests: FuturesUnordered<_> = settings.witnesses.iter().map(request).collect();
         let (mut deadline, mut cosignature_count) = (Instant::now() + WITNESS_TIMEOUT, 0);
-        while let Ok(Some((witness, result))) = timeout_at(deadline, requests.next()).await {
-            match result {
-                Ok(cosignature) => {
-                    cosigned.signatures.push(cosignature);
-                    cosignature_count += 1;
-                    if cosignature_count == threshold {
-                        deadline = Instant::now() + self.choose_straggler_timeout();
-                    }
-                }
-                Err(cause) => self.note_failure(witness.key.name(), &cause),
+        while let Ok(Some(cosignature)) = timeout_at(deadline, requests.next()).await {
+            let Some(cosignature) = cosignature else { continue };
+            cosigned.signatures.push(cosignature);
+            cosignature_count += 1;
+            if cosignature_count == threshold {
+                deadline = Instant::now() + self.choose_straggler_timeout();
             }
         }
         if cosignature_count < threshold && !requests.is_empty() {
@@ -227,6 +230,14 @@ impl Attester {
         }
         *slow_round_at = Some(Instant::now());
         SLOW_STRAGGLER_TIMEOUT
+    }
+
+    /// Returns the cosignature of `witness`, and notes the outcome for the status.
+    async fn ask_witness(&self, state: &Arc<ControlState>, witness: &Witness, note: &Note) -> Option<NoteSignature> {
+        let (name, outages) = (witness.key.name(), &self.context.outages);
+        outages.note_request(name);
+        let result = self.request_cosignature(state, witness, note).await;
+        result.inspect(|_| outages.note_attestation(name)).map_err(|cause| self.note_failure(name, &cause)).ok()
     }
 
     async fn request_cosignature(
@@ -302,6 +313,7 @@ impl Attester {
 
     fn note_failure(&self, party: &str, cause: &str) {
         self.context.stats.attestation_failure_count.fetch_add(1, Ordering::Relaxed);
+        self.context.outages.note_error(party, cause);
         let mut warned_at = self.warned_at.lock();
         if warned_at.get(party).is_none_or(|time| time.elapsed() >= WARNING_INTERVAL) {
             warned_at.insert(party.to_owned(), Instant::now());

@@ -15,6 +15,7 @@ mod context;
 mod cosignatures;
 mod error;
 mod log_reader;
+mod outages;
 mod prover;
 mod records;
 mod rosters;

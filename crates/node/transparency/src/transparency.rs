@@ -43,6 +43,7 @@ impl Transparency {
             inbox: Default::default(),
             unlogged_counts: Default::default(),
             witness_outage_start: Default::default(),
+            outages: Default::default(),
             stats: Default::default(),
             tasks: Default::default(),
         });
@@ -106,6 +107,14 @@ impl Transparency {
     /// Returns how many saved entries this node has found unlogged and has not logged since.
     pub fn count_unlogged_entries(&self) -> u64 {
         self.0.unlogged_counts.lock().values().sum()
+    }
+
+    /// Describes each witness or timestamp authority that fails, if this node is the leader.
+    pub fn list_attestation_failures(&self) -> Vec<String> {
+        let control = &self.0.control;
+        let failures =
+            control.is_leader().then(|| self.0.outages.list_failures(&control.get_state().transparency.settings));
+        failures.unwrap_or_default()
     }
 
     /// Returns the counters.

@@ -1,17 +1,24 @@
 //! `cbb robot list`, `move`, `revoke` and `retire`.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use cbb_api::Request;
 use cbb_api::access::RobotPlacement;
 use cbb_api::robots::{
     MOVE_ROBOT_PATH, RETIRE_ROBOT_PATH, REVOKE_ROBOT_PATH, ROBOTS_PATH, RetireRobot, RevokeRobot, RobotInfo, RobotList,
 };
+use cbb_api::workbench::{ROBOT_STATUS_PATH, RobotStatusList};
 use cbb_format::KeyId;
+use futures::{StreamExt, TryStreamExt, stream};
+use indicatif::{DecimalBytes, HumanCount};
 
 use crate::context::Context;
 use crate::exit::{CommandResult, ExitStatus};
 use crate::output::{ListFormat, print_json, print_table, shorten_time};
 
-/// List the enrolled robots
+const MAX_CONCURRENT_SITES: usize = 8;
+
+/// List the enrolled robots, with the connection and the backlog of each
 #[derive(clap::Args)]
 #[command(after_help = "Example:\n  cbb robot list --site plant --format json")]
 pub struct ListArguments {
@@ -55,12 +62,52 @@ pub struct RetireArguments {
     name: String,
 }
 
+/// A robot with the fields of its [`cbb_api::workbench::RobotStatus`], which a retired robot lacks.
+#[derive(serde::Serialize)]
+struct ListedRobot {
+    #[serde(flatten)]
+    robot: RobotInfo,
+    connection: Option<String>,
+    backlog_events: Option<u64>,
+    backlog_bytes: Option<u64>,
+}
+
+impl ListedRobot {
+    fn format_row(self) -> [String; 7] {
+        let backlog = self.backlog_events.zip(self.backlog_bytes).map(|(event_count, byte_count)| match event_count {
+            0 => "none".to_owned(),
+            _ => format!("{} events, {}", HumanCount(event_count), DecimalBytes(byte_count)),
+        });
+        let [connection, backlog] = [self.connection, backlog].map(|cell| cell.unwrap_or_else(|| "-".to_owned()));
+        let [name, site, state, enrolled_at, key_id] = format_robot(self.robot);
+        [name, site, state, enrolled_at, key_id, connection, backlog]
+    }
+}
+
 pub async fn run_list(arguments: ListArguments, context: &Context) -> CommandResult {
-    let request = Request::get(ROBOTS_PATH).with_parameter("site", arguments.site);
-    let list: RobotList = context.create_client()?.fetch_json(&request).await?;
+    let client = &context.create_client()?;
+    let list: RobotList = client.fetch_json(&Request::get(ROBOTS_PATH).with_parameter("site", arguments.site)).await?;
+    let fetch_statuses = move |site: String| async move {
+        client.fetch_json::<RobotStatusList>(&Request::get(ROBOT_STATUS_PATH).with_parameter("site", Some(site))).await
+    };
+    let sites: BTreeSet<_> = list.robots.iter().map(|robot| robot.site.clone()).collect();
+    let lists: Vec<_> = stream::iter(sites).map(fetch_statuses).buffered(MAX_CONCURRENT_SITES).try_collect().await?;
+    let statuses: BTreeMap<_, _> = lists.iter().flat_map(|list| &list.robots).map(|it| (&it.name, it)).collect();
+    let robots = list.robots.into_iter().map(|robot| {
+        let status = statuses.get(&robot.name);
+        ListedRobot {
+            connection: status.map(|status| status.connection.clone()),
+            backlog_events: status.and_then(|status| status.backlog_events),
+            backlog_bytes: status.and_then(|status| status.backlog_bytes),
+            robot,
+        }
+    });
     match arguments.format {
-        ListFormat::Json => print_json(&list)?,
-        ListFormat::Table => print_robots(list.robots)?,
+        ListFormat::Json => print_json(&serde_json::json!({ "robots": Vec::from_iter(robots) }))?,
+        ListFormat::Table => print_table(
+            ["ROBOT", "SITE", "STATE", "ENROLLED", "KEY", "CONNECTION", "BACKLOG"],
+            robots.map(ListedRobot::format_row),
+        )?,
     }
     Ok(ExitStatus::Success)
 }
@@ -78,14 +125,12 @@ pub async fn run_retire(RetireArguments { name }: RetireArguments, context: &Con
 }
 
 async fn change_robot(context: &Context, path: &str, request: &impl serde::Serialize) -> CommandResult {
-    print_robots(vec![context.create_client()?.post_json(path, request).await?])?;
+    let robot = context.create_client()?.post_json(path, request).await?;
+    print_table(["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"], [format_robot(robot)].into_iter())?;
     Ok(ExitStatus::Success)
 }
 
-fn print_robots(robots: Vec<RobotInfo>) -> std::io::Result<()> {
-    let format_row = |robot: RobotInfo| {
-        let key_id = robot.keys.last().map(|key| key.id.to_string()).unwrap_or_default();
-        [robot.name, robot.site, robot.state, shorten_time(&robot.enrolled_at), key_id]
-    };
-    print_table(["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"], robots.into_iter().map(format_row))
+fn format_robot(robot: RobotInfo) -> [String; 5] {
+    let key_id = robot.keys.last().map(|key| key.id.to_string()).unwrap_or_default();
+    [robot.name, robot.site, robot.state, shorten_time(&robot.enrolled_at), key_id]
 }

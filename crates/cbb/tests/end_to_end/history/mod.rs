@@ -1,5 +1,6 @@
 //! The cold tier: archiving, retention, holds, scrubbing and restoring.
 
+mod archived_state;
 mod bucket;
 mod damage;
 mod faulty_proxy;

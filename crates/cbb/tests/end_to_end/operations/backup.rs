@@ -49,7 +49,10 @@ async fn sole_surviving_node_restores_the_cluster_with_its_data() {
     for index in 1..3 {
         destroy_node(&cluster, index).await;
     }
-    cluster.run("backup --output backup").await.assert_error(3, "\"node-3\" did not answer");
+    cluster
+        .run("backup --output backup --as-node cluster/node-1/node.toml")
+        .await
+        .assert_error(3, "\"node-3\" did not answer");
     cluster.run(&format_restore(0, "--control-state")).await.assert_error(2, "node-1 is running");
     cluster.nodes.stop_node(0).await.unwrap();
     restore_cluster(&cluster).await;

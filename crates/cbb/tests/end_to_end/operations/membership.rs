@@ -122,3 +122,16 @@ async fn refuses_operations_on_unknown_or_running_nodes() {
     cluster.run("placement --min-shard-load 0").await.assert_error(2, "min_shard_load");
     assert!(list_nodes(&cluster).await.iter().all(|node| node["membership"] == "active"));
 }
+
+#[tokio::test]
+async fn removes_a_node_straight_after_it_is_declared_lost() {
+    let cluster = TestCluster::start_with(4, "").await;
+    cluster.run("robot enroll cart --site plant --robot-dir cart").await.assert_success();
+    let index = list_nodes(&cluster).await.iter().position(|node| node["shard_count"] == 1).unwrap();
+    cluster.nodes.kill_node(index).await.unwrap();
+    for operation in ["declare-lost", "remove"] {
+        cluster.run(&format!("node {operation} node-{}", index + 1)).await.assert_success();
+    }
+    let shard_counts: Vec<_> = list_nodes(&cluster).await.iter().map(|node| node["shard_count"].clone()).collect();
+    assert_eq!(shard_counts, [1, 1, 1]);
+}

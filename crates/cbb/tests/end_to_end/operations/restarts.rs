@@ -4,7 +4,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 
 use super::list_nodes;
 use super::workload::{Workload, query_site};
-use crate::harness::{TestCluster, list_field, wait_until};
+use crate::harness::{TestCluster, list_field};
 
 #[tokio::test]
 async fn rolling_restart_under_load_fails_no_query() {
@@ -67,10 +67,9 @@ async fn cluster_restarts_with_one_node_gone_for_good() {
     workload.check_query(&cluster).await;
     assert!(cluster.run("audit").await.assert_success().stdout.contains("node.declare_lost"));
 
+    cluster.run("node remove node-3").await.assert_error(2, "join a new node first");
     cluster.nodes.add_node().await.unwrap();
-    let remove = wait_until("the lost node is removed", async || {
-        (cluster.run("node remove node-3").await.status == 0).then_some(())
-    });
+    let remove = async { drop(cluster.run("node remove node-3").await.assert_success()) };
     workload.run_with_queries(&cluster, remove).await;
     cluster.run("node safe-to-stop node-1 --wait 2m").await.assert_success();
     cluster.nodes.kill_node(0).await.unwrap();

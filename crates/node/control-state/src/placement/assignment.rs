@@ -25,7 +25,7 @@ impl ControlState {
     }
 
     /// Checks that the nodes that can store `site` span enough failure domains for a shard.
-    pub(crate) fn check_failure_domains(&self, site: &Site) -> Result<(), CommandError> {
+    pub fn check_failure_domains(&self, site: &Site) -> Result<(), CommandError> {
         self.choose_replicas(site).map(|_| ())
     }
 

@@ -7,6 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use cbb_archive::EncryptedObjects;
 use cbb_consensus::Control;
 use cbb_control_state::{AuditHead, ControlState};
 use cbb_crypto::sha256;
@@ -96,6 +97,8 @@ pub(super) struct Copies {
     pub(super) platform: Platform,
     pub(super) mesh: Mesh,
     pub(super) control: Control,
+    /// The shared archive, if there is one.
+    pub(super) archive: Option<Arc<EncryptedObjects>>,
     directory: PathBuf,
     /// The heads of durable copies, until the control state has caught up with them.
     uncommitted_heads: Mutex<BTreeMap<Hash, AuditHead>>,
@@ -104,11 +107,18 @@ pub(super) struct Copies {
 }
 
 impl Copies {
-    pub(super) fn start(platform: Platform, mesh: Mesh, control: Control, directory: PathBuf) -> Arc<Self> {
+    pub(super) fn start(
+        platform: Platform,
+        mesh: Mesh,
+        control: Control,
+        directory: PathBuf,
+        archive: Option<Arc<EncryptedObjects>>,
+    ) -> Arc<Self> {
         let copies = Arc::new(Self {
             platform,
             mesh,
             control,
+            archive,
             directory,
             uncommitted_heads: Mutex::default(),
             replacement_lock: Default::default(),
@@ -220,16 +230,26 @@ impl Copies {
             let Ok(bytes) = self.mesh.call(node, &ReadChain(head.chain), CALL_TIMEOUT).await else {
                 continue;
             };
-            let verified = self.verify_copy(head.chain, bytes.clone(), class).await;
-            let bytes = bytes.slice(..verified.head.byte_count as usize);
-            if verified.contains_head(head) {
-                return (verified, bytes);
-            }
-            // A copy as long as `head` that does not contain it was rewritten with a node's key.
-            if (best.0.head.entry_count..head.entry_count).contains(&verified.head.entry_count) {
-                best = (verified, bytes);
+            best = self.choose_copy(head, best, bytes, class).await;
+            if best.0.contains_head(head) {
+                break;
             }
         }
         best
+    }
+
+    /// Returns the authentic part of `bytes` if it comes closer to `head` than `best` does, and otherwise `best`.
+    pub(super) async fn choose_copy(
+        &self,
+        head: &AuditHead,
+        best: (VerifiedChain, Bytes),
+        bytes: Bytes,
+        class: WorkClass,
+    ) -> (VerifiedChain, Bytes) {
+        let verified = self.verify_copy(head.chain, bytes.clone(), class).await;
+        let bytes = bytes.slice(..verified.head.byte_count as usize);
+        // A copy as long as `head` that does not contain it was rewritten with a node's key.
+        let is_longer_prefix = (best.0.head.entry_count..head.entry_count).contains(&verified.head.entry_count);
+        if is_longer_prefix || verified.contains_head(head) { (verified, bytes) } else { best }
     }
 }

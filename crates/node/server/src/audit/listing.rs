@@ -8,8 +8,8 @@ use std::time::Duration;
 use cbb_api::audit::{AuditEntryInfo, AuditList};
 use cbb_api::window::format_time;
 use cbb_consensus::ControlError;
-use cbb_control_state::{AuditHead, ControlState};
-use cbb_format::{Hash, NodeId};
+use cbb_control_state::{AuditHead, ControlState, StateArchive};
+use cbb_format::{FindingKind, Hash, NodeId};
 use cbb_platform::WorkClass;
 use futures::future::join_all;
 use tokio::time::{Instant, sleep};
@@ -19,6 +19,8 @@ use super::copies::{CALL_TIMEOUT, Copies, ListUncommittedHeads};
 
 const ELECTION_TIMEOUT: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
+/// An entry of this age is in a committed head, also if that took an election.
+const COMMIT_DELAY_NS: i64 = ELECTION_TIMEOUT.as_nanos() as i64;
 
 /// Selects entries of the audit log.
 #[derive(Clone, Debug)]
@@ -113,12 +115,36 @@ async fn gather_heads(copies: &Copies, problems: &mut Vec<String>) -> Vec<AuditH
     heads.into_values().collect()
 }
 
+/// Describes the parts of `times` for which the control state may have lost heads, so that no chain shows the loss.
+fn list_lost_spans(state: &ControlState, times: &RangeInclusive<i64>) -> Vec<String> {
+    let mut problems = Vec::new();
+    for restoration in &state.restorations {
+        let start = restoration.backup_time.saturating_sub(COMMIT_DELAY_NS);
+        if start <= *times.end() && *times.start() <= restoration.time {
+            let (start, end) = (format_time(start), format_time(restoration.time));
+            problems.push(format!("the cluster was restored, so entries from {start} to {end} may be missing"));
+        }
+    }
+    let refusals = state.findings.iter().filter(|record| record.finding.kind == FindingKind::WitnessRefusal);
+    let latest_refusal = refusals.map(|record| &record.finding).max_by_key(|finding| finding.reported_at);
+    if let Some(refusal) = latest_refusal.filter(|finding| *times.start() <= finding.reported_at) {
+        problems.push(format!(
+            "entries before {} may have been rolled back, because {}",
+            format_time(refusal.reported_at),
+            refusal.detail
+        ));
+    }
+    problems.extend(state.state_archive.is_rolled_back.then(|| StateArchive::ROLLBACK_MESSAGE.to_owned()));
+    problems
+}
+
 pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditList {
     let mut problems = Vec::new();
     let mut heads = gather_heads(copies, &mut problems).await;
     heads.retain(|head| head.min_time <= *query.times.end() && *query.times.start() <= head.max_time);
     heads.sort_by_key(|head| Reverse(head.max_time));
     let state = copies.control.get_state();
+    problems.extend(list_lost_spans(&state, &query.times));
     let mut newest = BTreeMap::new();
     let mut truncated = false;
     for head in heads {
@@ -127,7 +153,7 @@ pub(super) async fn list_entries(copies: &Copies, query: &AuditQuery) -> AuditLi
             truncated = true;
             break;
         }
-        let (verified, _) = copies.fetch_best_copy(&head, WorkClass::Query).await;
+        let (verified, _) = copies.fetch_any_copy(&head, WorkClass::Query).await;
         let committed_head = state.access.audit_heads.get(&head.chain);
         if !verified.contains_head(&head) || !committed_head.is_none_or(|committed| verified.contains_head(committed)) {
             problems.push(format!(

@@ -5,6 +5,7 @@
 //! node with an old disk cannot fork one. Three nodes keep each chain, and its
 //! head is committed to the control state, which makes truncation evident.
 
+mod archived;
 mod chain;
 mod copies;
 mod listing;
@@ -14,12 +15,15 @@ mod writer;
 use std::path::PathBuf;
 use std::sync::Arc;
 
+use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::Control;
+use cbb_control_state::ControlState;
 use cbb_format::SigningKey;
 use cbb_platform::{Platform, TaskGroup};
 use cbb_protocol::Mesh;
 use tokio::sync::{mpsc, oneshot};
 
+pub(crate) use archived::ArchivedLengths;
 pub use chain::Act;
 use copies::Copies;
 pub use listing::AuditQuery;
@@ -58,10 +62,11 @@ impl AuditLog {
         mesh: Mesh,
         control: Control,
         directory: PathBuf,
+        archive: Option<Arc<EncryptedObjects>>,
         key: SigningKey,
         tasks: &TaskGroup,
     ) -> Self {
-        let copies = Copies::start(platform, mesh, control, directory);
+        let copies = Copies::start(platform, mesh, control, directory, archive);
         let (queue, receiver) = mpsc::channel(MAX_QUEUED_ACTS);
         tasks.spawn(writer::write_acts(copies.clone(), key, receiver));
         tasks.spawn(repair::commit_heads(copies.clone()));
@@ -80,6 +85,15 @@ impl AuditLog {
         let (reply, result) = oneshot::channel();
         self.queue.try_send(QueuedAct { act, reply }).map_err(|_| AuditError::Overloaded)?;
         result.await.map_err(|_| AuditError::Overloaded)?
+    }
+
+    /// Archives the entries that `state` has committed beyond `lengths`, and updates `lengths`.
+    pub(crate) async fn archive_chains(
+        &self,
+        state: &ControlState,
+        lengths: &mut ArchivedLengths,
+    ) -> Result<(), ArchiveError> {
+        self.copies.archive_chains(state, lengths).await
     }
 
     /// Gathers, verifies and returns the entries that `query` selects.

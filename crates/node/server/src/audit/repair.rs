@@ -18,6 +18,8 @@ const COMMIT_INTERVAL: Duration = Duration::from_secs(1);
 const REPAIR_INTERVAL: Duration = Duration::from_secs(2);
 /// The pause after each verified chain, which keeps a pass over a long history light.
 const VERIFICATION_PAUSE: Duration = Duration::from_millis(100);
+/// A chain that no node has is sought in the archive once in this many passes.
+const PASSES_PER_ARCHIVE_READ: u64 = 64;
 
 /// Proposes the heads of this node's copies, also those of a writer that has died.
 pub(super) async fn commit_heads(copies: Arc<Copies>) {
@@ -75,7 +77,7 @@ async fn replicate_head(copies: &Copies, head: &AuditHead) -> bool {
 /// Verifies each chain that this node should keep once per process, and then follows its growth.
 pub(super) async fn repair_copies(copies: Arc<Copies>) {
     let mut intact_lengths: BTreeMap<Hash, u64> = BTreeMap::new();
-    loop {
+    for pass_index in 0u64.. {
         let state = copies.control.get_state();
         for head in state.access.audit_heads.values() {
             let intact_length = intact_lengths.get(&head.chain).copied();
@@ -92,7 +94,7 @@ pub(super) async fn repair_copies(copies: Arc<Copies>) {
                 continue;
             }
             let has_grown = intact_length.is_some() && copies.get_local_length(head.chain).await >= head.byte_count;
-            if has_grown || repair_copy(&copies, head).await {
+            if has_grown || repair_copy(&copies, head, pass_index.is_multiple_of(PASSES_PER_ARCHIVE_READ)).await {
                 intact_lengths.insert(head.chain, head.byte_count);
             }
         }
@@ -101,7 +103,7 @@ pub(super) async fn repair_copies(copies: Arc<Copies>) {
 }
 
 /// Returns whether the local copy reaches `head`, after fetching it if it did not.
-async fn repair_copy(copies: &Copies, head: &AuditHead) -> bool {
+async fn repair_copy(copies: &Copies, head: &AuditHead, reads_archive: bool) -> bool {
     sleep(VERIFICATION_PAUSE).await;
     let observed_length = copies.get_local_length(head.chain).await;
     let bytes = copies.read_local_copy(head.chain).await;
@@ -113,7 +115,10 @@ async fn repair_copy(copies: &Copies, head: &AuditHead) -> bool {
     if observed_length >= head.byte_count {
         report_damage(copies, head, local.head.entry_count).await;
     }
-    let (fetched, bytes) = copies.fetch_best_copy(head, WorkClass::Background).await;
+    let (fetched, bytes) = match reads_archive {
+        true => copies.fetch_any_copy(head, WorkClass::Background).await,
+        false => copies.fetch_best_copy(head, WorkClass::Background).await,
+    };
     if !fetched.contains_head(head) {
         return false;
     }

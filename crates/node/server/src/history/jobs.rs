@@ -17,6 +17,7 @@ use tokio::time::Instant;
 
 use super::{RuleChoice, plan_retention};
 use crate::Node;
+use crate::operations::archived_state::archive_state;
 
 const MAX_REMEMBERED_JOBS: usize = 64;
 const MAX_RUNNING_JOBS: usize = 4;
@@ -114,6 +115,9 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
         JobKind::Scrub => return run_scrub(node, status).await,
         JobKind::ReleaseCopies => return archive.release_copies().await,
         JobKind::Archive { min_age_seconds } => {
+            if node.control.is_leader() {
+                archive_state(node, node.control.get_state().state_archive.changed_version).await?;
+            }
             let min_age = min_age_seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64);
             let received_before = match min_age {
                 0 => i64::MAX,

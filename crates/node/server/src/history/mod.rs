@@ -6,7 +6,7 @@ pub(crate) mod jobs;
 
 use std::sync::{Arc, OnceLock, Weak};
 
-use cbb_archive::{Archive, ArchiveError, Cluster, ExpiryBatch, RetentionPlan, ShardView};
+use cbb_archive::{Archive, ArchiveError, Cluster, EncryptedObjects, ExpiryBatch, RetentionPlan, ShardView};
 use cbb_consensus::Control;
 use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
 use cbb_format::codec::compute_checksum;
@@ -19,6 +19,7 @@ pub(crate) use holds::convert_hold;
 
 use crate::Node;
 use crate::config::NodeConfig;
+use crate::operations::archived_state::{StateArchiver, archive_state};
 
 /// Scheduled retention waits this long after a restore, which has lost the holds since its backup.
 const RESTORE_GRACE_NS: i64 = 7 * 86_400 * NANOSECONDS_PER_SECOND;
@@ -28,6 +29,7 @@ pub struct History {
     /// The cold tier.
     pub archive: Archive,
     pub(crate) jobs: jobs::JobTable,
+    pub(crate) state_archiver: StateArchiver,
     cluster: Arc<NodeCluster>,
 }
 
@@ -41,15 +43,18 @@ impl History {
     ) -> Result<Self, ArchiveError> {
         let fleet = control.get_state().fleet.clone();
         let cluster = Arc::new(NodeCluster { control: control.clone(), node: OnceLock::new() });
+        let (backend, states) = (config.archive.create_backend(&config.data_directory, fleet.id)?, control.subscribe());
+        let get_archive_id = move || states.borrow().archive_id;
+        let objects = EncryptedObjects::new(platform.clone(), backend.clone(), &fleet.secret_seed, get_archive_id);
         let archive = Archive::start(
             platform.clone(),
             store.clone(),
             cluster.clone(),
-            config.archive.create_backend(&config.data_directory, fleet.id)?,
+            backend,
             fleet.get_digest_secret(),
             config.archive.to_options(),
         )?;
-        Ok(Self { archive, jobs: jobs::JobTable::default(), cluster })
+        Ok(Self { archive, jobs: jobs::JobTable::default(), state_archiver: StateArchiver::new(objects), cluster })
     }
 }
 
@@ -108,6 +113,15 @@ impl Cluster for NodeCluster {
     fn list_restored_shards(&self) -> Option<Vec<ShardId>> {
         let state = self.control.get_state();
         (!state.restorations.is_empty()).then(|| state.shards.iter().map(|shard| shard.id).collect())
+    }
+
+    fn get_restoration_id(&self) -> Option<u64> {
+        self.control.get_state().restorations.last().map(|restoration| restoration.id)
+    }
+
+    async fn archive_registry(&self) -> Result<(), ArchiveError> {
+        let node = self.get_node().map_err(ArchiveError::ControlState)?;
+        archive_state(&node, self.control.get_state().registry_version).await.map(drop)
     }
 
     fn get_confirmed_time(&self) -> Option<Timestamp> {

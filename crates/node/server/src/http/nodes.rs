@@ -130,18 +130,26 @@ async fn replace_authority(state: &AppState) -> Result<(), HttpError> {
 }
 
 /// The registry refuses to remove a replica. This adds what only the running node knows.
-async fn check_removable(state: &AppState, registry: &ControlState, node: &Node) -> Result<(), CommandError> {
-    let name = &node.name;
+async fn check_removable(state: &AppState, registry: &ControlState, node: &Node) -> Result<(), HttpError> {
+    let (name, shard_count) = (&node.name, registry.shards.iter_node(node.id).count());
+    if shard_count > 0 && state.node.control.is_declared_lost(node.id) {
+        for site in registry.shards.iter_node(node.id).filter_map(|shard| registry.sites.get(shard.site)) {
+            registry.check_failure_domains(site).map_err(|cause| {
+                CommandError::Conflict(format!("the shards of node {name} cannot move; join a new node first: {cause}"))
+            })?;
+        }
+        return Err(HttpError::unavailable(format!("{shard_count} shard(s) of node {name} are still moving")));
+    }
     let is_voter = state.node.control.get_status().voters.contains(&node.id);
     let message = match fetch_health(&state.node, [node.id]).await.remove(&node.id) {
-        _ if registry.shards.iter_node(node.id).next().is_some() => return Ok(()),
+        _ if shard_count > 0 => return Ok(()),
         Some(health) if health.foreign_robot_count > 0 => {
             format!("node {name} has not yet handed over the data of {} robot(s)", health.foreign_robot_count)
         }
         Some(_) if is_voter => format!("node {name} still votes in the control plane"),
         _ => return Ok(()),
     };
-    Err(CommandError::Conflict(format!("{message}; `cbb node drain` waits for that")))
+    Err(CommandError::Conflict(format!("{message}; `cbb node drain` waits for that")).into())
 }
 
 /// Changes the addresses, the failure domain or the labels of a node.

@@ -6,15 +6,17 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::nodes::{CertificateAuthority, Membership};
+use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_consensus::ControlError;
 use cbb_control_state::{Command, CommandError, ControlState, Restoration, Version1State};
 use cbb_crypto::sha256;
-use cbb_format::{Hash, NodeId, SigningKey};
+use cbb_format::{Hash, NodeId, PublicKey, SigningKey};
 use cbb_platform::{Platform, WorkClass};
 use cbb_protocol::{MeshLane, Rpc};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
+use super::archived_state::{ArchivedState, list_copies};
 use crate::config::NodeConfig;
 use crate::identity::list_seeds;
 use crate::{Node, NodeIdentity};
@@ -55,6 +57,9 @@ pub enum BackupError {
         /// The cause.
         cause: std::io::Error,
     },
+    /// The archive could not be read.
+    #[error("{0}. If the archive is lost too, restore with a node.toml that has no archive")]
+    Archive(#[from] ArchiveError),
     /// The control state could not be written.
     #[error(transparent)]
     Control(#[from] ControlError),
@@ -75,6 +80,12 @@ impl Rpc for ReadKeys {
     type Response = Result<NodeKeys, String>;
 }
 
+impl NodeKeys {
+    fn get_public_key(&self) -> PublicKey {
+        SigningKey::from_seed(self.key_seed.0).get_public_key()
+    }
+}
+
 pub(super) fn register_handler(node: &Arc<Node>) {
     super::register(node, |node, ReadKeys| async move {
         let identity = node.identity.get();
@@ -85,7 +96,7 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 /// Everything but the recorded data that a cluster needs to start again. It holds secrets.
 #[derive(Serialize, Deserialize)]
 pub struct Backup {
-    /// When it was taken.
+    /// When `state` was the latest.
     pub time: i64,
     /// Whether a Raft majority confirmed that `state` was the latest.
     pub is_confirmed: bool,
@@ -99,8 +110,7 @@ pub struct Backup {
 }
 
 /// Returns the contents of a backup file. It works without a Raft majority.
-pub(crate) async fn create_backup(node: &Node) -> Result<Vec<u8>, CommandError> {
-    let is_confirmed = node.control.confirm_version().await.is_ok();
+pub(crate) async fn create_backup(node: &Node, is_confirmed: bool) -> Result<Vec<u8>, CommandError> {
     let state = node.control.get_state();
     let mut backup = Backup {
         time: node.get_wall_time(),
@@ -116,18 +126,78 @@ pub(crate) async fn create_backup(node: &Node) -> Result<Vec<u8>, CommandError> 
             backup.unreachable_nodes.push(member.name.clone());
             NodeKeys { key_seed: Hash(node.platform.generate_random()), other_key_seeds: Vec::new() }
         });
-        // Announcing the key, if it is new, keeps the old one valid in case the node survives.
-        let public_key = SigningKey::from_seed(keys.key_seed.0).get_public_key();
-        if public_key != member.key.public_key {
-            let announcement = Command::AnnounceNodeKey { node: member.id, public_key, time: backup.time };
-            backup.state.apply_at(state.version, announcement)?;
-        }
-        backup.keys.insert(member.id, keys);
+        backup.insert_keys(member, keys)?;
     }
     Ok(node.platform.run_blocking(WorkClass::Query, move || backup.encode()).await)
 }
 
 impl Backup {
+    /// Announces the key of `member` if it is new, which keeps the old one valid in case the node survives.
+    fn insert_keys(&mut self, member: &cbb_control_state::Node, keys: NodeKeys) -> Result<(), CommandError> {
+        let public_key = keys.get_public_key();
+        if public_key != member.key.public_key {
+            let announcement = Command::AnnounceNodeKey { node: member.id, public_key, time: self.time };
+            self.state.apply_at(self.state.version, announcement)?;
+        }
+        self.keys.insert(member.id, keys);
+        Ok(())
+    }
+
+    /// Takes the latest intact control state from the archive that `config` names, if it is later
+    /// than the backup's. Returns the paths of the later copies that are damaged.
+    pub async fn update_from_archive(
+        &mut self,
+        platform: &Platform,
+        config: &NodeConfig,
+    ) -> Result<Vec<String>, BackupError> {
+        let (fleet, archive_id) = (self.state.fleet.clone(), self.state.archive_id);
+        let backend = config.archive.create_backend(&config.data_directory, fleet.id)?;
+        let Some(objects) = EncryptedObjects::new(platform.clone(), backend, &fleet.secret_seed, move || archive_id)
+        else {
+            return Ok(Vec::new());
+        };
+        let get_position = |state: &ControlState| (state.state_archive.reserved_number, state.version);
+        let (mut damaged_paths, mut highest_number) = (Vec::new(), self.state.state_archive.reserved_number);
+        for (number, path) in list_copies(&objects).await?.into_iter().rev() {
+            highest_number = highest_number.max(number);
+            match ArchivedState::read(&objects, &path).await? {
+                None => damaged_paths.push(path),
+                Some(copy) if get_position(&copy.state) <= get_position(&self.state) => break,
+                Some(copy) => {
+                    self.replace_state(copy)?;
+                    break;
+                }
+            }
+        }
+        self.state.state_archive.reserved_number = highest_number;
+        Ok(damaged_paths)
+    }
+
+    fn replace_state(&mut self, ArchivedState { time, mut state, .. }: ArchivedState) -> Result<(), CommandError> {
+        state.rewind_log(&self.state);
+        (self.time, self.state) = (time, state);
+        // The archive has no node's key. Each machine derives the same new one for a node that has
+        // joined or replaced its key since the backup.
+        let secret = postcard::to_stdvec(&self.keys).expect("serialization to a Vec cannot fail");
+        for member in self.state.nodes.clone().iter_members() {
+            let is_valid = |key| [&member.key].into_iter().chain(&member.next_key).any(|valid| valid.public_key == key);
+            let keys = match self.keys.remove(&member.id) {
+                Some(keys) if is_valid(keys.get_public_key()) => keys,
+                keys => NodeKeys {
+                    key_seed: sha256(&[
+                        b"cbb restored node key v1\0",
+                        &secret,
+                        member.key.public_key.to_string().as_bytes(),
+                    ]),
+                    other_key_seeds: keys
+                        .map_or_else(Vec::new, |keys| [keys.other_key_seeds, vec![keys.key_seed]].concat()),
+                },
+            };
+            self.insert_keys(member, keys)?;
+        }
+        Ok(())
+    }
+
     fn encode(&self) -> Vec<u8> {
         let body = postcard::to_stdvec(self).expect("serialization to a Vec cannot fail");
         [HEADER.as_bytes(), &sha256(&[&body]).0, &body].concat()

@@ -1,5 +1,6 @@
 //! What operators do to nodes: health checks, key rotation, backup and restore.
 
+pub(crate) mod archived_state;
 pub mod backup;
 pub(crate) mod health;
 pub(crate) mod key_rotation;
@@ -17,6 +18,9 @@ pub(crate) fn start(node: &Arc<Node>) {
     health::register_handler(node);
     backup::register_handler(node);
     key_rotation::start(node);
+    if node.history.archive.is_shared() {
+        node.tasks.spawn(archived_state::archive_changes(Arc::downgrade(node)));
+    }
     node.tasks.spawn(load_measurement::report_loads(node.control.clone(), node.store.clone(), node.replica.clone()));
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_api::status::{ClusterStatus, MemberStatus, MissingCopies, NodeState, NodeStatus, SiteStatus};
-use cbb_control_state::{ControlState, Site};
+use cbb_control_state::{ControlState, Site, StateArchive};
 use cbb_evidence::SiteScope;
 use cbb_format::{NANOSECONDS_PER_SECOND, RobotId};
 use cbb_protocol::{MeshLane, Rpc};
@@ -21,6 +21,8 @@ use crate::http::scope::contains_finding;
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
 const MAX_LISTED_OFFLINE_ROBOTS: usize = 10;
 const REQUIRED_DOMAIN_COUNT: usize = 3;
+/// One or two machines that are switched off are no outage.
+const MIN_OFFLINE_ROBOTS_OF_OUTAGE: usize = 3;
 const LOW_DAYS_UNTIL_FULL: f64 = 7.0;
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -81,8 +83,27 @@ fn count_findings(state: &ControlState, scope: &SiteScope) -> BTreeMap<String, u
     totals.into_iter().map(|(kind, count)| (format_finding_kind(kind), count)).collect()
 }
 
-fn list_problems(node: &Node, members: &[MemberStatus]) -> Vec<String> {
-    let mut problems = Vec::new();
+/// Names the sites where most robots are offline or, if there is none, the fleet if that holds for it.
+fn list_robot_outages(sites: &[SiteStatus]) -> Vec<String> {
+    let describe = |subject: &str, offline_count: usize, robot_count: usize| {
+        (offline_count >= MIN_OFFLINE_ROBOTS_OF_OUTAGE && 2 * offline_count > robot_count)
+            .then(|| format!("{offline_count} of {robot_count} robots of {subject} are offline"))
+    };
+    let describe_site =
+        |site: &SiteStatus| describe(&format!("site {}", site.name), site.offline_robot_count, site.robot_count);
+    let mut problems: Vec<_> = sites.iter().filter_map(describe_site).collect();
+    if problems.is_empty() {
+        let offline_count = sites.iter().map(|site| site.offline_robot_count).sum();
+        problems.extend(describe("all sites", offline_count, sites.iter().map(|site| site.robot_count).sum()));
+    }
+    problems
+}
+
+fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) -> Vec<String> {
+    let mut problems = list_robot_outages(sites);
+    if node.control.get_state().state_archive.is_rolled_back {
+        problems.push(StateArchive::ROLLBACK_MESSAGE.to_owned());
+    }
     let domain_count = BTreeSet::from_iter(members.iter().map(|member| &member.failure_domain)).len();
     if domain_count < REQUIRED_DOMAIN_COUNT {
         problems.push(format!(
@@ -132,11 +153,12 @@ pub(crate) async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> Cl
     let backlog_bytes: f64 = backlogs.values().map(|backlog| backlog.bytes as f64).sum();
     let backlog_rate: f64 = details().map(|details| details.backlog_bytes_per_second).sum();
     let sites = state.sites.iter().filter(|site| scope.contains(&site.name));
+    let sites: Vec<_> = sites.map(|site| summarize_site(&state, site, &backlogs)).collect();
     let checkpoint_time = state.transparency.rounds.get_latest().map(|round| round.time_ns);
     ClusterStatus {
         fleet: state.fleet.name.clone(),
-        problems: list_problems(node, &nodes),
-        sites: sites.map(|site| summarize_site(&state, site, &backlogs)).collect(),
+        problems: list_problems(node, &nodes, &sites),
+        sites,
         live_events_per_second: details().map(|details| details.live_events_per_second).sum(),
         missing_copies: MissingCopies {
             segment_count: missing_copies().map(|missing| missing.segment_count).sum(),

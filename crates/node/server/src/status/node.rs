@@ -30,6 +30,11 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
         (!replica.is_time_confirmed, "no other node confirms its clock, so it issues no time"),
         (process::get_panic_count() > 0, "a task has panicked; read its log, and restart it"),
     ];
+    let state_archive_error = node.history.state_archiver.get_last_error();
+    let problems = (conditions.iter().filter(|(holds, _)| *holds).map(|(_, text)| (*text).to_owned()))
+        .chain(archive_problem)
+        .chain(state_archive_error.map(|error| format!("a restore would lose the latest changes: {error}")))
+        .chain(node.transparency.list_attestation_failures());
     let (samples, stats) = (&node.samples, node.replica.get_stats());
     let growth_bytes_per_day = samples.stored_bytes.compute_rate(store.stored_bytes) * SECONDS_PER_DAY;
     let stitching = node.stitcher.get_status();
@@ -55,11 +60,6 @@ pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
         unstitched_events: stitching.unstitched_entry_count,
         unlogged_events: node.transparency.count_unlogged_entries(),
         missing_copies: None,
-        problems: conditions
-            .iter()
-            .filter(|(holds, _)| *holds)
-            .map(|(_, text)| (*text).to_owned())
-            .chain(archive_problem)
-            .collect(),
+        problems: problems.collect(),
     }
 }

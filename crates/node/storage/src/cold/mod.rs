@@ -73,6 +73,9 @@ pub trait ColdTier: Send + Sync {
     /// Tries to repair the shared `object`, and reports the result.
     async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport;
 
+    /// Whether the store has a position in the catalogue that is still valid.
+    fn has_imported_catalog(&self) -> bool;
+
     /// Imports the new catalogue entries, and all entries of the shards of `restarted_robots`.
     async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError>;
 }
@@ -139,7 +142,7 @@ impl Store {
             };
             archived.iter().filter(is_lacking).map(|(stream, _)| stream.robot).collect()
         };
-        if self.get_import_checkpoint().position.is_none() || !list_lacking_robots().is_empty() {
+        if !tier.has_imported_catalog() || !list_lacking_robots().is_empty() {
             tier.import_catalog(&[]).await?;
         }
         match list_lacking_robots() {

@@ -1,0 +1,159 @@
+//! The control state and the audit log after a restore or a rollback.
+
+use super::formats::copy_files;
+use super::*;
+use crate::harness::list_field;
+use crate::operations::backup::{destroy_node, restore_cluster};
+use crate::robot_session::enroll_robot;
+use crate::transparency::{start_witness, wait_for_attestation};
+
+async fn list_audit_entries(cluster: &TestCluster) -> Value {
+    serde_json::from_str::<Value>(&cluster.run("audit --format json").await.stdout).unwrap()["entries"].take()
+}
+
+async fn wait_until_audit_committed(cluster: &TestCluster) -> Vec<Value> {
+    let list_committed = async || {
+        let entries = list_audit_entries(cluster).await.as_array().unwrap().clone();
+        entries.iter().all(|entry| entry["committed"] == true).then_some(entries)
+    };
+    wait_until("every audit entry is committed", list_committed).await
+}
+
+/// Returns the archived copies of the control state, oldest first.
+fn list_state_copies(cluster: &TestCluster) -> Vec<PathBuf> {
+    let mut paths: Vec<_> = find_files(cluster, "/control/0").into_iter().map(|(_, path)| path).collect();
+    paths.retain(|path| !path.to_str().unwrap().contains('#'));
+    paths.sort();
+    paths
+}
+
+async fn save_data_directories(cluster: &TestCluster) {
+    restart_nodes(cluster, |directory| copy_files(directory, &directory.with_extension("old"))).await;
+}
+
+async fn roll_back_data_directories(cluster: &TestCluster) {
+    let roll_back = |directory: &Path| {
+        std::fs::remove_dir_all(directory).unwrap();
+        std::fs::rename(directory.with_extension("old"), directory).unwrap();
+    };
+    restart_nodes(cluster, roll_back).await;
+}
+
+#[tokio::test]
+async fn restore_recovers_robots_holds_revocations_and_audit_entries_since_the_backup() {
+    let cluster = TestCluster::start_with(3, DIRECTORY_ARCHIVE).await;
+    cluster.run("token create alice --role auditor --output alice.toml").await.assert_success();
+    cluster.run("backup --output backup").await.assert_success();
+    enroll_robot(&cluster, "cart").await;
+    let incident = Incident::record(&cluster, &create_events("brake")).await;
+    cluster.run(&format!("hold create secret-claim {}", incident.selection)).await.assert_success();
+    let tokens = cluster.run("token list --format json").await.parse_json()["tokens"].take();
+    let alice = tokens.as_array().unwrap().iter().find(|token| token["name"] == "alice").unwrap();
+    cluster.run(&format!("token revoke {}", alice["id"].as_str().unwrap())).await.assert_success();
+    cluster.run("node rotate-key node-2").await.assert_success();
+    let entries = wait_until_audit_committed(&cluster).await;
+    archive_everything(&cluster).await;
+    // The leader archives a change by itself. The restore must then skip that copy, which is damaged.
+    let intact_copy = list_state_copies(&cluster).pop();
+    cluster.run("site create depot").await.assert_success();
+    wait_until("the site is archived", async || (list_state_copies(&cluster).pop() > intact_copy).then_some(())).await;
+
+    for index in 0..3 {
+        destroy_node(&cluster, index).await;
+    }
+    std::fs::write(list_state_copies(&cluster).pop().unwrap(), "damaged").unwrap();
+    let backup = cbb_server::operations::backup::Backup::decode(&std::fs::read(cluster.get_path("backup")).unwrap());
+    let secret = backup.unwrap().state.fleet.secret_seed;
+    for (_, path) in [find_files(&cluster, "/control/"), find_files(&cluster, "/audit/")].concat() {
+        let bytes = std::fs::read(&path).unwrap();
+        let contains = |text: &[u8]| memchr::memmem::find(&bytes, text).is_some();
+        assert!(!contains(&secret) && !contains(b"secret-claim") && !contains(b"\x28\xb5\x2f\xfd"), "{path:?}");
+    }
+    restore_cluster(&cluster).await;
+
+    let restored_entries = list_audit_entries(&cluster).await;
+    assert_eq!(restored_entries.as_array().unwrap()[..entries.len()], entries);
+    let output = cluster.run("audit").await.assert_error(3, "the cluster was restored");
+    assert_eq!(output.stderr.matches("incomplete:").count(), 1, "{output:?}");
+    cluster.run(&format!("audit --from {}", Timestamp::now())).await.assert_success();
+    cluster.run("audit --config alice.toml").await.assert_error(1, "revoked");
+    assert!(cluster.run("hold list").await.assert_success().stdout.contains("secret-claim"));
+    record_with(&cluster, "cart", "", &[]).await;
+    wait_until_logged(&cluster, &incident.selection).await;
+    incident.assert_unchanged(&cluster).await;
+    archive_everything(&cluster).await;
+}
+
+#[tokio::test]
+async fn archives_no_record_until_the_archive_has_its_robot() {
+    let cluster = TestCluster::start_with(3, DIRECTORY_ARCHIVE).await;
+    let copy = wait_until("the state is archived", async || list_state_copies(&cluster).pop()).await;
+    let directory = copy.parent().unwrap();
+    let block_directory = |_: &Path| {
+        _ = std::fs::remove_dir_all(directory);
+        std::fs::write(directory, "").unwrap();
+    };
+    restart_nodes(&cluster, block_directory).await;
+    enroll_robot(&cluster, "cart").await;
+    record_with(&cluster, "cart", "", &create_events("brake")).await;
+    assert_ne!(cluster.run("archive run --all").await.status, 0);
+    assert_eq!(find_files(&cluster, "/objects/"), []);
+    let is_reported = async || cluster.run("status").await.stdout.contains("a restore would lose").then_some(());
+    wait_until("the status has the problem", is_reported).await;
+
+    std::fs::remove_file(directory).unwrap();
+    archive_everything(&cluster).await;
+    assert!(!list_state_copies(&cluster).is_empty());
+}
+
+#[tokio::test]
+async fn rollback_behind_the_archive_is_reported_and_a_restore_undoes_it() {
+    let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["door"]).await;
+    save_data_directories(&cluster).await;
+    enroll_robot(&cluster, "cart").await;
+    let incident = Incident::record(&cluster, &create_events("brake")).await;
+    wait_until_audit_committed(&cluster).await;
+    archive_everything(&cluster).await;
+    roll_back_data_directories(&cluster).await;
+
+    let is_reported = async || cluster.run("status").await.stdout.contains("rolled back").then_some(());
+    wait_until("the status has the problem", is_reported).await;
+    cluster.run("audit").await.assert_error(3, "rolled back");
+    cluster.run("robot enroll lift --site plant --robot-dir lift").await.assert_error(2, "rolled back");
+    assert_ne!(cluster.run("archive run --all").await.status, 0);
+    assert_eq!(run_query(&cluster, &incident.selection.replace("--robot cart", "")).await["registry_confirmed"], false);
+    assert_eq!(list_finding_kinds(&cluster).await, ["recorder_loss"]);
+
+    cluster.run("backup --output backup").await.assert_success();
+    cluster.nodes.stop().await.unwrap();
+    restore_cluster(&cluster).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    wait_until_logged(&cluster, &incident.selection).await;
+    incident.assert_unchanged(&cluster).await;
+    assert!(list_field(&list_audit_entries(&cluster).await, "action").contains(&"export"));
+    enroll_robot(&cluster, "lift").await;
+}
+
+#[tokio::test]
+async fn witness_reveals_the_rollback_of_an_idle_cluster_without_an_archive() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let _witness = start_witness(&cluster, "insurer").await;
+    wait_until_audit_committed(&cluster).await;
+    wait_for_attestation(&cluster, "witnessed_size").await;
+    save_data_directories(&cluster).await;
+    // More entries than the rolled-back log can gain from its rosters.
+    for index in 0..5 {
+        cluster.run(&format!("token create user-{index} --role auditor")).await.assert_success();
+        wait_until_audit_committed(&cluster).await;
+    }
+    wait_for_attestation(&cluster, "witnessed_size").await;
+    cluster.run("audit").await.assert_success();
+    roll_back_data_directories(&cluster).await;
+
+    let is_refused = async || {
+        let output = cluster.run("status --check").await;
+        (output.status == 3 && output.stdout.contains("refuses the log")).then_some(())
+    };
+    wait_until("the witness refuses", is_refused).await;
+    cluster.run("audit").await.assert_error(3, "may have been rolled back");
+}

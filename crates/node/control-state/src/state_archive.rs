@@ -1,0 +1,41 @@
+//! What the control state knows about its own copies in the archive.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{Command, CommandError, TransparencyCommand};
+
+/// The progress of archiving the control state.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StateArchive {
+    /// The number of the latest copy, which is committed before the copy is written. An archive with
+    /// a higher number therefore proves that the nodes have lost committed state.
+    pub reserved_number: u64,
+    /// The last version with a change that a restore must not lose.
+    pub changed_version: u64,
+    /// Whether the archive has been found with a higher number. Only a restore clears it.
+    pub is_rolled_back: bool,
+}
+
+impl StateArchive {
+    /// Says what [`Self::is_rolled_back`] means to an operator.
+    pub const ROLLBACK_MESSAGE: &str = "the nodes' data directories were rolled back: the archive has a later \
+        control state. Robots, holds, revocations and audit entries may be missing until `cbb restore` recovers them";
+
+    /// Notes that `command` is applied as part of `version`, or refuses it.
+    pub(crate) fn admit_command(&mut self, command: &Command, version: u64) -> Result<(), CommandError> {
+        use Command::*;
+        match command {
+            // The lost state may have assigned the next id, and the archive has data under it.
+            CreateSite(_) | EnrollRobot(_) | AddNode(_) | SplitShard { .. } if self.is_rolled_back => {
+                return Err(CommandError::Conflict(Self::ROLLBACK_MESSAGE.to_owned()));
+            }
+            Atomic(_)
+            | ReserveArchiveNumber
+            | SetNodeDown { .. }
+            | SetRobotLoad { .. }
+            | Transparency(TransparencyCommand::Advance(_) | TransparencyCommand::Attest { .. }) => {}
+            _ => self.changed_version = version,
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,157 @@
+//! Keeps the control state and the audit log in the shared archive, for a restore, and detects
+//! that the nodes have been rolled back behind it.
+
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use cbb_archive::{ArchiveError, EncryptedObjects};
+use cbb_control_state::{Command, ControlState, StateArchive};
+use cbb_format::{Finding, FindingKind};
+use cbb_platform::WorkClass;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+use crate::Node;
+use crate::audit::ArchivedLengths;
+
+/// A copy is `control/NUMBER-VERSION`.
+const PREFIX: &str = "control";
+/// The earlier copies that stay, in case the latest is damaged.
+const KEPT_COPY_COUNT: usize = 2;
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A failed write may leave a damaged copy, so the pause grows with each one, up to this.
+const MAX_RETRY_DELAY: Duration = Duration::from_secs(30);
+/// The leader pauses after a large copy, so that it uploads no more than this on average.
+const MAX_BYTES_PER_SECOND: f64 = 256.0 * 1024.0;
+
+/// One copy of the control state.
+#[derive(Serialize, Deserialize)]
+pub(super) struct ArchivedState {
+    /// `state` has every change that was committed before this time.
+    pub time: i64,
+    audit_lengths: ArchivedLengths,
+    pub state: ControlState,
+}
+
+impl ArchivedState {
+    /// Returns the copy at `path`, or nothing if it is damaged.
+    pub async fn read(objects: &EncryptedObjects, path: &str) -> Result<Option<Self>, ArchiveError> {
+        Ok(objects.read(path).await?.and_then(|bytes| postcard::from_bytes(&bytes).ok()))
+    }
+}
+
+/// Returns the number and the path of each copy, oldest first.
+pub(super) async fn list_copies(objects: &EncryptedObjects) -> Result<Vec<(u64, String)>, ArchiveError> {
+    let parse_number = |path: &str| path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok();
+    Ok(objects.list(PREFIX).await?.into_iter().filter_map(|path| Some((parse_number(&path)?, path))).collect())
+}
+
+/// A node's writer of copies.
+pub(crate) struct StateArchiver {
+    /// `None` without a shared archive.
+    pub objects: Option<Arc<EncryptedObjects>>,
+    write_lock: tokio::sync::Mutex<()>,
+    /// Why this node, as the leader, could not write the latest copy.
+    last_error: Mutex<Option<String>>,
+}
+
+impl StateArchiver {
+    pub fn new(objects: Option<EncryptedObjects>) -> Self {
+        Self { objects: objects.map(Arc::new), write_lock: Default::default(), last_error: Mutex::default() }
+    }
+
+    pub fn get_last_error(&self) -> Option<String> {
+        self.last_error.lock().clone()
+    }
+}
+
+fn describe_outage(error: cbb_consensus::ControlError) -> ArchiveError {
+    ArchiveError::ControlState(error.to_string())
+}
+
+/// Fails if the archive's copy `number` is one that the cluster has not reserved.
+async fn check_rollback(node: &Node, number: u64) -> Result<(), ArchiveError> {
+    let get_progress = || node.control.get_state().state_archive;
+    if !get_progress().is_rolled_back && get_progress().reserved_number < number {
+        node.control.confirm_version().await.map_err(describe_outage)?;
+        if get_progress().reserved_number < number {
+            let detail = StateArchive::ROLLBACK_MESSAGE.to_owned();
+            let finding = Finding::new(FindingKind::RecorderLoss, node.id, node.get_wall_time(), detail);
+            let report = Command::ReportFinding(Box::new(Finding { discriminator: number, ..finding }));
+            node.control
+                .propose(Command::Atomic(vec![Command::RecordRollback, report]))
+                .await
+                .map_err(describe_outage)?;
+        }
+    }
+    match get_progress().is_rolled_back {
+        true => Err(ArchiveError::ControlState(StateArchive::ROLLBACK_MESSAGE.to_owned())),
+        false => Ok(()),
+    }
+}
+
+/// Returns once the archive has an intact copy of at least `min_version`, with the bytes that this call wrote for it.
+pub(crate) async fn archive_state(node: &Node, min_version: u64) -> Result<usize, ArchiveError> {
+    let archiver = &node.history.state_archiver;
+    let Some(objects) = &archiver.objects else { return Ok(0) };
+    let _write_lock = archiver.write_lock.lock().await;
+    node.history.archive.check_identity().await?;
+    let copies = list_copies(objects).await?;
+    check_rollback(node, copies.last().map_or(0, |(number, _)| *number)).await?;
+    let (mut latest, mut paths) = (None, copies.iter().rev().map(|(_, path)| path));
+    while latest.is_none()
+        && let Some(path) = paths.next()
+    {
+        latest = ArchivedState::read(objects, path).await?;
+    }
+    let mut audit_lengths = match latest {
+        Some(latest) if latest.state.version >= min_version => return Ok(0),
+        latest => latest.map(|latest| latest.audit_lengths).unwrap_or_default(),
+    };
+
+    let time = node.get_wall_time();
+    node.control.propose(Command::ReserveArchiveNumber).await.map_err(describe_outage)?;
+    let state = ControlState::clone(&node.control.get_state());
+    node.audit.archive_chains(&state, &mut audit_lengths).await?;
+    let path = format!("{PREFIX}/{:012}-{:020}", state.state_archive.reserved_number, state.version);
+    let copy = ArchivedState { time, audit_lengths, state };
+    let encode = move || postcard::to_stdvec(&copy).expect("serialization to a Vec cannot fail");
+    let byte_count = objects.write(path, node.platform.run_blocking(WorkClass::Repair, encode).await).await?;
+    for (_, path) in copies.iter().rev().skip(KEPT_COPY_COUNT) {
+        if let Err(error) = objects.delete(path).await {
+            tracing::warn!(%error, "cannot delete an old copy of the control state");
+            break;
+        }
+    }
+    Ok(byte_count)
+}
+
+/// Archives each change while this node is the leader.
+pub(super) async fn archive_changes(node: Weak<Node>) {
+    let (mut archived_version, mut delay) = (None, POLL_INTERVAL);
+    loop {
+        tokio::time::sleep(delay).await;
+        let previous_delay = std::mem::replace(&mut delay, POLL_INTERVAL);
+        let Some(node) = node.upgrade() else { return };
+        let last_error = &node.history.state_archiver.last_error;
+        let changed_version = node.control.get_state().state_archive.changed_version;
+        if !node.control.is_leader() {
+            (archived_version, *last_error.lock()) = (None, None);
+        } else if archived_version < Some(changed_version) {
+            let result = archive_state(&node, changed_version).await;
+            match result {
+                Ok(byte_count) => {
+                    archived_version = Some(changed_version);
+                    delay = delay.max(Duration::from_secs_f64(byte_count as f64 / MAX_BYTES_PER_SECOND));
+                }
+                Err(_) => delay = (previous_delay + POLL_INTERVAL).min(MAX_RETRY_DELAY),
+            }
+            let error = result.err().map(|error| error.to_string());
+            if std::mem::replace(&mut *last_error.lock(), error.clone()).is_none()
+                && let Some(error) = error
+            {
+                tracing::warn!(error, "archiving failed for the control state and the audit log");
+            }
+        }
+    }
+}
