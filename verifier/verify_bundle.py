@@ -18,13 +18,15 @@ import base64
 import bisect
 import hashlib
 import json
+import math
 import re
 import struct
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterable, Iterator
-from dataclasses import dataclass, field
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from dataclasses import dataclass, field, replace
 from datetime import UTC, datetime, timedelta
+from fractions import Fraction
 from itertools import accumulate, combinations, groupby, pairwise
 from pathlib import Path
 from typing import Annotated, Any, Literal, NamedTuple, TypeVar
@@ -721,11 +723,19 @@ class Hole(JsonObject):
     last_zone: str
 
 
+Coordinate = Annotated[int, Field(ge=-(2**37), le=2**37)]
+Position = tuple[Coordinate, Coordinate]
+Line = tuple[Position, Position]
+Polygon = Annotated[list[Annotated[list[Position], Field(min_length=3)]], Field(min_length=1)]
+ZoneMap = dict[str, list[Polygon]]
+
+
 class Header(JsonObject):
     version: int = Field(default=1, ge=1, le=2)
     fleet: Bytes16
     selection: Selection
     site: Site
+    maps: list[ZoneMap] = []
     node_keys: list[Bytes32]
     registry_version: U64
     is_registry_confirmed: bool
@@ -754,12 +764,19 @@ class Defect(JsonObject):
     last_sequence: U64
 
 
+class FixedLocation(JsonObject):
+    since: I64
+    zone: str
+    point: tuple[I64, I64] | None
+
+
 class RobotRecord(JsonObject):
     name: str
     placements: list[Placement]
     keys: list[Bytes32]
     chains: list[ChainRecord]
     defects: list[Defect]
+    fixed_locations: list[FixedLocation] = []
 
 
 class RobotState(JsonObject):
@@ -776,8 +793,14 @@ class Registry(JsonObject):
     robots: list[RobotState]
 
 
+class LoggedMap(JsonObject):
+    since: I64
+    digest: Bytes32
+
+
 class Roster(JsonObject):
     site: Site
+    maps: list[LoggedMap] | None = None
     robots: list[RobotRecord]
 
 
@@ -804,6 +827,7 @@ class Robot:
     branches: list[Branch] = field(default_factory=list)
     is_candidate: bool = False
     is_selected: bool = False
+    is_unlocated: bool = False
     is_accountable: bool = False
     missing_spans: list[MissingSpan] = field(default_factory=list)
 
@@ -952,7 +976,9 @@ def link_entries(robot: Robot, version: int) -> None:
                 previous = robot.entries.get((entry.chain, entry.sequence - 1, entry.previous_hash))
                 entry.predecessor = previous if previous in branch_by_entry else None
                 entry.entry_class = entry_class
-                branch = branch_by_entry[entry] = choose_branch(robot, entry, branch_by_entry, version)
+                branch = branch_by_entry[entry] = choose_branch(
+                    robot, entry, branch_by_entry, version
+                )
                 if not branch.entries:
                     robot.branches.append(branch)
                 branch.entries.append(entry)
@@ -964,12 +990,14 @@ def get_sealed_branches(robot: Robot, chain: bytes) -> list[Branch]:
 
 
 def has_defect(robot: Robot, chain: bytes, reason: str, first: int, last: int) -> bool:
-    """Return whether a defect of `chain` with `reason` overlaps the sequences from `first` to `last`."""
+    """Return whether a defect of `chain` with `reason` overlaps sequences `first` to `last`."""
     defects = (d for d in robot.record.defects if d.chain == chain and d.reason == reason)
     return any(d.first_sequence <= last and first <= d.last_sequence for d in defects)
 
 
-def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branch], version: int) -> Branch:
+def choose_branch(
+    robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branch], version: int
+) -> Branch:
     """Return the branch that `entry` extends, which is new and empty if `entry` starts one."""
     ancestors = []
     if entry.predecessor:
@@ -982,7 +1010,9 @@ def choose_branch(robot: Robot, entry: Entry, branch_by_entry: dict[Entry, Branc
         if entry.entry_class != SEALED:
             ancestors = trunk.get_entries_through(entry.sequence - 2)
         elif (last := trunk.entries[-1]).sequence + 1 < entry.sequence:
-            is_expired = has_defect(robot, entry.chain, "expired", last.sequence + 1, entry.sequence - 1)
+            is_expired = has_defect(
+                robot, entry.chain, "expired", last.sequence + 1, entry.sequence - 1
+            )
             if version == 1 or not is_expired or (entry.boot >= last.boot and entry.hlc > last.hlc):
                 return trunk
     return Branch(entry.chain, entry.entry_class, ancestors)
@@ -1294,6 +1324,307 @@ def find_chain_spans(robot: Robot, chain_index: int, window: Interval) -> list[M
     return spans
 
 
+DISJOINT, UNKNOWN, PARTIAL, WHOLE = range(4)
+# A presence is OUTSIDE, UNKNOWN or INSIDE. An overlap `o` gives the presence `min(o, INSIDE)`.
+OUTSIDE, INSIDE = DISJOINT, PARTIAL
+FIRST_LOCATION_LEAD_NS = 5 * 10**9
+
+
+def list_edges(polygon: Polygon) -> list[Line]:
+    return [edge for ring in polygon for edge in pairwise([*ring, ring[0]])]
+
+
+def get_side(line: Line, point: Position) -> int:
+    (x0, y0), (x1, y1) = line
+    return (x1 - x0) * (point[1] - y0) - (y1 - y0) * (point[0] - x0)
+
+
+def compare_sides(first: Line, second: Line) -> int:
+    """Return a negative value if the lines cross, and a positive one if they are apart."""
+    return max(get_side(a, b[0]) * get_side(a, b[1]) for a, b in ((first, second), (second, first)))
+
+
+def do_boxes_meet(first: Sequence[Position], second: Sequence[Position]) -> bool:
+    return all(
+        min(p[axis] for p in a) <= max(p[axis] for p in b)
+        for axis in (0, 1)
+        for a, b in ((first, second), (second, first))
+    )
+
+
+def is_enclosed(polygon: Polygon, point: Position) -> bool:
+    y = point[1]
+    spanning = [(a, b) for a, b in list_edges(polygon) if (a[1] > y) != (b[1] > y)]
+    return sum((get_side((a, b), point) > 0) == (b[1] > a[1]) for a, b in spanning) % 2 == 1
+
+
+def does_line_meet_polygon(line: Line, polygon: Polygon) -> bool:
+    edges = (edge for edge in list_edges(polygon) if do_boxes_meet(edge, line))
+    return any(compare_sides(edge, line) <= 0 for edge in edges) or is_enclosed(polygon, line[0])
+
+
+def does_box_meet_polygon(box: tuple[int, ...], polygon: Polygon) -> bool:
+    x, y = polygon[0][0]
+    left, bottom, right, top = shift_box_near(box, x / 1000, y / 1000)
+    corners = [(left, bottom), (right, bottom), (right, top), (left, top)]
+    is_ring_inside = any(do_boxes_meet(ring[:1], corners) for ring in polygon)
+    return is_ring_inside or any(does_line_meet_polygon(e, polygon) for e in list_edges([corners]))
+
+
+def get_position(pose: tuple[int, ...]) -> Position:
+    """Return x and y in millimetres, with the high bits of an extended pose."""
+    x, y, heading = pose
+    is_extended = (heading % 2**32) >> 26 == 0b100000
+    high_x, high_y = ((((heading >> shift) + 16) % 32 - 16) * is_extended for shift in (21, 16))
+    return x + high_x * 2**32, y + high_y * 2**32
+
+
+def does_line_meet_disc(line: Line, disc: Disc) -> bool:
+    (x0, y0), (x1, y1) = ((x / 1000 - disc.x, y / 1000 - disc.y) for x, y in line)
+    dx, dy, offsets = x1 - x0, y1 - y0, [(x0, y0), (x1, y1)]
+    projection, squared_length = -(x0 * dx + y0 * dy), dx * dx + dy * dy
+    if 0 < projection < squared_length:
+        fraction = projection / squared_length
+        offsets.append((x0 + fraction * dx, y0 + fraction * dy))
+    return any(x * x + y * y <= disc.radius * disc.radius for x, y in offsets)
+
+
+def measure_disc_overlap(disc: Disc, polygon: Polygon) -> int:
+    edges = list_edges(polygon)
+    if all(does_line_meet_disc((start, start), disc) for start, _ in edges):
+        return WHOLE
+    x, y = (math.floor(min(max(value * 1000, MIN), MAX)) for value in (disc.x, disc.y))
+    is_met = any(does_line_meet_disc(edge, disc) for edge in edges) or is_enclosed(polygon, (x, y))
+    return PARTIAL if is_met else DISJOINT
+
+
+def measure_polygon_overlap(outer: Polygon, inner: Polygon) -> int:
+    """Return how much of the interior of `inner` is in `outer`."""
+    edges = list_edges(outer), list_edges(inner)
+    if not do_boxes_meet([a for a, _ in edges[0]], [a for a, _ in edges[1]]):
+        return DISJOINT
+    if len(edges[0]) + len(edges[1]) > 2048 or any(
+        compare_sides(a, b) < 0 for a in edges[0] for b in edges[1]
+    ):
+        return PARTIAL
+    faces = set()
+    for left, right in pairwise(sorted({start[0] for start, _ in edges[0] + edges[1]})):
+        x, is_inside = Fraction(left + right, 2), [False, False]
+        heights = sorted(
+            (y0 + (y1 - y0) * (x - x0) / (x1 - x0), owner)
+            for owner in (0, 1)
+            for (x0, y0), (x1, y1) in edges[owner]
+            if min(x0, x1) < x < max(x0, x1)
+        )
+        for _, level in groupby(heights, key=lambda item: item[0]):
+            for _, owner in level:
+                is_inside[owner] ^= True
+            faces |= {is_inside[0]} if is_inside[1] else set()
+    return WHOLE if faces == {True} else DISJOINT if faces == {False} else PARTIAL
+
+
+@dataclass
+class Region:
+    """The selection's zones, or its disc."""
+
+    zones: list[str]
+    disc: Disc | None
+    maps: list[ZoneMap]
+
+    def list_polygons(self, maps: list[ZoneMap]) -> list[Polygon]:
+        return [polygon for m in maps for zone in self.zones for polygon in m.get(zone, [])]
+
+    def can_poses_exclude(self, zone: str) -> bool:
+        return bool(zone) or all(m.get(listed) for m in self.maps for listed in self.zones)
+
+    def meets_line(self, line: Line) -> bool:
+        if self.disc:
+            return does_line_meet_disc(line, self.disc)
+        return any(does_line_meet_polygon(line, p) for p in self.list_polygons(self.maps))
+
+    def meets_boxes(self, *boxes: tuple[int, ...]) -> bool:
+        """Return whether the smallest box around `boxes` meets the region."""
+        left, bottom = (min(box[axis] for box in boxes) for axis in (0, 1))
+        right, top = (max(box[axis] for box in boxes) for axis in (2, 3))
+        box = left, bottom, right, top
+        if max(right - left, top - bottom) >= 2**31 or (self.disc and self.disc.meets_box(box)):
+            return True
+        return any(does_box_meet_polygon(box, p) for p in self.list_polygons(self.maps))
+
+    def measure_zone(self, zone: str) -> int:
+        if zone in self.zones:
+            return WHOLE
+        return max(self.measure_zone_by_map(zone, zone_map) for zone_map in self.maps)
+
+    def measure_zone_by_map(self, zone: str, zone_map: ZoneMap) -> int:
+        selected, polygons = self.list_polygons([zone_map]), zone_map.get(zone, [])
+        if self.disc:
+            overlaps = {measure_disc_overlap(self.disc, polygon) for polygon in polygons}
+        elif selected:
+            overlaps = {max(measure_polygon_overlap(s, p) for s in selected) for p in polygons}
+        else:
+            return DISJOINT if zone else UNKNOWN
+        return PARTIAL if len(overlaps) > 1 else max(overlaps, default=UNKNOWN)
+
+    def locate_fixed(self, location: FixedLocation) -> int:
+        overlap, point = self.measure_zone(location.zone), location.point
+        if point and self.meets_line((point, point)):
+            return INSIDE
+        if point and overlap != WHOLE and self.can_poses_exclude(location.zone):
+            return OUTSIDE
+        return min(overlap, INSIDE)
+
+    def locate_stays(self, seals: list[Seal]) -> int:
+        boxes = [seal.bounds for seal in seals if seal.bounds]
+        if any(self.meets_boxes(*pair) for pair in pairwise(boxes[:1] + boxes)):
+            return INSIDE
+        return min(max((self.measure_zone(seal.zone) for seal in seals), default=UNKNOWN), INSIDE)
+
+
+def locate_in_area(header: Header, locate: Callable[[Region], int]) -> int:
+    selection, maps = header.selection, header.maps or [{}]
+    regions = [Region(selection.zones, None, maps)] if selection.zones else []
+    regions += [Region([], selection.near, maps)] if selection.near else []
+    return min(map(locate, regions), default=INSIDE)
+
+
+@dataclass
+class Track:
+    """Follows one robot or vehicle through its entries. A presence of -1 is none."""
+
+    region: Region
+    window: Interval
+    deadline: int
+    default: int
+    zone: str = ""
+    overlap: int = UNKNOWN
+    point: Position | None = None
+    is_point_in_zone: bool = False
+    is_point_linked: bool = False
+    has_all_entries: bool = True
+    has_location: bool = False
+    has_reached_window: bool = False
+    has_point_after_window: bool = False
+    provisional: int = -1
+    presence: int = -1
+
+    def add_hole(self, time: Interval) -> None:
+        if time.is_before(self.window) or not self.has_location:
+            self.is_point_linked = self.has_all_entries = False
+
+    def add_entry(self, entry: Entry, point: Position | None) -> None:
+        if self.has_point_after_window or self.presence == INSIDE:
+            return
+        is_before, is_after = entry.time.is_before(self.window), self.window.is_before(entry.time)
+        if not is_before:
+            self.enter_window()
+        if not self.has_location and (entry.zone or point):
+            self.has_location = True
+            is_prompt = entry.time.earliest <= self.deadline and not is_after
+            if not is_before and not (is_prompt and self.has_all_entries):
+                self.add_presence(self.default)
+        if entry.zone != self.zone:
+            self.add_presence(self.provisional)
+            self.zone, self.overlap = entry.zone, self.region.measure_zone(entry.zone)
+            self.provisional, self.is_point_in_zone = -1, False
+        if point:
+            start = self.point or (None if is_after else point)
+            if not is_before and start and self.region.meets_line((start, point)):
+                self.add_presence(INSIDE)
+            self.add_presence(min(self.provisional, OUTSIDE))
+            self.point, self.provisional, self.has_point_after_window = point, -1, is_after
+            self.is_point_in_zone = self.is_point_linked = True
+        is_event = not entry.type.startswith("cbb.")
+        if not is_before and not is_after and (self.has_location or is_event):
+            self.add_current_location()
+
+    def finish(self) -> int:
+        self.enter_window()
+        self.add_presence(self.provisional)
+        return self.default if self.presence < 0 else self.presence
+
+    def enter_window(self) -> None:
+        if not self.has_reached_window and self.has_location:
+            point = self.point if self.is_point_in_zone or not self.zone else None
+            if point and self.region.meets_line((point, point)):
+                self.add_presence(INSIDE)
+            self.add_current_location()
+        self.has_reached_window = True
+
+    def add_current_location(self) -> None:
+        by_zone = self.default if self.overlap == UNKNOWN else min(self.overlap, INSIDE)
+        is_open = self.overlap in (UNKNOWN, PARTIAL)
+        if not (is_open and self.is_point_linked and self.region.can_poses_exclude(self.zone)):
+            self.add_presence(by_zone)
+        elif self.is_point_in_zone:
+            self.add_presence(OUTSIDE)
+        else:
+            self.provisional = by_zone
+
+    def add_presence(self, presence: int) -> None:
+        self.presence = max(self.presence, presence)
+
+
+def find_fixed_location(record: RobotRecord, start: int, end: int) -> FixedLocation | None:
+    placed_at = [placement.start for placement in record.placements if placement.start < end]
+    locations = [location for location in record.fixed_locations if location.since < end]
+    if not placed_at or not locations or placed_at[-1] > start:
+        return None
+    deadline = max(start, placed_at[-1] + FIRST_LOCATION_LEAD_NS)
+    return locations[-1] if placed_at[-1] <= locations[-1].since <= deadline else None
+
+
+def locate_entries(robot: Robot, selection: Selection, region: Region) -> int:
+    record, window = robot.record, selection.window
+    start = get_site_windows(record, selection)[0].earliest
+    fixed = find_fixed_location(record, start, selection.end)
+    default = region.locate_fixed(fixed) if fixed else UNKNOWN
+    all_time = selection.model_copy(update={"start": MIN, "end": MAX})
+    placements = get_site_windows(record, all_time, has_open_ends=True)
+    chain_ids = [chain.id for chain in record.chains]
+
+    def locate_branch(branch: Branch) -> int:
+        earlier_ids = chain_ids[: chain_ids.index(branch.chain)]
+        trunks = [trunk for chain in earlier_ids for trunk in get_sealed_branches(robot, chain)[:1]]
+        unreported = Track(region, window, start + FIRST_LOCATION_LEAD_NS, UNKNOWN)
+        own = replace(unreported, default=default)
+        vehicles: dict[str, Track] = {}
+        can_lack_vehicles = has_passed_window = False
+        for entry in (
+            [e for trunk in trunks for e in trunk.entries] + branch.ancestors + branch.entries
+        ):
+            if entry.predecessor is None and (entry.chain, entry.sequence) != (chain_ids[0], 0):
+                for track in (own, unreported, *vehicles.values()):
+                    track.add_hole(entry.time)
+                can_lack_vehicles |= not has_passed_window
+            has_passed_window |= window.is_before(entry.time)
+            track = own
+            if entry.flags & 4 and entry.subjects:
+                track = vehicles.setdefault(entry.subjects[0], replace(unreported))
+            pose = entry.pose if any(map(entry.time.overlaps, placements)) else None
+            track.add_entry(entry, get_position(pose) if pose else None)
+        tracks = [*vehicles.values()]
+        tracks += [own] if not vehicles or own.has_location or default != UNKNOWN else []
+        unloaded = [UNKNOWN] if vehicles and can_lack_vehicles else []
+        return max([track.finish() for track in tracks] + unloaded)
+
+    return max(map(locate_branch, list_current_branches(robot, selection)), default=default)
+
+
+def list_current_branches(robot: Robot, selection: Selection) -> list[Branch]:
+    chains = robot.record.chains
+    replaced_chains = {
+        chain.id
+        for index, chain in enumerate(chains)
+        if any(later.registered_at < selection.start for later in chains[index + 1 :])
+    }
+    return [
+        b
+        for b in robot.branches
+        if not (b.chain in replaced_chains and b.entries[-1].time.is_before(selection.window))
+    ]
+
+
 def get_presence_range(branch: Branch, window: Interval) -> list[Entry]:
     before = [entry for entry in branch.entries if entry.time.is_before(window)]
     return before[-1:] + [entry for entry in branch.entries if entry.time.overlaps(window)]
@@ -1325,31 +1656,28 @@ def is_in_disc(robot: Robot, branch: Branch, disc: Disc, window: Interval) -> bo
     return disc.meets_box(max(seals, key=lambda seal: seal.sequence).bounds)
 
 
-def assess_entries(robot: Robot, selection: Selection) -> tuple[list[MissingSpan], bool]:
-    """Return the missing spans of a candidate without presence seals, and if it is selected."""
-    window, chains = selection.window, robot.record.chains
-    spans = []
-    for chain_index in range(max(len(chains), 1)):
-        spans += find_chain_spans(robot, chain_index, window)
-    replaced_chains = {
-        chain.id
-        for index, chain in enumerate(chains)
-        if any(later.registered_at < selection.start for later in chains[index + 1 :])
-    }
-    branches = [
-        branch
-        for branch in robot.branches
-        if not (branch.chain in replaced_chains and branch.entries[-1].time.is_before(window))
-    ]
+def is_selected_in_version_1(robot: Robot, selection: Selection) -> bool:
+    window, branches = selection.window, list_current_branches(robot, selection)
     zones = {entry.zone for branch in branches for entry in get_presence_range(branch, window)}
     if selection.zones and zones.isdisjoint(selection.zones):
-        return spans, False
+        return False
     disc = selection.near
-    return spans, disc is None or any(is_in_disc(robot, b, disc, window) for b in branches)
+    return disc is None or any(is_in_disc(robot, b, disc, window) for b in branches)
 
 
-def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[MissingSpan], bool]:
-    """Return the missing spans of a candidate with presence seals, and if it is selected."""
+def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
+    """Return the missing spans of a candidate without presence seals, and its presence."""
+    selection, spans = header.selection, []
+    for chain_index in range(max(len(robot.record.chains), 1)):
+        spans += find_chain_spans(robot, chain_index, selection.window)
+    if header.version == 1:
+        return spans, INSIDE if is_selected_in_version_1(robot, selection) else OUTSIDE
+    return spans, locate_in_area(header, lambda region: locate_entries(robot, selection, region))
+
+
+def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
+    """Return the missing spans of a candidate with presence seals, and its presence."""
+    selection = header.selection
     seals, reference, window = robot.presence_seals, robot.reference_seal, selection.window
     first, last, chain = seals[0], seals[-1], seals[0].chain
     subject = f"the presence seals of robot {robot.record.name!r}"
@@ -1361,13 +1689,16 @@ def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[Miss
         anchor = Anchor(seal.monotonic_time, seal.time_estimate or Interval())
         return anchor.carry_to(monotonic_time)
 
-    def is_in_area(seal: Seal) -> bool:
-        is_in_zones = not selection.zones or seal.zone in selection.zones
-        return is_in_zones and (selection.near is None or selection.near.meets_box(seal.bounds))
+    def locate(stays: list[Seal]) -> int:
+        if header.version > 1:
+            return locate_in_area(header, lambda region: region.locate_stays(stays))
+        is_in_zones = not selection.zones or any(seal.zone in selection.zones for seal in stays)
+        disc = selection.near
+        is_in_disc = disc is None or any(disc.meets_box(seal.bounds) for seal in stays)
+        return INSIDE if is_in_zones and is_in_disc else OUTSIDE
 
-    is_whole_site = not selection.zones and selection.near is None
     if find_fork_sequence(robot, chain) is not None:
-        return [MissingSpan(window, "fork")], is_whole_site
+        return [MissingSpan(window, "fork")], locate([])
 
     if robot.state.is_continuous:
         for a, b in pairwise(seals):
@@ -1382,8 +1713,8 @@ def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[Miss
         start = get_time(first, first.zone_since_monotonic_time)
         require(first.zone_since_sequence == 0 or start.is_before(window), f"{subject} start late")
         require(window.is_before(get_time(last, last.monotonic_time)), f"{subject} end early")
-        require(not any(map(is_in_area, seals)), f"{subject} are inside the selected area")
-        return [], False
+        require(locate(seals) == OUTSIDE, f"{subject} are not outside the selected area")
+        return [], OUTSIDE
 
     is_before = first.boot == 0 or get_time(first, first.monotonic_time).is_before(window)
     before = first if is_before else None
@@ -1400,7 +1731,10 @@ def assess_presence_seals(robot: Robot, selection: Selection) -> tuple[list[Miss
         last=after.sequence - 1 if after else MAX_U64,
         default="backlog_pending" if after else "not_sealed",
     )
-    return [MissingSpan(window, cause)], is_in_area(before) if before else is_whole_site
+    stays = [before] if before and (before.boot > 0 or header.version == 1) else []
+    if not stays and robot.record.name in header.attested_holes:
+        return [MissingSpan(window, cause)], locate_in_area(header, lambda _: OUTSIDE)
+    return [MissingSpan(window, cause)], locate(stays)
 
 
 def find_hole_cause(robot: Robot, hole: Hole) -> str:
@@ -1420,7 +1754,10 @@ def assess_robot(robot: Robot, header: Header) -> None:
     robot.is_candidate = is_candidate(robot.record, header.selection)
     if robot.is_candidate:
         assess_candidate = assess_presence_seals if robot.presence_seals else assess_entries
-        spans, robot.is_selected = assess_candidate(robot, header.selection)
+        spans, presence = assess_candidate(robot, header)
+        robot.is_selected = presence != OUTSIDE
+        # The rule of version 1 shows no absence.
+        robot.is_unlocated = presence == (OUTSIDE if header.version == 1 else UNKNOWN)
         site_windows = get_site_windows(robot.record, header.selection)
         silences = [span for span in spans if robot.presence_seals and span.reason != "fork"]
         holes = [
@@ -1850,6 +2187,13 @@ def check_roster(roster: Roster, time: int, robots: list[Robot], header: Header)
         earlier_windows = [window.intersect(Interval(latest=time)) for window in windows]
         require(are_inside(logged_windows, windows), f"the placements {message}")
         require(are_inside(earlier_windows, logged_windows), f"the placements {message}")
+        locations = logged.fixed_locations if logged else []
+        added = record.fixed_locations[len(locations) :]
+        require(
+            record.fixed_locations == locations + added
+            and all(location.since >= min(selection.end, time) for location in added),
+            f"the fixed locations {message}",
+        )
         for chain in record.chains:
             require(chain_owners.get(chain.id, record.name) == record.name, f"the chains {message}")
         if logged:
@@ -1859,10 +2203,38 @@ def check_roster(roster: Roster, time: int, robots: list[Robot], header: Header)
             require(all(d in record.defects for d in logged.defects), f"the defects {message}")
 
 
+def hash_zone_map(zone_map: ZoneMap) -> bytes:
+    data = bytearray(b"cbb map v1\x00")
+    for name, polygons in sorted(zone_map.items()):
+        data += struct.pack("<Q", len(name.encode())) + name.encode()
+        data += struct.pack("<Q", len(polygons))
+        for polygon in polygons:
+            data += struct.pack("<Q", len(polygon))
+            for ring in polygon:
+                data += struct.pack("<Q", len(ring))
+                data += b"".join(struct.pack("<qq", *point) for point in ring)
+    return hash_bytes(bytes(data))
+
+
+def check_maps(logged: LoggedRoster, header: Header) -> bool:
+    """Return whether the roster binds the maps of the window."""
+    maps, selection = logged.roster.maps, header.selection
+    if maps is None or header.version == 1 or logged.time < selection.start:
+        return False
+    first, last = (
+        bisect.bisect_right(maps, time, key=lambda version: version.since)
+        for time in (selection.start, min(selection.end, logged.time))
+    )
+    expected = [hash_zone_map({}), *(version.digest for version in maps)][first : last + 1]
+    is_complete = set(expected) <= set(map(hash_zone_map, header.maps))
+    require(is_complete, "the site's map is not the one that was logged for the window")
+    return True
+
+
 def check_log(
     section: Section, robots: list[Robot], header: Header, export: Export, policy: LogPolicy
-) -> tuple[list[Range], int | None]:
-    """Return the bundle's ranges, and when a recent roster was first witnessed."""
+) -> tuple[list[Range], int | None, bool]:
+    """Return the ranges, when a recent roster was first witnessed, and if that binds the maps."""
     leaves, rosters = verify_proofs(section, policy)
     leaves_by_chain = defaultdict(list)
     for leaf in leaves:
@@ -1875,16 +2247,20 @@ def check_log(
     require(not leaves_by_chain, "a leaf is of a chain that belongs to no robot of the bundle")
     for logged in rosters:
         check_roster(logged.roster, logged.time, robots, header)
+        check_maps(logged, header)
 
     receipt_times = [time for r in ranges if (time := r.get_receipt_time()) is not None]
     recent_time = min(header.selection.end, max(receipt_times, default=export.exported_at))
-    roster_times = [r.witness_time for r in rosters if r.time >= recent_time and r.witness_time]
+    recent = [r for r in rosters if r.time >= recent_time and r.witness_time]
     if policy.witness_threshold > 0:
         message = f"fewer than {policy.witness_threshold} trusted witnesses cosigned"
         for entry_range in ranges:
             require(entry_range.get_witness_time() is not None, f"{message} {entry_range}")
-        require(roster_times or header.path, f"{message} a recent roster of the site")
-    return ranges, min(roster_times, default=None)
+        require(recent or header.path, f"{message} a recent roster of the site")
+    first = min(recent, key=lambda r: r.witness_time or MAX, default=None)
+    return (
+        (ranges, first.witness_time, check_maps(first, header)) if first else (ranges, None, False)
+    )
 
 
 # ---- The whole procedure, and its report ---------------------------------------------------------
@@ -1899,6 +2275,7 @@ class Report:
     context: set[Entry]
     ranges: list[Range]
     roster_witness_time: int | None
+    is_map_witnessed: bool
 
     def get_class(self, robot_name: str, entry: Entry) -> int:
         """Return the class of `entry`, taking the robot's `not_sealed` defects into account."""
@@ -1932,8 +2309,8 @@ def verify_bundle(data: bytes, trust_root: TrustRoot) -> Report:
     require(not (header.path and has_site), "a path proof cannot also select a site")
     result, context = list_events(robots, header)
     check_listing(robots, result, context, manifest)
-    ranges, roster_time = check_log(log_section, robots, header, manifest.export, trust_root.log)
-    return Report(manifest, header, robots, result, context, ranges, roster_time)
+    log_status = check_log(log_section, robots, header, manifest.export, trust_root.log)
+    return Report(manifest, header, robots, result, context, *log_status)
 
 
 def describe_event(report: Report, robot_name: str, entry: Entry) -> dict[str, object]:
@@ -1963,6 +2340,7 @@ def build_json_report(report: Report) -> dict[str, Any]:
         "path": [step.hash.hex() for step in report.header.path],
         "covered": report.manifest.claims.covered,
         "selected": report.manifest.claims.selected,
+        "unlocated": [robot.record.name for robot in report.robots if robot.is_unlocated],
         "incomplete": [
             {"robot": robot.record.name, "reason": reason, "from": span.earliest, "to": span.latest}
             for robot in report.robots
@@ -2080,9 +2458,18 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
     by_seals_count = sum(bool(robot.presence_seals) for robot in covered)
     text = "Robots with an unbroken signed chain from before the window to after it"
     yield from state_count("proven", "covered", len(covered) - by_seals_count, text)
-    text = "Robots whose own signatures place them outside the selected area"
-    yield from state_count("proven", "elsewhere", sum(not r.is_selected for r in covered), text)
-    text = "Robots elsewhere whose entries are not in the bundle, and which the recorder states it"
+    elsewhere_count = sum(not r.is_selected and not r.is_unlocated for r in covered)
+    text = "Robots whose own signatures or registered locations place them outside the selected"
+    yield from state_count("proven", "elsewhere", elsewhere_count, text + " area")
+    if elsewhere_count and not report.is_map_witnessed:
+        text = "No witness vouches for the site's map, by which robots are placed outside the "
+        yield Statement("unwitnessed", "map", text + "selected area.")
+    unlocated = Counter(robot.is_selected for robot in report.robots if robot.is_unlocated)
+    text = "Robots that are selected only because their location is unknown"
+    yield from state_count("missing", "unlocated", unlocated[True], text)
+    text = "Robots that this version 1 bundle leaves out, without proof that they were outside the"
+    yield from state_count("missing", "absence_unproven", unlocated[False], text + " selected area")
+    text = "Unselected robots whose entries are not in the bundle, and which the recorder states it"
     yield from state_count("attested", "elsewhere_stored", by_seals_count, text + " holds in full")
     text = "The recorder holds nothing more for this selection: no other branch of a chain, and "
     yield Statement("attested", "absence", text + "nothing for a missing span.")

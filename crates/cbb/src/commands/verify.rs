@@ -153,6 +153,7 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
                     incomplete.len()
                 ),
             ),
+            ("Unlocated", summary.unlocated.join(", ")),
             ("Not in site", summary.not_in_site.join(", ")),
         ]);
     }

@@ -3,11 +3,14 @@
 //! Every function here is pure and deterministic. The server and the offline verifier call the
 //! same functions, so they give the same answer for the same entries.
 
+mod area;
 mod clock;
 mod coverage;
 mod entry;
+mod geometry;
 mod graph;
 mod interval;
+mod location;
 mod narrowing;
 mod order;
 mod presence;
@@ -15,13 +18,16 @@ mod presence_plan;
 mod relation;
 mod tournament;
 
+pub use area::{Area, EventRegion, Region, ZoneMap};
 pub use clock::{Anchor, AnomalyCause, ClockAnomaly, ClockPolicy, Timeline, estimate_times};
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
 pub use entry::{ChainEntry, EntryKind};
+pub use geometry::{Circle, Point, Polygon};
 pub use graph::{Dependency, DependencySource, Lane, NodeId};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
+pub use location::{Absence, FIRST_LOCATION_LEAD_NS, LocationReport, Presence, Tracker};
 pub use narrowing::{Narrowed, estimate_summary_times, find_clock_anomalies, narrow_window};
 pub use order::{CausalOrder, sort_causally};
-pub use presence::{Area, Circle, SealClock, find_presence_range, list_boot_ends};
-pub use presence_plan::{Hole, PresencePlan, PresencePlanner};
+pub use presence::{SealClock, find_presence_range, list_boot_ends};
+pub use presence_plan::{Hole, PoseNeighbours, PresencePlan, PresencePlanner};
 pub use relation::{EdgeKind, PathStep, Relation, RelationKind, list_ancestors, relate};

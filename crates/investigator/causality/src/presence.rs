@@ -1,54 +1,10 @@
-//! Decides whether a robot was in a zone or within a radius during a window.
+//! Decides which seals span a window, and so can stand for a robot's entries.
 
 use std::ops::Range;
 
-use cbb_format::{BoundingBox, Seal, SealBody};
-use serde::{Deserialize, Serialize};
+use cbb_format::{Seal, SealBody};
 
 use crate::{ClockPolicy, EntryTime, Interval, Window, to_signed_time};
-
-/// A disc in site coordinates, in metres.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-#[serde(deny_unknown_fields)]
-pub struct Circle {
-    /// X coordinate of the centre.
-    pub x: f64,
-    /// Y coordinate of the centre.
-    pub y: f64,
-    /// Radius; the boundary is inside.
-    pub radius: f64,
-}
-
-impl Circle {
-    /// Returns whether any point of `bounds` is inside the disc. A pose converts into `bounds`.
-    pub fn intersects(&self, bounds: BoundingBox) -> bool {
-        let get_distance = |centre: f64, [minimum, maximum]: [f64; 2]| centre.max(minimum).min(maximum) - centre;
-        let [x_limits, y_limits] = bounds.to_metres_near([self.x, self.y]);
-        let (dx, dy) = (get_distance(self.x, x_limits), get_distance(self.y, y_limits));
-        dx * dx + dy * dy <= self.radius * self.radius
-    }
-}
-
-/// The spatial condition of a selection. A robot must meet each part that is set.
-#[derive(Clone, Copy, Debug)]
-pub struct Area<'a> {
-    /// The robot was in any of these zones. Empty means no condition.
-    pub zones: &'a [String],
-    /// The robot had a pose inside this disc.
-    pub circle: Option<Circle>,
-}
-
-impl Area<'_> {
-    /// Returns whether the area selects every robot.
-    pub fn is_unrestricted(&self) -> bool {
-        self.zones.is_empty() && self.circle.is_none()
-    }
-
-    /// Returns whether `zone` is one of the listed zones.
-    pub fn lists_zone(&self, zone: &str) -> bool {
-        self.zones.iter().any(|listed| listed == zone)
-    }
-}
 
 /// Returns the indexes of the entries whose zone can have been in force during `window`.
 ///
@@ -95,9 +51,9 @@ impl SealClock<'_> {
         seal.zone_since_sequence.checked_sub(1).filter(|_| !has_begun_before)
     }
 
-    /// Returns whether `seals`, in ascending order, state contiguous stays that span all of `window`
-    /// and are all outside `area`. The caller checks their signatures, and [`list_boot_ends`].
-    pub fn proves_absence(&self, seals: &[Seal], window: Window, area: &Area<'_>) -> bool {
+    /// Returns whether `seals`, in ascending order, state contiguous stays that span all of `window`.
+    /// The caller checks their signatures, and [`list_boot_ends`].
+    pub fn spans_window(&self, seals: &[Seal], window: Window) -> bool {
         let (Some(first), Some(last)) = (seals.first(), seals.last()) else {
             return false;
         };
@@ -107,13 +63,9 @@ impl SealClock<'_> {
                 && matches!(next.boot.checked_sub(previous.boot), Some(0 | 1))
                 && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
         });
-        let spans_window =
-            self.get_previous_stay_end(&first.body, window).is_none() && self.get_time(&last.body).is_after(window);
-        let is_outside_zones = !area.zones.is_empty() && !seals.iter().any(|seal| area.lists_zone(&seal.body.zone));
-        let is_outside_circle = area.circle.is_some_and(|circle| {
-            !seals.iter().filter_map(|seal| seal.body.bounds).any(|bounds| circle.intersects(bounds))
-        });
-        is_contiguous && spans_window && (is_outside_zones || is_outside_circle)
+        is_contiguous
+            && self.get_previous_stay_end(&first.body, window).is_none()
+            && self.get_time(&last.body).is_after(window)
     }
 
     /// Returns the seals before and after `window`, if `seals` are just those, or one of the two.

@@ -1,11 +1,12 @@
 //! Decides from index summaries which seals can replace a robot's entries in the evidence.
 
-use cbb_format::{NameHash, SequenceRange, SequenceSet, Summary, SummaryFlags};
+use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
 use serde::{Deserialize, Serialize};
 
+use crate::geometry::Overlap;
 use crate::narrowing::{has_branches, is_unclean_restart};
 use crate::{
-    Area, ChainStatus, ClockPolicy, Interval, Narrowed, Reason, Window, estimate_summary_times, to_signed_time,
+    ChainStatus, ClockPolicy, Interval, Narrowed, Reason, Region, Window, estimate_summary_times, to_signed_time,
 };
 
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
@@ -28,6 +29,23 @@ pub struct PresencePlan {
     pub holes: Vec<Hole>,
     /// The entries whose absence makes the robot incomplete.
     pub missing: SequenceSet,
+    /// The index of the region that the stored poses miss. If it is set, the seals must place the robot outside.
+    pub indexed_region: Option<usize>,
+    /// Whether the index alone shows that the robot was outside, whatever its seals show.
+    pub is_outside: bool,
+}
+
+/// The poses next to the run that spans a window.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct PoseNeighbours<'a> {
+    /// The last summary with a pose before the run.
+    pub previous: Option<&'a Summary>,
+    /// The first summary with a pose after the run.
+    pub next: Option<&'a Summary>,
+    /// Whether every entry from `previous` to the run can be read.
+    pub is_previous_linked: bool,
+    /// Whether an entry before the run has a subject. Summaries mix the locations of a bridge's vehicles.
+    pub can_be_bridge: bool,
 }
 
 /// Entries that the recorder lacks. A hole without any sequence is an unclean restart.
@@ -68,8 +86,10 @@ pub struct PresencePlanner<'a> {
     pub window: Window,
     /// The robot's clock policy.
     pub policy: &'a ClockPolicy,
-    /// The selected area.
-    pub area: Area<'a>,
+    /// The parts of the selected area.
+    pub regions: &'a [Region<'a>],
+    /// The poses next to `narrowed.bracketed`.
+    pub neighbours: PoseNeighbours<'a>,
     /// A run with fewer entries is read, and then proves its own holes.
     pub min_attested_entries: u64,
 }
@@ -89,8 +109,8 @@ impl PresencePlanner<'_> {
     }
 
     fn plan_absence(&self) -> Option<PresencePlan> {
-        self.is_elsewhere(&self.summaries[self.narrowed.bracketed.clone()]).then_some(())?;
-        Some(PresencePlan { is_continuous: true, ..self.select_seals([self.find_seal_after()?]) })
+        let absence = self.find_absence(&self.summaries[self.narrowed.bracketed.clone()])?;
+        Some(PresencePlan { is_continuous: true, ..self.select_seals(absence, [self.find_seal_after()?]) })
     }
 
     fn plan_silence(&self) -> Option<PresencePlan> {
@@ -99,9 +119,13 @@ impl PresencePlanner<'_> {
         let end = self.summaries.get(after_index).map_or(u64::MAX, |after| after.range.sequences.first);
         let indexes = after_index.saturating_sub(1)..self.summaries.len().min(after_index + 1);
         let is_outside_window = |index| self.date_seal(index).is_some_and(|(time, _)| !time.overlaps(self.window));
+        let run = &self.summaries[self.narrowed.bracketed.clone()];
+        // The answer has the last pose of a selected robot, which only its entries give.
+        let has_pose = self.neighbours.previous.is_some() || run.iter().any(|summary| summary.bounds.is_some());
+        let plan = if has_pose { self.find_absence(run)? } else { PresencePlan::default() };
         (first < end && !indexes.is_empty() && indexes.clone().all(is_outside_window)).then(|| PresencePlan {
             missing: SequenceSet::from_iter([SequenceRange::new(first, end - 1)]),
-            ..self.select_seals(indexes)
+            ..self.select_seals(plan, indexes)
         })
     }
 
@@ -115,12 +139,12 @@ impl PresencePlanner<'_> {
             summary.first.boot != summary.last.boot || irregular.iter().any(|&flag| summary.flags.intersects(flag))
         };
         if run.iter().map(|summary| summary.range.sequences.get_count()).sum::<u64>() < self.min_attested_entries
-            || !self.is_elsewhere(run)
             || run.iter().any(is_irregular)
             || has_branches(self.summaries)
         {
             return None;
         }
+        let absence = self.find_absence(run).filter(|plan| plan.is_outside)?;
         let after = self.find_seal_after();
         // One reference seal dates only one boot.
         let get_reference = |index: Option<usize>| self.date_seal(index?)?.1;
@@ -129,13 +153,12 @@ impl PresencePlanner<'_> {
         let before = before.filter(|_| !needs_two_references).or(enrolment);
         let holes = self.list_holes();
         let missing = holes.iter().map(|hole| SequenceRange::new(hole.first_sequence, hole.last_sequence)).collect();
-        let plan = PresencePlan { holes, missing, ..self.select_seals(before.into_iter().chain(after)) };
+        let plan = PresencePlan { holes, missing, ..self.select_seals(absence, before.into_iter().chain(after)) };
         (!plan.holes.is_empty() && !plan.sequences.is_empty()).then_some(plan)
     }
 
-    /// Returns a plan with the final seals of the summaries at `indexes`.
-    fn select_seals(&self, indexes: impl IntoIterator<Item = usize>) -> PresencePlan {
-        let mut plan = PresencePlan::default();
+    /// Returns `plan` with the final seals of the summaries at `indexes`.
+    fn select_seals(&self, mut plan: PresencePlan, indexes: impl IntoIterator<Item = usize>) -> PresencePlan {
         for index in indexes {
             plan.sequences.push(self.summaries[index].range.sequences.last);
             plan.reference = plan.reference.or_else(|| self.date_seal(index)?.1);
@@ -158,16 +181,30 @@ impl PresencePlanner<'_> {
         (self.narrowed.bracketed.end - 1..self.summaries.len()).take(MAX_SEAL_CANDIDATES).find(is_after)
     }
 
-    /// Returns whether `run` is outside the area, with no entry that a result can need.
-    fn is_elsewhere(&self, run: &[&Summary]) -> bool {
-        let Area { zones, circle } = self.area;
-        let lacks_zone = |hash: NameHash| run.iter().all(|summary| !summary.zones.contains(&hash));
-        let is_outside_zones = !zones.is_empty() && zones.iter().map(|zone| NameHash::new(zone)).all(lacks_zone);
-        let mut boxes = run.iter().filter_map(|summary| summary.bounds);
-        let is_outside_circle = circle.is_some_and(|circle| !boxes.any(|bounds| circle.intersects(bounds)));
+    /// Returns a plan without seals if `run` can be outside a region, and has no entry that a result can need.
+    fn find_absence(&self, run: &[&Summary]) -> Option<PresencePlan> {
+        let PoseNeighbours { previous, next, is_previous_linked, can_be_bridge } = self.neighbours;
         let is_needed =
             |summary: &&Summary| !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED);
-        (is_outside_zones || is_outside_circle) && !run.iter().any(is_needed)
+        if can_be_bridge || run.iter().any(is_needed) {
+            return None;
+        }
+        let bracketed = self.summaries[self.narrowed.bracketed.clone()].iter().copied();
+        let path = previous.into_iter().chain(bracketed).chain(next).filter_map(|summary| summary.bounds);
+        self.regions.iter().enumerate().find_map(|(index, region)| {
+            let zone_sets = run.chunk_by(|left, right| left.zones == right.zones);
+            let is_outside = match zone_sets.map(|summaries| region.measure_zones(summaries[0])).max()? {
+                Overlap::Disjoint => true,
+                Overlap::Whole => return None,
+                // Only the seals show whether each of several stays has a pose.
+                Overlap::Unknown | Overlap::Partial => {
+                    let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked)?;
+                    zones.len() == 1 && run.iter().all(|it| it.zones == *zones) && region.can_poses_exclude(last_zone)
+                }
+            };
+            let plan = PresencePlan { indexed_region: Some(index), is_outside, ..PresencePlan::default() };
+            (!region.meets_path(path.clone())).then_some(plan)
+        })
     }
 
     /// Returns the holes and the unclean restarts that overlap the window.

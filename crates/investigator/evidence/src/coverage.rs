@@ -1,23 +1,51 @@
 //! Decides whether one robot is selected, and which spans of it are missing.
 
 use cbb_causality::{
-    Area, ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, MissingSpan, Reason, SealClock, TimeBasis, Window,
+    ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, MissingSpan, Presence, Reason, SealClock, TimeBasis, Window,
     find_missing_spans, find_presence_range, list_boot_ends,
 };
-use cbb_format::{BoundingBox, Seal, StreamClass};
+use cbb_format::{Seal, StreamClass};
 
 use crate::chain::{Branch, find_entry};
-use crate::{DecodedRobot, EvidenceError, EvidenceHeader, Incomplete};
+use crate::location::Locator;
+use crate::location_version_1::{is_selected_by_entries, is_selected_by_seals};
+use crate::{BundleVersion, DecodedRobot, EvidenceError, EvidenceHeader, Incomplete, LastPose};
+use serde::{Deserialize, Serialize};
 
 /// The outcome for a robot that the selection must account for.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(crate) struct Coverage {
-    /// Whether the robot is known to have been in the selected area.
-    pub is_selected: bool,
+    /// Where the robot was.
+    pub location: Location,
     /// Empty if the robot is covered.
     pub missing: Vec<Incomplete>,
     /// What the two brackets of a covered robot depend on.
     pub basis: TimeBasis,
+}
+
+/// The verdict on a robot's location.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Location {
+    /// What its record shows about the selected area.
+    pub presence: Presence,
+    /// Whether its events are listed.
+    pub is_selected: bool,
+    /// For a selected robot: the poses in force at the start of the window.
+    pub last_poses: Vec<LastPose>,
+}
+
+impl Location {
+    /// Applies `presence`, or in a version 1 bundle the rule that its claims follow.
+    fn new(header: &EvidenceHeader, presence: Presence, select_in_version_1: impl FnOnce() -> bool) -> Self {
+        let presence = match header.version {
+            BundleVersion::V1 if select_in_version_1() => Presence::Inside,
+            BundleVersion::V1 => {
+                return Self { presence: Presence::Unknown, is_selected: false, last_poses: Vec::new() };
+            }
+            _ => presence,
+        };
+        Self { presence, is_selected: !matches!(presence, Presence::Outside(_)), last_poses: Vec::new() }
+    }
 }
 
 /// Returns `None` if the robot was not in the site during the window, or the filter excludes it.
@@ -30,10 +58,9 @@ pub(crate) fn assess_coverage(
     if site_windows.is_empty() || !selection.accepts_robot(&robot.record.name) {
         return Ok(None);
     }
-    let coverage =
-        Coverage { is_selected: selection.area().is_unrestricted(), missing: Vec::new(), basis: TimeBasis::Proven };
-    let mut assessor =
-        Assessor { robot, header, window: selection.window(), area: selection.area(), site_windows, coverage };
+    let location = Location { presence: Presence::Unknown, is_selected: true, last_poses: Vec::new() };
+    let coverage = Coverage { location, missing: Vec::new(), basis: TimeBasis::Proven };
+    let mut assessor = Assessor { robot, header, window: selection.window(), site_windows, coverage };
     if robot.presence_seals.is_empty() {
         assessor.assess_segments();
     } else {
@@ -47,7 +74,6 @@ struct Assessor<'a> {
     robot: &'a DecodedRobot,
     header: &'a EvidenceHeader,
     window: Window,
-    area: Area<'a>,
     site_windows: Vec<Window>,
     coverage: Coverage,
 }
@@ -69,12 +95,12 @@ impl Assessor<'_> {
             }
             self.coverage.basis = self.coverage.basis.max(get_bracket_basis(entries, times, self.window));
         }
-        let is_any_branch = |is_present: &dyn Fn(&Branch) -> bool| {
-            robot.branches.iter().any(|branch| self.can_be_current(branch) && is_present(branch))
-        };
-        let is_in_zone = self.area.zones.is_empty() || is_any_branch(&|branch| self.was_in_zone(branch));
-        let is_in_circle = self.area.circle.is_none() || is_any_branch(&|branch| self.was_in_circle(branch));
-        self.coverage.is_selected = is_in_zone && is_in_circle;
+        let (header, locator) = (self.header, Locator::new(robot, self.header, self.site_windows[0].from));
+        self.coverage.location =
+            Location::new(header, locator.locate(), || is_selected_by_entries(robot, &header.selection));
+        if self.coverage.location.is_selected {
+            self.coverage.location.last_poses = locator.list_last_poses();
+        }
     }
 
     /// Returns whether every entry of the hole in `trunk` at `span` was uploaded after a revocation.
@@ -88,50 +114,6 @@ impl Assessor<'_> {
         })
     }
 
-    /// Returns false for a branch that ended before the window and whose chain was replaced before it.
-    fn can_be_current(&self, branch: &Branch) -> bool {
-        let mut later_chains = self.robot.record.chains.iter().skip_while(|chain| chain.id != branch.chain).skip(1);
-        let has_ended = branch.timeline.times.last().is_some_and(|time| time.interval.is_before(self.window));
-        !(has_ended && later_chains.any(|chain| chain.registered_at < self.window.from))
-    }
-
-    fn was_in_zone(&self, branch: &Branch) -> bool {
-        let locations = &branch.locations[find_presence_range(&branch.timeline.times, self.window)];
-        locations.iter().any(|&location| self.area.lists_zone(self.robot.get_entry(location).zone))
-    }
-
-    /// A pose stays in force until the next pose or the end of its stay. If the pose that is in
-    /// force at the start of the window is not loaded, a seal's bounding box stands for it.
-    fn was_in_circle(&self, branch: &Branch) -> bool {
-        let range = find_presence_range(&branch.timeline.times, self.window);
-        let get_entry = |index: usize| self.robot.get_entry(branch.locations[index]);
-        let is_inside = |bounds: BoundingBox| self.area.circle.is_some_and(|circle| circle.intersects(bounds));
-        let list_poses = || range.clone().filter_map(|index| get_entry(index).header.pose);
-        if range.is_empty() || list_poses().any(|pose| is_inside(pose.into())) {
-            return !range.is_empty();
-        }
-        let first = get_entry(range.start);
-        for index in (0..=range.start).rev() {
-            let entry = get_entry(index);
-            if (entry.zone, entry.header.boot) != (first.zone, first.header.boot) {
-                return false;
-            }
-            if let Some(pose) = entry.header.pose {
-                return is_inside(pose.into());
-            }
-            if !branch.entries[index].is_linked {
-                break;
-            }
-        }
-        let seals = self.robot.segments.iter().flat_map(|loaded| &loaded.segment.seals).map(|seal| &seal.body);
-        let sequence = first.header.sequence;
-        let stay_seals = seals.filter(|seal| {
-            seal.chain == branch.chain && (seal.zone_since_sequence..=seal.sequence).contains(&sequence)
-        });
-        list_poses().next().is_none()
-            && stay_seals.max_by_key(|seal| seal.sequence).and_then(|seal| seal.bounds).is_some_and(is_inside)
-    }
-
     fn assess_seals(&mut self, seals: &[Seal]) -> Result<(), &'static str> {
         let record = &self.robot.record;
         if !matches!(record.chains[..], [chain] if seals.iter().all(|seal| seal.body.chain == chain.id)) {
@@ -139,10 +121,15 @@ impl Assessor<'_> {
         }
         let reference = self.robot.reference_seal.as_ref().map(|seal| &seal.body);
         let clock = SealClock { policy: record.get_clock_policy(&self.header.site), reference };
-        let status = self.get_chain_status(0);
+        let (header, status) = (self.header, self.get_chain_status(0));
+        let (area, indexed_region) = (header.get_area(), self.robot.indexed_region);
+        let locate = |presence, seals: &[Seal]| {
+            Location::new(header, presence, || is_selected_by_seals(seals, &header.selection))
+        };
         if status.defects.iter().any(|defect| defect.reason == Reason::Fork) {
             // The seals show nothing about the other branch.
             self.add_missing_span(MissingSpan { reason: Reason::Fork, span: self.window, previous_index: None }, "");
+            self.coverage.location = locate(area.locate_stays(&[], None), &[]);
             return Ok(());
         }
         self.coverage.basis = TimeBasis::Estimated;
@@ -150,7 +137,8 @@ impl Assessor<'_> {
             if !list_boot_ends(seals).all(|seal| self.is_on_shutdown(seal)) {
                 return Err("they span a restart without its shutdown entry");
             }
-            let is_proven = clock.proves_absence(seals, self.window, &self.area);
+            self.coverage.location = locate(area.locate_stays(seals, indexed_region), seals);
+            let is_proven = clock.spans_window(seals, self.window) && !self.coverage.location.is_selected;
             return is_proven
                 .then_some(())
                 .ok_or("they do not place the robot outside the selected area for the whole window");
@@ -163,7 +151,6 @@ impl Assessor<'_> {
         let reason =
             status.explain_absence(missing, if after.is_some() { Reason::BacklogPending } else { Reason::NotSealed });
         let last_zone = before.map_or("", |seal| &seal.zone);
-        let header = self.header;
         for hole in header.attested_holes.get(&self.robot.record.name).into_iter().flatten() {
             let (reason, span) = (hole.get_reason(&status), Window { from: hole.from, to: hole.to });
             self.add_missing_span(MissingSpan { reason, span, previous_index: None }, &hole.last_zone);
@@ -172,12 +159,9 @@ impl Assessor<'_> {
         if self.coverage.missing.is_empty() {
             self.add_missing_span(MissingSpan { reason, span: self.window, previous_index: None }, last_zone);
         }
-        let is_in_zone = self.area.zones.is_empty() || before.is_some_and(|seal| self.area.lists_zone(&seal.zone));
-        let is_in_circle = self
-            .area
-            .circle
-            .is_none_or(|circle| before.and_then(|seal| seal.bounds).is_some_and(|bounds| circle.intersects(bounds)));
-        self.coverage.is_selected = is_in_zone && is_in_circle;
+        let before = &seals[..usize::from(before.is_some())];
+        let has_holes = header.attested_holes.contains_key(&self.robot.record.name);
+        self.coverage.location = locate(area.locate_silence(before.first(), has_holes, indexed_region), before);
         Ok(())
     }
 

@@ -1,9 +1,10 @@
 //! The input of an evaluation. A bundle file holds the same structure.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_causality::Hole;
+use cbb_causality::{Area, Hole, ZoneMap};
 use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
@@ -33,6 +34,9 @@ pub struct EvidenceHeader {
     pub selection: Selection,
     /// The selected site.
     pub site: SiteRecord,
+    /// Each version of the site's map that was in force during the window.
+    #[serde(default)]
+    pub maps: Vec<Arc<ZoneMap>>,
     /// Every key that a node has had. Only an anchor whose beacon one of them signed bounds time.
     pub node_keys: Vec<PublicKey>,
     /// The version of the registry that the records were read from.
@@ -54,6 +58,13 @@ pub struct EvidenceHeader {
     pub path: Vec<EntryReference>,
 }
 
+impl EvidenceHeader {
+    /// Returns the selection's spatial condition.
+    pub fn get_area(&self) -> Area<'_> {
+        Area { zones: &self.selection.zones, circle: self.selection.near, maps: &self.maps }
+    }
+}
+
 /// The evidence about one robot.
 #[derive(Clone, Debug)]
 pub struct RobotEvidence {
@@ -69,6 +80,9 @@ pub struct RobotEvidence {
     /// Whether the recorder attests that it holds every entry that `presence_seals` span, and that
     /// none is an overflow. If false, the seals are the two sides of a silence.
     pub is_continuous: bool,
+    /// The index of the region of the area that the robot's poses miss, by the index of the node that
+    /// verified them. No bundle holds this, so an export must prove it with seals or entries.
+    pub indexed_region: Option<usize>,
     /// Whether an up-to-date quorum of the robot's replicas answered.
     pub is_available: bool,
     /// The durable findings to list in the answer.
@@ -84,6 +98,7 @@ impl RobotEvidence {
             presence_seals: Vec::new(),
             reference_seal: None,
             is_continuous: false,
+            indexed_region: None,
             is_available: true,
             findings: Vec::new(),
         }

@@ -16,6 +16,8 @@ mod excerpt;
 mod executor;
 mod json;
 mod listing;
+mod location;
+mod location_version_1;
 mod outline;
 mod outlined_citation;
 mod path;
@@ -32,12 +34,14 @@ mod trust_root;
 
 pub use answer::{Answer, assemble, assemble_unordered, evaluate};
 pub use bundle::{
-    BUNDLE_MAGIC, BundleContents, BundleVersion, BundleWriter, Claims, ExportInfo, LogRange, Manifest, PageSection,
-    RangeStatus, Redaction, Report, Roster, RosterStatus, Section, Statement, VerifiedBundle, encode_proofs_section,
-    encode_registry_section, encode_robot_section, read_bundle, verify_bundle, write_bundle, write_unchecked_bundle,
+    BUNDLE_MAGIC, BundleContents, BundleVersion, BundleWriter, Claims, ExportInfo, LogRange, LoggedMap, Manifest,
+    PageSection, RangeStatus, Redaction, Report, Roster, RosterStatus, Section, Statement, VerifiedBundle,
+    encode_proofs_section, encode_registry_section, encode_robot_section, read_bundle, verify_bundle, write_bundle,
+    write_unchecked_bundle,
 };
 pub use cbb_causality::{
-    Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Reason, Relation, RelationKind, TimeBasis, Window,
+    Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Polygon, Reason, Relation, RelationKind, TimeBasis,
+    Window, ZoneMap,
 };
 pub use citation::{CitationStatus, EventCitation, OmittedTargets};
 pub use error::{EvidenceError, VerifyError};
@@ -46,6 +50,7 @@ pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Rec
 pub use executor::{Executor, Serial, Threads};
 pub use json::{EventWriter, TimeWriter, format_time, write_citation_array};
 pub use listing::{MissingTargets, list_missing_targets};
+pub use location::LastPose;
 pub use outline::Outline;
 pub use outlined_citation::CitedEntry;
 pub use path::EntryReference;

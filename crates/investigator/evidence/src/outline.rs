@@ -14,7 +14,7 @@ use cbb_merkle::RangeLeaf;
 use serde::{Deserialize, Serialize};
 
 use crate::bundle::{OutlinedRun, list_boot_starts, outline_runs};
-use crate::coverage::Coverage;
+use crate::coverage::{Coverage, Location};
 use crate::{
     CitedEntry, DecodeOptions, DecodedRobot, EvidenceError, EvidenceHeader, EvidenceSegment, Incomplete, Reason,
     Receipt, RobotEvidence, RobotRecord, Serial, TimeBasis, Window, decode_robot,
@@ -44,7 +44,7 @@ pub struct Outline {
     pub(crate) digest_secret: u64,
     pub(crate) event_types: BTreeSet<String>,
     pub(crate) has_clock_anomaly: bool,
-    is_selected: bool,
+    location: Location,
     coverage_basis: TimeBasis,
     /// The reason, the start, the end and the last zone of each missing span.
     missing_spans: Vec<(Reason, i64, i64, Option<String>)>,
@@ -94,7 +94,8 @@ impl Outline {
         let stays = robot.list_event_windows(header, Window { from: i64::MIN, to: i64::MAX });
         let ends = [trunk.timeline.times.first()?, trunk.timeline.times.last()?];
         let is_in_site = stays.iter().any(|&stay| ends.iter().all(|time| time.interval.overlaps(stay)));
-        let Coverage { is_selected, missing, basis } = coverage.clone();
+        let Coverage { location, missing, basis } = coverage.clone();
+        let is_selected = location.is_selected;
         if trunk.class != StreamClass::Sealed || !is_in_site || !(is_selected || index.with_subjects.is_empty()) {
             return None;
         }
@@ -125,7 +126,7 @@ impl Outline {
             digest_secret,
             event_types,
             has_clock_anomaly: robot.has_clock_anomaly(),
-            is_selected,
+            location,
             coverage_basis: basis,
             missing_spans: missing.into_iter().map(|span| (span.reason, span.from, span.to, span.last_zone)).collect(),
         };
@@ -207,8 +208,8 @@ impl DecodedRobot {
             to,
             last_zone,
         });
-        let (is_selected, basis) = (outline.is_selected, outline.coverage_basis);
-        robot.coverage = Some(Coverage { is_selected, missing: missing.collect(), basis });
+        let (location, basis) = (outline.location.clone(), outline.coverage_basis);
+        robot.coverage = Some(Coverage { location, missing: missing.collect(), basis });
         robot.outline = Some(Box::new(outline));
         Ok(robot)
     }

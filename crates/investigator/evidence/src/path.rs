@@ -60,7 +60,13 @@ impl Answer {
             ..RobotEvidence::new(self.robots[robot_index].record.clone())
         });
         let path = relation.path.iter().map(|step| self.get_event_by_id(step.node).into()).collect();
-        let header = EvidenceHeader { selection: Selection::default(), context_depth: 0, path, ..self.header.clone() };
+        let header = EvidenceHeader {
+            selection: Selection::default(),
+            maps: Vec::new(),
+            context_depth: 0,
+            path,
+            ..self.header.clone()
+        };
         Ok(Evidence { header, robots: robots.collect() })
     }
 

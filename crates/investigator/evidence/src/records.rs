@@ -1,6 +1,7 @@
 //! What the registry states about a site and its robots, in the form that a bundle holds.
 
-use cbb_causality::{ClockPolicy, Reason, Window};
+use cbb_causality::{ClockPolicy, FIRST_LOCATION_LEAD_NS, Reason, Window};
+use cbb_control_state::FixedLocation;
 use cbb_format::{ChainId, Finding, FindingId, FindingKind, PublicKey};
 use serde::{Deserialize, Serialize};
 
@@ -82,6 +83,9 @@ pub struct RobotRecord {
     pub chains: Vec<ChainRecord>,
     /// The defects of all chains.
     pub defects: Vec<DefectRecord>,
+    /// Where it was registered to be, in ascending order of time.
+    #[serde(default)]
+    pub fixed_locations: Vec<FixedLocation>,
 }
 
 impl RobotRecord {
@@ -104,6 +108,14 @@ impl RobotRecord {
             })
             .filter(|part| part.from <= part.to)
             .collect()
+    }
+
+    /// Returns the location that is registered for all of `window`, which starts in a placement.
+    pub fn get_fixed_location(&self, window: Window) -> Option<&FixedLocation> {
+        let placed_at = self.placements.iter().rfind(|placement| placement.from < window.to)?.from;
+        let location = self.fixed_locations.iter().rfind(|location| location.since < window.to)?;
+        let deadline = window.from.max(placed_at.saturating_add(FIRST_LOCATION_LEAD_NS));
+        (placed_at <= window.from && (placed_at..=deadline).contains(&location.since)).then_some(location)
     }
 
     /// Returns the assumptions about this robot's clocks in `site`.

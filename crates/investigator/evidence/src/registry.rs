@@ -24,6 +24,7 @@ impl EvidenceHeader {
         Self {
             version: Default::default(),
             fleet: state.fleet.id,
+            maps: site.list_zone_maps(selection.from, selection.to),
             selection,
             site: site.into(),
             node_keys: state.nodes.iter().flat_map(|node| node.iter_keys()).map(|key| key.public_key).collect(),
@@ -61,6 +62,7 @@ impl RobotRecord {
                 .iter()
                 .map(|chain| ChainRecord { id: chain.id, registered_at: chain.registered_at })
                 .collect(),
+            fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state
                 .findings
                 .iter_robot(robot.id)

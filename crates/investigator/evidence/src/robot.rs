@@ -21,6 +21,7 @@ pub struct DecodedRobot {
     pub(crate) presence_seals: Vec<Seal>,
     pub(crate) reference_seal: Option<Seal>,
     pub(crate) is_continuous: bool,
+    pub(crate) indexed_region: Option<usize>,
     pub(crate) is_available: bool,
     pub(crate) findings: Vec<FindingRecord>,
     pub(crate) segments: Vec<LoadedSegment>,
@@ -100,8 +101,16 @@ impl DecodedRobot {
         options: DecodeOptions,
         executor: &impl Executor,
     ) -> Result<Self, EvidenceError> {
-        let RobotEvidence { record, segments, presence_seals, reference_seal, is_continuous, is_available, findings } =
-            evidence;
+        let RobotEvidence {
+            record,
+            segments,
+            presence_seals,
+            reference_seal,
+            is_continuous,
+            indexed_region,
+            is_available,
+            findings,
+        } = evidence;
         let decoder = SegmentDecoder { header, record: &record, options };
         decoder.verify_seals(presence_seals.iter().chain(&reference_seal))?;
         let segments = decoder.decode_all(segments, executor)?;
@@ -111,6 +120,7 @@ impl DecodedRobot {
             presence_seals,
             reference_seal,
             is_continuous,
+            indexed_region,
             is_available,
             findings,
             segments,
@@ -174,7 +184,7 @@ impl DecodedRobot {
 
     /// Returns whether the answer lists the robot's events.
     pub fn is_selected(&self) -> bool {
-        self.coverage.as_ref().is_some_and(|coverage| coverage.is_selected)
+        self.coverage.as_ref().is_some_and(|coverage| coverage.location.is_selected)
     }
 
     /// Returns whether the selection must account for the robot, and nothing of it is missing.

@@ -1,6 +1,6 @@
 //! The question that an answer responds to.
 
-use cbb_causality::{Area, Circle, Window};
+use cbb_causality::{Circle, Window};
 use cbb_format::system::is_system_type;
 use serde::{Deserialize, Serialize};
 
@@ -18,7 +18,7 @@ pub struct Selection {
     pub to: i64,
     /// Selects the robots that were in any of these zones during the window.
     pub zones: Vec<String>,
-    /// Selects the robots that had a pose in this disc during the window.
+    /// Selects the robots that were in this disc during the window.
     pub near: Option<Circle>,
     /// Restricts the selection, and its coverage, to these robots.
     pub robots: Vec<String>,
@@ -80,9 +80,9 @@ impl Selection {
         Window { from: self.from, to: self.to }
     }
 
-    /// Returns the spatial condition.
-    pub fn area(&self) -> Area<'_> {
-        Area { zones: &self.zones, circle: self.near }
+    /// Returns whether zones or a disc restrict the selection.
+    pub fn has_area(&self) -> bool {
+        !self.zones.is_empty() || self.near.is_some()
     }
 
     /// Returns whether the `robots` filter accepts `name`.

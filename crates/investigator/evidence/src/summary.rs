@@ -2,10 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use cbb_causality::Presence;
 use cbb_format::{ChainId, FindingKind};
 use serde::{Serialize, Serializer};
 
-use crate::{DecodedRobot, EvidenceHeader, FindingRecord, Reason, TimeBasis, format_time};
+use crate::location::serialize_last_poses;
+use crate::{DecodedRobot, EvidenceHeader, FindingRecord, LastPose, Reason, TimeBasis, format_time};
 
 /// One span of the window in which a robot's events may be missing.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
@@ -45,8 +47,13 @@ pub struct AnswerSummary {
     pub findings: Vec<FindingRecord>,
     /// The robots whose events are listed.
     pub selected: Vec<String>,
-    /// The covered robots that were outside the selected zones or radius.
+    /// The covered robots whose records show them outside the selected zones or radius.
     pub elsewhere: Vec<String>,
+    /// The robots whose records do not show whether they were in that area. They are selected, except in a version 1 bundle.
+    pub unlocated: Vec<String>,
+    /// The last pose before the window of each selected robot, and of each vehicle of a bridge.
+    #[serde(serialize_with = "serialize_last_poses")]
+    pub last_poses: Vec<LastPose>,
     /// The robots that the selection names, and that were not in the site during the window.
     pub not_in_site: Vec<String>,
     /// For each covered robot: what the two entries that bracket the window depend on.
@@ -97,10 +104,13 @@ impl AnswerSummary {
                 continue;
             };
             unaccounted.remove(name);
-            if coverage.is_selected {
-                summary.selected.push(name.clone());
-            } else if coverage.missing.is_empty() {
-                summary.elsewhere.push(name.clone());
+            let location = &coverage.location;
+            summary.selected.extend(location.is_selected.then(|| name.clone()));
+            summary.last_poses.extend_from_slice(&location.last_poses);
+            match location.presence {
+                Presence::Outside(_) if coverage.missing.is_empty() => summary.elsewhere.push(name.clone()),
+                Presence::Unknown => summary.unlocated.push(name.clone()),
+                Presence::Outside(_) | Presence::Inside => {}
             }
             if coverage.missing.is_empty() {
                 summary.covered.push(name.clone());
@@ -117,6 +127,16 @@ impl AnswerSummary {
     /// Returns the summary of two answers about one site whose windows touch or overlap, and whose
     /// counted events are distinct.
     pub fn merge(mut self, other: Self) -> Self {
+        let is_inside = |robot: &String, summary: &Self| {
+            summary.selected.binary_search(robot).is_ok() && summary.unlocated.binary_search(robot).is_err()
+        };
+        let unlocated = self.unlocated.iter().chain(&other.unlocated);
+        let unlocated =
+            BTreeSet::from_iter(unlocated.filter(|it| !is_inside(it, &self) && !is_inside(it, &other)).cloned());
+        self.unlocated = unlocated.into_iter().collect();
+        if other.from <= self.from {
+            self.last_poses = other.last_poses;
+        }
         (self.from, self.to) = (self.from.min(other.from), self.to.max(other.to));
         self.incomplete.extend(other.incomplete);
         self.incomplete.sort_by_cached_key(|span| (span.robot.clone(), span.reason, span.from));

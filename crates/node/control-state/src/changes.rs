@@ -12,8 +12,11 @@ impl ControlState {
     pub fn list_changed_sites(&self, earlier: &Self) -> BTreeSet<SiteId> {
         let new_findings = (earlier.findings.len()..).map_while(|index| self.findings.get_by_index(index));
         let reported_ids = new_findings.flat_map(|record| [record.finding.robot, record.finding.other_robot]);
-        let robots =
-            reported_ids.filter_map(|id| self.robots.get(id?)).chain(self.robots.iter_changed(&earlier.robots));
+        let located = self.fixed_locations.iter().filter(|&(&id, own)| own != earlier.get_fixed_locations(id));
+        let robots = reported_ids
+            .chain(located.map(|(&id, _)| Some(id)))
+            .filter_map(|id| self.robots.get(id?))
+            .chain(self.robots.iter_changed(&earlier.robots));
         let updated_sites = self.sites.iter().filter(|site| earlier.sites.get(site.id) != Some(site));
         let robot_sites = robots.flat_map(|robot| &robot.site_history).map(|stay| stay.site);
         robot_sites.chain(updated_sites.map(|site| site.id)).collect()

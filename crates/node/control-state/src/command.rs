@@ -77,6 +77,8 @@ pub enum Command {
     ReserveArchiveNumber,
     /// Sets [`StateArchive::is_rolled_back`].
     RecordRollback,
+    /// Registers where a machine is from `location.since` on.
+    SetFixedLocation { robot: RobotId, location: FixedLocation },
 }
 
 impl Command {
@@ -92,6 +94,7 @@ impl Command {
                 | Self::RevokeRobotKey { .. }
                 | Self::MoveRobot { .. }
                 | Self::RetireRobot { .. }
+                | Self::SetFixedLocation { .. }
                 | Self::AddNode(_)
                 | Self::UpdateNode(_)
                 | Self::AnnounceNodeKey { .. }

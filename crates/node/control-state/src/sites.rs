@@ -1,12 +1,14 @@
 //! Sites, their zones and their maps.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use cbb_format::SiteId;
+use cbb_causality::ZoneMap;
+use cbb_format::{Hash, SiteId};
 use imbl::OrdMap;
 use serde::{Deserialize, Serialize};
 
+use crate::geojson::parse_map;
 use crate::names::validate_length;
 use crate::{CommandError, ControlState, validate_name};
 
@@ -31,7 +33,7 @@ pub(crate) fn validate_labels(labels: &Labels) -> Result<(), CommandError> {
 }
 
 /// One version of the map of a site.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Eq, Serialize, Deserialize)]
 pub struct SiteMap {
     /// The time from which this version is in force.
     pub since: i64,
@@ -39,16 +41,26 @@ pub struct SiteMap {
     pub geojson: Arc<str>,
     /// The names of the zones in `geojson`.
     pub zones: BTreeSet<String>,
+    /// Caches the polygons of `geojson`, and their digest.
+    #[serde(skip)]
+    pub geometry: Arc<OnceLock<(Arc<ZoneMap>, Hash)>>,
 }
 
-#[derive(Deserialize)]
-struct FeatureCollection {
-    features: Vec<Feature>,
+impl PartialEq for SiteMap {
+    fn eq(&self, other: &Self) -> bool {
+        (self.since, &self.geojson) == (other.since, &other.geojson)
+    }
 }
 
-#[derive(Deserialize)]
-struct Feature {
-    properties: Option<serde_json::Map<String, serde_json::Value>>,
+/// Returns the digest by which a roster commits to `map`.
+pub fn hash_zone_map(map: &ZoneMap) -> Hash {
+    cbb_crypto::sha256(&[b"cbb map v1\0", &map.encode()])
+}
+
+/// Returns the version of a map in force at each time from `from` to `to`; `None` is the time before the first.
+pub fn list_versions_in_force<T>(versions: &[T], get_since: impl Fn(&T) -> i64, from: i64, to: i64) -> Vec<Option<&T>> {
+    let [first, last] = [from, to].map(|time| versions.partition_point(|version| get_since(version) <= time));
+    (first..=last).map(|count| versions[..count].last()).collect()
 }
 
 impl SiteMap {
@@ -58,13 +70,17 @@ impl SiteMap {
             return Err(format!("the map has {} bytes; the limit is {MAX_MAP_BYTES}", text.len()));
         }
         let text = text.trim_start_matches('\u{feff}');
-        let collection: FeatureCollection = serde_json::from_str(text)
-            .map_err(|error| format!("the map is not a GeoJSON FeatureCollection: {error}"))?;
-        let zones = collection.features.iter().filter_map(|feature| {
-            let properties = feature.properties.as_ref()?;
-            Some(properties.get("zone").or(properties.get("name"))?.as_str()?.to_owned())
-        });
-        Ok(Self { since, zones: zones.collect(), geojson: text.into() })
+        let map = parse_map(text);
+        map.first_defect.map_or(Ok(Self { since, zones: map.names, geojson: text.into(), ..Self::default() }), Err)
+    }
+
+    /// Returns the polygons of the zones, and the result of [`hash_zone_map`].
+    pub fn get_geometry(&self) -> &(Arc<ZoneMap>, Hash) {
+        self.geometry.get_or_init(|| {
+            let map = parse_map(&self.geojson).drawn;
+            let digest = hash_zone_map(&map);
+            (map.into(), digest)
+        })
     }
 }
 
@@ -91,6 +107,17 @@ impl Site {
     /// Returns the map in force at `time`. The first version also covers all earlier times.
     pub fn get_map(&self, time: i64) -> Option<&SiteMap> {
         self.maps.iter().rfind(|map| map.since <= time).or(self.maps.first())
+    }
+
+    /// Returns the maps by which robots are located from `from` to `to`.
+    ///
+    /// The time before the first map has an empty one. The first is added to it, which can only select more robots.
+    pub fn list_zone_maps(&self, from: i64, to: i64) -> Vec<Arc<ZoneMap>> {
+        let mut versions = list_versions_in_force(&self.maps, |map| map.since, from, to);
+        if let [None] = versions[..] {
+            versions.extend(self.maps.first().map(Some));
+        }
+        versions.into_iter().map(|map| map.map(|map| map.get_geometry().0.clone()).unwrap_or_default()).collect()
     }
 
     fn add_map(&mut self, map: SiteMap) -> Result<(), CommandError> {

@@ -80,6 +80,9 @@ pub struct ControlState {
     /// The progress of archiving this state.
     #[serde(default)]
     pub state_archive: StateArchive,
+    /// The registered locations of each fixed machine, oldest first.
+    #[serde(default, deserialize_with = "crate::index::deserialize_map")]
+    pub(crate) fixed_locations: imbl::OrdMap<cbb_format::RobotId, Vec<crate::FixedLocation>>,
 }
 
 impl ControlState {
@@ -104,6 +107,7 @@ impl ControlState {
             announced_moves: Default::default(),
             retention_grace: Default::default(),
             state_archive: Default::default(),
+            fixed_locations: Default::default(),
         };
         state.start_log_origin();
         state
@@ -166,6 +170,7 @@ impl ControlState {
             Command::RevokeRobotKey { robot, key, time, reason } => self.robots.revoke_key(robot, key, time, reason),
             Command::MoveRobot { robot, site, time } => self.move_robot(robot, site, time),
             Command::RetireRobot { robot, time } => self.retire_robot(robot, time),
+            Command::SetFixedLocation { robot, location } => self.set_fixed_location(robot, location),
             Command::SetRobotLoad { robot, load } => self.set_robot_load(robot, load),
             Command::UpdateNode(update) => self.nodes.update(update),
             Command::AnnounceNodeKey { node, public_key, time } => self.nodes.announce_key(node, public_key, time),

@@ -126,7 +126,7 @@ async fn export_selection(
     log: &ProofSource,
 ) -> Result<(Answer, BundleSources), QueryError> {
     let entry_bytes = if selection.include_all_context { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
-    let (mut loader, mut plans) = session.survey_selection(selection, entry_bytes).await?;
+    let (mut loader, mut plans) = session.survey_selection(selection, entry_bytes, true).await?;
     let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
     session.reservation.check_limit(entry_count.saturating_mul(entry_bytes))?;
     let timeout = get_log_timeout(session);

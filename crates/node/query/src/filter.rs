@@ -2,7 +2,7 @@
 
 use std::cmp::Ordering;
 
-use cbb_causality::Circle;
+use cbb_causality::EventRegion;
 use cbb_format::system::is_system_type;
 use cbb_format::{NameHash, Pose, Summary, SummaryFlags};
 use memchr::memmem;
@@ -18,10 +18,8 @@ const BYTE_ORDER_MARK: &[u8] = b"\xef\xbb\xbf";
 pub struct EventFilter {
     /// The event has one of these types.
     pub types: Vec<String>,
-    /// The event was recorded in one of these zones.
-    pub zones: Vec<String>,
-    /// The event has a pose in this circle.
-    pub circle: Option<Circle>,
+    /// The event's own zone or pose is in each of these.
+    pub regions: Vec<EventRegion>,
     /// The event is flagged as urgent.
     pub is_urgent: bool,
     /// Without it, `cbb.*` entries match only when `types` names them.
@@ -40,8 +38,7 @@ impl EventFilter {
         };
         (!self.is_urgent || summary.flags.intersects(SummaryFlags::URGENT))
             && has_any(&self.types, &summary.types)
-            && has_any(&self.zones, &summary.zones)
-            && self.circle.is_none_or(|circle| summary.bounds.is_some_and(|bounds| circle.intersects(bounds)))
+            && self.regions.iter().all(|region| region.can_contain_events(summary))
     }
 
     /// Whether the conditions on the header hold.
@@ -52,11 +49,9 @@ impl EventFilter {
         } else {
             lists(&self.types, event_type)
         };
-        let is_in_circle = |circle: Circle| pose.is_some_and(|pose| circle.intersects(pose.into()));
         has_type
             && (is_urgent || !self.is_urgent)
-            && (self.zones.is_empty() || lists(&self.zones, zone))
-            && self.circle.is_none_or(is_in_circle)
+            && self.regions.iter().all(|region| region.contains_event(zone, pose))
     }
 
     /// Whether there is a condition on the payload.

@@ -63,18 +63,19 @@ impl Session {
 
     /// Answers `selection`.
     pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
-        let (loader, plans) = self.survey_selection(selection, DECODED_ENTRY_BYTES).await?;
+        let (loader, plans) = self.survey_selection(selection, DECODED_ENTRY_BYTES, false).await?;
         let answer = self.load_evidence(loader, plans).await?.finish(cbb_evidence::assemble).await?;
         self.prioritize_backlog(&answer);
         Ok(answer)
     }
 
     /// Returns an empty loader, and the plans for the window of `selection`, unless its entries
-    /// exceed the query memory at `entry_bytes` each.
+    /// exceed the query memory at `entry_bytes` each. `needs_proofs` is as [`Scope::needs_proofs`].
     pub(crate) async fn survey_selection(
         &self,
         selection: &Selection,
         entry_bytes: u64,
+        needs_proofs: bool,
     ) -> Result<(Loader<'_>, Vec<RobotPlan>), QueryError> {
         let site = self.resolve_selection(selection).await?;
         let mut loader = Loader::new(self, site, selection.clone());
@@ -83,6 +84,7 @@ impl Session {
         let scope = Scope {
             max_entry_count: self.engine.options.memory_bytes / entry_bytes,
             min_attested_entries: loader.scope.min_attested_entries.min(entries_per_robot),
+            needs_proofs,
             ..loader.scope.clone()
         };
         let mut plans = self.plan_reads(&scope, needs).await?;
@@ -130,7 +132,8 @@ impl Session {
             }
             let is_forked =
                 self.state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork);
-            Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked }
+            let is_fixed = !self.state.get_fixed_locations(robot.id).is_empty();
+            Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked && !is_fixed }
         };
         let robots = self.state.robots.iter_site(site.id);
         let robots = robots.filter(|robot| robot.was_in_site(site.id, selection.from, selection.to));

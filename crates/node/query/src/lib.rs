@@ -28,6 +28,7 @@ mod outlines;
 mod page_cache;
 mod path_search;
 mod plan;
+mod pose_search;
 mod presence;
 mod reconcile;
 mod render;

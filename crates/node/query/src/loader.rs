@@ -85,6 +85,8 @@ impl<'a> Loader<'a> {
             window: selection.window(),
             zones: selection.zones.clone(),
             circle: selection.near,
+            maps: if selection.has_area() { site.list_zone_maps(selection.from, selection.to) } else { Vec::new() },
+            needs_proofs: false,
             subjects: selection.robots.iter().map(|name| NameHash::new(name)).collect(),
             clock_error_bound_ns: site.clock_error_bound_ns,
             max_entry_count: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES,

@@ -1,6 +1,8 @@
 //! The requests that a coordinating node sends to replicas.
 
-use cbb_causality::{Area, Circle, ClockPolicy, PresencePlan, Window};
+use std::sync::Arc;
+
+use cbb_causality::{Area, Circle, ClockPolicy, PresencePlan, Window, ZoneMap};
 use cbb_format::{ChainId, ChainRange, Hash, NameHash, RobotId, SequenceSet, ShardId, StreamKey};
 use cbb_protocol::{MeshLane, Rpc};
 use serde::de::DeserializeOwned;
@@ -52,6 +54,10 @@ pub(crate) struct Scope {
     pub(crate) window: Window,
     pub(crate) zones: Vec<String>,
     pub(crate) circle: Option<Circle>,
+    /// The maps of the window; empty without zones or a circle.
+    pub(crate) maps: Vec<Arc<ZoneMap>>,
+    /// Whether an absence must follow from seals or entries, because a bundle will hold it.
+    pub(crate) needs_proofs: bool,
     /// The robots that the selection names; empty if it names none.
     pub(crate) subjects: Vec<NameHash>,
     pub(crate) clock_error_bound_ns: i64,
@@ -63,7 +69,7 @@ pub(crate) struct Scope {
 
 impl Scope {
     pub(crate) fn get_area(&self) -> Area<'_> {
-        Area { zones: &self.zones, circle: self.circle }
+        Area { zones: &self.zones, circle: self.circle, maps: &self.maps }
     }
 
     pub(crate) fn get_clock_policy(&self, enrolled_at: i64) -> ClockPolicy {
@@ -99,6 +105,8 @@ pub(crate) struct ChainNeed {
 pub(crate) struct RobotNeed {
     pub(crate) robot: RobotId,
     pub(crate) enrolled_at: i64,
+    /// When it last came from another site before the window, or `i64::MIN`.
+    pub(crate) moved_at: i64,
     pub(crate) need: Need,
 }
 

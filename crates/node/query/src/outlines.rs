@@ -77,7 +77,7 @@ impl Loader<'_> {
             && plan.is_available
             && stream.class == StreamClass::Sealed
             && others.iter().all(|(other, _)| other == stream)
-            && (!plan.has_subjects || selection.area().is_unrestricted())
+            && (!plan.has_subjects || !selection.has_area())
             && selection.accepts_robot(&plan.robot.name)
             && estimate_evaluation_bytes(plan) <= self.session.engine.options.memory_bytes / 2
     }
@@ -91,6 +91,7 @@ impl Loader<'_> {
             fleet: self.header.fleet,
             selection: Selection { robots: Vec::new(), ..self.header.selection.clone() },
             site: self.header.site.clone(),
+            maps: if self.header.selection.has_area() { self.header.maps.clone() } else { Vec::new() },
             node_keys: self.header.node_keys.clone(),
             ..EvidenceHeader::default()
         };

@@ -121,11 +121,15 @@ impl Session {
     ) -> Result<Vec<RobotPlan>, QueryError> {
         let (robots, needs): (Vec<_>, Vec<_>) = (needs.into_iter())
             .map(|(robot, need)| {
-                let need = RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, need };
+                let mut moves = robot.site_history.iter().skip(1).map(|stay| stay.since);
+                let moved_at = moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN);
+                let need = RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, moved_at, need };
                 (robot, need)
             })
             .unzip();
-        let survey = Survey { scope: scope.clone(), robots: needs };
+        let needs_maps = needs.iter().any(|robot| matches!(robot.need, Need::Window { .. }));
+        let maps = if needs_maps { scope.maps.clone() } else { Vec::new() };
+        let survey = Survey { scope: Scope { maps, ..scope.clone() }, robots: needs };
         let quorum = self.read_quorum(shard, survey.clone()).await?;
         let is_spare = |node: &NodeId| {
             quorum.replies.iter().all(|(sender, _)| sender != node) && self.engine.control.is_node_live(*node)

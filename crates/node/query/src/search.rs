@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use cbb_causality::{Area, Region, ZoneMap};
 use cbb_control_state::{Robot, Shard};
 use cbb_evidence::{Answer, Event, EventId, Reason, RobotRecord, Selection, SiteScope, Window};
 use cbb_format::{RobotId, SequenceRange, StreamClass, StreamKey};
@@ -73,14 +74,20 @@ impl Search {
         }
         let filter = EventFilter {
             types: selection.types.clone(),
-            zones: selection.zones.clone(),
-            circle: selection.near,
+            regions: Vec::new(),
             is_urgent,
             include_system: selection.include_system,
             text,
             fields: fields.iter().map(|text| text.parse()).collect::<Result<_, _>>()?,
         };
         Ok(Self { selection, filter, limit, is_newest_first })
+    }
+
+    /// Returns this search with its zones and circle drawn on `maps`.
+    fn apply_maps(&self, maps: &[Arc<ZoneMap>]) -> Self {
+        let area = Area { zones: &self.selection.zones, circle: self.selection.near, maps };
+        let regions = area.list_regions().iter().map(Region::to_event_region).collect();
+        Self { filter: EventFilter { regions, ..self.filter.clone() }, ..self.clone() }
     }
 
     /// Searches the listed events of a bundle's `answer`.
@@ -90,7 +97,7 @@ impl Search {
         self.selection.check_inside(&outer).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
         let spans = answer.get_summary().incomplete.iter().filter(|span| self.selection.accepts_robot(&span.robot));
         let reasons: BTreeMap<_, _> = spans.map(|span| (span.robot.clone(), span.reason)).collect();
-        let ids = self.filter_events(answer, answer.events())?;
+        let ids = self.apply_maps(&answer.get_header().maps).filter_events(answer, answer.events())?;
         Ok(self.create_list(answer, ids, reasons, false))
     }
 
@@ -143,6 +150,7 @@ impl Session {
     pub(crate) async fn search(&self, search: &Search) -> Result<(Answer, EventList), QueryError> {
         let selection = &search.selection;
         let site = self.resolve_selection(selection).await?;
+        let search = &search.apply_maps(&site.list_zone_maps(selection.from, selection.to));
         // No robot is in the site at this time, so the matches are loaded without any coverage.
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
         let robots = (self.state.robots.iter_site(site.id)).filter(|robot| {

@@ -56,7 +56,7 @@ impl ScopedEngine {
     pub async fn run_sliced_query(&self, mut selection: Selection) -> Result<SlicedResult, QueryError> {
         let slot = self.acquire_open_slot()?;
         let mut area_summary = None;
-        if !selection.area().is_unrestricted() {
+        if selection.has_area() {
             // A robot that enters the area in the last slice is selected in all of them.
             let summary = self.evaluate_slices(&selection).await?.summary.expect("there is a slice");
             selection = Selection { zones: Vec::new(), near: None, robots: summary.selected.clone(), ..selection };
@@ -66,7 +66,10 @@ impl ScopedEngine {
             area_summary =
                 Some(AnswerSummary { event_count: 0, context_count: 0, omitted_context_count: 0, ..summary });
         }
-        let Slicer { summary, slices, .. } = self.evaluate_slices(&selection).await?;
+        let Slicer { mut summary, slices, .. } = self.evaluate_slices(&selection).await?;
+        if let Some((summary, area_summary)) = summary.as_mut().zip(area_summary.as_ref()) {
+            summary.unlocated.clone_from(&area_summary.unlocated);
+        }
         let summary = area_summary.into_iter().chain(summary).reduce(AnswerSummary::merge).expect("there is a slice");
         Ok(SlicedResult { engine: self.clone(), selection, summary, slices, slot })
     }
@@ -202,7 +205,7 @@ impl Slicer {
                 continue;
             }
             // With an area, a robot can join in a later slice, and this pass yields only the coverage.
-            if Some(sequence) <= earlier.last_cited && answer.get_header().selection.area().is_unrestricted() {
+            if Some(sequence) <= earlier.last_cited && !answer.get_header().selection.has_area() {
                 return Err(QueryError::Unsliceable(format!(
                     "a wrong clock dates {event:?} after an event that cites it"
                 )));

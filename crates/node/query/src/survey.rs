@@ -8,6 +8,7 @@ use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
+use crate::pose_search::PoseSearch;
 use crate::service::{Service, ServiceError};
 use crate::window_search::{find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
 
@@ -20,6 +21,7 @@ const MAX_RETAINED_BLOCKS: usize = 4096;
 struct Subject {
     robot_index: usize,
     enrolled_at: i64,
+    moved_at: i64,
     need: Need,
     status: StreamStatus,
 }
@@ -50,8 +52,8 @@ impl Service {
                 if is_long && !matches!(robot.need, Need::Bystander) {
                     check_entry_count(self.count_entries(&status, scope.window).await?, &scope)?;
                 }
-                let (enrolled_at, need) = (robot.enrolled_at, robot.need.clone());
-                subjects.push((status.key, Subject { robot_index, enrolled_at, need, status }));
+                let (enrolled_at, moved_at, need) = (robot.enrolled_at, robot.moved_at, robot.need.clone());
+                subjects.push((status.key, Subject { robot_index, enrolled_at, moved_at, need, status }));
             }
         }
 
@@ -197,23 +199,34 @@ fn survey_window(
         && status.key.class == StreamClass::Sealed
         && losses.is_empty()
         && !status.is_forked;
+    let needs_window = matches!(subject.need, Need::Window { .. });
+    let (regions, run) = (scope.get_area().list_regions(), &summaries[narrowed.bracketed.clone()]);
+    let poses = PoseSearch::new(index, status, &regions, subject.moved_at, if needs_window { run } else { &[] })?;
     let planner = PresencePlanner {
         summaries: &summaries,
         narrowed: &narrowed,
         window: scope.window,
         policy: &policy,
-        area: scope.get_area(),
+        regions: &regions,
+        neighbours: poses.describe_neighbours(),
         min_attested_entries: scope.min_attested_entries,
     };
     let presence = accepts_seals.then(|| planner.plan_presence()).flatten();
-    let start = summaries[narrowed.bracketed.clone()].first().map_or(0, |summary| summary.range.sequences.first);
-    let (mut needed, start) = match subject.need {
-        Need::ProvenWindow => (summaries.iter().map(|summary| summary.range.sequences).collect(), start),
-        _ => {
-            (presence.is_none().then(|| narrow_to_records(index, &blocks, &narrowed, scope.window, &policy)).flatten())
-                .unwrap_or_else(|| (narrowed.to_sequence_set(), start))
-        }
+    let is_proven_window = matches!(subject.need, Need::ProvenWindow);
+    let is_read = presence.is_none() && !is_proven_window;
+    let refined = is_read.then(|| narrow_to_records(index, &blocks, &narrowed, scope.window, &policy)).flatten();
+    let (parts, narrowest) = match &refined {
+        Some((records, refined)) => (Vec::from_iter(records), refined),
+        None => (summaries.clone(), &narrowed),
     };
+    let start = parts[narrowest.bracketed.clone()].first().map_or(0, |summary| summary.range.sequences.first);
+    let mut needed = match is_proven_window {
+        true => summaries.iter().map(|summary| summary.range.sequences).collect(),
+        false => narrowest.to_sequence_set(),
+    };
+    let is_outside = presence.as_ref().is_some_and(|plan| plan.is_outside);
+    let (pose_ranges, undated) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read, is_outside);
+    pose_ranges.into_iter().chain(index.find_anchors(undated.get_ranges())?).for_each(|range| needed.insert(range));
     losses.into_iter().for_each(|range| needed.insert(range));
     crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let estimate_payload_bytes = |summary: &&Summary| {
@@ -231,13 +244,10 @@ fn survey_window(
         needed,
         spans_window: narrowed.is_regular,
     };
-    let needs_window = matches!(subject.need, Need::Window { .. });
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
     // A robot that was elsewhere is not selected, so its retained entries are not listed.
-    let is_elsewhere = scope.circle.is_none()
-        && survey.presence.as_ref().is_some_and(|plan| plan.is_continuous || !plan.holes.is_empty());
     let needs_retained = needs_window
-        && !is_elsewhere
+        && !is_outside
         && start > 0
         && index.find_last_block(SequenceRange::new(0, start - 1), has_retained)?.is_some();
     Ok(Some(WindowSurvey {

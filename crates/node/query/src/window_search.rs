@@ -4,7 +4,7 @@
 //! a storm. Within the boot of an anchor, the monotonic clock leads straight to the window.
 
 use cbb_causality::{ClockPolicy, Narrowed, Window, narrow_window, to_signed_time};
-use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, Summary};
+use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, Summary};
 use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 
 /// Added on each side of a window for the round trips of other anchors.
@@ -70,15 +70,15 @@ pub(crate) fn locate_window(
     Ok((blocks, narrowed))
 }
 
-/// For a short `window`, returns the entries of `narrowed` without the records that it does not need,
-/// and the first sequence of its run. A live block has three seconds, which would be most of the read.
+/// For a short `window`, returns the records of the blocks of `narrowed`, and which of those it needs.
+/// A live block has three seconds, which would be most of the read.
 pub(crate) fn narrow_to_records(
     index: &StreamIndex<'_>,
     blocks: &[BlockSummary],
     narrowed: &Narrowed,
     window: Window,
     policy: &ClockPolicy,
-) -> Option<(SequenceSet, u64)> {
+) -> Option<(Vec<Summary>, Narrowed)> {
     if window.to.saturating_sub(window.from) > MAX_SHORT_WINDOW_NS || !narrowed.is_regular {
         return None;
     }
@@ -87,7 +87,7 @@ pub(crate) fn narrow_to_records(
     let split = |block: &BlockSummary| index.split_block(block).unwrap_or_else(|| vec![Summary::clone(block)]);
     let records: Vec<Summary> = blocks.iter().filter(is_needed).flat_map(split).collect();
     let refined = narrow_window(&Vec::from_iter(&records), window, policy);
-    refined.is_regular.then(|| (refined.to_sequence_set(), records[refined.bracketed.start].range.sequences.first))
+    refined.is_regular.then_some((records, refined))
 }
 
 /// Returns the records, in or after the `run` around a window, that can declare a loss in that window.

@@ -307,6 +307,8 @@ pub struct ResultSummary {
     pub omitted_context_count: u64,
     /// The robots whose record is unbroken across the window.
     pub covered: Vec<String>,
+    /// The robots whose records do not show whether they were in the selected area.
+    pub unlocated: Vec<String>,
     /// The missing spans of all other robots.
     pub incomplete: Vec<IncompleteRow>,
     /// The findings that concern the result.

@@ -15,6 +15,8 @@ pub const TRUST_ROOT_PATH: &str = "/v1/trust-root";
 pub const ROBOTS_PATH: &str = "/v1/robots";
 /// `POST` a [`RobotPlacement`].
 pub const MOVE_ROBOT_PATH: &str = "/v1/robots/move";
+/// `POST` [`LocateRobot`].
+pub const LOCATE_ROBOT_PATH: &str = "/v1/robots/locate";
 /// `POST` [`RevokeRobot`].
 pub const REVOKE_ROBOT_PATH: &str = "/v1/robots/revoke";
 /// `POST` [`RetireRobot`].
@@ -119,6 +121,18 @@ pub struct RevokeRobot {
     pub key: Option<KeyId>,
     /// Why.
     pub reason: String,
+}
+
+/// Registers where a fixed machine is. With neither a zone nor a position, it ends the registered location.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LocateRobot {
+    /// The machine's name.
+    pub name: String,
+    /// Its zone.
+    pub zone: Option<String>,
+    /// Its `x` and `y` in metres.
+    pub position: Option<[f64; 2]>,
 }
 
 /// Ends a robot's service, so that later windows no longer expect it.

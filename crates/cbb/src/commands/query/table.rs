@@ -67,6 +67,9 @@ impl EventTable {
     /// Returns the covered count, each missing span, and each finding.
     pub fn format_coverage(&self, summary: &ResultSummary) -> String {
         let mut lines = vec![format!("covered: {} robots", summary.covered.len())];
+        if !summary.unlocated.is_empty() {
+            lines.push(format!("LOCATION UNKNOWN: {}", summary.unlocated.join(", ")));
+        }
         for span in &summary.incomplete {
             let last_zone = span.last_zone.as_ref().map(|zone| format!(", last in {zone}"));
             lines.push(format!(

@@ -1,11 +1,12 @@
-//! `cbb robot list`, `move`, `revoke` and `retire`.
+//! `cbb robot list`, `move`, `locate`, `revoke` and `retire`.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_api::Request;
 use cbb_api::access::RobotPlacement;
 use cbb_api::robots::{
-    MOVE_ROBOT_PATH, RETIRE_ROBOT_PATH, REVOKE_ROBOT_PATH, ROBOTS_PATH, RetireRobot, RevokeRobot, RobotInfo, RobotList,
+    LOCATE_ROBOT_PATH, LocateRobot, MOVE_ROBOT_PATH, RETIRE_ROBOT_PATH, REVOKE_ROBOT_PATH, ROBOTS_PATH, RetireRobot,
+    RevokeRobot, RobotInfo, RobotList,
 };
 use cbb_api::workbench::{ROBOT_STATUS_PATH, RobotStatusList};
 use cbb_format::KeyId;
@@ -38,6 +39,30 @@ pub struct MoveArguments {
     /// Its new site
     #[arg(long)]
     site: String,
+}
+
+/// Register where a fixed machine is from now on, so that questions about other areas leave it out
+#[derive(clap::Args)]
+#[command(after_help = "Example:\n  cbb robot locate door-3 --zone dock-7 --at 12.5,40")]
+#[command(group = clap::ArgGroup::new("location").required(true).multiple(true))]
+pub struct LocateArguments {
+    /// The machine's name
+    name: String,
+    /// Its zone
+    #[arg(long, group = "location")]
+    zone: Option<String>,
+    /// Its position in metres
+    #[arg(long, group = "location", value_name = "X,Y", allow_hyphen_values = true, value_parser = parse_position)]
+    at: Option<[f64; 2]>,
+    /// End its registered location
+    #[arg(long, group = "location", conflicts_with_all = ["zone", "at"])]
+    clear: bool,
+}
+
+fn parse_position(text: &str) -> Result<[f64; 2], &'static str> {
+    let parse_number = |part: &str| part.trim().parse().ok().filter(|number: &f64| number.is_finite());
+    let position = text.split_once(',').and_then(|(x, y)| Some([parse_number(x)?, parse_number(y)?]));
+    position.ok_or("expected two finite numbers X,Y")
 }
 
 /// Revoke a robot's keys; what it uploads afterwards is saved and marked, and gives no coverage
@@ -114,6 +139,10 @@ pub async fn run_list(arguments: ListArguments, context: &Context) -> CommandRes
 
 pub async fn run_move(MoveArguments { name, site }: MoveArguments, context: &Context) -> CommandResult {
     change_robot(context, MOVE_ROBOT_PATH, &RobotPlacement { name, site }).await
+}
+
+pub async fn run_locate(LocateArguments { name, zone, at, .. }: LocateArguments, context: &Context) -> CommandResult {
+    change_robot(context, LOCATE_ROBOT_PATH, &LocateRobot { name, zone, position: at }).await
 }
 
 pub async fn run_revoke(RevokeArguments { name, key, reason }: RevokeArguments, context: &Context) -> CommandResult {

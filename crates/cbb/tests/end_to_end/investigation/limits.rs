@@ -172,9 +172,13 @@ async fn names_the_missing_span_of_a_robot_elsewhere_without_exporting_its_entri
 
 #[tokio::test]
 async fn covers_a_robot_that_restarted_elsewhere_without_exporting_its_entries() {
-    let start = Timestamp::now();
     let cluster = start_with_robots("", &["cart", "door", "tug"]).await;
     let events = vec![json!({"type": "move", "zone": "aisle"}); 1000];
+    for robot in ["cart", "tug"] {
+        record_with(&cluster, robot, "", &events[..1]).await;
+    }
+    close_window(&cluster, Timestamp::now(), &["cart", "tug"]).await;
+    let start = Timestamp::now();
     for robot in ["cart", "cart", "tug"] {
         record_with(&cluster, robot, "", &events).await;
     }

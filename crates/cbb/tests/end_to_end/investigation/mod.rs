@@ -2,6 +2,7 @@
 
 mod explain;
 mod limits;
+mod location;
 mod query;
 mod replicas;
 mod search;

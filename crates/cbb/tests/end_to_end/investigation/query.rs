@@ -35,7 +35,11 @@ async fn selects_robots_by_area_with_their_context_online_and_offline() {
     let version =
         |number: u32| json!({"type": "version", "retained": true, "payload": number.to_string(), "zone": "aisle"});
     record_with(&cluster, "cart", "", &[version(1), version(2), json!({"type": "old"})]).await;
-    let plan = record_event(&cluster, "forklift", json!({"type": "plan", "zone": "yard"})).await;
+    let plan = json!({"type": "plan", "zone": "yard", "pose": {"x": 80.0, "y": 0.0, "heading": 0.0}});
+    let plan = record_event(&cluster, "forklift", plan).await;
+    for machine in ["controller", "door"] {
+        cluster.run(&format!("robot locate {machine} --zone office --at 50,50")).await.assert_success();
+    }
     // Later runs put these events certainly before the window.
     close_window(&cluster, Timestamp::now(), &robots).await;
     let start = Timestamp::now();

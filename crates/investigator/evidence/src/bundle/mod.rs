@@ -22,7 +22,7 @@ pub use manifest::{Claims, ExportInfo, Manifest, Redaction};
 pub use page_section::PageSection;
 pub(crate) use rebatch::list_boot_starts;
 pub use report::{Report, Statement};
-pub use roster::{Roster, RosterStatus};
+pub use roster::{LoggedMap, Roster, RosterStatus};
 pub use verifier::{BundleContents, VerifiedBundle, read_bundle, verify_bundle};
 pub use version::BundleVersion;
 pub use writer::{

@@ -226,15 +226,28 @@ impl Report {
         add_count(
             proven,
             "elsewhere",
-            "Robots whose own signatures place them outside the selected area",
+            "Robots whose own signatures or registered locations place them outside the selected area",
             summary.elsewhere.len(),
         );
+
+        let is_map_witnessed = bundle.roster.as_ref().is_some_and(|it| it.binds_maps && it.witnessed_before.is_some());
+        if !summary.elsewhere.is_empty() && !is_map_witnessed {
+            let text = "No witness vouches for the site's map, by which robots are placed outside the selected area.";
+            add(&mut self.unwitnessed, "map", text.to_owned());
+        }
+        let is_selected = |robot: &&String| summary.selected.binary_search(robot).is_ok();
+        let (selected, omitted): (Vec<_>, Vec<_>) = summary.unlocated.iter().partition(is_selected);
+        let text = "Robots that are selected only because their location is unknown";
+        add_count(&mut self.missing, "unlocated", text, selected.len());
+        let text =
+            "Robots that this version 1 bundle leaves out, without proof that they were outside the selected area";
+        add_count(&mut self.missing, "absence_unproven", text, omitted.len());
 
         let attested = &mut self.attested;
         add_count(
             attested,
             "elsewhere_stored",
-            "Robots elsewhere whose entries are not in the bundle, and which the recorder states it holds in full",
+            "Unselected robots whose entries are not in the bundle, and which the recorder states it holds in full",
             by_seals_count,
         );
         add(attested, "absence", "The recorder holds nothing more for this selection: no other branch of a chain, and nothing for a missing span.".to_owned());

@@ -2,14 +2,14 @@
 
 use std::collections::BTreeMap;
 
-use cbb_control_state::{ControlState, Site};
-use cbb_format::FormatError;
+use cbb_control_state::{ControlState, Site, hash_zone_map, list_versions_in_force};
+use cbb_format::{FormatError, Hash};
 use cbb_merkle::{LoggedRoster, RosterProof};
 use serde::{Deserialize, Serialize};
 
 use super::container::{read_compressed, write_compressed};
 use crate::summary::serialize_optional_time;
-use crate::{Answer, RobotRecord, SiteRecord, VerifyError, Window};
+use crate::{Answer, BundleVersion, RobotRecord, SiteRecord, VerifyError, Window};
 
 /// Every robot that has ever been in a site. The records have no keys: the log binds entry hashes.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -19,6 +19,19 @@ pub struct Roster {
     pub site: SiteRecord,
     /// The robots.
     pub robots: Vec<RobotRecord>,
+    /// The versions of the site's map, oldest first. Release 0.1.0 logged no such list.
+    #[serde(default)]
+    pub maps: Option<Vec<LoggedMap>>,
+}
+
+/// One version of a site's map.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct LoggedMap {
+    /// The time from which it is in force.
+    pub since: i64,
+    /// The digest of its zones.
+    pub digest: Hash,
 }
 
 impl Roster {
@@ -28,7 +41,8 @@ impl Roster {
             .robots
             .iter_site(site.id)
             .map(|robot| RobotRecord { keys: Vec::new(), ..RobotRecord::from_registry(state, robot) });
-        Self { site: site.into(), robots: robots.collect() }
+        let maps = site.maps.iter().map(|map| LoggedMap { since: map.since, digest: map.get_geometry().1 });
+        Self { site: site.into(), robots: robots.collect(), maps: Some(maps.collect()) }
     }
 
     /// Decodes the result of [`Roster::encode`].
@@ -53,6 +67,8 @@ pub struct RosterStatus {
     /// The time by which enough trusted witnesses had cosigned it.
     #[serde(serialize_with = "serialize_optional_time")]
     pub witnessed_before: Option<i64>,
+    /// Whether it also binds the maps of the window.
+    pub binds_maps: bool,
 }
 
 /// Checks the answer against each of `rosters`. Returns the status of the first witnessed one that
@@ -64,11 +80,12 @@ pub(super) fn check_rosters(
 ) -> Result<Option<RosterStatus>, VerifyError> {
     let mut statuses = Vec::new();
     for LoggedRoster { proof, attestation } in rosters {
-        answer.check_roster(proof)?;
+        let binds_maps = answer.check_roster(proof)?;
         if proof.time_ns >= earliest_time {
             statuses.push(RosterStatus {
                 registry_version: proof.registry_version,
                 witnessed_before: attestation.witnessed_before_ns,
+                binds_maps,
             });
         }
     }
@@ -77,10 +94,12 @@ pub(super) fn check_rosters(
 
 impl Answer {
     /// Checks the robots' records against the roster in `proof`, whose inclusion is not checked.
-    pub fn check_roster(&self, proof: &RosterProof) -> Result<(), VerifyError> {
+    /// Returns whether it binds the maps of the window.
+    pub fn check_roster(&self, proof: &RosterProof) -> Result<bool, VerifyError> {
         let roster = Roster::decode(&proof.roster)?;
         roster.check_omissions(self).map_err(VerifyError::LogMismatch)?;
-        roster.check_additions(self, proof.time_ns).map_err(VerifyError::LogMismatch)
+        roster.check_additions(self, proof.time_ns).map_err(VerifyError::LogMismatch)?;
+        roster.check_maps(self, proof.time_ns).map_err(VerifyError::LogMismatch)
     }
 }
 
@@ -109,6 +128,9 @@ impl Roster {
             }
             if !record.chains.starts_with(&logged.chains) {
                 return Err(format!("the chains of robot {name:?} are not the logged ones"));
+            }
+            if !record.fixed_locations.starts_with(&logged.fixed_locations) {
+                return Err(format!("the fixed locations of robot {name:?} are not the logged ones"));
             }
             if let Some(defect) = logged.defects.iter().find(|defect| !record.defects.contains(defect)) {
                 return Err(format!("a {} finding of robot {name:?} is left out", defect.reason.as_str()));
@@ -140,8 +162,28 @@ impl Roster {
             if added_chains.any(|chain| chain.registered_at < window.to) {
                 return Err(format!("robot {name:?} has a backdated chain that the logged roster lacks"));
             }
+            let logged_count = logged.unwrap_or(&unlogged).fixed_locations.len();
+            if record.fixed_locations.iter().skip(logged_count).any(|location| location.since < window.to) {
+                return Err(format!("robot {name:?} has a backdated fixed location that the logged roster lacks"));
+            }
         }
         Ok(())
+    }
+
+    /// The bundle has each map of the window up to `roster_time`. Further maps can only select more robots.
+    fn check_maps(&self, answer: &Answer, roster_time: i64) -> Result<bool, String> {
+        let (header, selection) = (&answer.header, &answer.header.selection);
+        let is_checked = header.version > BundleVersion::V1 && selection.from <= roster_time;
+        let Some(maps) = self.maps.as_ref().filter(|_| is_checked) else {
+            return Ok(false);
+        };
+        let digests = Vec::from_iter(header.maps.iter().map(|map| hash_zone_map(map)));
+        let expected = list_versions_in_force(maps, |map| map.since, selection.from, selection.to.min(roster_time));
+        let get_digest = |map: Option<&LoggedMap>| map.map_or(hash_zone_map(&Default::default()), |map| map.digest);
+        match expected.into_iter().all(|map| digests.contains(&get_digest(map))) {
+            true => Ok(true),
+            false => Err("the site's map is not the one that was logged for the window".to_owned()),
+        }
     }
 }
 

@@ -44,7 +44,7 @@ fn reports_what_is_proven_attested_unwitnessed_and_missing() {
         ["unaltered", "signed_events", "resolved_citations", "covered", "elsewhere", "roster", "witnessed"]
     );
     assert_eq!((unwitnessed, missing), (vec![], vec!["incomplete", "incomplete"]));
-    assert_eq!(list_codes(&export(&robots, select_dock()), 0)[1], ["roster", "unlogged"]);
+    assert_eq!(list_codes(&export(&robots, select_dock()), 0)[1], ["map", "roster", "unlogged"]);
 }
 
 #[test]

@@ -40,9 +40,15 @@ pub fn record_incident(forklift_reaction: &str) -> Vec<Robot> {
             (tug, "dock-7"),
         ];
         for (index, (robot, zone)) in
-            (0..).zip(zones).filter(|(_, (robot, _))| robot.record.name != "sweeper" || second < 6)
+            zones.into_iter().enumerate().filter(|(_, (robot, _))| robot.record.name != "sweeper" || second < 6)
         {
-            robot.record(time, Input { pose: Some((index * 10, second as i32)), ..Input::in_zone("odometry", zone) });
+            robot.record(
+                time,
+                Input {
+                    pose: Some(([0, 65, 20, 30, 40, 15][index], second as i32)),
+                    ..Input::in_zone("odometry", zone)
+                },
+            );
             if second % 2 == 0 {
                 robot.anchor(time + MILLISECOND);
             }

@@ -3,6 +3,7 @@
 mod bundle;
 mod evaluation;
 mod incident;
+mod location;
 mod outline;
 mod random_fleet;
 mod recorder;

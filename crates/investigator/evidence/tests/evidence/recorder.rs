@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use bytes::Bytes;
-use cbb_causality::{PresencePlanner, SealClock, list_boot_ends, narrow_window};
+use cbb_causality::{PoseNeighbours, Presence, PresencePlanner, SealClock, list_boot_ends, narrow_window};
 use cbb_crypto::sha256;
 use cbb_evidence::{
-    Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, Redaction,
-    RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot, VerifiedBundle, VerifyError,
-    assemble, decode_robot, evaluate, list_missing_targets, verify_bundle, write_bundle,
+    Answer, CitedEntry, DecodeOptions, DecodedRobot, Evidence, EvidenceHeader, EvidenceSegment, ExportInfo, LoggedMap,
+    Redaction, RobotEvidence, RobotRecord, Roster, Selection, Serial, SiteRecord, TrustRoot, VerifiedBundle,
+    VerifyError, ZoneMap, assemble, decode_robot, evaluate, list_missing_targets, verify_bundle, write_bundle,
 };
 use cbb_format::{
     DecodedSegment, RobotId, Seal, Segment, SequenceRange, StreamClass, StreamKey, Summary, SummaryFlags,
@@ -37,12 +37,31 @@ fn get_site() -> SiteRecord {
     SiteRecord { name: SITE.to_owned(), time_zone: "UTC".to_owned(), clock_error_bound_ns: 2 * SECOND }
 }
 
+/// Draws strips from y = -100 m to 100 m. Zone `bay` is inside `dock-7`, and `ramp` overlaps it.
+pub fn create_map() -> ZoneMap {
+    let zones = [
+        ("dock-7", -5, 25),
+        ("bay", 0, 5),
+        ("ramp", 20, 28),
+        ("aisle-3", 25, 35),
+        ("aisle-4", 25, 35),
+        ("aisle-9", 35, 45),
+        ("office", 60, 70),
+    ];
+    let draw = |(name, left, right): (&str, i64, i64)| {
+        let ring = [[left, -100], [right, -100], [right, 100], [left, 100]].map(|point| point.map(|it| it * 1000));
+        (name.to_owned(), vec![vec![ring.to_vec()].try_into().unwrap()])
+    };
+    ZoneMap(zones.map(draw).into())
+}
+
 fn create_header(selection: Selection) -> EvidenceHeader {
     EvidenceHeader {
         version: Default::default(),
         fleet: FLEET,
         selection,
         site: get_site(),
+        maps: vec![create_map().into()],
         node_keys: vec![derive_key("node").get_public_key()],
         registry_version: 1,
         is_registry_confirmed: true,
@@ -87,7 +106,7 @@ pub fn summarize(segment: &EvidenceSegment) -> Summary {
 fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     let mut evidence = RobotEvidence::new(robot.record.clone());
     let (window, area, policy) =
-        (header.selection.window(), header.selection.area(), robot.record.get_clock_policy(&header.site));
+        (header.selection.window(), header.get_area(), robot.record.get_clock_policy(&header.site));
     let summaries: Vec<Summary> = robot.segments.iter().map(summarize).collect();
     let summaries: Vec<&Summary> = summaries.iter().collect();
     let narrowed = narrow_window(&summaries, window, &policy);
@@ -96,12 +115,20 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     {
         return evidence;
     }
+    let (earlier, later) = (&summaries[..narrowed.bracketed.start], &summaries[narrowed.bracketed.end..]);
+    let neighbours = PoseNeighbours {
+        previous: earlier.iter().copied().rfind(|summary| summary.bounds.is_some()),
+        next: later.iter().copied().find(|summary| summary.bounds.is_some()),
+        is_previous_linked: true,
+        can_be_bridge: earlier.iter().any(|summary| !summary.subjects.is_empty()),
+    };
     let planner = PresencePlanner {
         summaries: &summaries,
         narrowed: &narrowed,
         window,
         policy: &policy,
-        area,
+        regions: &area.list_regions(),
+        neighbours,
         min_attested_entries: 500,
     };
     if let Some(plan) = planner.plan_presence() {
@@ -119,11 +146,14 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
                 .iter()
                 .any(|it| it.range.last_hash == seal.body.hash && it.flags.intersects(SummaryFlags::SHUTDOWN))
         };
-        if if plan.is_continuous {
-            clock.proves_absence(&seals, window, &area) && list_boot_ends(&seals).all(is_on_shutdown)
+        let presence = if plan.is_continuous {
+            let spans_window = clock.spans_window(&seals, window) && list_boot_ends(&seals).all(is_on_shutdown);
+            spans_window.then(|| area.locate_stays(&seals, None))
         } else {
-            clock.split_silence(&seals, window).is_some()
-        } {
+            let sides = clock.split_silence(&seals, window);
+            sides.map(|[before, _]| area.locate_silence(before.and(seals.first()), false, None))
+        };
+        if presence.is_some_and(|it| plan.indexed_region.is_none() || matches!(it, Presence::Outside(_))) {
             let shutdowns =
                 list_boot_ends(&seals).map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
             return RobotEvidence {
@@ -137,7 +167,8 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     }
     for (segment, summary) in robot.segments.iter().zip(&summaries) {
         let is_in_window = narrowed.sequences.iter().any(|range| range.contains(&summary.range.sequences.first));
-        if is_in_window || summary.flags.intersects(SummaryFlags::RETAINED) {
+        let is_neighbour = [neighbours.previous, neighbours.next].contains(&Some(summary));
+        if is_in_window || is_neighbour || summary.flags.intersects(SummaryFlags::RETAINED) {
             evidence.segments.push(segment.clone());
         }
     }
@@ -212,7 +243,8 @@ pub fn create_trust_root(witness_threshold: usize) -> TrustRoot {
 /// Logs `leaves` and the roster of `robots` at `time`, cosigned by the named `witnesses`.
 pub fn create_proofs(leaves: &[RangeLeaf], robots: &[Robot], witnesses: &[&str], time: i64) -> LogProofs {
     let records = robots.iter().map(|robot| RobotRecord { keys: Vec::new(), ..robot.record.clone() });
-    let roster = Roster { site: get_site(), robots: records.collect() }.encode();
+    let maps = Some(vec![LoggedMap { since: i64::MIN, digest: cbb_control_state::hash_zone_map(&create_map()) }]);
+    let roster = Roster { site: get_site(), robots: records.collect(), maps }.encode();
     let witnesses: Vec<NoteSigner> = witnesses.iter().map(|name| create_signer(name, KeyKind::Witness)).collect();
     let log_signer = create_signer("log", KeyKind::Log);
     LogProofs::build_example(

@@ -74,6 +74,9 @@ pub fn render_coverage(summary: &AnswerSummary, clock: &SiteClock) -> Markup {
                 li { "Finding about " strong { (Untrusted(&finding.robot)) } ": " (Untrusted(&finding.detail)) }
             }
         }
+        @if !summary.unlocated.is_empty() {
+            p { "The record does not show whether these robots were in the area: " (Untrusted(&summary.unlocated.join(", "))) "." }
+        }
         @if !summary.selected.is_empty() {
             p.muted { "Selected robots: " (Untrusted(&summary.selected.join(", "))) "." }
         }

@@ -18,7 +18,7 @@ async fn lagging_voter_and_follower_catch_up_from_a_snapshot() {
     for index in 0..600 {
         cluster.create_site(leader, &format!("site-{index}")).await.unwrap();
     }
-    let map = SiteMap { since: 0, geojson: " ".repeat(3 << 20).into(), zones: Default::default() };
+    let map = SiteMap { since: 0, geojson: " ".repeat(3 << 20).into(), ..SiteMap::default() };
     let command = Command::CreateSite(NewSite { map: Some(map), ..NewSite::new("mapped") });
     cluster.get_control(leader).propose(command).await.unwrap();
     // The leader purges its log once its last append to the isolated voter has timed out.

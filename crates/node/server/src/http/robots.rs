@@ -7,9 +7,10 @@ use std::sync::Arc;
 
 use axum::extract::State;
 use cbb_api::access::{Permission, RobotPlacement};
-use cbb_api::robots::{RetireRobot, RevokeRobot, RobotInfo, RobotKeyInfo, RobotList};
+use cbb_api::robots::{LocateRobot, RetireRobot, RevokeRobot, RobotInfo, RobotKeyInfo, RobotList};
 use cbb_api::window::format_time;
-use cbb_control_state::{Command, ControlState, Robot};
+use cbb_control_state::{Command, ControlState, FixedLocation, Robot};
+use cbb_format::Pose;
 use serde::{Deserialize, Serialize};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -22,6 +23,7 @@ pub(super) fn build_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new()
         .routes(routes!(list_robots))
         .routes(routes!(move_robot))
+        .routes(routes!(locate_robot))
         .routes(routes!(revoke_robot))
         .routes(routes!(retire_robot))
 }
@@ -113,6 +115,22 @@ async fn move_robot(
     principal.authorize_site(Permission::ManageRobots, &request.site)?;
     change_robot(&state, &principal, ("robot.move", &request.name, &request), |registry, robot, time| {
         Ok(Command::MoveRobot { robot: robot.id, site: find_site(registry, &request.site)?.id, time })
+    })
+    .await
+}
+
+/// Registers where a fixed machine is from now on.
+#[utoipa::path(post, path = "/v1/robots/locate", tag = "registry", request_body = LocateRobot, responses((status = 200, body = RobotInfo)))]
+async fn locate_robot(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<LocateRobot>,
+) -> Result<Json<RobotInfo>, HttpError> {
+    change_robot(&state, &principal, ("robot.locate", &request.name, &request), |_, robot, since| {
+        let pose = request.position.map(|[x, y]| Pose::from_metres(x, y, 0.0)).transpose();
+        let point = pose.map_err(|error| HttpError::invalid_input(error.to_string()))?.map(Pose::get_position_mm);
+        let location = FixedLocation { since, zone: request.zone.clone().unwrap_or_default(), point };
+        Ok(Command::SetFixedLocation { robot: robot.id, location })
     })
     .await
 }

@@ -121,7 +121,7 @@ impl Suite {
         );
         let file = forge_consistently(witnessed, |contents| {
             let mut body = parse(get_window_segment(contents)).seals.pop().unwrap().body;
-            body.zone = "aisle-1".into();
+            (body.zone, body.bounds) = ("aisle-3".into(), None);
             let last_sequence = body.sequence;
             replace_forklift_by_seal(contents, body.sign(&derive_key("forklift")));
             let is_kept =

@@ -6,6 +6,7 @@ mod authentic;
 mod caveats;
 mod forgery;
 mod junction;
+mod location;
 mod recorder_key;
 
 use crate::at;
@@ -58,6 +59,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_revocation_cases(&robots);
     suite.add_caveat_cases();
     suite.add_long_run_cases();
+    suite.add_location_cases(&witnessed);
     suite.0
 }
 

@@ -1,0 +1,70 @@
+//! Area selections of robots that report zones, poses, both and neither.
+
+use serde_json::json;
+
+use super::*;
+use crate::harness::list_field;
+use crate::robot_session::run_query;
+
+/// Draws each zone from its `x` range and y = -10 m to 10 m.
+async fn update_map(cluster: &TestCluster, zones: &[(&str, i32, i32)]) {
+    let draw = |&(name, left, right): &(&str, i32, i32)| {
+        let ring = [[left, -10], [right, -10], [right, 10], [left, 10], [left, -10]];
+        json!({"type": "Feature", "properties": {"name": name}, "geometry": {"type": "Polygon", "coordinates": [ring]}})
+    };
+    let map = json!({"type": "FeatureCollection", "features": Vec::from_iter(zones.iter().map(draw))});
+    std::fs::write(cluster.get_path("map.geojson"), map.to_string()).unwrap();
+    cluster.run("site update plant --map map.geojson").await.assert_success();
+}
+
+#[tokio::test]
+async fn selects_every_robot_that_its_record_does_not_place_outside() {
+    let robots = ["aisle", "bridge", "crossing", "door", "far", "nested", "parked", "silent"];
+    let cluster = start_with_robots("", &robots).await;
+    update_map(&cluster, &[("dock", -5, 5), ("bay", -1, 1), ("aisle", 5, 20)]).await;
+    cluster.run("robot locate door --at -40,0").await.assert_success();
+    let at = |x: i32| json!({"type": "odometry", "pose": {"x": x, "y": 0, "heading": 0}});
+    let observe = |vehicle, x| json!({"type": "state", "observed": true, "subjects": [vehicle], "pose": at(x)["pose"]});
+    for (robot, events) in [
+        ("aisle", vec![json!({"type": "enter", "zone": "aisle"})]),
+        ("bridge", vec![observe("acme/1", 0)]),
+        ("bridge", vec![observe("acme/2", 50)]),
+        ("crossing", vec![at(-30)]),
+        ("far", vec![at(0)]),
+        ("far", vec![at(50)]),
+        ("nested", vec![json!({"type": "enter", "zone": "bay"})]),
+        ("parked", vec![at(1)]),
+    ] {
+        record_with(&cluster, robot, "", &events).await;
+    }
+    // Each robot restarts, and is sealed past its last location before the window starts.
+    close_window(&cluster, Timestamp::now(), &robots).await;
+    let start = Timestamp::now();
+    for robot in robots {
+        record_event(&cluster, robot, json!({"type": "collision"})).await;
+    }
+    let window = close_window(&cluster, start, &robots).await;
+    record_event(&cluster, "crossing", at(30)).await;
+    // A later map changes no verdict.
+    update_map(&cluster, &[("dock", 100, 105), ("bay", -1, 1), ("aisle", 5, 20)]).await;
+
+    for area in ["--zone dock", "--near 0,0,2"] {
+        cluster.run(&format!("export {window} {area} --output incident.cbb")).await.assert_success();
+        for answer in [run_query(&cluster, &format!("{window} {area}")).await, run_query(&cluster, OFFLINE).await] {
+            assert_eq!(answer["elsewhere"], json!(["aisle", "door", "far"]), "{area}");
+            assert_eq!(answer["selected"], json!(["bridge", "crossing", "nested", "parked", "silent"]), "{area}");
+            assert_eq!(answer["unlocated"], json!(["silent"]), "{area}");
+            assert_eq!(list_field(&answer["last_poses"], "robot"), ["bridge", "bridge", "crossing", "parked"]);
+        }
+        let table = cluster.run(&format!("query {window} {area}")).await.assert_success();
+        assert!(table.stdout.contains("LOCATION UNKNOWN: silent"), "{}", table.stdout);
+        std::fs::remove_file(cluster.get_path("incident.cbb")).unwrap();
+    }
+    let answer = run_query(&cluster, &format!("{window} --robot parked")).await;
+    assert_eq!(answer["last_poses"][0]["pose"]["x"], 1.0);
+    let found =
+        cluster.run("search --site plant --zone dock --type odometry --type enter --format json").await.parse_json();
+    let mut found = list_field(&found["events"], "robot");
+    found.sort_unstable();
+    assert_eq!(found, ["far", "nested", "parked"]);
+}

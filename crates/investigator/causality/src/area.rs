@@ -1,0 +1,187 @@
+//! The spatial condition of a selection, and how the zones of a site's map relate to it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use cbb_format::{BoundingBox, NameHash, Pose, Summary};
+use serde::{Deserialize, Serialize};
+
+use crate::geometry::{Line, Overlap, can_box_meet};
+use crate::{Circle, Polygon};
+
+/// One version of a site's map: the polygons of each zone that it draws.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ZoneMap(pub BTreeMap<String, Vec<Polygon>>);
+
+impl ZoneMap {
+    /// Returns the bytes whose digest the transparency log holds.
+    pub fn encode(&self) -> Vec<u8> {
+        let mut bytes = Vec::new();
+        let put_count = |bytes: &mut Vec<u8>, count: usize| bytes.extend((count as u64).to_le_bytes());
+        for (name, polygons) in &self.0 {
+            put_count(&mut bytes, name.len());
+            bytes.extend(name.as_bytes());
+            put_count(&mut bytes, polygons.len());
+            for polygon in polygons {
+                put_count(&mut bytes, polygon.rings.len());
+                for ring in &polygon.rings {
+                    put_count(&mut bytes, ring.len());
+                    bytes.extend(ring.iter().flatten().flat_map(|value| value.to_le_bytes()));
+                }
+            }
+        }
+        bytes
+    }
+
+    fn get_polygons(&self, zone: &str) -> &[Polygon] {
+        self.0.get(zone).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// The spatial condition of a selection. A robot must meet each part that is set.
+#[derive(Clone, Copy, Debug)]
+pub struct Area<'a> {
+    /// The robot was in any of these zones. Empty means no condition.
+    pub zones: &'a [String],
+    /// The robot was inside this disc.
+    pub circle: Option<Circle>,
+    /// The maps of the window. A robot is outside only if it is by each of them.
+    pub maps: &'a [Arc<ZoneMap>],
+}
+
+impl<'a> Area<'a> {
+    /// Returns whether the area selects every robot.
+    pub fn is_unrestricted(&self) -> bool {
+        self.zones.is_empty() && self.circle.is_none()
+    }
+
+    /// Returns the parts that are set: the zones, then the disc.
+    pub fn list_regions(&self) -> Vec<Region<'a>> {
+        static EMPTY_MAP: ZoneMap = ZoneMap(BTreeMap::new());
+        let maps: Vec<&ZoneMap> = self.maps.iter().map(Arc::as_ref).collect();
+        let maps = if maps.is_empty() { vec![&EMPTY_MAP] } else { maps };
+        let list_polygons = |map: &'a ZoneMap| Vec::from_iter(self.zones.iter().flat_map(|it| map.get_polygons(it)));
+        let zones = (!self.zones.is_empty()).then(|| Region {
+            zones: self.zones,
+            circle: None,
+            maps: maps.iter().map(|&map| (map, list_polygons(map))).collect(),
+            is_drawn: maps.iter().all(|map| self.zones.iter().all(|zone| !map.get_polygons(zone).is_empty())),
+        });
+        let disc = self.circle.map(|circle| Region {
+            zones: &[],
+            circle: Some(circle),
+            maps: maps.iter().map(|&map| (map, Vec::new())).collect(),
+            is_drawn: true,
+        });
+        zones.into_iter().chain(disc).collect()
+    }
+}
+
+/// One part of an [`Area`]: its zones, or its disc.
+#[derive(Clone, Debug)]
+pub struct Region<'a> {
+    zones: &'a [String],
+    circle: Option<Circle>,
+    /// Each map, with its polygons of `zones`.
+    maps: Vec<(&'a ZoneMap, Vec<&'a Polygon>)>,
+    /// Whether all of the region has coordinates.
+    is_drawn: bool,
+}
+
+impl Region<'_> {
+    /// Returns the condition on single events.
+    pub fn to_event_region(&self) -> EventRegion {
+        let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
+        let zones = self.zones.iter().chain(drawn).filter(|zone| self.measure_zone(zone) == Overlap::Whole);
+        let zones = BTreeMap::from_iter(zones.map(|zone| (zone.clone(), NameHash::new(zone))));
+        EventRegion { zones, circle: self.circle, polygons: self.iter_polygons().cloned().collect() }
+    }
+
+    /// Returns whether any point of `bounds` is in the region.
+    pub fn meets_box(&self, bounds: BoundingBox) -> bool {
+        can_box_meet(bounds, self.circle, self.iter_polygons())
+    }
+
+    /// Returns whether a path through `boxes`, in their order, can touch the region.
+    pub fn meets_path(&self, mut boxes: impl Iterator<Item = BoundingBox>) -> bool {
+        let mut previous = None;
+        boxes.any(|bounds| {
+            BoundingBox::union(previous.replace(bounds), Some(bounds)).is_some_and(|it| self.meets_box(it))
+        })
+    }
+
+    pub(crate) fn meets_line(&self, line: Line) -> bool {
+        self.circle.is_some_and(|circle| circle.meets_line(line)) || self.iter_polygons().any(|it| it.meets_line(line))
+    }
+
+    /// Returns whether poses can show that a robot which names `zone` is outside. A selected zone that
+    /// the map lacks has only its name, so only another name excludes it.
+    pub(crate) fn can_poses_exclude(&self, zone: &str) -> bool {
+        self.is_drawn || !zone.is_empty()
+    }
+
+    /// Returns how much of `zone` is in the region.
+    pub(crate) fn measure_zone(&self, zone: &str) -> Overlap {
+        if self.zones.iter().any(|listed| listed == zone) {
+            return Overlap::Whole;
+        }
+        let measure_by_map = |(map, selected): &(&ZoneMap, Vec<&Polygon>)| {
+            let measure_polygon = |polygon: &Polygon| {
+                let overlaps = selected.iter().map(|it| it.measure_overlap(polygon));
+                overlaps.chain(self.circle.map(|circle| circle.measure_overlap(polygon))).max()
+            };
+            let overlaps = map.get_polygons(zone).iter().filter_map(measure_polygon);
+            let is_named_only = selected.is_empty() && self.circle.is_none() && !zone.is_empty();
+            let default = if is_named_only { Overlap::Disjoint } else { Overlap::Unknown };
+            overlaps.reduce(|left, right| if left == right { left } else { Overlap::Partial }).unwrap_or(default)
+        };
+        self.maps.iter().map(measure_by_map).max().unwrap_or(Overlap::Unknown)
+    }
+
+    /// Returns the largest overlap among the zones of `summary`.
+    pub(crate) fn measure_zones(&self, summary: &Summary) -> Overlap {
+        let measure_hash = |&hash: &NameHash| {
+            let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
+            let names = self.zones.iter().chain(drawn).map(String::as_str);
+            // Every other zone has the same overlap, and no valid zone has this name.
+            let mut names = [summary.last_zone.as_str(), ""].into_iter().chain(names);
+            self.measure_zone(names.find(|name| NameHash::new(name) == hash).unwrap_or("\0"))
+        };
+        summary.zones.iter().map(measure_hash).max().unwrap_or(Overlap::Unknown)
+    }
+
+    /// Returns whether a zone of `summary` leaves it to the poses whether the robot was in the region.
+    pub fn needs_poses(&self, summary: &Summary) -> bool {
+        matches!(self.measure_zones(summary), Overlap::Unknown | Overlap::Partial)
+    }
+
+    fn iter_polygons(&self) -> impl Iterator<Item = &Polygon> {
+        self.maps.iter().flat_map(|(_, polygons)| polygons).copied()
+    }
+}
+
+/// A [`Region`] as a condition on single events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct EventRegion {
+    /// The zones that are wholly inside.
+    zones: BTreeMap<String, NameHash>,
+    circle: Option<Circle>,
+    polygons: Vec<Polygon>,
+}
+
+impl EventRegion {
+    /// Returns whether an event's own `zone` or `pose` is inside.
+    pub fn contains_event(&self, zone: &str, pose: Option<Pose>) -> bool {
+        self.zones.contains_key(zone) || pose.is_some_and(|pose| self.meets_box(pose.into()))
+    }
+
+    /// Returns whether an entry of `summary` can be inside.
+    pub fn can_contain_events(&self, summary: &Summary) -> bool {
+        self.zones.values().any(|hash| summary.zones.contains(hash))
+            || summary.bounds.is_some_and(|it| self.meets_box(it))
+    }
+
+    fn meets_box(&self, bounds: BoundingBox) -> bool {
+        can_box_meet(bounds, self.circle, self.polygons.iter())
+    }
+}

@@ -1,0 +1,163 @@
+//! Which robots an area selects, by every kind of location that they report.
+
+use cbb_causality::{ClockPolicy, PoseNeighbours, PresencePlanner, narrow_window};
+use cbb_control_state::FixedLocation;
+use cbb_evidence::{Circle, Selection};
+
+use crate::incident::select_dock;
+use crate::recorder::{evaluate_all, select, summarize, to_strings, verify};
+use crate::robot::{Input, Robot};
+use crate::{START, at};
+
+/// A time in milliseconds, a zone, and an `x` in metres.
+type Report = (i64, Option<&'static str>, Option<i32>);
+
+pub fn select_disc() -> Selection {
+    Selection { near: Some(Circle { x: 2.0, y: 0.0, radius: 2.0 }), ..select(10_000, 14_000) }
+}
+
+fn record_reports(robot: &mut Robot, reports: &[Report], vehicles: &[&str]) {
+    for (index, &(time, zone, x)) in reports.iter().enumerate() {
+        let subjects = vehicles.get(index..=index).unwrap_or_default();
+        let is_observed = !subjects.is_empty();
+        robot.record(at(time), Input { zone, pose: x.map(|x| (x, 0)), subjects, is_observed, ..Input::new("event") });
+    }
+}
+
+fn create_robot(name: &str, record: impl FnOnce(&mut Robot)) -> Robot {
+    let mut robot = Robot::start(name);
+    robot.anchor(at(100));
+    record(&mut robot);
+    robot.anchor(at(30_000));
+    robot
+}
+
+/// The window is from second 10 to second 14, and `dock-7` is from x = -5 m to 25 m.
+pub fn record_locations() -> Vec<Robot> {
+    let cases: &[(&str, &[Report])] = &[
+        ("adjacent-zone", &[(1000, Some("aisle-3"), None)]),
+        ("crossing", &[(9000, None, Some(-30)), (15_000, None, Some(50))]),
+        ("departing", &[(1000, None, Some(2)), (12_000, None, Some(50))]),
+        ("event-before-location", &[(11_000, None, None), (12_000, Some("office"), Some(65))]),
+        ("left-earlier", &[(1000, None, Some(2)), (2000, None, Some(50))]),
+        ("nested-zone", &[(1000, Some("bay"), None)]),
+        ("overlapping-zone", &[(1000, Some("ramp"), None)]),
+        ("overlapping-zone-with-pose", &[(1000, Some("ramp"), Some(27))]),
+        ("pose-inside", &[(11_000, None, Some(15))]),
+        ("prompt-location", &[(11_000, Some("office"), Some(65))]),
+        ("replaced-pose", &[(1000, Some("dock-7"), Some(2)), (2000, Some("office"), None)]),
+        ("silent", &[(11_000, None, None)]),
+        ("stale-pose", &[(1000, Some("office"), Some(65)), (2000, Some("undrawn"), None)]),
+        ("undrawn-zone", &[(1000, Some("undrawn"), None)]),
+        ("undrawn-zone-with-pose", &[(1000, Some("undrawn"), Some(50))]),
+    ];
+    let mut robots =
+        Vec::from_iter(cases.iter().map(|(name, reports)| create_robot(name, |it| record_reports(it, reports, &[]))));
+    for (name, x) in [("bridge", 2), ("bridge-outside", 40)] {
+        let reports = [(1000, None, Some(x)), (2000, None, Some(50)), (11_000, None, Some(50))];
+        robots.push(create_robot(name, |robot| record_reports(robot, &reports, &["acme/1", "acme/2", "acme/2"])));
+    }
+    for (name, x) in [("restarted", 2), ("restarted-outside", 50)] {
+        robots.push(create_robot(name, |robot| {
+            record_reports(robot, &[(1000, None, Some(x))], &[]);
+            robot.shut_down(at(2000));
+            robot.boot(at(3000));
+        }));
+    }
+    for (name, since, x_mm) in
+        [("fixed", START, 2000), ("fixed-late", at(12_000), 50_000), ("fixed-outside", START, 50_000)]
+    {
+        let location = FixedLocation { since, zone: String::new(), point: Some([x_mm, 0]) };
+        robots.push(create_robot(name, |robot| robot.record.fixed_locations.push(location)));
+    }
+    let mut replaced = Robot::start("new-chain");
+    record_reports(&mut replaced, &[(1000, None, Some(2))], &[]);
+    replaced.shut_down(at(2000));
+    let mut successor = Robot::enroll("new-chain", at(3000));
+    successor.boot(at(3001));
+    successor.anchor(at(30_000));
+    replaced.record.chains.extend(successor.record.chains);
+    replaced.segments.extend(successor.segments);
+    robots.push(replaced);
+    robots.sort_by(|left, right| left.record.name.cmp(&right.record.name));
+    robots
+}
+
+#[test]
+fn robot_is_elsewhere_only_if_its_record_shows_it_outside() {
+    let robots = record_locations();
+    let outside = "adjacent-zone bridge-outside fixed-outside left-earlier overlapping-zone-with-pose prompt-location \
+                   replaced-pose restarted-outside undrawn-zone-with-pose";
+    for (selection, also_outside) in [(select_dock(), ""), (select_disc(), "overlapping-zone pose-inside")] {
+        let summary = evaluate_all(&robots, selection).get_summary().clone();
+        let mut expected = Vec::from_iter(outside.split_whitespace().chain(also_outside.split_whitespace()));
+        expected.sort_unstable();
+        assert_eq!(summary.elsewhere, expected);
+        assert_eq!(summary.unlocated, ["event-before-location", "fixed-late", "silent", "stale-pose", "undrawn-zone"]);
+        assert_eq!(summary.selected.len() + summary.elsewhere.len(), robots.len());
+    }
+}
+
+#[test]
+fn only_another_name_excludes_a_zone_that_the_map_lacks() {
+    let robots = to_strings(&["adjacent-zone", "left-earlier", "undrawn-zone"]);
+    let selection = Selection { zones: to_strings(&["undrawn"]), robots, ..select_dock() };
+    let summary = evaluate_all(&record_locations(), selection).get_summary().clone();
+    assert_eq!([summary.elsewhere, summary.unlocated], [["adjacent-zone"], ["left-earlier"]]);
+}
+
+#[test]
+fn first_location_stands_for_at_most_five_seconds_before_it() {
+    let selection = Selection { from: at(5000), ..select_dock() };
+    assert!(evaluate_all(&record_locations(), selection).get_summary().unlocated.contains(&"prompt-location".into()));
+}
+
+#[test]
+fn answer_has_the_last_pose_of_each_selected_robot_and_vehicle() {
+    let selection = Selection { robots: to_strings(&["bridge", "left-earlier", "new-chain"]), ..select_dock() };
+    let answer = evaluate_all(&record_locations(), selection);
+    let poses = answer.get_summary().last_poses.iter().map(|it| (&*it.robot, it.vehicle.as_deref(), it.pose.x_mm));
+    let expected = [("bridge", Some("acme/1"), 2000), ("bridge", Some("acme/2"), 50_000), ("new-chain", None, 2000)];
+    assert_eq!(Vec::from_iter(poses), expected);
+}
+
+#[test]
+fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
+    let header = evaluate_all(&[], select_dock()).get_header().clone();
+    let (window, policy, regions) =
+        (header.selection.window(), ClockPolicy::new(0, START), header.get_area().list_regions());
+    for (second_inside, is_outside) in [(3, true), (12, false)] {
+        let robot = create_robot("cart", |robot| {
+            for second in 1..20 {
+                record_reports(
+                    robot,
+                    &[(second * 1000, None, Some(if second == second_inside { 0 } else { 50 }))],
+                    &[],
+                );
+                robot.seal();
+            }
+        });
+        let summaries = Vec::from_iter(robot.segments.iter().map(summarize));
+        let summaries = Vec::from_iter(&summaries);
+        let narrowed = narrow_window(&summaries, window, &policy);
+        let previous = Some(summaries[narrowed.bracketed.start - 1]);
+        let planner = PresencePlanner {
+            summaries: &summaries,
+            narrowed: &narrowed,
+            window,
+            policy: &policy,
+            regions: &regions,
+            neighbours: PoseNeighbours { previous, is_previous_linked: true, ..PoseNeighbours::default() },
+            min_attested_entries: 0,
+        };
+        assert_eq!(planner.plan_presence().is_some_and(|plan| plan.is_outside), is_outside);
+    }
+}
+
+#[test]
+fn version_1_bundle_proves_no_absence() {
+    let bundle = verify(include_bytes!("../../../../../test-vectors/bundles-version-1/zone.cbb"), 0).unwrap();
+    let (summary, report) = (bundle.answer.get_summary(), bundle.create_report());
+    assert!(summary.elsewhere.is_empty() && report.proven.iter().all(|statement| statement.code != "elsewhere"));
+    assert_eq!(summary.unlocated, ["controller", "picker", "sweeper"]);
+}

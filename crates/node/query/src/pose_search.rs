@@ -1,0 +1,161 @@
+//! Finds the entries outside a window's run that decide where a robot was during the window.
+
+use std::ops::Range;
+
+use cbb_causality::{PoseNeighbours, Region};
+use cbb_format::{BoundingBox, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, Summary, SummaryFlags};
+use cbb_storage::{BlockSummary, SearchInterrupt, StreamIndex, StreamStatus};
+
+/// The most entries that are read to show that a pose before the run is the last one.
+const MAX_LINKING_ENTRIES: u64 = 4096;
+/// The most entries that are read to show that a robot had no earlier location, or a bridge no other vehicle.
+const MAX_HISTORY_ENTRIES: u64 = 1024;
+/// A next pose that is later than this is read only if the line to it can select the robot.
+const NEXT_POSE_HORIZON_NS: u64 = 30 * NANOSECONDS_PER_SECOND as u64;
+
+/// The poses around the blocks that span a window.
+pub(crate) struct PoseSearch<'a> {
+    index: &'a StreamIndex<'a>,
+    status: &'a StreamStatus,
+    /// Empty for a selection without an area, which needs only the last pose.
+    regions: &'a [Region<'a>],
+    /// When the robot came from another site, whose coordinates its earlier poses have.
+    moved_at: i64,
+    /// The entries of those blocks; `None` if there is nothing to search.
+    span: Option<SequenceRange>,
+    previous_pose: Option<BlockSummary>,
+    next_pose: Option<BlockSummary>,
+    /// The last earlier block with a subject, which shows whether the robot is a bridge.
+    previous_subject: Option<BlockSummary>,
+}
+
+impl<'a> PoseSearch<'a> {
+    /// Finds the blocks with a pose that are nearest to `run`.
+    pub(crate) fn new(
+        index: &'a StreamIndex<'a>,
+        status: &'a StreamStatus,
+        regions: &'a [Region<'a>],
+        moved_at: i64,
+        run: &[&Summary],
+    ) -> Result<Self, SearchInterrupt> {
+        let ranges = run.iter().map(|summary| summary.range.sequences);
+        let span = ranges.reduce(|left, right| SequenceRange::new(left.first, left.last.max(right.last)));
+        let mut search = Self {
+            index,
+            status,
+            regions,
+            moved_at,
+            span,
+            previous_pose: None,
+            next_pose: None,
+            previous_subject: None,
+        };
+        if let Some(last) = span.and_then(|span| span.first.checked_sub(1)) {
+            let earlier = SequenceRange::new(0, last);
+            search.previous_pose = index.find_last_block(earlier, |it| search.has_pose(it))?.filter(is_stored);
+            if !regions.is_empty() {
+                search.previous_subject =
+                    index.find_last_block(earlier, |it| search.has_subject(it))?.filter(is_stored);
+            }
+        }
+        if let Some(span) = span.filter(|_| !regions.is_empty()) {
+            let later = SequenceRange::new(span.last + 1, SequenceRange::ALL.last);
+            search.next_pose = index.find_first_block(later, |it| search.has_pose(it))?.filter(is_stored);
+        }
+        Ok(search)
+    }
+
+    pub(crate) fn describe_neighbours(&self) -> PoseNeighbours<'_> {
+        let previous = self.previous_pose.as_deref();
+        let is_linked = |(it, span): (&Summary, SequenceRange)| {
+            self.can_link(it.range.sequences.first, span.first, MAX_LINKING_ENTRIES)
+        };
+        PoseNeighbours {
+            previous,
+            next: self.next_pose.as_deref(),
+            is_previous_linked: previous.zip(self.span).is_some_and(is_linked),
+            can_be_bridge: self.previous_subject.is_some(),
+        }
+    }
+
+    /// Returns what to read beside the `bracketed` ones of `parts`, which are the blocks or their records,
+    /// and those of the ranges that are of another boot and need its anchors.
+    ///
+    /// With `splits_blocks`, those are single records. With `is_outside`, no later pose can change the verdict.
+    pub(crate) fn list_ranges(
+        &self,
+        parts: &[&Summary],
+        bracketed: Range<usize>,
+        splits_blocks: bool,
+        is_outside: bool,
+    ) -> (Vec<SequenceRange>, SequenceSet) {
+        let run = &parts[bracketed.clone()];
+        let (Some(span), Some(first), Some(last)) = (self.span, run.first(), run.last()) else {
+            return Default::default();
+        };
+        let split = |block: &BlockSummary| {
+            let records = splits_blocks.then(|| self.index.split_block(block)).flatten();
+            records.unwrap_or_else(|| vec![Summary::clone(block)])
+        };
+        let is_in_span = |part: &&&Summary| span.contains(part.range.sequences.first);
+        let find_previous = |block: &Option<BlockSummary>, predicate: &dyn Fn(&Summary) -> bool| {
+            let earlier = parts[..bracketed.start].iter().rev().take_while(is_in_span).map(|&it| it.clone());
+            earlier.chain(block.iter().flat_map(|block| split(block).into_iter().rev())).find(predicate)
+        };
+        let previous = find_previous(&self.previous_pose, &|it| self.has_pose(it));
+        let (mut subject, mut next) = (None, None);
+        if !self.regions.is_empty() && !is_outside {
+            subject = find_previous(&self.previous_subject, &|it| self.has_subject(it));
+            let later = parts[bracketed.end..].iter().take_while(is_in_span).map(|&it| it.clone());
+            next = later.chain(self.next_pose.iter().flat_map(split)).find(|it| it.bounds.is_some());
+        }
+        let last_bounds = run.iter().rev().copied().chain(&previous).find_map(|it| it.bounds);
+        let next = next.filter(|next| self.is_next_needed(last_bounds, last, next));
+
+        let records = [(&previous, first.first.boot), (&subject, first.first.boot), (&next, last.last.boot)];
+        let records = records.into_iter().filter_map(|(record, boot)| Some((record.as_ref()?, boot)));
+        let undated = records.clone().filter(|(it, boot)| [it.first.boot, it.last.boot] != [*boot; 2]);
+        let can_be_bridge = subject.is_some() || run.iter().any(|it| !it.subjects.is_empty());
+        let zone_sets = || run.chunk_by(|left, right| left.zones == right.zones);
+        let needs_poses = self.regions.iter().any(|region| zone_sets().any(|it| region.needs_poses(it[0])));
+        let needs_history = !self.regions.is_empty() && (can_be_bridge || (needs_poses && previous.is_none()));
+        let starts = [
+            needs_history.then_some((0, MAX_HISTORY_ENTRIES)),
+            previous.as_ref().filter(|_| needs_poses).map(|it| (it.range.sequences.first, MAX_LINKING_ENTRIES)),
+        ];
+        let end = first.range.sequences.first;
+        let links = starts.into_iter().flatten().filter(|&(start, limit)| self.can_link(start, end, limit));
+        let links = links.map(|(start, _)| SequenceRange::new(start, end));
+        (
+            records.map(|(it, _)| it.range.sequences).chain(links).collect(),
+            undated.map(|(it, _)| it.range.sequences).collect(),
+        )
+    }
+
+    /// `bounds` are those of the last poses up to `last`, which ends the run.
+    fn is_next_needed(&self, bounds: Option<BoundingBox>, last: &Summary, next: &Summary) -> bool {
+        let adds_line = |region: &Region<'_>| {
+            bounds.is_some_and(|it| !region.meets_box(it)) && region.meets_path(bounds.into_iter().chain(next.bounds))
+        };
+        let elapsed = next.first.monotonic_time.saturating_sub(last.last.monotonic_time);
+        (next.first.boot == last.last.boot && elapsed <= NEXT_POSE_HORIZON_NS) || self.regions.iter().any(adds_line)
+    }
+
+    fn has_pose(&self, summary: &Summary) -> bool {
+        summary.bounds.is_some() && summary.received_at >= self.moved_at
+    }
+
+    fn has_subject(&self, summary: &Summary) -> bool {
+        !summary.subjects.is_empty() && summary.received_at >= self.moved_at
+    }
+
+    /// Returns whether the replica holds every entry from `first` to `last`, and those are within `limit`.
+    fn can_link(&self, first: u64, last: u64, limit: u64) -> bool {
+        let is_enclosing = |held: SequenceRange| held.contains(first) && held.contains(last);
+        first < last && last - first <= limit && self.status.ranges.iter().any(|range| is_enclosing(range.sequences))
+    }
+}
+
+fn is_stored(block: &BlockSummary) -> bool {
+    !block.flags.intersects(SummaryFlags::EXPIRED)
+}
