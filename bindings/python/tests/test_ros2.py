@@ -105,7 +105,7 @@ def test_recorder_node_keeps_a_latched_topic_as_retained(fleet: Fleet, node: Any
     assert {
         (e["type"], deserialize_message(e["payload"], String).data, e["retained"], e["observed"])
         for e in fleet.list_events()
-    } == {("/map", "hall 2", True, False), ("/status", "ok", False, False)}
+    } == {("/map", "hall 2", True, True), ("/status", "ok", False, True)}
 
 
 def spin_until(node: Any, description: str, probe: Any) -> None:

@@ -22,7 +22,7 @@ DISCOVERY_INTERVAL_SECONDS = 0.1
 
 
 class TopicRecorder:
-    """Records each message of `topics` as an event whose type is the topic.
+    """Records each message of `topics` as an observed event whose type is the topic.
 
     A topic is subscribed to once it has a publisher, with a quality of service that all of its
     publishers offer. Messages of latched (transient-local) topics are recorded as retained.

@@ -85,7 +85,7 @@ class TopicReader:
     def _record_message(self, payload: bytes, info: Mapping[str, Any]) -> None:
         publisher_id = bytes((info.get("publisher_gid") or {}).get("data", b""))
         self._check_continuity(publisher_id, info)
-        fields: dict[str, Any] = {"retained": self.offer.is_latched}
+        fields: dict[str, Any] = {"retained": self.offer.is_latched, "observed": True}
         is_transform = self.offer.type_name.endswith("/TFMessage") and self.offer.is_latched
         try:
             message = None

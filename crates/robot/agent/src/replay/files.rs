@@ -27,7 +27,10 @@ impl RecordingFile {
         let mut input: Box<dyn BufRead> =
             if is_compressed { Box::new(BufReader::new(zstd::Decoder::with_buffer(file)?)) } else { Box::new(file) };
         let mut start = Vec::new();
-        (&mut input).take(16).read_to_end(&mut start)?;
+        match (&mut input).take(16).read_to_end(&mut start) {
+            Err(error) if is_compressed => Err(io::Error::other(format!("invalid zstd stream: {error}")))?,
+            result => result?,
+        };
         let description = match &start[..] {
             start if start.starts_with(mcap::MAGIC) => None,
             start if start.starts_with(b"SQLite format 3") => {

@@ -196,7 +196,7 @@ impl MessageMapper {
         let MqttMessage { topic, payload, .. } = message;
         let parts = split_topic(topic);
         let subject = parts.map(|(vehicle, _)| Name::from(vehicle));
-        let source = Some(subject.as_deref().unwrap_or(&topic[..topic.floor_char_boundary(MAX_NAME_BYTES)]));
+        let source = Some(&topic[..topic.floor_char_boundary(MAX_NAME_BYTES)]);
         let event = Event { payload, subjects: subject.as_slice(), source, observed: true, ..Event::default() };
         let result =
             parts.ok_or(MapError::Topic).and_then(|parts| self.map_valid_message(parts, message, &event, sink));

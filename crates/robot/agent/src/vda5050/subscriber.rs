@@ -141,7 +141,12 @@ pub async fn run_bridge(options: BridgeOptions, recorder: &Recorder) -> AgentErr
             }
         };
         let payload = broker_state.to_string();
-        robot.record_event(&Event { event_type: "vda5050.broker", payload: payload.as_bytes(), ..Event::default() });
+        robot.record_event(&Event {
+            event_type: "vda5050.broker",
+            payload: payload.as_bytes(),
+            observed: true,
+            ..Event::default()
+        });
         if is_subscribed {
             robot.set_input_state(InputState::Connected);
         }

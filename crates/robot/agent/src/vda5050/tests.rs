@@ -17,7 +17,7 @@ struct Output {
     start_time: Instant,
     /// Each event's type with its marks, and each loss with its count and its start in seconds.
     lines: Vec<String>,
-    sources: Vec<String>,
+    subjects: Vec<String>,
 }
 
 impl EventSink for Output {
@@ -29,7 +29,7 @@ impl EventSink for Output {
         line.extend([event.urgent.then_some(" urgent"), event.pose.map(|_| " pose")].into_iter().flatten());
         let header = cbb_format::Header { sequence: self.lines.len() as u64, ..Default::default() };
         self.lines.push(line);
-        self.sources.push(event.source.unwrap().into());
+        self.subjects.push(event.subjects.concat());
         Some(Token::new(Default::default(), &header, Default::default()))
     }
 
@@ -40,7 +40,7 @@ impl EventSink for Output {
 
 impl Fixture {
     fn new(messages: &[(&str, Value)]) -> Self {
-        let output = Output { start_time: Instant::now(), lines: Vec::new(), sources: Vec::new() };
+        let output = Output { start_time: Instant::now(), lines: Vec::new(), subjects: Vec::new() };
         let mut fixture = Self { mapper: MessageMapper::default(), output, elapsed_seconds: 0 };
         for (name, message) in messages {
             fixture.send_message(&format!("uagv/v2/acme/7/{name}"), &message.to_string(), false);
@@ -138,18 +138,18 @@ fn derives_nothing_from_a_retained_message() {
 #[test]
 fn finds_the_vehicle_in_a_topic_with_any_number_of_levels() {
     let overlong_topic = format!("uagv/v2/{}/7/state", "é".repeat(200));
-    for (topic, line, source) in [
+    for (topic, line, subject) in [
         ("uagv/v2/acme/7/state", "state", "acme/7"),
         ("uagv/v2/hall/acme/7/state", "state", "hall/acme/7"),
         ("plant/uagv/2.0.0/acme/7/state", "state", "acme/7"),
         ("uagv/acme/7/state", "state", "acme/7"),
         ("uagv/v2/7/state", "state", "7"),
-        ("uagv/state", "invalid", "uagv/state"),
-        (&overlong_topic, "invalid", &overlong_topic[..254]),
+        ("uagv/state", "invalid", ""),
+        (&overlong_topic, "invalid", ""),
     ] {
         let mut fixture = Fixture::new(&[]);
         fixture.send_message(topic, "{}", false);
-        assert_eq!((fixture.output.lines, fixture.output.sources), (vec![line.into()], vec![source.into()]));
+        assert_eq!((fixture.output.lines, fixture.output.subjects), (vec![line.into()], vec![subject.into()]));
     }
 }
 
