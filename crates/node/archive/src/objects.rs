@@ -21,7 +21,7 @@ const HEDGE_DELAY: Duration = Duration::from_secs(1);
 const READ_TIMEOUT: Duration = Duration::from_secs(8);
 const READ_BACK_BYTES: usize = 8 << 20;
 const MAX_CONCURRENT_READ_BACKS: usize = 4;
-const SALVAGE_BYTES: usize = 4096;
+const SECTOR_BYTES: u64 = 512;
 
 /// The prefix of all objects with records.
 pub(crate) const OBJECTS_PREFIX: &str = "objects";
@@ -262,15 +262,19 @@ impl Objects {
         }
     }
 
-    /// Reads a file of a directory in pieces, with zeros for those that the disk has lost.
+    /// Reads a file of a directory by bisection, with zeros for the sectors that the disk has lost.
     async fn salvage(&self, object: &ObjectName) -> Result<Bytes, ArchiveError> {
         let length = self.get_metadata(object).await?.map_or(0, |metadata| metadata.size);
-        let mut bytes = vec![0; length as usize];
-        for (piece, start) in bytes.chunks_mut(SALVAGE_BYTES).zip((0..).step_by(SALVAGE_BYTES)) {
-            match self.get_range(object, start..start + piece.len() as u64).await {
-                Ok(actual) if actual.len() == piece.len() => piece.copy_from_slice(&actual),
+        let (mut bytes, mut ranges) = (vec![0; length as usize], Vec::from_iter(Some(0..length)));
+        while let Some(Range { start, end }) = ranges.pop() {
+            match self.get_range(object, start..end).await {
+                Ok(piece) => bytes[start as usize..].iter_mut().zip(piece).for_each(|(byte, value)| *byte = value),
                 Err(error) if !has_media_error(&error) => return Err(describe_failure("read", &object.path, error)),
-                _ => {}
+                Err(_) if end - start <= SECTOR_BYTES => {}
+                Err(_) => {
+                    let middle = start.midpoint(end).next_multiple_of(SECTOR_BYTES);
+                    ranges.extend([start..middle, middle..end]);
+                }
             }
         }
         // A network file system also fails in this way during an outage.
