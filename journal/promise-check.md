@@ -112,7 +112,7 @@ The rate is the requested one. The check is one Python process, and reached abou
 | C | Provable | `export` exited 0 with a bundle that did not verify: a seal named a key that "is not registered" | A key rotation during the export | b50445d |
 | D | Keys | The previous signing key stayed on the robot permanently | A power loss during a rotation | 22982a2 |
 | E | One faulty node | An export exited 3 after 13 s, without a cosignature | Three successive faults of one node each | Below |
-| F | Same in every tier | From the archive, a few context events had intervals that differed by up to 3 ms, or `unchecked` citations. Every interval was true | None | Open |
+| F | Same in every tier | From the archive, a few context events had intervals that differed by up to 3 ms, or `unchecked` citations. Every interval was true | None | No defect; see below |
 | G | Detected | `cbb findings` lacked a finding that it had listed for 5 s | The node that was asked had just returned with an old disk | a8903c3, after the last run |
 
 ### The final build
@@ -128,6 +128,13 @@ These ran on eaf2f2b, with `--key-rotation --time-limits`, and include 77 boots 
 | 112 | 5 | Small limits | 18 × 40 | 10 | 28,859 | None |
 
 A seed does not fix the timing, and A and B were each seen once, so their absence is weak evidence.
+
+**F is no defect.** A context event is read with the whole record that holds it, and the archive merges small records into
+blocks. So other receipts and anchors bound it, and other entries happen to be loaded with it. The citations of the outermost
+context are never looked up: they are `resolved` if the target was loaded anyway, and else `unchecked`. Neither value claims
+anything false, and equal values would need the archive to keep every record's boundaries. The checker demanded equality, which no
+document promised. It now lets a context event differ only by bounds that contain its true time and by `unchecked` statuses.
+That explanation is from reading the code; the seeds were not run again.
 
 **H:** a citation on a fork's second branch had no `lost_tail` finding 68 s after both of its ends were saved. The
 finding appeared once the data was archived and the nodes' stores were removed. The query gave the right status.

@@ -312,6 +312,7 @@ class Entry:
     predecessor: Entry | None = field(default=None, repr=False)  # Set if the entry is linked.
     anchors: list[Anchor] = field(default_factory=list)
     time: Interval = field(default_factory=Interval)
+    proven_time: Interval = field(default_factory=Interval)
     time_basis: str = "attested"
     is_widened: bool = False
     is_saved: bool = True
@@ -743,6 +744,7 @@ class Header(JsonObject):
     context_depth: int = Field(ge=0, le=255)
     omitted_targets: dict[Bytes32, list[U64]] = {}
     attested_holes: dict[str, list[Hole]] = {}
+    unknown_types: list[str] = []
     path: list[PathStep]
 
 
@@ -1044,7 +1046,8 @@ def form_runs(segments: list[Segment]) -> list[Run]:
 
 # ---- Bundle format, 3: time ----------------------------------------------------------------------
 
-TIME_BASES = ("proven", "estimated", "wall_clock")  # From the strongest to the weakest.
+# From the strongest to the weakest.
+TIME_BASES = ("proven", "estimated", "unanchored", "wall_clock")
 
 
 def compute_drift(elapsed: int) -> int:
@@ -1101,7 +1104,7 @@ class Boot:
     entries: list[Entry]
     proven_bounds: list[Interval]
     intervals: list[Interval]
-    basis: Literal["estimated", "wall_clock", "proven"] = "estimated"
+    basis: Literal["estimated", "unanchored", "wall_clock", "proven"] = "estimated"
 
     def has_empty_interval(self) -> bool:
         return any(interval.is_empty() for interval in self.intervals)
@@ -1122,15 +1125,30 @@ class Boot:
             carried = Interval(lower.carry_to(now).earliest, upper.carry_to(now).latest)
             self.intervals[index] = self.intervals[index].intersect(carried)
 
-    def narrow_intervals(self, error_bound: int, enrolled_at: int) -> bool:
-        """Apply steps 1 to 4 of "Each boot". Return False if one fails."""
+    def inherit_bounds(self, anchor: Anchor, basis: str) -> None:
+        """Narrow an unanchored boot by an adjacent boot's `anchor`, which has `basis`."""
+        if self.basis != "proven" and not self.has_lower_anchor():
+            carried = [anchor.carry_to(entry.monotonic_time) for entry in self.entries]
+            self.intervals = list(map(Interval.intersect, self.intervals, carried))
+            self.basis = "estimated" if basis == "estimated" else self.basis
+            if self.has_empty_interval():
+                self.widen_intervals()
+
+    def has_lower_anchor(self) -> bool:
+        return any(a.interval.earliest != MIN for e in self.entries for a in e.anchors)
+
+    def narrow_intervals(self, header: Header, enrolled_at: int) -> bool:
+        """Apply the steps of "Each boot". Return False if one fails."""
+        error_bound = header.site.clock_error_bound_ns
         times = [min(entry.monotonic_time, MAX) for entry in self.entries]
         if self.has_empty_interval() or times != sorted(times):
             return False
         self.carry_anchors(backwards=False)
         self.carry_anchors(backwards=True)
-        has_lower_anchor = any(a.interval.earliest != MIN for e in self.entries for a in e.anchors)
-        if not has_lower_anchor and self.intervals[0].latest != MAX:
+        has_lower_anchor = self.has_lower_anchor()
+        if not has_lower_anchor and header.version > 1:
+            self.basis = "unanchored"
+        elif not has_lower_anchor and self.intervals[0].latest != MAX:
             self.basis = "wall_clock"
             offsets = [
                 saturate_time(e.wall_time - min(e.monotonic_time, MAX)) for e in self.entries
@@ -1155,7 +1173,33 @@ def compute_proven_bounds(entries: list[Entry]) -> dict[Entry, Interval]:
     return dict(zip(entries, map(Interval, earliest, latest), strict=True))
 
 
-def assign_times(branch: Branch, record: RobotRecord, site: Site) -> None:
+def carry_across_boots(boots: list[Boot]) -> None:
+    pairs = []
+    first_boot = MAX
+    for earlier, later in reversed(list(pairwise(boots))):
+        payloads = [e.payload or b"" for e in later.entries if e.type == "cbb.clock"]
+        stated = [int.from_bytes(payload, "little") for payload in payloads if len(payload) == 4]
+        first_boot = min([first_boot, *stated])
+        last, first = earlier.entries[-1], later.entries[0]
+        is_ascending = min(last.monotonic_time, MAX) <= min(first.monotonic_time, MAX)
+        pairs.append((earlier, later, first_boot <= last.boot and is_ascending))
+    for earlier, later, shares_clock in reversed(pairs):
+        bounds = earlier.intervals[-1]
+        if shares_clock:
+            later.inherit_bounds(Anchor(earlier.entries[-1].monotonic_time, bounds), earlier.basis)
+        else:
+            bounds = Interval(earliest=bounds.earliest)
+            later.inherit_bounds(Anchor(later.entries[0].monotonic_time, bounds), "unanchored")
+    for earlier, later, shares_clock in pairs:
+        bounds = later.intervals[0]
+        if shares_clock:
+            earlier.inherit_bounds(Anchor(later.entries[0].monotonic_time, bounds), later.basis)
+        else:
+            bounds = Interval(latest=bounds.latest)
+            earlier.inherit_bounds(Anchor(earlier.entries[-1].monotonic_time, bounds), "unanchored")
+
+
+def assign_times(branch: Branch, record: RobotRecord, header: Header) -> None:
     entries = branch.ancestors + branch.entries
     proven_bounds = compute_proven_bounds(entries)
     enrolled_at = record.placements[0].start if record.placements else MIN
@@ -1164,13 +1208,15 @@ def assign_times(branch: Branch, record: RobotRecord, site: Site) -> None:
         boot_entries = list(group)
         bounds = [proven_bounds[entry] for entry in boot_entries]
         boots.append(Boot(boot_entries, bounds, list(bounds)))
-        if not boots[-1].narrow_intervals(site.clock_error_bound_ns, enrolled_at):
+        if not boots[-1].narrow_intervals(header, enrolled_at):
             boots[-1].widen_intervals()
     for basis in ("wall_clock", "estimated"):
         pairs = combinations(boots, 2)
         conflicts = [(a, b) for a, b in pairs if b.intervals[0].is_before(a.intervals[-1])]
         for boot in [boot for pair in conflicts for boot in pair if boot.basis == basis]:
             boot.widen_intervals()
+    if header.version > 1:
+        carry_across_boots(boots)
 
     intervals = [interval for boot in boots for interval in boot.intervals]
     boot_bases = [boot.basis for boot in boots for _ in boot.entries]
@@ -1185,6 +1231,7 @@ def assign_times(branch: Branch, record: RobotRecord, site: Site) -> None:
             bases[index] = max(bases[index], bases[following], key=TIME_BASES.index)
     for index, entry in enumerate(branch.entries, start=len(branch.ancestors)):
         entry.time, entry.time_basis = intervals[index], bases[index]
+        entry.proven_time = proven_bounds[entry]
         entry.is_widened = boot_bases[index] == "proven"
 
 
@@ -1197,20 +1244,53 @@ class MissingSpan(NamedTuple):
 
 
 def get_site_windows(
-    record: RobotRecord, selection: Selection, has_open_ends: bool = False
+    record: RobotRecord, selection: Selection, min_start: int = MAX, max_end: int = MIN
 ) -> list[Interval]:
-    """Return the robot's site windows, or its event windows if `has_open_ends`."""
+    """Return the robot's site windows, with its service extended to `min_start` and `max_end`."""
     windows = []
     for placement in record.placements:
         start, end = placement.start, MAX if placement.end is None else placement.end
-        if has_open_ends and placement is record.placements[0]:
-            start = MIN
-        if has_open_ends and placement is record.placements[-1]:
-            end = MAX
+        if placement is record.placements[0]:
+            start = min(start, min_start)
+        if placement is record.placements[-1]:
+            end = max(end, max_end)
         window = selection.window.intersect(Interval(start, end))
         if placement.site == selection.site and not window.is_empty():
             windows.append(window)
     return windows
+
+
+def get_service_windows(robot: Robot, header: Header) -> list[Interval]:
+    placements, window = robot.record.placements, header.selection.window
+    if header.version == 1 or robot.excerpts or not placements:
+        return get_site_windows(robot.record, header.selection)
+    first_entries = [next((e for e in b.entries if e.boot > 0), None) for b in robot.branches]
+    is_early = any(
+        entry and entry.time.latest < placements[0].start and not window.is_before(entry.time)
+        for entry in first_entries
+    )
+    retired_at = MAX if placements[-1].end is None else placements[-1].end
+    ends = [
+        max(entry.time.earliest - 1, window.earliest)
+        if (entry.type, entry.entry_class) == ("cbb.shutdown", SEALED)
+        else MAX
+        for entry in (branch.entries[-1] for branch in robot.branches)
+        if entry.time.latest >= max(retired_at, window.earliest)
+    ]
+    start = MIN if is_early else MAX
+    return get_site_windows(robot.record, header.selection, start, max(ends, default=MIN))
+
+
+def has_wall_clock_bracket(robot: Robot, window: Interval) -> bool:
+    """Return whether only a wall clock places an entry outside `window`, as version 1 allowed."""
+    return any(
+        entry.time_basis == "wall_clock"
+        and entry.sequence > 0
+        and (entry.boot, entry.type) != (0, "cbb.shutdown")
+        and entry.proven_time.overlaps(window)
+        and not entry.time.overlaps(window)
+        for entry in robot.entries.values()
+    )
 
 
 def is_candidate(record: RobotRecord, selection: Selection) -> bool:
@@ -1232,7 +1312,8 @@ def find_cause(robot: Robot, chain: bytes, first: int, last: int, default: str) 
         for defect in robot.record.defects
         if defect.chain == chain and defect.first_sequence <= last and first <= defect.last_sequence
     }
-    return next((r for r in ("recorder_loss", "expired", "gap") if r in reasons), default)
+    causes = ("recorder_loss", "expired", "gap", "time_unknown")
+    return next((reason for reason in causes if reason in reasons), default)
 
 
 def is_revoked_hole(robot: Robot, chain: bytes, first: int, last: int) -> bool:
@@ -1574,13 +1655,13 @@ def find_fixed_location(record: RobotRecord, start: int, end: int) -> FixedLocat
     return locations[-1] if placed_at[-1] <= locations[-1].since <= deadline else None
 
 
-def locate_entries(robot: Robot, selection: Selection, region: Region) -> int:
-    record, window = robot.record, selection.window
-    start = get_site_windows(record, selection)[0].earliest
+def locate_entries(robot: Robot, header: Header, region: Region) -> int:
+    record, selection, window = robot.record, header.selection, header.selection.window
+    start = get_service_windows(robot, header)[0].earliest
     fixed = find_fixed_location(record, start, selection.end)
     default = region.locate_fixed(fixed) if fixed else UNKNOWN
     all_time = selection.model_copy(update={"start": MIN, "end": MAX})
-    placements = get_site_windows(record, all_time, has_open_ends=True)
+    placements = get_site_windows(record, all_time, MIN, MAX)
     chain_ids = [chain.id for chain in record.chains]
 
     def locate_branch(branch: Branch) -> int:
@@ -1670,9 +1751,11 @@ def assess_entries(robot: Robot, header: Header) -> tuple[list[MissingSpan], int
     selection, spans = header.selection, []
     for chain_index in range(max(len(robot.record.chains), 1)):
         spans += find_chain_spans(robot, chain_index, selection.window)
+    if has_wall_clock_bracket(robot, selection.window):
+        spans.append(MissingSpan(selection.window, "time_unknown"))
     if header.version == 1:
         return spans, INSIDE if is_selected_in_version_1(robot, selection) else OUTSIDE
-    return spans, locate_in_area(header, lambda region: locate_entries(robot, selection, region))
+    return spans, locate_in_area(header, lambda region: locate_entries(robot, header, region))
 
 
 def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpan], int]:
@@ -1750,15 +1833,16 @@ def assess_robot(robot: Robot, header: Header) -> None:
     link_entries(robot, header.version)
     attach_anchors(robot, header.node_keys)
     for branch in robot.branches:
-        assign_times(branch, robot.record, header.site)
-    robot.is_candidate = is_candidate(robot.record, header.selection)
+        assign_times(branch, robot.record, header)
+    site_windows = get_service_windows(robot, header)
+    names = header.selection.robots
+    robot.is_candidate = bool(site_windows) and (not names or robot.record.name in names)
     if robot.is_candidate:
         assess_candidate = assess_presence_seals if robot.presence_seals else assess_entries
         spans, presence = assess_candidate(robot, header)
         robot.is_selected = presence != OUTSIDE
         # The rule of version 1 shows no absence.
         robot.is_unlocated = presence == (OUTSIDE if header.version == 1 else UNKNOWN)
-        site_windows = get_site_windows(robot.record, header.selection)
         silences = [span for span in spans if robot.presence_seals and span.reason != "fork"]
         holes = [
             MissingSpan(Interval(hole.start, hole.end), find_hole_cause(robot, hole))
@@ -1776,7 +1860,7 @@ def is_listable_type(entry: Entry, selection: Selection) -> bool:
 
 
 def find_matching_entries(robot: Robot, selection: Selection) -> list[Entry]:
-    windows = get_site_windows(robot.record, selection, has_open_ends=True)
+    windows = get_site_windows(robot.record, selection, MIN, MAX)
     types = selection.types
     return [
         entry
@@ -1872,7 +1956,7 @@ def classify_unresolved(citing: Entry, token: Token, cited: Robot | None, header
 
 
 def check_listing(
-    robots: list[Robot], result: set[Entry], context: set[Entry], manifest: Manifest
+    robots: list[Robot], result: set[Entry], context: set[Entry], manifest: Manifest, version: int
 ) -> None:
     redaction = manifest.export.redaction
     for robot in robots:
@@ -1884,9 +1968,12 @@ def check_listing(
             if entry.payload is None and (entry in result or entry in context):
                 is_declared = entry.type in redaction.types or name in redaction.robots
                 require(is_declared, f"undeclared redaction of entry {entry.sequence} of {name!r}")
+    incomplete = {(r.record.name, span.reason) for r in robots for span in r.missing_spans}
+    incomplete = {pair for pair in incomplete if version > 1 or pair[1] != "time_unknown"}
+    candidates = {robot.record.name for robot in robots if robot.is_candidate}
     shown = Claims(
-        covered=sorted(r.record.name for r in robots if r.is_candidate and not r.missing_spans),
-        incomplete=sorted({(r.record.name, s.reason) for r in robots for s in r.missing_spans}),
+        covered=sorted(candidates - {name for name, _ in incomplete}),
+        incomplete=sorted(incomplete),
         selected=sorted(robot.record.name for robot in robots if robot.is_selected),
         event_count=len(result),
     )
@@ -2308,7 +2395,7 @@ def verify_bundle(data: bytes, trust_root: TrustRoot) -> Report:
     has_site = header.selection.site or any(robot.is_candidate for robot in robots)
     require(not (header.path and has_site), "a path proof cannot also select a site")
     result, context = list_events(robots, header)
-    check_listing(robots, result, context, manifest)
+    check_listing(robots, result, context, manifest, header.version)
     log_status = check_log(log_section, robots, header, manifest.export, trust_root.log)
     return Report(manifest, header, robots, result, context, *log_status)
 
@@ -2338,7 +2425,9 @@ def build_json_report(report: Report) -> dict[str, Any]:
         "export": report.manifest.export.model_dump(),
         "selection": report.header.selection.model_dump(by_alias=True),
         "path": [step.hash.hex() for step in report.header.path],
-        "covered": report.manifest.claims.covered,
+        "covered": sorted(
+            r.record.name for r in report.robots if r.is_candidate and not r.missing_spans
+        ),
         "selected": report.manifest.claims.selected,
         "unlocated": [robot.record.name for robot in report.robots if robot.is_unlocated],
         "incomplete": [

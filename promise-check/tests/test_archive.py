@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from promise_check.history.records import ArchiveRead
+from promise_check.history.times import SECOND
 from tests.planting import list_failed_checkers
 from tests.valid_history import FINAL_QUERY, create_call
 
@@ -24,3 +25,13 @@ def test_accepts_same_answer():
 def test_detects_changed_answer(answer):
     failed = list_failed_checkers(ArchiveRead(create_call(99), FINAL_QUERY.selection, answer))
     assert failed == {"check_archive_gives_same_answers"}
+
+
+@pytest.mark.parametrize(("shift", "is_accepted"), [(0, True), (50 * SECOND, False)])
+def test_context_event_may_have_other_bounds_only_if_they_are_true(shift, is_accepted):
+    context = replace(ANSWER.events[0], context=True)
+    widened = replace(context, earliest=context.earliest + shift - 1, latest=context.latest + shift)
+    final, archived = (replace(ANSWER, events=(event,)) for event in (context, widened))
+    read = ArchiveRead(create_call(99), FINAL_QUERY.selection, archived)
+    failed = list_failed_checkers(replace(FINAL_QUERY, answer=final), read)
+    assert ("check_archive_gives_same_answers" not in failed) == is_accepted

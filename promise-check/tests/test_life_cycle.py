@@ -25,8 +25,13 @@ def check_after_move(query, *added):
     )
 
 
-def test_detects_retired_robot_in_later_window():
-    failed = list_failed_checkers(RETIREMENT, LATER_QUERY, removed=[QUERY])
+def test_accepts_retired_robot_while_its_agent_runs():
+    assert not list_failed_checkers(RETIREMENT, LATER_QUERY, removed=[QUERY])
+
+
+def test_detects_retired_robot_in_window_after_its_last_run():
+    query = create_query(88, "north", (85, 86), [])
+    failed = list_failed_checkers(RETIREMENT, query, removed=[QUERY])
     assert failed == {"check_answers_follow_site_changes"}
 
 

@@ -2,9 +2,10 @@
 
 from collections.abc import Iterator, Mapping
 
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from promise_check.checkers.violation import Violation
+from promise_check.history.answers import ListedEvent
 from promise_check.history.records import ArchiveRead, TotalLoss
 from promise_check.history.times import NEVER
 from promise_check.model.history import History
@@ -58,9 +59,31 @@ def check_archive_gives_same_answers(history: History) -> Iterator[Violation]:
         if read.answer is None:
             yield Violation.from_exit(read.call)
         elif read.selection in final_answers:
-            expected, actual = asdict(final_answers[read.selection]), asdict(read.answer)
+            final = final_answers[read.selection]
+            final_events = {event.hash: event for event in final.events}
+            events = tuple(
+                _reconcile_context(history, event, final_events.get(event.hash, event))
+                for event in read.answer.events
+            )
+            expected, actual = asdict(final), asdict(replace(read.answer, events=events))
             if fields := [name for name in expected if expected[name] != actual[name]]:
                 yield Violation.from_call(read.call, f"{fields=} differ from the final answer")
+
+
+def _reconcile_context(history: History, event: ListedEvent, final: ListedEvent) -> ListedEvent:
+    """Take from `final` what a context event may differ in: true bounds, and unchecked statuses."""
+    recorded = history.events_by_hash.get(event.hash)
+    if not event.context or recorded is None or len(event.citations) != len(final.citations):
+        return event
+    if event.earliest <= recorded.answered and recorded.sent <= event.latest:
+        event = replace(
+            event, earliest=final.earliest, latest=final.latest, time_basis=final.time_basis
+        )
+    citations = tuple(
+        replace(own, status=other.status) if "unchecked" in (own.status, other.status) else own
+        for own, other in zip(event.citations, final.citations, strict=True)
+    )
+    return replace(event, citations=citations)
 
 
 def _find_stale_answers(history: History, saved_times: Mapping[str, int]) -> Iterator[Violation]:

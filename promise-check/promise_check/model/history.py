@@ -50,8 +50,10 @@ class History:
         self.killed_robots = {
             self.agents[agent].robot for agent, record in self.exits.items() if record.was_killed
         }
+        exits = sorted(self.exits.values(), key=attrgetter("time"))
+        last_exits = {self.agents[record.agent].robot: record.time for record in exits}
         self._site_periods = find_site_periods(
-            self.enrolments.values(), self.get_records(SiteChanged)
+            self.enrolments.values(), self.get_records(SiteChanged), last_exits
         )
         self._node_faults = self.get_records(NodeFault)
         self._robot_faults: dict[str, set[RobotFaultKind]] = defaultdict(set)

@@ -1,6 +1,6 @@
 """When each robot belonged to which site."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import NamedTuple
 
 from promise_check.history.records import Enrolled, SiteChanged
@@ -19,9 +19,11 @@ class SitePeriod(NamedTuple):
     latest_start: int
     earliest_end: int = NEVER
     latest_end: int = NEVER
+    is_retired: bool = False
 
     def contains(self, start: int, end: int) -> bool:
-        return self.latest_start <= start and end <= self.earliest_end
+        """What a robot records after its retirement belongs to its last site."""
+        return self.latest_start <= start and (self.is_retired or end <= self.earliest_end)
 
     def may_overlap(self, start: int, end: int, registry_time: int) -> bool:
         """Return whether a registry that is current at `registry_time` can give an overlap."""
@@ -29,8 +31,9 @@ class SitePeriod(NamedTuple):
 
 
 def find_site_periods(
-    enrolments: Iterable[Enrolled], changes: Iterable[SiteChanged]
+    enrolments: Iterable[Enrolled], changes: Iterable[SiteChanged], last_exits: Mapping[str, int]
 ) -> dict[str, list[SitePeriod]]:
+    """`last_exits` has the time at which the last agent of each robot ended."""
     periods = {
         record.robot: [
             SitePeriod(
@@ -45,4 +48,8 @@ def find_site_periods(
         robot_periods[-1] = robot_periods[-1]._replace(earliest_end=earliest, latest_end=latest)
         if change.site is not None:
             robot_periods.append(SitePeriod(change.robot, change.site, earliest, latest))
+        else:
+            # Answers account for a retired robot as far as the bounds of its entries reach.
+            latest = max(latest, last_exits.get(change.robot, 0) + SECOND)
+            robot_periods[-1] = robot_periods[-1]._replace(latest_end=latest, is_retired=True)
     return periods

@@ -38,6 +38,7 @@
  * @property {string[]} selected
  * @property {string[]} elsewhere
  * @property {string[]} not_in_site
+ * @property {string[]} unknown_types
  * @property {MissingSpan[]} incomplete
  * @property {Finding[]} findings
  * @property {number} event_count

@@ -22,12 +22,17 @@ export const MISSING_REASONS = {
   replicas_unavailable: { title: "Replicas unavailable", explanation: "Too few replicas answered." },
   recorder_loss: { title: "Recorder loss", explanation: "The recorder lost these entries." },
   expired: { title: "Expired", explanation: "The retention policy deleted these entries." },
+  time_unknown: {
+    title: "Time unknown",
+    explanation: "Only the robot's own clock places some unlisted entries outside this span.",
+  },
 };
 
 /** @type {Record<string, string>} */
 export const TIME_BASES = {
   proven: "proven by the recorder's beacons and receipts",
   estimated: "estimated from the recorder's time anchors",
+  unanchored: "bounded by the runs before and after it, because this run never connected",
   wall_clock: "taken from the robot's own clock",
   attested: "stated by the recorder",
 };

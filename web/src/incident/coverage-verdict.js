@@ -22,6 +22,7 @@ function listCaveats(summary) {
     !summary.registry_confirmed && "The recorder could not confirm that its list of robots is current.",
     !summary.fork_absence_confirmed && "Too few replicas answered to rule out an unknown fork.",
     !summary.order_confirmed && "A logical clock is out of range, so order through omitted events is not guaranteed.",
+    summary.unknown_types.length > 0 && `No stored event has this type: ${summary.unknown_types.join(", ")}.`,
     summary.not_in_site.length > 0 && `Not at this site during the window: ${summary.not_in_site.join(", ")}.`,
   ].filter((text) => text !== false);
 }

@@ -82,7 +82,11 @@ async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) ->
 fn describe_ancestors(response: &AncestorsResponse) -> anyhow::Result<String> {
     let event = format!("{}:{}", escape_control_characters(&response.robot), response.sequence);
     let table = EventTable::new(&response.time_zone)?.format_events(&response.events);
-    let note = if response.truncated { "\nEarlier ancestors are omitted; raise --limit to see more.\n" } else { "" };
+    let note = match (response.truncated, response.search_complete) {
+        (true, _) => "\nEarlier ancestors are omitted; raise --limit to see more.\n",
+        (false, false) => "\nNot every earlier entry was searched, so there can be further ancestors.\n",
+        (false, true) => "",
+    };
     Ok(format!("What led to {event}, in causal order:\n\n{table}{note}"))
 }
 

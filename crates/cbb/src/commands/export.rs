@@ -9,7 +9,7 @@ use indicatif::HumanBytes;
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{CommandResult, ExitStatus};
-use crate::selection::SelectionArguments;
+use crate::selection::{SelectionArguments, read_unknown_type, warn_of_unknown_types};
 
 /// Write the evidence bundle of a selection, which `cbb verify` checks offline
 #[derive(clap::Args)]
@@ -49,6 +49,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let progress = destination.start_progress("gathering evidence");
     let mut response = client.send_request(&request).await?;
     let counts = ResultCounts::from_response(&response)?;
+    progress.suspend(|| warn_of_unknown_types(read_unknown_type(&response)));
     set_progress_template(&progress, "{spinner} downloading {bytes} at {bytes_per_sec}");
     while let Some(chunk) = response.read_chunk().await? {
         destination.write_bytes(&chunk)?;

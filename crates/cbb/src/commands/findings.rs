@@ -1,7 +1,9 @@
 //! `cbb findings`.
 
 use cbb_api::Request;
-use cbb_api::findings::{ANNOTATE_FINDING_PATH, AnnotateFinding, FINDINGS_PATH, FindingInfo, FindingList};
+use cbb_api::findings::{
+    ANNOTATE_FINDING_PATH, AnnotateFinding, FINDINGS_PATH, FindingInfo, FindingLimit, FindingList,
+};
 use cbb_format::FindingId;
 
 use crate::context::Context;
@@ -63,6 +65,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             ["ID", "REPORTED", "KIND", "ROBOT", "SEQUENCE", "DETAIL"],
             list.findings.iter().map(format_row),
         )?,
+    }
+    for FindingLimit { robot, kind, count } in &list.limits_reached {
+        let subject = robot.as_ref().map_or("the cluster".to_owned(), |name| format!("robot {name:?}"));
+        let kind = serde_json::json!(kind);
+        eprintln!(
+            "warning: {subject} has reached the limit of {count} findings of kind {kind}; further ones are omitted"
+        );
     }
     Ok(ExitStatus::Success)
 }

@@ -11,7 +11,7 @@ use crate::context::Context;
 use crate::destination::Destination;
 use crate::exit::{BadInput, CommandResult, ExitStatus};
 use crate::output::{ListFormat, escape_control_characters};
-use crate::selection::SelectionArguments;
+use crate::selection::{SelectionArguments, warn_of_unknown_types};
 
 /// The range that is searched when `--from` is omitted.
 const DEFAULT_RANGE: SignedDuration = SignedDuration::from_hours(24);
@@ -76,6 +76,7 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     };
     progress.finish_and_clear();
     let response: SearchResponse = serde_json::from_slice(&json)?;
+    warn_of_unknown_types(response.unknown_types.clone());
     match arguments.format {
         ListFormat::Json => stdout.write_bytes(&json)?,
         ListFormat::Table => stdout.write_bytes(describe_matches(&response)?.as_bytes())?,

@@ -43,7 +43,7 @@ struct SettingsArguments {
     /// A GeoJSON FeatureCollection whose features have a `zone` or `name` property; events may name other zones
     #[arg(long, value_name = "FILE")]
     map: Option<PathBuf>,
-    /// How far a robot's wall clock may be off, for a boot that never reaches the cluster; a new site has 2000
+    /// How far a robot's wall clock may be off before that is a finding, in a boot that never connects; a new site has 2000
     #[arg(long, value_name = "MILLISECONDS")]
     clock_error_bound_ms: Option<u32>,
     /// The limit on the site's backlog upload rate; 0 is unlimited

@@ -143,6 +143,7 @@ pub fn print_report(bundle: &VerifiedBundle) -> io::Result<()> {
             ),
             ("Only robots", selection.robots.join(", ")),
             ("Only types", selection.types.join(", ")),
+            ("Unknown types", summary.unknown_types.join(", ")),
             ("Events", format!("{}, and {} as context", summary.event_count, summary.context_count)),
             (
                 "Robots",

@@ -18,6 +18,9 @@ pub struct ClockPolicy {
     pub wall_error_ns: i64,
     /// A wall clock that reads earlier than this is wrong. It is the robot's enrolment time.
     pub earliest_plausible_time: i64,
+    /// Whether a wall clock dates a boot without an anchor. Such bounds can be wrong, so they serve only to
+    /// check a version 1 bundle, and to choose among entries that are too many to list.
+    pub trusts_wall_clock: bool,
 }
 
 impl ClockPolicy {
@@ -26,7 +29,12 @@ impl ClockPolicy {
 
     /// Creates a policy with the default drift bound for a robot enrolled at `enrolled_at`.
     pub fn new(wall_error_ns: i64, enrolled_at: i64) -> Self {
-        Self { drift_ppm: Self::DEFAULT_DRIFT_PPM, wall_error_ns, earliest_plausible_time: enrolled_at }
+        Self {
+            drift_ppm: Self::DEFAULT_DRIFT_PPM,
+            wall_error_ns,
+            earliest_plausible_time: enrolled_at,
+            trusts_wall_clock: false,
+        }
     }
 
     /// Returns the bound on the error of a monotonic clock that advanced by `elapsed_ns`.
@@ -65,17 +73,19 @@ pub struct Anchor {
     pub interval: Interval,
     /// Whether `interval` bounds the entry at `index` whatever the robot's clocks read.
     pub is_proven: bool,
+    /// If set, every boot from this one to the entry's read one monotonic clock.
+    pub first_boot: Option<u32>,
 }
 
 impl Anchor {
     /// The entry at `index` holds a beacon that did not exist before `earliest`.
     pub fn from_beacon(index: usize, monotonic_time: i64, earliest: i64) -> Self {
-        Self { index, monotonic_time, interval: Interval::new(earliest, i64::MAX), is_proven: true }
+        Self { index, monotonic_time, interval: Interval::new(earliest, i64::MAX), is_proven: true, first_boot: None }
     }
 
     /// The recorder received the entry at `index` no later than `latest`.
     pub fn from_receipt(index: usize, monotonic_time: i64, latest: i64) -> Self {
-        Self { index, monotonic_time, interval: Interval::new(i64::MIN, latest), is_proven: true }
+        Self { index, monotonic_time, interval: Interval::new(i64::MIN, latest), is_proven: true, first_boot: None }
     }
 
     /// Returns the bounds that a `cbb.anchor` entry gives: its beacon, and the two ends of its round trip.
@@ -90,11 +100,16 @@ impl Anchor {
 
     /// The robot measured `interval` at `monotonic_time`, in the boot of the entry at `index`.
     pub fn from_measurement(index: usize, monotonic_time: i64, interval: Interval) -> Self {
-        Self { index, monotonic_time, interval, is_proven: false }
+        Self { index, monotonic_time, interval, is_proven: false, first_boot: None }
+    }
+
+    /// Every boot from `first_boot` to that of the entry at `index` read one monotonic clock.
+    pub fn from_shared_clock(index: usize, monotonic_time: i64, first_boot: u32) -> Self {
+        Self { first_boot: Some(first_boot), ..Self::from_measurement(index, monotonic_time, Interval::UNBOUNDED) }
     }
 }
 
-/// Why the estimated bounds of a boot were discarded.
+/// Which clock readings of a boot contradict each other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AnomalyCause {
@@ -111,9 +126,7 @@ impl AnomalyCause {
     pub fn describe(self) -> &'static str {
         match self {
             Self::MonotonicClock => "the monotonic clock contradicts the time anchors; intervals are the proven bounds",
-            Self::WallClock => {
-                "the boot has no time anchor and its wall clock is wrong; intervals are the proven bounds"
-            }
+            Self::WallClock => "the boot has no time anchor and its wall clock is wrong",
             Self::RecorderClock => "a time beacon is later than the receipt of an entry that follows it",
         }
     }
@@ -133,7 +146,7 @@ pub struct ClockAnomaly {
 pub struct Timeline {
     /// One element per entry. Both bounds of `interval` are non-decreasing.
     pub times: Vec<EntryTime>,
-    /// The boots that were widened to their proven bounds, in ascending order.
+    /// The boots with a contradiction, in ascending order.
     pub anomalies: Vec<ClockAnomaly>,
 }
 
@@ -145,19 +158,23 @@ pub fn estimate_times(entries: &[ChainEntry], anchors: &[Anchor], policy: &Clock
     let mut boots = Vec::new();
     let mut start = 0;
     for boot_entries in entries.chunk_by(|left, right| left.boot == right.boot) {
-        let indexes = start..start + boot_entries.len();
-        let first_anchor = anchors.partition_point(|anchor| anchor.index < indexes.start);
-        let anchor_end = anchors.partition_point(|anchor| anchor.index < indexes.end);
+        let end = start + boot_entries.len();
+        let first_anchor = anchors.partition_point(|anchor| anchor.index < start);
+        let anchor_end = anchors.partition_point(|anchor| anchor.index < end);
         let boot = Boot { start, entries: boot_entries, anchors: &anchors[first_anchor..anchor_end], policy };
-        if let Err(cause) = boot.estimate(&mut timeline.times[indexes.clone()]) {
-            timeline.widen(indexes.clone(), cause);
+        if let Err(cause) = boot.estimate(&mut timeline.times[start..end]) {
+            timeline.widen(start..end, cause);
         }
-        start = indexes.end;
-        boots.push(indexes);
+        start = end;
+        boots.push(boot);
     }
     // A wall clock is the weaker evidence, so it is discarded first when two boots conflict.
     timeline.widen_conflicting_boots(&boots, TimeBasis::WallClock, AnomalyCause::WallClock);
     timeline.widen_conflicting_boots(&boots, TimeBasis::Estimated, AnomalyCause::MonotonicClock);
+    if !policy.trusts_wall_clock {
+        timeline.carry_across_boots(&boots);
+        timeline.check_wall_clocks(&boots);
+    }
     timeline.tighten_along_chain();
     // Boot 0 only creates the chain, which may be long before its enrolment.
     timeline
@@ -198,6 +215,14 @@ struct Boot<'a> {
 }
 
 impl Boot<'_> {
+    fn get_indexes(&self) -> Range<usize> {
+        self.start..self.start + self.entries.len()
+    }
+
+    fn get_last_entry(&self) -> &ChainEntry {
+        &self.entries[self.entries.len() - 1]
+    }
+
     fn estimate(&self, times: &mut [EntryTime]) -> Result<(), AnomalyCause> {
         if times.iter().any(|time| time.proven.is_empty()) {
             return Err(AnomalyCause::RecorderClock);
@@ -211,10 +236,15 @@ impl Boot<'_> {
         if times.iter().any(|time| time.interval.is_empty()) {
             return Err(AnomalyCause::MonotonicClock);
         }
-        let has_lower_anchor = self.anchors.iter().any(|anchor| anchor.interval.earliest != i64::MIN);
+        if self.anchors.iter().any(|anchor| anchor.interval.earliest != i64::MIN) {
+            return Ok(());
+        }
+        if !self.policy.trusts_wall_clock {
+            times.iter_mut().for_each(|time| time.basis = TimeBasis::Unanchored);
+            return Ok(());
+        }
         // A node without confirmed time issues no receipt, so nothing would refute a wall clock that is ahead.
-        let has_upper_bound = times[0].interval.latest != i64::MAX;
-        if has_lower_anchor || !has_upper_bound { Ok(()) } else { self.apply_wall_clock(times) }
+        if times[0].interval.latest == i64::MAX { Ok(()) } else { self.apply_wall_clock(times) }
     }
 
     /// Carries the tightest lower and upper anchor seen so far in the direction of `indexes`.
@@ -266,8 +296,7 @@ impl Boot<'_> {
                 return Err(AnomalyCause::WallClock);
             }
         }
-        let duration =
-            self.entries[self.entries.len() - 1].monotonic_time.saturating_sub(self.entries[0].monotonic_time);
+        let duration = self.get_last_entry().monotonic_time.saturating_sub(self.entries[0].monotonic_time);
         let allowed_spread = error.saturating_mul(2).saturating_add(self.policy.get_drift_bound(duration));
         if maximum_offset.saturating_sub(minimum_offset) > allowed_spread {
             return Err(AnomalyCause::WallClock);
@@ -301,9 +330,10 @@ impl Timeline {
     }
 
     /// Widens each boot with the given `basis` that is out of order with another boot.
-    fn widen_conflicting_boots(&mut self, boots: &[Range<usize>], basis: TimeBasis, cause: AnomalyCause) {
+    fn widen_conflicting_boots(&mut self, boots: &[Boot<'_>], basis: TimeBasis, cause: AnomalyCause) {
         let ends: Vec<Interval> = boots
             .iter()
+            .map(Boot::get_indexes)
             .map(|boot| {
                 Interval::new(self.times[boot.end - 1].interval.earliest, self.times[boot.start].interval.latest)
             })
@@ -321,7 +351,69 @@ impl Timeline {
         }
         for (boot, is_conflicting) in boots.iter().zip(is_conflicting) {
             if is_conflicting && self.times[boot.start].basis == basis {
-                self.widen(boot.clone(), cause);
+                self.widen(boot.get_indexes(), cause);
+            }
+        }
+    }
+
+    /// Bounds each unanchored boot by the adjacent entry of the boot before it, and then of the boot after
+    /// it. Other boots keep their own bounds, which so do not depend on how much of the chain is loaded.
+    fn carry_across_boots(&mut self, boots: &[Boot<'_>]) {
+        let is_unanchored = Vec::from_iter(boots.iter().map(|it| self.times[it.start].basis == TimeBasis::Unanchored));
+        // For each boot: whether it read the monotonic clock of the boot before it.
+        let mut shares_clock = vec![false; boots.len()];
+        let mut first_boot = u32::MAX;
+        for index in (1..boots.len()).rev() {
+            first_boot = boots[index].anchors.iter().filter_map(|anchor| anchor.first_boot).fold(first_boot, u32::min);
+            let (previous, next) = (boots[index - 1].get_last_entry(), &boots[index].entries[0]);
+            shares_clock[index] = first_boot <= previous.boot && previous.monotonic_time <= next.monotonic_time;
+        }
+        for index in (1..boots.len()).filter(|&index| is_unanchored[index]) {
+            let (boot, source) = (&boots[index], self.times[boots[index].start - 1]);
+            if shares_clock[index] {
+                self.carry_into_boot(boot, source.interval, boots[index - 1].get_last_entry(), source.basis);
+            } else {
+                let bounds = Interval::new(source.interval.earliest, i64::MAX);
+                self.carry_into_boot(boot, bounds, &boot.entries[0], TimeBasis::Unanchored);
+            }
+        }
+        for index in (1..boots.len()).rev().filter(|&index| is_unanchored[index - 1]) {
+            let (boot, source) = (&boots[index - 1], self.times[boots[index].start]);
+            if shares_clock[index] {
+                self.carry_into_boot(boot, source.interval, &boots[index].entries[0], source.basis);
+            } else {
+                let bounds = Interval::new(i64::MIN, source.interval.latest);
+                self.carry_into_boot(boot, bounds, boot.get_last_entry(), TimeBasis::Unanchored);
+            }
+        }
+    }
+
+    /// Narrows `boot`, unless it is widened, by `bounds`, which have `basis` and hold at the monotonic
+    /// time of `entry`.
+    fn carry_into_boot(&mut self, boot: &Boot<'_>, bounds: Interval, entry: &ChainEntry, basis: TimeBasis) {
+        let times = &mut self.times[boot.get_indexes()];
+        if times[0].basis == TimeBasis::Proven {
+            return;
+        }
+        for (own, time) in boot.entries.iter().zip(&mut *times) {
+            time.interval =
+                time.interval.intersect(boot.policy.carry(bounds, entry.monotonic_time, own.monotonic_time));
+            time.basis = if basis == TimeBasis::Estimated { basis } else { time.basis };
+        }
+        if times.iter().any(|time| time.interval.is_empty()) {
+            self.widen(boot.get_indexes(), AnomalyCause::MonotonicClock);
+        }
+    }
+
+    /// Reports each unanchored boot whose wall clock is wrong. That changes no bound.
+    fn check_wall_clocks(&mut self, boots: &[Boot<'_>]) {
+        for boot in boots {
+            let times = &self.times[boot.get_indexes()];
+            if times[0].basis == TimeBasis::Unanchored
+                && times[0].interval.latest != i64::MAX
+                && let Err(cause) = boot.apply_wall_clock(&mut times.to_vec())
+            {
+                self.anomalies.push(ClockAnomaly { indexes: boot.get_indexes(), cause });
             }
         }
     }

@@ -28,6 +28,8 @@ pub enum Reason {
     RecorderLoss,
     /// Retention deleted the entries.
     Expired,
+    /// Entries of a boot without a time anchor can lie in the span, and are not listed.
+    TimeUnknown,
 }
 
 impl Reason {
@@ -43,6 +45,7 @@ impl Reason {
             Self::ReplicasUnavailable => "replicas_unavailable",
             Self::RecorderLoss => "recorder_loss",
             Self::Expired => "expired",
+            Self::TimeUnknown => "time_unknown",
         }
     }
 
@@ -58,6 +61,7 @@ impl Reason {
             Self::ReplicasUnavailable => "too few replicas answered",
             Self::RecorderLoss => "the recorder lost these entries",
             Self::Expired => "the retention policy deleted these entries",
+            Self::TimeUnknown => "only the robot's own wall clock places some unlisted entries outside this span",
         }
     }
 }
@@ -65,7 +69,7 @@ impl Reason {
 /// A known cause that affects a range of a chain: a finding, or a deletion by retention.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Defect {
-    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`, or `NotSealed` for entries of a revoked key.
+    /// One of `Fork`, `Gap`, `RecorderLoss`, `Expired` and `TimeUnknown`, or `NotSealed` for entries of a revoked key.
     pub reason: Reason,
     /// The affected entries. A fork affects every entry from the start of the range.
     pub sequences: RangeInclusive<u64>,
@@ -208,7 +212,7 @@ impl ChainStatus {
             })
         };
         // The recorder's own causes come first, so that a robot is never blamed for them.
-        [Reason::RecorderLoss, Reason::Expired, Reason::Gap]
+        [Reason::RecorderLoss, Reason::Expired, Reason::Gap, Reason::TimeUnknown]
             .into_iter()
             .find(|&reason| is_affected(reason))
             .unwrap_or(default)

@@ -81,7 +81,9 @@ pub enum TimeBasis {
     Proven,
     /// Anchors carried along the robot's monotonic clock, within the drift bound.
     Estimated,
-    /// The robot's wall clock, within the site's error bound.
+    /// The boot has no anchor: the bounds of the entries around it, carried along its monotonic clock.
+    Unanchored,
+    /// Only in a version 1 bundle: the robot's wall clock, within the site's error bound.
     WallClock,
     /// The recorder's statement about an entry whose anchors are not in the evidence.
     Attested,
@@ -93,6 +95,7 @@ impl TimeBasis {
         match self {
             Self::Proven => "proven",
             Self::Estimated => "estimated",
+            Self::Unanchored => "unanchored",
             Self::WallClock => "wall_clock",
             Self::Attested => "attested",
         }
@@ -115,7 +118,7 @@ impl EntryTime {
     pub fn without_wall_clock(&self) -> Interval {
         match self.basis {
             TimeBasis::WallClock => self.proven,
-            TimeBasis::Proven | TimeBasis::Estimated | TimeBasis::Attested => self.interval,
+            _ => self.interval,
         }
     }
 }

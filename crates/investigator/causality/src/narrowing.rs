@@ -7,7 +7,7 @@ use std::ops::{Range, RangeInclusive};
 
 use cbb_format::{SequenceRange, SequenceSet, Summary, SummaryFlags};
 
-use crate::{Anchor, ChainEntry, ClockPolicy, Interval, Window, estimate_times, to_signed_time};
+use crate::{Anchor, ChainEntry, ClockPolicy, EntryTime, Interval, TimeBasis, Window, estimate_times, to_signed_time};
 
 /// The result of [`narrow_window`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -43,7 +43,8 @@ pub fn narrow_window(summaries: &[&Summary], window: Window, policy: &ClockPolic
         return Narrowed::from_all(summaries);
     }
     let all = 0..summaries.len();
-    let bounds = estimate_summary_times(summaries.iter().copied(), policy);
+    let times = estimate_end_times(summaries.iter().copied(), policy);
+    let bounds = Vec::from_iter(times.iter().map(|ends| ends.map(|time| time.interval)));
     let overlapping_start = bounds.partition_point(|[_, last]| last.is_before(window));
     let overlapping =
         overlapping_start..bounds.partition_point(|[first, _]| !first.is_after(window)).max(overlapping_start);
@@ -52,27 +53,34 @@ pub fn narrow_window(summaries: &[&Summary], window: Window, policy: &ClockPolic
     let mut bracketed = first_bracket.unwrap_or(0)..last_bracket.map_or(all.end, |index| index + 1);
 
     // Summaries that are not fetched contribute no bounds, so confirm the brackets without them.
-    let (mut step, mut receipt) = (1, None);
+    let mut step = 1;
+    let mut needs_boot_bounds = times[bracketed.clone()].iter().any(|[_, last]| last.basis == TimeBasis::Unanchored);
     let indexes = loop {
         let has_anchor = |index: &usize| !summaries[*index].anchors.is_empty();
         // A bracket with an anchor of its outer boot needs none beyond it.
-        let is_anchored = |summary: &Summary, boot| summary.anchors.iter().any(|anchor| anchor.boot == boot);
+        let is_anchored =
+            |summary: &Summary, boot| summary.anchors.iter().any(|anchor| anchor.boot.max(summary.first.boot) == boot);
         let (first, last) = (summaries[bracketed.start], summaries[bracketed.end - 1]);
         let anchor_before = (0..bracketed.start).rfind(has_anchor).filter(|_| !is_anchored(first, first.first.boot));
         let anchor_after = (bracketed.end..all.end).find(has_anchor).filter(|_| !is_anchored(last, last.last.boot));
-        let mut indexes: Vec<usize> =
-            anchor_before.into_iter().chain(bracketed.clone()).chain(anchor_after).chain(receipt).collect();
+        let mut indexes: Vec<usize> = anchor_before.into_iter().chain(bracketed.clone()).chain(anchor_after).collect();
+        if needs_boot_bounds {
+            let start = (0..=bracketed.start).rfind(has_anchor).filter(|_| anchor_before.is_none());
+            let end = (bracketed.end..all.end).find(has_anchor).map_or(all.end, |index| index + 1);
+            indexes.extend(list_boot_bounds(summaries, anchor_before.or(start).unwrap_or(0)..end));
+        }
         indexes.sort_unstable();
         indexes.dedup();
         let bounds = estimate_summary_times(indexes.iter().map(|&index| summaries[index]), policy);
-        let bounds = &bounds[usize::from(anchor_before.is_some())..][..bracketed.len()];
+        let bounds = &bounds[indexes.partition_point(|&index| index < bracketed.start)..][..bracketed.len()];
         let is_start_weaker = first_bracket.is_some() && !bounds[0][0].is_before(window);
-        if is_start_weaker && receipt.is_none() {
-            receipt = Some(find_tightest_receipt(summaries, bracketed.start));
+        let is_end_weaker = last_bracket.is_some() && !bounds[bounds.len() - 1][1].is_after(window);
+        if (is_start_weaker || is_end_weaker) && !needs_boot_bounds {
+            needs_boot_bounds = true;
             continue;
         }
         let must_extend_start = bracketed.start > 0 && is_start_weaker;
-        let must_extend_end = bracketed.end < all.end && !bounds[bounds.len() - 1][1].is_after(window);
+        let must_extend_end = bracketed.end < all.end && is_end_weaker;
         if !must_extend_start && !must_extend_end {
             break indexes;
         }
@@ -99,6 +107,32 @@ pub fn narrow_window(summaries: &[&Summary], window: Window, policy: &ClockPolic
     Narrowed { sequences, overlapping, bracketed, is_regular }
 }
 
+/// Returns the entries of unanchored boots that can be in `window`, and that neither their bounds nor a
+/// plausible wall clock place there. A query can leave them out if it names their span as missing.
+pub fn list_undated_entries(
+    summaries: &[&Summary],
+    narrowed: &Narrowed,
+    window: Window,
+    policy: &ClockPolicy,
+) -> SequenceSet {
+    if has_branches(summaries) {
+        return SequenceSet::default();
+    }
+    let [times, wall_times] = [*policy, ClockPolicy { trusts_wall_clock: true, ..*policy }]
+        .map(|policy| estimate_end_times(summaries.iter().copied(), &policy));
+    let boot_bounds = list_boot_bounds(summaries, narrowed.bracketed.clone());
+    let get_span = |[first, last]: [EntryTime; 2]| Interval::new(first.interval.earliest, last.interval.latest);
+    let is_undated = |&index: &usize| {
+        let (span, wall_span) = (get_span(times[index]), get_span(wall_times[index]));
+        times[index].iter().all(|time| time.basis == TimeBasis::Unanchored)
+            && (span.earliest < window.from || span.latest > window.to)
+            && !(wall_times[index][0].basis == TimeBasis::WallClock && wall_span.overlaps(window))
+            && summaries[index].anchors.is_empty()
+            && !boot_bounds.contains(&index)
+    };
+    narrowed.bracketed.clone().filter(is_undated).map(|index| summaries[index].range.sequences).collect()
+}
+
 /// Returns whether events can be lost between two linked summaries, each of one boot.
 pub(crate) fn is_unclean_restart(previous: &Summary, next: &Summary) -> bool {
     let has_shutdown = previous.flags.intersects(SummaryFlags::SHUTDOWN);
@@ -106,15 +140,16 @@ pub(crate) fn is_unclean_restart(previous: &Summary, next: &Summary) -> bool {
         && !(has_shutdown && previous.last.boot.checked_add(1) == Some(next.first.boot))
 }
 
-/// Returns the summary whose receipt, carried back along the monotonic clock, best bounds the first
-/// entry of the summary at `start`. That decides the upper bounds of a boot without an anchor.
-fn find_tightest_receipt(summaries: &[&Summary], start: usize) -> usize {
-    let same_boot =
-        (start..summaries.len()).take_while(|&index| summaries[index].last.boot == summaries[start].first.boot);
-    let get_boot_time_bound = |&index: &usize| {
+/// Returns those of `indexes` that decide the bounds of boots without an anchor: for each boot its two
+/// ends, and the summary whose receipt, carried back along the monotonic clock, is the tightest.
+fn list_boot_bounds(summaries: &[&Summary], indexes: Range<usize>) -> Vec<usize> {
+    let get_start_bound = |&index: &usize| {
         summaries[index].received_at.saturating_sub(to_signed_time(summaries[index].last.monotonic_time))
     };
-    same_boot.min_by_key(get_boot_time_bound).unwrap_or(start)
+    let indexes = Vec::from_iter(indexes);
+    let boots = indexes.chunk_by(|&left, &right| summaries[left].last.boot == summaries[right].last.boot);
+    let ends = boots.flat_map(|boot| [boot.first(), boot.last(), boot.iter().min_by_key(|it| get_start_bound(it))]);
+    ends.flatten().copied().collect()
 }
 
 /// Returns whether summaries overlap or conflict, so that they are not one ascending list.
@@ -130,9 +165,13 @@ pub fn estimate_summary_times<'a>(
     summaries: impl Iterator<Item = &'a Summary>,
     policy: &ClockPolicy,
 ) -> Vec<[Interval; 2]> {
+    estimate_end_times(summaries, policy).into_iter().map(|ends| ends.map(|time| time.interval)).collect()
+}
+
+fn estimate_end_times<'a>(summaries: impl Iterator<Item = &'a Summary>, policy: &ClockPolicy) -> Vec<[EntryTime; 2]> {
     let (entries, anchors, ends) = list_clock_readings(summaries);
     let times = estimate_times(&entries, &anchors, policy).times;
-    ends.into_iter().map(|indexes| indexes.map(|index| times[index].interval)).collect()
+    ends.into_iter().map(|indexes| indexes.map(|index| times[index])).collect()
 }
 
 /// Returns each boot whose clock readings in the ascending `summaries` contradict each other.
@@ -158,11 +197,14 @@ fn list_clock_readings<'a>(
             // The anchor entry follows the reply at once, so the reply's time stands for its own.
             let previous = entries[entries.len() - 1];
             let mut monotonic_time = to_signed_time(anchor.reply_monotonic_time);
-            if anchor.boot == previous.boot {
+            // The entry's own boot is not earlier than this one, and has the same clock.
+            let boot = anchor.boot.max(previous.boot);
+            if boot == previous.boot {
                 monotonic_time = monotonic_time.max(previous.monotonic_time);
             }
             anchors.extend(Anchor::from_anchor_entry(entries.len(), monotonic_time, anchor));
-            entries.push(ChainEntry { sequence: anchor.sequence, boot: anchor.boot, monotonic_time, ..previous });
+            anchors.push(Anchor::from_shared_clock(entries.len(), monotonic_time, anchor.boot));
+            entries.push(ChainEntry { sequence: anchor.sequence, boot, monotonic_time, ..previous });
         }
         let last = ChainEntry::new(sequences.last, summary.last, false);
         anchors.push(Anchor::from_receipt(entries.len(), last.monotonic_time, summary.received_at));

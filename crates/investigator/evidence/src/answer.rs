@@ -254,7 +254,8 @@ impl Answer {
     pub fn reselect(self, selection: Selection) -> Result<Self, EvidenceError> {
         selection.validate()?;
         selection.check_inside(&self.header.selection)?;
-        let (header, mut robots) = (EvidenceHeader { selection, ..self.header }, self.robots);
+        let unknown_types = selection.list_absent_types(&self.robots);
+        let (header, mut robots) = (EvidenceHeader { selection, unknown_types, ..self.header }, self.robots);
         robots.iter_mut().try_for_each(|robot| robot.apply_selection(&header))?;
         assemble(header, robots)
     }

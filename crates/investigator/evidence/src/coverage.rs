@@ -54,7 +54,7 @@ pub(crate) fn assess_coverage(
     header: &EvidenceHeader,
 ) -> Result<Option<Coverage>, EvidenceError> {
     let selection = &header.selection;
-    let site_windows = robot.record.list_site_windows(&selection.site, selection.window());
+    let site_windows = robot.list_service_windows(header);
     if site_windows.is_empty() || !selection.accepts_robot(&robot.record.name) {
         return Ok(None);
     }
@@ -95,6 +95,12 @@ impl Assessor<'_> {
             }
             self.coverage.basis = self.coverage.basis.max(get_bracket_basis(entries, times, self.window));
         }
+        if robot.has_wall_clock_bracket(self.window) {
+            self.add_missing_span(
+                MissingSpan { reason: Reason::TimeUnknown, span: self.window, previous_index: None },
+                "",
+            );
+        }
         let (header, locator) = (self.header, Locator::new(robot, self.header, self.site_windows[0].from));
         self.coverage.location =
             Location::new(header, locator.locate(), || is_selected_by_entries(robot, &header.selection));
@@ -120,7 +126,7 @@ impl Assessor<'_> {
             return Err("they are not of the robot's only chain");
         }
         let reference = self.robot.reference_seal.as_ref().map(|seal| &seal.body);
-        let clock = SealClock { policy: record.get_clock_policy(&self.header.site), reference };
+        let clock = SealClock { policy: record.get_clock_policy(self.header), reference };
         let (header, status) = (self.header, self.get_chain_status(0));
         let (area, indexed_region) = (header.get_area(), self.robot.indexed_region);
         let locate = |presence, seals: &[Seal]| {

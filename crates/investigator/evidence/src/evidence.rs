@@ -54,6 +54,9 @@ pub struct EvidenceHeader {
     /// that it holds the rest, in which the robot was outside the selected zones.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub attested_holes: BTreeMap<String, Vec<Hole>>,
+    /// The selected types that no stored entry of the site's robots has.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub unknown_types: Vec<String>,
     /// For a proof of order in place of a selection: the steps of the hash path, the earliest first.
     pub path: Vec<EntryReference>,
 }

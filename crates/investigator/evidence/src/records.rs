@@ -5,7 +5,7 @@ use cbb_control_state::FixedLocation;
 use cbb_format::{ChainId, Finding, FindingId, FindingKind, PublicKey};
 use serde::{Deserialize, Serialize};
 
-use crate::format_time;
+use crate::{BundleVersion, EvidenceHeader, format_time};
 
 /// The site of a selection.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,7 +47,7 @@ pub struct ChainRecord {
 pub struct DefectRecord {
     /// The affected chain.
     pub chain: ChainId,
-    /// One of `Fork`, `Gap`, `RecorderLoss` and `Expired`, or `NotSealed` for entries of a revoked key.
+    /// One of `Fork`, `Gap`, `RecorderLoss`, `Expired` and `TimeUnknown`, or `NotSealed` for entries of a revoked key.
     pub reason: Reason,
     /// The first affected entry.
     pub first_sequence: u64,
@@ -118,10 +118,24 @@ impl RobotRecord {
         (placed_at <= window.from && (placed_at..=deadline).contains(&location.since)).then_some(location)
     }
 
-    /// Returns the assumptions about this robot's clocks in `site`.
-    pub fn get_clock_policy(&self, site: &SiteRecord) -> ClockPolicy {
+    /// Like [`Self::list_site_windows`], as if the robot was enrolled by `service.from`, and not retired
+    /// before `service.to`.
+    pub(crate) fn list_extended_windows(&self, site: &str, window: Window, service: Window) -> Vec<Window> {
+        let mut record = Self { placements: self.placements.clone(), ..Self::default() };
+        if let Some(first) = record.placements.first_mut() {
+            first.from = first.from.min(service.from);
+        }
+        if let Some(last) = record.placements.last_mut() {
+            last.to = last.to.map(|retired_at| retired_at.max(service.to));
+        }
+        record.list_site_windows(site, window)
+    }
+
+    /// Returns the assumptions about this robot's clocks under `header`.
+    pub fn get_clock_policy(&self, header: &EvidenceHeader) -> ClockPolicy {
         let enrolled_at = self.placements.first().map_or(i64::MIN, |placement| placement.from);
-        ClockPolicy::new(site.clock_error_bound_ns, enrolled_at)
+        let trusts_wall_clock = header.version == BundleVersion::V1;
+        ClockPolicy { trusts_wall_clock, ..ClockPolicy::new(header.site.clock_error_bound_ns, enrolled_at) }
     }
 }
 

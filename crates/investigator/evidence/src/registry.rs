@@ -34,6 +34,7 @@ impl EvidenceHeader {
             context_depth: 1,
             omitted_targets: Default::default(),
             attested_holes: Default::default(),
+            unknown_types: Vec::new(),
             path: Vec::new(),
         }
     }
@@ -79,6 +80,20 @@ impl RobotEvidence {
         let findings = state.findings.iter_robot(robot.id).map(|record| &record.finding).map(|finding| {
             FindingRecord::new(finding, get_name(finding.robot).unwrap_or(&robot.name), get_name(finding.other_robot))
         });
-        Self { findings: findings.collect(), ..Self::new(RobotRecord::from_registry(state, robot)) }
+        let omissions = state.findings.list_kinds_at_limit(Some(robot.id)).map(|(kind, count)| FindingRecord {
+            id: None,
+            kind,
+            robot: robot.name.clone(),
+            chain: None,
+            sequence: None,
+            last_sequence: None,
+            other_robot: None,
+            blames_robot: false,
+            detail: format!(
+                "any further findings of this kind are omitted: the robot has reached its limit of {count}"
+            ),
+            reported_at: None,
+        });
+        Self { findings: findings.chain(omissions).collect(), ..Self::new(RobotRecord::from_registry(state, robot)) }
     }
 }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cbb_causality::Window;
+use cbb_causality::{AnomalyCause, EntryKind, Window};
 use cbb_format::{ChainId, Entry, Seal, StreamClass, Token};
 
 use crate::chain::{Branch, Location, MAX_BRANCHES, Position, find_entry, link_segments};
@@ -10,8 +10,8 @@ use crate::coverage::{Coverage, assess_coverage};
 use crate::segment::{LoadedSegment, SegmentDecoder};
 use crate::timeline::estimate_branch_times;
 use crate::{
-    DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord, Outline, RobotEvidence,
-    RobotRecord, Serial,
+    BundleVersion, DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord, Outline,
+    RobotEvidence, RobotRecord, Serial,
 };
 
 /// One robot's entries, authenticated, linked and bounded in time.
@@ -225,10 +225,11 @@ impl DecodedRobot {
             + self.get_outline().map_or(0, |outline| outline.event_count)
     }
 
-    /// Returns whether the clocks of a loaded boot contradict each other. Its intervals are then
+    /// Returns whether the anchors of a loaded boot contradict each other. Its intervals are then
     /// the proven bounds, which can be wider than the summaries suggested.
     pub fn has_clock_anomaly(&self) -> bool {
-        self.branches.iter().any(|branch| !branch.timeline.anomalies.is_empty())
+        let mut anomalies = self.branches.iter().flat_map(|branch| &branch.timeline.anomalies);
+        anomalies.any(|anomaly| anomaly.cause != AnomalyCause::WallClock)
             || self.get_outline().is_some_and(|outline| outline.has_clock_anomaly)
     }
 
@@ -240,7 +241,7 @@ impl DecodedRobot {
         if self.has_excerpts() {
             self.apply_attested_times()?;
         } else {
-            estimate_branch_times(&mut self.branches, &self.segments, &self.record.get_clock_policy(&header.site));
+            estimate_branch_times(&mut self.branches, &self.segments, &self.record.get_clock_policy(header));
         }
         self.apply_selection(header)
     }
@@ -256,6 +257,40 @@ impl DecodedRobot {
     /// Returns the parts of `window` whose events belong to the selected site.
     pub(crate) fn list_event_windows(&self, header: &EvidenceHeader, window: Window) -> Vec<Window> {
         crate::SiteScope::Sites([header.selection.site.clone()].into()).list_windows(&self.record, window)
+    }
+
+    /// Returns the parts of the selected window for which the answer must account for the robot.
+    ///
+    /// An enrolment or a retirement bounds them only if the robot's entries agree with it.
+    pub(crate) fn list_service_windows(&self, header: &EvidenceHeader) -> Vec<Window> {
+        let (window, placements) = (header.selection.window(), &self.record.placements);
+        let branches = || self.branches.iter().filter(|_| header.version != BundleVersion::V1 && !self.has_excerpts());
+        // Boot 0 only creates the chain, which precedes the enrolment.
+        let mut first_times = branches()
+            .filter_map(|branch| branch.timeline.times.get(branch.entries.iter().position(|entry| entry.boot > 0)?));
+        let is_early = placements.first().is_some_and(|first| {
+            first_times.any(|time| time.interval.latest < first.from && !time.interval.is_after(window))
+        });
+        let retired_at = placements.last().and_then(|last| last.to).unwrap_or(i64::MAX);
+        // A retired robot is expected until it has shut down again.
+        let ends = branches().filter_map(|branch| {
+            let (entry, interval) = (branch.entries.last()?, branch.timeline.times.last()?.interval);
+            let has_ended = entry.kind == EntryKind::Shutdown && branch.class == StreamClass::Sealed;
+            let end = if has_ended { interval.earliest.saturating_sub(1).max(window.from) } else { i64::MAX };
+            (interval.latest >= retired_at.max(window.from)).then_some(end)
+        });
+        let start = if is_early { i64::MIN } else { i64::MAX };
+        let service = Window { from: start, to: ends.max().unwrap_or(i64::MIN) };
+        self.record.list_extended_windows(&header.selection.site, window, service)
+    }
+
+    /// Returns whether only a wall clock places some loaded entry outside `window`.
+    pub(crate) fn has_wall_clock_bracket(&self, window: Window) -> bool {
+        let mut entries = self.branches.iter().flat_map(|branch| branch.entries.iter().zip(&branch.timeline.times));
+        entries.any(|(entry, time)| {
+            let is_enrolment = entry.sequence == 0 || (entry.boot, entry.kind) == (0, EntryKind::Shutdown);
+            !is_enrolment && !time.interval.overlaps(window) && time.without_wall_clock().overlaps(window)
+        })
     }
 
     fn index_branch(&self, branch: &Branch, header: &EvidenceHeader, windows: &[Window]) -> BranchIndex {

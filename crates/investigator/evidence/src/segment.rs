@@ -116,6 +116,7 @@ impl SegmentDecoder<'_> {
         if has_flag(SummaryFlags::SHUTDOWN)
             || has_flag(SummaryFlags::OVERFLOW)
             || cbb_format::loss::is_declared(summary)
+            || summary.types.contains(&NameHash::new(system::CLOCK))
             || loaded.segment.get_final_seal().is_none()
         {
             return Ok(None);

@@ -4,7 +4,7 @@ use cbb_causality::{Circle, Window};
 use cbb_format::system::is_system_type;
 use serde::{Deserialize, Serialize};
 
-use crate::format_time;
+use crate::{DecodedRobot, format_time};
 
 /// A site, a time window, and optional filters. Times are nanoseconds since the Unix epoch.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -98,6 +98,11 @@ impl Selection {
         } else {
             self.types.iter().any(|accepted| accepted == event_type)
         }
+    }
+
+    /// Returns those of `types` that no loaded entry of `robots` has.
+    pub fn list_absent_types(&self, robots: &[DecodedRobot]) -> Vec<String> {
+        self.types.iter().filter(|name| !robots.iter().any(|robot| robot.has_event_type(name))).cloned().collect()
     }
 
     /// Checks that evidence gathered for `outer` is sufficient for this selection.

@@ -56,6 +56,8 @@ pub struct AnswerSummary {
     pub last_poses: Vec<LastPose>,
     /// The robots that the selection names, and that were not in the site during the window.
     pub not_in_site: Vec<String>,
+    /// The types that the selection names, and that no stored entry has. They are probably mistyped.
+    pub unknown_types: Vec<String>,
     /// For each covered robot: what the two entries that bracket the window depend on.
     pub coverage_basis: BTreeMap<String, TimeBasis>,
     /// The number of listed events that are not context.
@@ -93,6 +95,7 @@ impl AnswerSummary {
             time_zone: header.site.time_zone.clone(),
             from: header.selection.from,
             to: header.selection.to,
+            unknown_types: header.unknown_types.clone(),
             registry_version: header.registry_version,
             is_registry_confirmed: header.is_registry_confirmed,
             is_fork_absence_confirmed: header.is_fork_absence_confirmed,
@@ -120,6 +123,9 @@ impl AnswerSummary {
             summary.findings.extend_from_slice(&robot.findings);
             summary.findings.extend(list_new_findings(robot));
         }
+        // A finding about a citation is in the evidence of both of its robots.
+        let mut finding_ids = BTreeSet::new();
+        summary.findings.retain(|finding| finding.id.is_none_or(|id| finding_ids.insert(id)));
         summary.not_in_site = unaccounted.into_iter().cloned().collect();
         summary
     }
@@ -164,9 +170,10 @@ impl AnswerSummary {
         self.not_in_site.retain(|robot| {
             !self.coverage_basis.contains_key(robot) && self.incomplete.iter().all(|span| span.robot != *robot)
         });
+        self.unknown_types.retain(|name| other.unknown_types.contains(name));
         self.findings.extend(other.findings);
         let mut keys = BTreeSet::new();
-        self.findings.retain(|finding| keys.insert((finding.id, finding.kind, finding.chain)));
+        self.findings.retain(|finding| keys.insert((finding.id, finding.kind, finding.robot.clone(), finding.chain)));
         self.event_count += other.event_count;
         self.context_count += other.context_count;
         self.omitted_context_count += other.omitted_context_count;

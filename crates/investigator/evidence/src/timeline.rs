@@ -2,6 +2,7 @@
 
 use cbb_causality::{Anchor, ClockPolicy, Timeline, estimate_times};
 use cbb_format::StreamClass;
+use cbb_format::system::SystemEvent;
 
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
@@ -32,6 +33,12 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<A
         for anchor in &loaded.anchors {
             let (branch, index, monotonic_time) = locate(anchor.sequence);
             anchors[branch].extend(Anchor::from_anchor_entry(index, monotonic_time, anchor));
+        }
+        for (row, event) in loaded.decoded.get_system_events() {
+            if let SystemEvent::Clock { first_boot } = event {
+                let (branch, index, monotonic_time) = locate(loaded.segment.sequences.first + *row as u64);
+                anchors[branch].push(Anchor::from_shared_clock(index, monotonic_time, *first_boot));
+            }
         }
         for receipt in &loaded.receipts {
             let (branch, index, monotonic_time) = locate(receipt.sequence);

@@ -82,8 +82,17 @@ impl Findings {
 
     /// Whether the quota admits another finding with the robot and kind of `finding`.
     pub fn has_room_for(&self, finding: &Finding) -> bool {
-        let quota = if self.len() < FINDING_COUNT_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 };
-        self.counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < quota)
+        self.counts.get(&(finding.robot, finding.kind)).is_none_or(|count| *count < self.get_quota())
+    }
+
+    /// Returns each kind of which no further finding about `robot` is recorded, with its count.
+    pub fn list_kinds_at_limit(&self, robot: Option<RobotId>) -> impl Iterator<Item = (FindingKind, u64)> {
+        let counts = self.counts.range((robot, FindingKind::Fork)..).take_while(move |(key, _)| key.0 == robot);
+        counts.filter(|(_, count)| **count >= self.get_quota()).map(|(key, count)| (key.1, *count))
+    }
+
+    fn get_quota(&self) -> u64 {
+        if self.len() < FINDING_COUNT_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 }
     }
 
     /// Records `finding` unless it is known or over the quota.

@@ -97,6 +97,14 @@ impl Robot {
         self.site_history.iter().zip(ends).any(|(stay, end)| stay.site == site && stay.since <= to && from <= end)
     }
 
+    /// Whether the events that the robot recorded from `from` to `to` can belong to `site`. Those from
+    /// before its enrolment belong to its first site, and those from after its retirement to its last.
+    pub fn can_have_events_in(&self, site: SiteId, from: i64, to: i64) -> bool {
+        let service_end = self.retired_at.unwrap_or(i64::MAX);
+        let service_start = self.site_history.first().map_or(i64::MIN, |stay| stay.since);
+        self.was_in_site(site, from.min(service_end), to.max(service_start))
+    }
+
     /// Returns the load that the robot adds to its shard.
     pub(crate) fn get_active_load(&self) -> u64 {
         if self.retired_at.is_some() || self.is_recorder { 0 } else { compute_shard_load(self.load) }

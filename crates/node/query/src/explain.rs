@@ -109,6 +109,7 @@ struct AncestorFields {
     time_zone: String,
     /// Whether there are earlier ancestors.
     truncated: bool,
+    search_complete: bool,
 }
 
 #[derive(Serialize)]
@@ -157,8 +158,13 @@ impl Question {
                 let (ancestors, truncated) = list_ancestors(answer, event, *limit);
                 let chosen: BTreeSet<EventId> = ancestors.iter().map(Event::id).collect();
                 let ids = answer.loaded_events().map(|event| event.id()).filter(|id| chosen.contains(id));
-                let fields =
-                    AncestorFields { robot: event.robot().into(), sequence: event.sequence(), time_zone, truncated };
+                let fields = AncestorFields {
+                    robot: event.robot().into(),
+                    sequence: event.sequence(),
+                    time_zone,
+                    truncated,
+                    search_complete: is_exhaustive,
+                };
                 Ok(EventList::new(&fields, "events", ids.collect()))
             }
             Self::Relation(first, second) => {
@@ -235,7 +241,7 @@ impl Session {
         let (answer, is_exhaustive) = match question {
             Question::Ancestors(reference, limit) => {
                 let token = resolve(reference)?.token();
-                (load_ancestors(&mut loader, reference, token, *limit).await?, true)
+                load_ancestors(&mut loader, reference, token, *limit).await?
             }
             Question::Relation(first, second) => {
                 let searches = [
@@ -251,12 +257,13 @@ impl Session {
 }
 
 /// Reads back from `token` and from what its ancestors cite, until the latest `limit` are known.
+/// Returns false with the answer if it stopped at a limit of its own before that.
 async fn load_ancestors(
     loader: &mut Loader<'_>,
     reference: &EventReference,
     token: Token,
     limit: usize,
-) -> Result<Answer, QueryError> {
+) -> Result<(Answer, bool), QueryError> {
     let mut lookback = limit as u64 + 16;
     let (mut reached, mut new_tokens) = (BTreeSet::from([token]), vec![token]);
     let mut round = 0;
@@ -288,7 +295,7 @@ async fn load_ancestors(
             answer.mark_targets_as_looked_up(&ids);
         }
         if new_tokens.is_empty() || round == MAX_ANCESTOR_ROUNDS {
-            return Ok(answer);
+            return Ok((answer, new_tokens.is_empty() && (is_truncated || !has_earlier_entries)));
         }
     }
 }

@@ -12,12 +12,14 @@ use crate::QueryError;
 use crate::context::load_context;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::loader::Loader;
-use crate::messages::{FindZone, Need, Scope};
+use crate::messages::{FindNames, NameField, Need, Scope};
 use crate::plan::RobotPlan;
 use crate::session::Session;
 
 /// The most entries that are read of all robots whose holes the recorder could attest instead.
 const MAX_ENTRIES_READ_ELSEWHERE: u64 = 20_000;
+/// A quarter of the query memory is for undated entries, in at most this many shares: few robots have any.
+const MAX_UNDATED_SHARES: u64 = 32;
 
 impl Session {
     /// Checks that the cluster knows every name in `selection`, and returns its site.
@@ -34,13 +36,12 @@ impl Session {
                 return Err(QueryError::NotFound(format!("robot {name:?} has never been in site {:?}", site.name)));
             }
         }
-        for zone in selection.zones.iter().filter(|zone| !site.zones.contains(*zone)) {
-            if !self.can_have_zone(site, zone).await? {
-                return Err(QueryError::NotFound(format!(
-                    "unknown zone {zone:?}: neither the map of site {:?} nor any saved event names it",
-                    site.name
-                )));
-            }
+        let unmapped = selection.zones.iter().filter(|zone| !site.zones.contains(*zone)).cloned().collect();
+        if let Some(zone) = self.list_unknown_names(site, NameField::Zone, unmapped).await?.first() {
+            return Err(QueryError::NotFound(format!(
+                "unknown zone {zone:?}: neither the map of site {:?} nor any saved event names it",
+                site.name
+            )));
         }
         Ok(site)
     }
@@ -50,15 +51,43 @@ impl Session {
         robot.ok_or_else(|| QueryError::NotFound(format!("unknown robot {name:?}; `cbb robot list` shows the robots")))
     }
 
-    /// Returns false only if a quorum of every shard confirms that no entry names `zone`.
-    async fn can_have_zone(&self, site: &Site, zone: &str) -> Result<bool, QueryError> {
+    /// Returns those of `names` for which a quorum of every shard confirms that no entry has them in `field`.
+    async fn list_unknown_names(
+        &self,
+        site: &Site,
+        field: NameField,
+        names: Vec<String>,
+    ) -> Result<Vec<String>, QueryError> {
+        if names.is_empty() {
+            return Ok(names);
+        }
         let robots = self.state.robots.iter_site(site.id).map(|robot| (robot.clone(), ()));
         let reads = self.group_by_shard(robots).into_iter().map(|(shard, robots)| {
             let robots = robots.iter().map(|(robot, ())| robot.id).collect();
-            self.read_quorum(shard, FindZone { robots, zone: NameHash::new(zone) })
+            self.read_quorum(
+                shard,
+                FindNames { robots, field, names: names.iter().map(|it| NameHash::new(it)).collect() },
+            )
         });
         let quorums = try_join_all(reads).await?;
-        Ok(quorums.iter().any(|quorum| !quorum.is_quorum || quorum.replies.iter().any(|(_, is_found)| *is_found)))
+        let is_unknown = |index: usize| {
+            quorums.iter().all(|quorum| quorum.is_quorum && quorum.replies.iter().all(|(_, is_found)| !is_found[index]))
+        };
+        Ok(names.into_iter().enumerate().filter(|(index, _)| is_unknown(*index)).map(|(_, name)| name).collect())
+    }
+
+    /// Notes in the header of `loader` which types of `selection` no robot of its site has ever recorded.
+    pub(crate) async fn note_unknown_types(
+        &self,
+        loader: &mut Loader<'_>,
+        selection: Selection,
+    ) -> Result<(), QueryError> {
+        if let Some(site) = self.state.sites.get_by_name(&selection.site).filter(|_| !selection.types.is_empty()) {
+            let absent_types = loader.inspect_robots(move |_, robots| selection.list_absent_types(robots)).await;
+            let unknown_types = self.list_unknown_names(site, NameField::Type, absent_types).await?;
+            Arc::make_mut(&mut loader.header).unknown_types = unknown_types;
+        }
+        Ok(())
     }
 
     /// Answers `selection`.
@@ -81,7 +110,9 @@ impl Session {
         let mut loader = Loader::new(self, site, selection.clone());
         let needs = self.list_window_needs(site, selection);
         let entries_per_robot = MAX_ENTRIES_READ_ELSEWHERE / needs.len().max(1) as u64;
+        let robot_count = needs.iter().filter(|(_, need)| matches!(need, Need::Window { .. })).count() as u64;
         let scope = Scope {
+            max_undated_entries: loader.scope.max_entry_count / 4 / robot_count.clamp(1, MAX_UNDATED_SHARES),
             max_entry_count: self.engine.options.memory_bytes / entry_bytes,
             min_attested_entries: loader.scope.min_attested_entries.min(entries_per_robot),
             needs_proofs,
@@ -93,8 +124,11 @@ impl Session {
         Arc::make_mut(&mut loader.header).is_fork_absence_confirmed = plans.iter().all(|plan| plan.is_available);
         let named_robots: BTreeSet<&String> = selection.robots.iter().collect();
         plans.retain(|plan| {
-            !plan.portions.is_empty() || named_robots.is_empty() || named_robots.contains(&plan.robot.name)
+            let is_requested = named_robots.is_empty() || named_robots.contains(&plan.robot.name);
+            !plan.portions.is_empty() || (is_requested && plan.robot.was_in_site(site.id, selection.from, selection.to))
         });
+        loader.undated =
+            plans.iter().flat_map(|plan| plan.undated.iter().map(|defect| (plan.robot.id, *defect))).collect();
         Ok((loader, plans))
     }
 
@@ -119,6 +153,8 @@ impl Session {
         loader.load_plans(plans).await?;
         self.timer.end_phase("decode");
 
+        let selection = loader.header.selection.clone();
+        self.note_unknown_types(&mut loader, selection).await?;
         load_context(&mut loader).await?;
         self.timer.end_phase("context");
         Ok(loader)
@@ -130,13 +166,17 @@ impl Session {
             if !named_robots.is_empty() && !named_robots.contains(&robot.name) {
                 return Need::Bystander;
             }
+            if !robot.was_in_site(site.id, selection.from, selection.to) {
+                return Need::OutOfService;
+            }
+            let is_retired = robot.retired_at.is_some_and(|time| time <= selection.to);
             let is_forked =
                 self.state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork);
             let is_fixed = !self.state.get_fixed_locations(robot.id).is_empty();
-            Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked && !is_fixed }
+            Need::Window { accepts_seals: robot.chains.len() == 1 && !is_forked && !is_fixed && !is_retired }
         };
         let robots = self.state.robots.iter_site(site.id);
-        let robots = robots.filter(|robot| robot.was_in_site(site.id, selection.from, selection.to));
+        let robots = robots.filter(|robot| robot.can_have_events_in(site.id, selection.from, selection.to));
         robots.map(|robot| (robot.clone(), get_need(robot))).collect()
     }
 

@@ -75,6 +75,8 @@ pub(crate) struct Loader<'a> {
     pub(crate) handled_tokens: HandledTokens,
     /// Set for a large export.
     pub(crate) outlining: Option<Outlining>,
+    /// The entries that the survey left out because of [`Scope::max_undated_entries`].
+    pub(crate) undated: Vec<(RobotId, DefectRecord)>,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
 }
@@ -91,6 +93,7 @@ impl<'a> Loader<'a> {
             clock_error_bound_ns: site.clock_error_bound_ns,
             max_entry_count: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES,
             min_attested_entries: MIN_ATTESTED_ENTRIES,
+            max_undated_entries: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES / 128,
         };
         let header = EvidenceHeader {
             is_registry_confirmed: session.is_state_confirmed,
@@ -106,6 +109,7 @@ impl<'a> Loader<'a> {
             robots: BTreeMap::new(),
             handled_tokens: HandledTokens::default(),
             outlining: None,
+            undated: Vec::new(),
             target_statuses: Vec::new(),
             pending_findings,
         }
@@ -300,6 +304,7 @@ impl<'a> Loader<'a> {
     pub(crate) fn create_evidence(&self, robot: &Robot) -> RobotEvidence {
         let state = &self.session.state;
         let mut evidence = RobotEvidence::from_registry(state, robot);
+        evidence.record.defects.extend(self.undated.iter().filter(|(id, _)| *id == robot.id).map(|(_, defect)| defect));
         for finding in self.pending_findings.iter().filter(|finding| finding.robot == Some(robot.id)) {
             let other_robot = finding.other_robot.and_then(|id| state.robots.get(id));
             evidence.findings.push(FindingRecord::new(

@@ -65,6 +65,8 @@ pub(crate) struct Scope {
     pub(crate) max_entry_count: u64,
     /// As [`cbb_causality::PresencePlanner::min_attested_entries`].
     pub(crate) min_attested_entries: u64,
+    /// The most entries of one stream that are read although its wall clock places them outside the window.
+    pub(crate) max_undated_entries: u64,
 }
 
 impl Scope {
@@ -83,6 +85,8 @@ pub(crate) enum Need {
     /// The window with its brackets, anchors and retained entries. If `accepts_seals`, seals may
     /// replace it when the robot was elsewhere or silent.
     Window { accepts_seals: bool },
+    /// The window of a robot that was not in service then, if its entries contradict that.
+    OutOfService,
     /// Everything between the window's proven bounds.
     ProvenWindow,
     /// The window, if it has entries that name a selected robot or whose `hlc` hides an edge.
@@ -125,6 +129,8 @@ pub(crate) struct StreamSurvey {
     pub(crate) stream: StreamKey,
     pub(crate) ranges: Vec<ChainRange>,
     pub(crate) needed: SequenceSet,
+    /// The entries that can be in the window, and that exceed [`Scope::max_undated_entries`].
+    pub(crate) undated: SequenceSet,
     /// The uncompressed size of the payloads of `needed`, as far as the index tells.
     pub(crate) payload_bytes: u64,
     /// Whether an entry of the window has subjects.
@@ -143,16 +149,24 @@ impl QuorumRead for Survey {
     }
 }
 
-/// Asks whether any of `robots` has ever recorded an entry in `zone`.
-#[derive(Serialize, Deserialize)]
-pub(crate) struct FindZone {
-    pub(crate) robots: Vec<RobotId>,
-    pub(crate) zone: NameHash,
+/// The field of an entry that has a name.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub(crate) enum NameField {
+    Zone,
+    Type,
 }
 
-impl QuorumRead for FindZone {
-    const METHOD: &'static str = "query.find_zone";
-    type Reply = bool;
+/// Asks which of `names` any of `robots` has ever recorded in `field`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct FindNames {
+    pub(crate) robots: Vec<RobotId>,
+    pub(crate) field: NameField,
+    pub(crate) names: Vec<NameHash>,
+}
+
+impl QuorumRead for FindNames {
+    const METHOD: &'static str = "query.find_names";
+    type Reply = Vec<bool>;
 
     fn list_robots(&self) -> Vec<RobotId> {
         self.robots.clone()

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{ReplicaSet, Robot, Shard};
-use cbb_evidence::{Interval, RobotRecord};
+use cbb_evidence::{DefectRecord, Interval, Reason, RobotRecord};
 use cbb_format::{NodeId, SequenceSet, StreamKey};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
@@ -39,6 +39,8 @@ pub(crate) struct RobotPlan {
     pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
     /// Whether a replica holds one unbroken run from before the window to after it.
     pub(crate) spans_window: bool,
+    /// The entries that can be in the window, and are too many to read.
+    pub(crate) undated: Vec<DefectRecord>,
 }
 
 impl RobotPlan {
@@ -53,12 +55,14 @@ impl RobotPlan {
             has_subjects: false,
             common_sequences: Vec::new(),
             spans_window: false,
+            undated: Vec::new(),
         }
     }
 
     /// Adds the entries of a later plan for the same robot.
     pub(crate) fn extend(&mut self, later: Self) {
         self.portions.extend(later.portions);
+        self.undated.extend(later.undated);
         self.is_available &= later.is_available;
         self.payload_bytes += later.payload_bytes;
     }
@@ -151,6 +155,14 @@ impl Session {
                 plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
                 plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
                 plan.spans_window |= views.iter_surveys().any(|view| view.spans_window);
+                let undated: SequenceSet =
+                    views.iter_surveys().flat_map(|view| view.undated.get_ranges()).copied().collect();
+                plan.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
+                    chain: stream.chain,
+                    reason: Reason::TimeUnknown,
+                    first_sequence: range.first,
+                    last_sequence: range.last,
+                }));
                 plan.has_subjects |= views.iter_surveys().any(|view| view.has_subjects);
                 plan.payload_bytes += views.iter_surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
             }

@@ -48,6 +48,7 @@ struct SearchFields<'a> {
     truncated: bool,
     /// Whether the search ended before it had read the whole range.
     timed_out: bool,
+    unknown_types: Vec<String>,
     possibly_incomplete: Vec<UnsearchedRobot>,
 }
 
@@ -98,7 +99,7 @@ impl Search {
         let spans = answer.get_summary().incomplete.iter().filter(|span| self.selection.accepts_robot(&span.robot));
         let reasons: BTreeMap<_, _> = spans.map(|span| (span.robot.clone(), span.reason)).collect();
         let ids = self.apply_maps(&answer.get_header().maps).filter_events(answer, answer.events())?;
-        Ok(self.create_list(answer, ids, reasons, false))
+        Ok(self.create_list(answer, ids, reasons, false, self.selection.list_absent_types(answer.get_robots())))
     }
 
     fn filter_events<'a>(
@@ -131,6 +132,7 @@ impl Search {
         mut ids: Vec<EventId>,
         reasons: BTreeMap<String, Reason>,
         timed_out: bool,
+        unknown_types: Vec<String>,
     ) -> EventList {
         if self.is_newest_first {
             ids.reverse();
@@ -139,6 +141,7 @@ impl Search {
             time_zone: &answer.get_header().site.time_zone,
             truncated: ids.len() > self.limit,
             timed_out,
+            unknown_types,
             possibly_incomplete: reasons.into_iter().map(|(robot, reason)| UnsearchedRobot { robot, reason }).collect(),
         };
         ids.truncate(self.limit);
@@ -154,7 +157,7 @@ impl Session {
         // No robot is in the site at this time, so the matches are loaded without any coverage.
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
         let robots = (self.state.robots.iter_site(site.id)).filter(|robot| {
-            robot.was_in_site(site.id, selection.from, selection.to) && selection.accepts_robot(&robot.name)
+            robot.can_have_events_in(site.id, selection.from, selection.to) && selection.accepts_robot(&robot.name)
         });
         // A robot that moved is scanned only while it was in the site, so that no other match fills the limit.
         let (site_scope, mut robots_by_window) = (SiteScope::Sites([site.name.clone()].into()), BTreeMap::new());
@@ -177,11 +180,12 @@ impl Session {
         for scan in try_join_all(scans.collect::<Vec<_>>()).await? {
             best.add(scan.best.matches);
             is_timed_out |= scan.is_timed_out;
-            reasons.extend(
-                scan.reasons
-                    .into_iter()
-                    .filter_map(|(id, reason)| Some((self.state.robots.get(id)?.name.clone(), reason))),
-            );
+            reasons.extend(scan.reasons.into_iter().filter_map(|(id, reason)| {
+                let robot = self.state.robots.get(id)?;
+                // A robot that was not in service need not have recorded anything.
+                let is_expected = robot.was_in_site(site.id, selection.from, selection.to);
+                (is_expected || reason != Reason::NotSealed).then(|| (robot.name.clone(), reason))
+            }));
         }
 
         let mut entries = EntrySet::default();
@@ -190,13 +194,15 @@ impl Session {
         }
         loader.load_entries(entries).await?;
         loader.load_cited_records().await?;
+        self.note_unknown_types(&mut loader, selection.clone()).await?;
         let answer = loader.finish(cbb_evidence::assemble).await?;
         let positions: BTreeSet<_> = best.matches.iter().map(|found| (found.stream.chain, found.sequence)).collect();
         let search = search.clone();
         let list_matches = move || {
             let events = answer.loaded_events().filter(|event| positions.contains(&(event.chain(), event.sequence())));
             let ids = search.filter_events(&answer, events)?;
-            let list = search.create_list(&answer, ids, reasons, is_timed_out);
+            let list =
+                search.create_list(&answer, ids, reasons, is_timed_out, answer.get_header().unknown_types.clone());
             Ok((answer, list))
         };
         self.engine.platform.run_blocking(cbb_platform::WorkClass::Query, list_matches).await

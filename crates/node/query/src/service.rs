@@ -14,7 +14,7 @@ use tokio::sync::Semaphore;
 
 use crate::memory::MemoryBudget;
 use crate::messages::{
-    ContainsEntries, FindZone, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
+    ContainsEntries, FindNames, NameField, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
 };
 use crate::outline_service::{EncodeSection, OutlineRobot};
 use crate::page_cache::PageCache;
@@ -84,7 +84,7 @@ impl Service {
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         });
         service.register_quorum_read(mesh, |service, read: Survey| async move { service.survey(read).await });
-        service.register_quorum_read(mesh, |service, read: FindZone| async move { service.find_zone(read).await });
+        service.register_quorum_read(mesh, |service, read: FindNames| async move { service.find_names(read).await });
         service.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
         service.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });
         service
@@ -180,14 +180,18 @@ impl Service {
         read.await
     }
 
-    async fn find_zone(&self, FindZone { robots, zone }: FindZone) -> Result<bool, ServiceError> {
+    async fn find_names(&self, FindNames { robots, field, names }: FindNames) -> Result<Vec<bool>, ServiceError> {
+        let mut is_found = vec![false; names.len()];
         for status in robots.into_iter().flat_map(|robot| self.store.list_streams(robot)) {
-            let has_zone = move |summary: &cbb_format::Summary| summary.zones.contains(&zone);
-            if self.store.find_last_block(&status.key, SequenceRange::ALL, has_zone).await?.is_some() {
-                return Ok(true);
+            for (&name, is_found) in names.iter().zip(&mut is_found).filter(|(_, is_found)| !**is_found) {
+                let has_name = move |summary: &cbb_format::Summary| match field {
+                    NameField::Zone => summary.zones.contains(&name),
+                    NameField::Type => summary.types.contains(&name),
+                };
+                *is_found = self.store.find_last_block(&status.key, SequenceRange::ALL, has_name).await?.is_some();
             }
         }
-        Ok(false)
+        Ok(is_found)
     }
 
     async fn check_entries(&self, request: ContainsEntries) -> Result<Vec<bool>, ServiceError> {

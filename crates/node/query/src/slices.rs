@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
-use cbb_evidence::{Answer, AnswerSummary, CitationStatus, Event, Reason, Selection, TimeBasis, Window, format_time};
+use cbb_evidence::{Answer, AnswerSummary, CitationStatus, Event, Reason, Selection, Window, format_time};
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange};
 use cbb_platform::WorkClass;
 use futures::{StreamExt, TryStreamExt, stream};
@@ -215,8 +215,6 @@ impl Slicer {
             }
             range.get_or_insert(SequenceRange::new(sequence, sequence)).last = sequence;
             *if event.is_context() { &mut summary.context_count } else { &mut summary.event_count } += 1;
-            // Time decides the order across slices, and a wall clock can be wrong.
-            summary.is_order_confirmed &= event.time_basis() != TimeBasis::WallClock;
             citations.extend(event.citations());
         }
         let ranges: BTreeMap<_, _> = lanes.into_values().filter_map(|(key, _, range)| Some((key, range?))).collect();

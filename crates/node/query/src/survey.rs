@@ -3,14 +3,14 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_causality::{PresencePlanner, Window};
+use cbb_causality::{ClockPolicy, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
 use crate::pose_search::PoseSearch;
 use crate::service::{Service, ServiceError};
-use crate::window_search::{find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
+use crate::window_search::{Block, find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
@@ -152,6 +152,7 @@ fn survey_entries(
         stream: status.key,
         ranges: status.ranges.clone(),
         needed,
+        undated: SequenceSet::default(),
         payload_bytes: 0,
         has_subjects: false,
         presence: None,
@@ -161,6 +162,23 @@ fn survey_entries(
 
 fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError> {
     if entry_count > scope.max_entry_count { Err(ServiceError::TooLarge { entry_count }) } else { Ok(()) }
+}
+
+/// Returns whether `summaries` show that a robot which was not in service during `window` can have
+/// recorded in it: up to a window after its retirement, or from one before its enrolment.
+fn contradicts_service(summaries: &[&Summary], window: Window, policy: &ClockPolicy) -> bool {
+    let enrolled_at = policy.earliest_plausible_time;
+    let times = estimate_summary_times(summaries.iter().copied(), policy);
+    summaries.iter().zip(times).any(|(summary, [first, last])| match window.to < enrolled_at {
+        // Boot 0 only creates the chain, which precedes the enrolment.
+        true => {
+            let precedes_enrolment = (summary.first.boot > 0 && first.latest < enrolled_at)
+                || (summary.last.boot > 0 && last.latest < enrolled_at)
+                || summary.anchors.iter().any(|anchor| anchor.node_time.latest < enrolled_at);
+            precedes_enrolment && !first.is_after(window)
+        }
+        false => !last.is_before(window),
+    })
 }
 
 /// Returns what `subject` needs of the window, or nothing for a bystander that does not concern the result.
@@ -182,7 +200,7 @@ fn survey_window(
     let (blocks, narrowed) = match subject.need {
         Need::ProvenWindow => {
             let ranges = index.find_proven_ranges(scope.window.from, scope.window.to)?;
-            (index.collect_blocks(&ranges, |_| true)?, Default::default())
+            (index.collect_blocks(&ranges, |_| true)?.into_iter().map(Block::Stored).collect(), Default::default())
         }
         _ => locate_window(index, scope.window, &policy)?,
     };
@@ -190,9 +208,12 @@ fn survey_window(
     if is_bystander && !summaries[narrowed.overlapping.clone()].iter().copied().any(concerns_result) {
         return Ok(None);
     }
+    if matches!(subject.need, Need::OutOfService) && !contradicts_service(&summaries, scope.window, &policy) {
+        return Ok(None);
+    }
     let status = &subject.status;
     let losses = match subject.need {
-        Need::Window { .. } => find_losses(index, &summaries[narrowed.bracketed.clone()])?,
+        Need::Window { .. } | Need::OutOfService => find_losses(index, &summaries[narrowed.bracketed.clone()])?,
         _ => Vec::new(),
     };
     let accepts_seals = matches!(subject.need, Need::Window { accepts_seals: true })
@@ -224,9 +245,19 @@ fn survey_window(
         true => summaries.iter().map(|summary| summary.range.sequences).collect(),
         false => narrowest.to_sequence_set(),
     };
+    let needs_window = matches!(subject.need, Need::Window { .. } | Need::OutOfService);
+    let mut undated = SequenceSet::default();
+    if needs_window && presence.is_none() && needed.get_count() > scope.max_undated_entries {
+        undated = list_undated_entries(&summaries, &narrowed, scope.window, &policy).intersect(&needed);
+        undated = Some(undated).filter(|it| it.get_count() > scope.max_undated_entries).unwrap_or_default();
+        needed = needed.subtract(&undated);
+    }
     let is_outside = presence.as_ref().is_some_and(|plan| plan.is_outside);
-    let (pose_ranges, undated) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read, is_outside);
-    pose_ranges.into_iter().chain(index.find_anchors(undated.get_ranges())?).for_each(|range| needed.insert(range));
+    let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read, is_outside);
+    pose_ranges
+        .into_iter()
+        .chain(index.find_anchors(pose_entries.get_ranges())?)
+        .for_each(|range| needed.insert(range));
     losses.into_iter().for_each(|range| needed.insert(range));
     crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let estimate_payload_bytes = |summary: &&Summary| {
@@ -242,7 +273,8 @@ fn survey_window(
         has_subjects: summaries[narrowed.overlapping.clone()].iter().any(|summary| !summary.subjects.is_empty()),
         presence,
         needed,
-        spans_window: narrowed.is_regular,
+        spans_window: narrowed.is_regular && undated.is_empty(),
+        undated,
     };
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
     // A robot that was elsewhere is not selected, so its retained entries are not listed.

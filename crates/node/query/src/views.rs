@@ -124,6 +124,7 @@ mod tests {
         let (chain, last) = (TestChain::generate(1, 100), head.min(50));
         let missing = (head < 50).then_some(SequenceRange::new(head + 1, u64::MAX));
         StreamSurvey {
+            undated: SequenceSet::default(),
             stream: chain.stream,
             ranges: vec![chain.get_range(0, head)],
             needed: SequenceSet::from_iter([SequenceRange::new(10, last)]),

@@ -4,7 +4,7 @@
 //! a storm. Within the boot of an anchor, the monotonic clock leads straight to the window.
 
 use cbb_causality::{ClockPolicy, Narrowed, Window, narrow_window, to_signed_time};
-use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, Summary};
+use cbb_format::{AnchorSummary, ClockReading, NANOSECONDS_PER_SECOND, SequenceRange, Summary, SummaryFlags};
 use cbb_storage::{BlockSummary, ProvenRange, SearchInterrupt, Store, StoreError, StreamIndex, StreamStatus};
 
 /// Added on each side of a window for the round trips of other anchors.
@@ -15,6 +15,45 @@ const MARGIN_DIVISOR: i64 = 1000;
 const MAX_SHORT_WINDOW_NS: i64 = 12 * NANOSECONDS_PER_SECOND;
 /// A proven range with fewer entries has too few blocks to be worth two more searches.
 const MIN_SPARSE_ENTRIES: u64 = 16_384;
+
+/// A stored block, or several of one branch that overlap.
+pub(crate) enum Block {
+    Stored(BlockSummary),
+    Merged(Box<Summary>),
+}
+
+impl Block {
+    fn get_summary(&self) -> &Summary {
+        match self {
+            Self::Stored(block) => block,
+            Self::Merged(summary) => summary,
+        }
+    }
+}
+
+/// Merges those of the ascending `blocks` of one branch that overlap. A robot that missed an
+/// acknowledgement sends the entries again, in a segment with other boundaries.
+fn merge_overlapping_blocks(blocks: Vec<BlockSummary>) -> Vec<Block> {
+    let mut merged: Vec<Block> = Vec::with_capacity(blocks.len());
+    for block in blocks {
+        let can_merge = |previous: &mut Block| {
+            let previous = previous.get_summary();
+            block.range.sequences.first <= previous.range.sequences.last
+                && [previous, &*block].iter().all(|summary| !summary.flags.intersects(SummaryFlags::EXPIRED))
+        };
+        let Some(previous) = merged.pop_if(can_merge) else {
+            merged.push(Block::Stored(block));
+            continue;
+        };
+        let previous = previous.get_summary();
+        let later_anchors = block.anchors.iter().filter(|anchor| anchor.sequence > previous.range.sequences.last);
+        let mut summary = previous.clone();
+        summary.enclose(&block);
+        summary.anchors = previous.anchors.iter().chain(later_anchors).copied().collect();
+        merged.push(Block::Merged(Box::new(summary)));
+    }
+    merged
+}
 
 /// Returns the sequences outside which every entry is proven to be outside `window`.
 pub(crate) async fn find_proven_range(
@@ -46,27 +85,34 @@ pub(crate) fn locate_window(
     index: &StreamIndex<'_>,
     window: Window,
     policy: &ClockPolicy,
-) -> Result<(Vec<BlockSummary>, Narrowed), SearchInterrupt> {
-    let narrow = |blocks: &[BlockSummary]| narrow_window(&list_summaries(blocks), window, policy);
+) -> Result<(Vec<Block>, Narrowed), SearchInterrupt> {
+    let narrow = |blocks: &[Block]| narrow_window(&list_summaries(blocks), window, policy);
     let ranges = index.find_proven_ranges(window.from, window.to)?;
     if let [range @ ProvenRange { sequences, anchor_block: Some(block), .. }] = &ranges[..]
         && sequences.get_count() >= MIN_SPARSE_ENTRIES
         && let Some(anchor) = block.anchors.last()
     {
+        let anchor = &AnchorSummary { boot: anchor.boot.max(block.first.boot), ..*anchor };
         let near = find_near_range(index, range, anchor, window)?;
         let is_near = |summary: &Summary| summary.range.sequences.intersect(&near).is_some();
         let is_needed =
             |summary: &Summary| is_near(summary) || [summary.first.boot, summary.last.boot] != [anchor.boot; 2];
-        let blocks = index.collect_blocks(&ranges, is_needed)?;
+        let blocks = merge_overlapping_blocks(index.collect_blocks(&ranges, is_needed)?);
         let narrowed = narrow(&blocks);
         // Anchors that contradict each other move the brackets across the skipped blocks.
-        if blocks[narrowed.bracketed.clone()].iter().all(|block| is_near(block)) {
+        if blocks[narrowed.bracketed.clone()].iter().all(|block| is_near(block.get_summary())) {
             return Ok((blocks, narrowed));
         }
     }
     let blocks = index.collect_blocks(&ranges, |_| true)?;
-    // Blocks of different branches can look like one chain with holes, whose times would not ascend.
-    let narrowed = if ranges.len() > 1 { Narrowed::from_all(&list_summaries(&blocks)) } else { narrow(&blocks) };
+    if ranges.len() > 1 {
+        // Blocks of different branches can look like one chain with holes, whose times would not ascend.
+        let blocks = Vec::from_iter(blocks.into_iter().map(Block::Stored));
+        let narrowed = Narrowed::from_all(&list_summaries(&blocks));
+        return Ok((blocks, narrowed));
+    }
+    let blocks = merge_overlapping_blocks(blocks);
+    let narrowed = narrow(&blocks);
     Ok((blocks, narrowed))
 }
 
@@ -74,7 +120,7 @@ pub(crate) fn locate_window(
 /// A live block has three seconds, which would be most of the read.
 pub(crate) fn narrow_to_records(
     index: &StreamIndex<'_>,
-    blocks: &[BlockSummary],
+    blocks: &[Block],
     narrowed: &Narrowed,
     window: Window,
     policy: &ClockPolicy,
@@ -83,8 +129,11 @@ pub(crate) fn narrow_to_records(
         return None;
     }
     let is_needed =
-        |block: &&BlockSummary| narrowed.sequences.iter().any(|it| it.contains(&block.range.sequences.first));
-    let split = |block: &BlockSummary| index.split_block(block).unwrap_or_else(|| vec![Summary::clone(block)]);
+        |block: &&Block| narrowed.sequences.iter().any(|it| it.contains(&block.get_summary().range.sequences.first));
+    let split = |block: &Block| match block {
+        Block::Stored(stored) => index.split_block(stored).unwrap_or_else(|| vec![Summary::clone(stored)]),
+        Block::Merged(summary) => vec![Summary::clone(summary)],
+    };
     let records: Vec<Summary> = blocks.iter().filter(is_needed).flat_map(split).collect();
     let refined = narrow_window(&Vec::from_iter(&records), window, policy);
     refined.is_regular.then_some((records, refined))
@@ -106,8 +155,8 @@ pub(crate) fn find_losses(index: &StreamIndex<'_>, run: &[&Summary]) -> Result<V
     Ok(records)
 }
 
-pub(crate) fn list_summaries(blocks: &[BlockSummary]) -> Vec<&Summary> {
-    blocks.iter().map(|block| &**block).collect()
+pub(crate) fn list_summaries(blocks: &[Block]) -> Vec<&Summary> {
+    blocks.iter().map(Block::get_summary).collect()
 }
 
 /// Returns the part of `range` from a seal that `anchor` dates before `window` to one that it dates after.
@@ -142,6 +191,27 @@ mod tests {
 
     use super::*;
     use crate::testing::open_store_with;
+
+    #[tokio::test(start_paused = true)]
+    async fn overlapping_blocks_do_not_make_a_window_need_the_whole_stream() {
+        let chain = TestChain::generate(1, 1000);
+        let ranges = (0..9).rev().map(|index| (index * 100, index * 100 + 99));
+        let records = [(950, 979), (900, 959), (970, 999)].into_iter().chain(ranges);
+        let store = open_store_with(records.map(|(first, last)| chain.build_record(first, last)).collect()).await;
+        let window = Window { from: chain.get_time(920), to: chain.get_time(930) };
+        let locate = move |index: &StreamIndex<'_>, _: &()| {
+            let blocks = merge_overlapping_blocks(
+                index.collect_blocks(&index.find_proven_ranges(i64::MIN, i64::MAX)?, |_| true)?,
+            );
+            let has_merged_block = blocks.iter().any(|block| matches!(block, Block::Merged(_)));
+            Ok((has_merged_block, locate_window(index, window, &ClockPolicy::new(0, 0))?.1))
+        };
+        let (has_merged_block, narrowed) =
+            store.search_streams(vec![(chain.stream, ())], locate).await.unwrap().remove(0);
+        let needed = narrowed.to_sequence_set();
+        assert!(has_merged_block && narrowed.is_regular, "{narrowed:?}");
+        assert!(needed.covers(SequenceRange::new(920, 930)) && needed.get_count() < 500, "{narrowed:?}");
+    }
 
     #[tokio::test(start_paused = true)]
     async fn proven_range_of_a_fork_does_not_end_at_an_anchor_of_the_other_branch() {

@@ -1,6 +1,8 @@
 //! The form in which the API and the webhook present a finding.
 
-use cbb_api::findings::{AnnotationInfo, FindingInfo};
+use std::collections::BTreeSet;
+
+use cbb_api::findings::{AnnotationInfo, FindingInfo, FindingLimit};
 use cbb_api::window::format_time;
 use cbb_control_state::{ControlState, FindingRecord};
 use cbb_format::{FindingKind, RobotId};
@@ -38,4 +40,15 @@ pub(crate) fn describe_finding(state: &ControlState, record: &FindingRecord) -> 
         evidence_base64: None,
         annotations: annotations.collect(),
     }
+}
+
+/// Returns each robot and kind among `findings` of which no further finding is recorded.
+pub(crate) fn list_reached_limits(state: &ControlState, findings: &[FindingInfo]) -> Vec<FindingLimit> {
+    let keys = BTreeSet::from_iter(findings.iter().map(|finding| (&finding.robot, finding.kind)));
+    let find_limit = |(robot, kind): (&Option<String>, _)| {
+        let id = robot.as_ref().and_then(|name| state.robots.get_by_name(name)).map(|robot| robot.id);
+        let (_, count) = state.findings.list_kinds_at_limit(id).find(|limit| limit.0 == kind)?;
+        Some(FindingLimit { robot: robot.clone(), kind, count })
+    };
+    keys.into_iter().filter_map(find_limit).collect()
 }

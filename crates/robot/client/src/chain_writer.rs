@@ -11,10 +11,13 @@ use cbb_format::{
 };
 use cbb_platform::{Clock, Platform};
 
+use crate::clock_file::ClockFile;
 use crate::spool::{ChainState, EncodedSegment, SEGMENT_TARGET_BYTES, SegmentDescriptor};
 use crate::time_bounds::TimeBounds;
 use crate::{Event, InputState, Omissions, Receipt, RecordError};
 
+/// A boot that connects has its own anchor within this time.
+const INHERITED_ANCHOR_DELAY_NS: u64 = 2_000_000_000;
 /// Entries that wait for the disk. A stall that outlasts this buffer is an overflow.
 const WRITE_BUFFER_BYTES: u64 = 16 << 20;
 /// The part of the write buffer that only urgent events may use.
@@ -94,6 +97,10 @@ pub(crate) struct ChainWriter {
     lost_input_count: usize,
     /// The anchor that waits for the next entry of a connected input.
     deferred_anchor: Option<Anchor>,
+    /// An earlier boot's anchor, and the monotonic time at which it is recorded unless this boot has its own.
+    inherited_anchor: Option<(Anchor, u64)>,
+    /// An earlier boot with this boot's monotonic clock, which the next anchor will name.
+    unstated_first_boot: Option<u32>,
     /// A longer time without an entry is a stall, in which events may have been lost or delayed.
     stall_threshold_ns: Option<u64>,
     is_shut_down: bool,
@@ -126,6 +133,8 @@ impl ChainWriter {
             input_state: None,
             lost_input_count: 0,
             deferred_anchor: None,
+            inherited_anchor: None,
+            unstated_first_boot: None,
             stall_threshold_ns: None,
             is_shut_down: false,
         }
@@ -212,13 +221,31 @@ impl ChainWriter {
     }
 
     pub fn record_anchor(&mut self, anchor: Anchor, spool_bytes: u64) -> Result<(), RecordError> {
+        self.inherited_anchor = None;
         if self.input_state == Some(InputState::Connected) {
             self.deferred_anchor = Some(anchor);
             return Ok(());
         }
-        self.record_system_event(&SystemEvent::Anchor(anchor), spool_bytes)?;
-        self.time_bounds.set_anchor(anchor);
+        self.check_space(Event::default().estimate_stored_bytes(), false, spool_bytes)?;
+        self.append_deferred_entries();
+        self.append_anchor(anchor);
         Ok(())
+    }
+
+    /// Has the next anchor date the earlier boots in `clock`, and their last anchor date this boot if it
+    /// gets none of its own in time.
+    pub fn inherit_clock(&mut self, clock: &ClockFile) {
+        self.unstated_first_boot = Some(clock.first_boot).filter(|&first_boot| first_boot < self.boot);
+        self.inherited_anchor =
+            clock.anchor.map(|anchor| (anchor, self.head.monotonic_time + INHERITED_ANCHOR_DELAY_NS));
+    }
+
+    fn append_anchor(&mut self, anchor: Anchor) {
+        if let Some(first_boot) = self.unstated_first_boot.take() {
+            self.append_system_event(&SystemEvent::Clock { first_boot });
+        }
+        self.append_system_event(&SystemEvent::Anchor(anchor));
+        self.time_bounds.set_anchor(anchor);
     }
 
     /// Announces `key` under a seal of the current key, and signs with it from then on.
@@ -343,9 +370,14 @@ impl ChainWriter {
                 last_monotonic_time,
             });
         }
+        let is_due = |(_, due_time): &mut (Anchor, u64)| self.is_shut_down || self.head.monotonic_time >= *due_time;
+        if let Some((anchor, _)) = self.inherited_anchor.take_if(is_due) {
+            let first_boot = self.unstated_first_boot;
+            self.append_anchor(anchor);
+            self.unstated_first_boot = first_boot;
+        }
         if let Some(anchor) = self.deferred_anchor.take() {
-            self.append_system_event(&SystemEvent::Anchor(anchor));
-            self.time_bounds.set_anchor(anchor);
+            self.append_anchor(anchor);
         }
     }
 

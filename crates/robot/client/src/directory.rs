@@ -143,13 +143,13 @@ impl RobotDirectory {
         self.file_system.replace_file(&path, contents).map_err(ClientError::from_io(&path))
     }
 
-    fn read_toml<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, ClientError> {
+    pub(crate) fn read_toml<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, ClientError> {
         let parse =
             |bytes: Vec<u8>| toml::from_slice(&bytes).map_err(|error| self.create_invalid_file_error(name, error));
         self.read_file(name)?.map(parse).transpose()
     }
 
-    fn write_toml(&self, name: &str, value: &impl Serialize) -> Result<(), ClientError> {
+    pub(crate) fn write_toml(&self, name: &str, value: &impl Serialize) -> Result<(), ClientError> {
         let text = toml::to_string(value).map_err(|error| self.create_invalid_file_error(name, error))?;
         self.write_file(name, text.as_bytes())
     }

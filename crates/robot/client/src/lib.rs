@@ -15,6 +15,7 @@
 //! ```
 
 mod chain_writer;
+mod clock_file;
 mod config;
 mod directory;
 mod enrollment;

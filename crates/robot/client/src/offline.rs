@@ -9,6 +9,7 @@ use cbb_format::{ChainId, Citation, Compression, SigningKey, Token};
 use cbb_platform::Platform;
 
 use crate::chain_writer::ChainWriter;
+use crate::clock_file::ClockFile;
 use crate::spool::{EncodedSegment, SpoolContents, SpoolDirectory, SpoolIndex, SpoolWriter};
 use crate::{ClientError, Event, Observer, Omissions, Receipt, Robot, RobotConfig, RobotDirectory, RobotOptions};
 
@@ -22,6 +23,7 @@ pub struct OfflineRobot {
     pub(crate) config: RobotConfig,
     pub(crate) identity_key: SigningKey,
     pub(crate) chain: ChainWriter,
+    pub(crate) clock_file: Option<ClockFile>,
     pub(crate) index: SpoolIndex,
     pub(crate) spool: Arc<SpoolDirectory>,
     pub(crate) spool_writer: SpoolWriter,
@@ -61,7 +63,7 @@ impl OfflineRobot {
             Some(state) => directory.read_signing_key(state.key_id)?,
             None => None,
         };
-        let chain = if let Some((state, key)) = state.zip(signing_key) {
+        let mut chain = if let Some((state, key)) = state.zip(signing_key) {
             ChainWriter::start_boot(&platform, key, &state, limit_bytes)
         } else {
             let predecessor = contents.head.map(|(_, head)| head);
@@ -78,7 +80,10 @@ impl OfflineRobot {
             };
             ChainWriter::start_chain(&platform, identity_key.clone(), genesis, limit_bytes)
         };
+        let clock_file = ClockFile::add_boot(&directory, &*platform.clock, chain.get_head());
+        clock_file.iter().for_each(|clock_file| chain.inherit_clock(clock_file));
         let mut robot = Self {
+            clock_file,
             spool_writer: SpoolWriter::new(spool.clone(), contents.next_file_number),
             index: SpoolIndex::new(contents),
             unwritten_segments: Vec::new(),

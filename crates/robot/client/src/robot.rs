@@ -77,6 +77,7 @@ impl Robot {
                 live_node: None,
                 replicas: robot.directory.read_replicas(),
                 anchor_needed_after: None,
+                clock_file: robot.clock_file,
                 is_forked: false,
                 hedge_count: 0,
                 upload_error: None,

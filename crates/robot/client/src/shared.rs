@@ -39,6 +39,7 @@ pub(crate) struct Uplink {
     pub replicas: Vec<NodeContact>,
     /// An anchor that is requested after this monotonic time is needed at once.
     pub anchor_needed_after: Option<u64>,
+    pub clock_file: Option<crate::clock_file::ClockFile>,
     pub is_forked: bool,
     pub hedge_count: u64,
     pub upload_error: Option<String>,

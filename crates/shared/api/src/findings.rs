@@ -79,6 +79,21 @@ pub struct FindingInfo {
 pub struct FindingList {
     /// The findings, oldest first.
     pub findings: Vec<FindingInfo>,
+    /// The robots and kinds of which further findings are not recorded.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub limits_reached: Vec<FindingLimit>,
+}
+
+/// A robot that has as many findings of one kind as the recorder keeps.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct FindingLimit {
+    /// The robot's name; absent for findings about no robot.
+    pub robot: Option<String>,
+    /// The kind.
+    #[schema(value_type = String)]
+    pub kind: FindingKind,
+    /// The number of recorded findings.
+    pub count: u64,
 }
 
 /// Attaches a note to a finding. Findings are never removed.

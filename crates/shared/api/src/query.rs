@@ -60,6 +60,9 @@ impl std::fmt::Display for ResultCounts {
     }
 }
 
+/// Response header of a query or an export: the first requested type that no stored event has, in base64.
+pub const UNKNOWN_TYPE_HEADER: &str = "cbb-unknown-type";
+
 /// Response header of a bundle that will not verify with the present trust root: the reason.
 pub const LOG_WARNING_HEADER: &str = "cbb-log-warning";
 
@@ -305,6 +308,9 @@ pub struct ResultSummary {
     pub fork_absence_confirmed: bool,
     /// The number of resolved citations whose target is not listed, because the context was too large.
     pub omitted_context_count: u64,
+    /// The requested types that no stored event has.
+    #[serde(default)]
+    pub unknown_types: Vec<String>,
     /// The robots whose record is unbroken across the window.
     pub covered: Vec<String>,
     /// The robots whose records do not show whether they were in the selected area.
@@ -337,6 +343,10 @@ pub struct AncestorsResponse {
     pub time_zone: String,
     /// Whether there are earlier ancestors.
     pub truncated: bool,
+    /// False if ancestors can be missing, because the search reached a limit, too few replicas
+    /// answered, or it ran on a bundle.
+    #[serde(default)]
+    pub search_complete: bool,
     /// The latest ancestors and the entries that the event cites, in causal order, then the event.
     pub events: Vec<EventRow>,
 }
@@ -346,7 +356,7 @@ pub struct AncestorsResponse {
 pub struct RelationResponse {
     /// `happened_before`, `happened_after`, `earlier_by_time`, `later_by_time` or `unknown`.
     pub relation: String,
-    /// For a relation by time: `proven`, `estimated` or `wall_clock`.
+    /// For a relation by time: `proven`, `estimated` or `unanchored`.
     pub time_basis: Option<String>,
     /// The IANA time zone of the first robot's site.
     pub time_zone: String,
@@ -379,6 +389,9 @@ pub struct SearchResponse {
     pub truncated: bool,
     /// Whether the search ended before it had read the whole range.
     pub timed_out: bool,
+    /// The requested types that no stored event has.
+    #[serde(default)]
+    pub unknown_types: Vec<String>,
     /// The robots that may have further matches. Only a query gives exact coverage.
     pub possibly_incomplete: Vec<UnsearchedRobot>,
     /// The matches in causal order, or in its reverse with `newest_first`.

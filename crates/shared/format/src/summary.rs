@@ -45,6 +45,7 @@ impl From<&Header> for ClockReading {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct AnchorSummary {
     pub sequence: u64,
+    /// The entry's boot, or an earlier one that read the same monotonic clock.
     pub boot: u32,
     /// The beacon's lower bound on this entry and all later ones.
     pub proven_earliest: Timestamp,
@@ -173,10 +174,18 @@ impl Summary {
                 summary.note_unmerged_edge(citation.token.hlc);
             }
         }
+        let mut clock = None;
         for (index, event) in decoded.get_system_events() {
             let flag = match event {
                 SystemEvent::Anchor(anchor) if is_anchor_valid(anchor) => {
-                    summary.anchors.push(AnchorSummary::new(decoded.get_header(*index), anchor));
+                    let anchor = AnchorSummary::new(decoded.get_header(*index), anchor);
+                    let first_boot = clock.take().filter(|&(boot, _)| boot == anchor.boot).map(|(_, first)| first);
+                    let boot = first_boot.map_or(anchor.boot, |first_boot| anchor.boot.min(first_boot));
+                    summary.anchors.push(AnchorSummary { boot, ..anchor });
+                    continue;
+                }
+                SystemEvent::Clock { first_boot } => {
+                    clock = Some((decoded.get_header(*index).boot, *first_boot));
                     continue;
                 }
                 SystemEvent::Boot { .. } => SummaryFlags::BOOT,

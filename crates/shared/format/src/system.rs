@@ -14,6 +14,8 @@ pub const GENESIS: &str = "cbb.genesis";
 pub const BOOT: &str = "cbb.boot";
 /// The type of [`SystemEvent::Anchor`].
 pub const ANCHOR: &str = "cbb.anchor";
+/// The type of [`SystemEvent::Clock`].
+pub const CLOCK: &str = "cbb.clock";
 /// The type of [`SystemEvent::Heartbeat`].
 pub const HEARTBEAT: &str = "cbb.heartbeat";
 /// The type of [`SystemEvent::Shutdown`].
@@ -93,6 +95,10 @@ pub enum SystemEvent {
         /// The entry's type states this, rounded up.
         max_age_ns: u64,
     },
+    /// Every boot from `first_boot` to this entry's read one monotonic clock. It precedes an anchor.
+    Clock {
+        first_boot: u32,
+    },
 }
 
 fn write_public_key(public_key: &PublicKey, output: &mut Vec<u8>) {
@@ -117,6 +123,7 @@ impl SystemEvent {
             Self::Overflow { .. } => OVERFLOW,
             Self::Key { .. } => KEY,
             Self::Loss { max_age_ns, .. } => loss::get_entry_type(*max_age_ns),
+            Self::Clock { .. } => CLOCK,
         }
     }
 
@@ -149,6 +156,7 @@ impl SystemEvent {
             }
             Self::Key { public_key } => write_public_key(public_key, &mut output),
             Self::Loss { first_monotonic_time, .. } => output.put_u64_le(*first_monotonic_time),
+            Self::Clock { first_boot } => output.put_u32_le(*first_boot),
         }
         output
     }
@@ -184,6 +192,10 @@ impl SystemEvent {
                 last_monotonic_time: reader.read_u64()?,
             },
             KEY => Self::Key { public_key: read_public_key(&mut reader)? },
+            // Version 1 allows any payload for this type.
+            CLOCK if payload.len() == size_of::<u32>() => {
+                Self::Clock { first_boot: u32::from_le_bytes(reader.read_array()?) }
+            }
             _ => match loss::find_max_age_ns(event_type).filter(|_| payload.len() == size_of::<u64>()) {
                 Some(max_age_ns) => Self::Loss { first_monotonic_time: reader.read_u64()?, max_age_ns },
                 None => return Ok(None),

@@ -18,7 +18,7 @@ use self::table::EventTable;
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::selection::SelectionArguments;
+use crate::selection::{SelectionArguments, read_unknown_type, warn_of_unknown_types};
 
 /// The JSON that is turned into table rows at once, and so sets the first column widths.
 const TABLE_BATCH_BYTES: usize = 1 << 20;
@@ -95,7 +95,11 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let progress = destination.start_progress("gathering evidence");
     let format = arguments.format.get_encoding();
     let EncodedResult { counts, mut chunks } = match arguments.bundle.open_answer()? {
-        Some(answer) => offline::encode_answer(offline::select_answer(answer, &arguments.selection)?, format),
+        Some(answer) => {
+            let answer = offline::select_answer(answer, &arguments.selection)?;
+            warn_of_unknown_types(answer.get_summary().unknown_types.clone());
+            offline::encode_answer(answer, format)
+        }
         None => {
             let selection = arguments.selection.to_request()?;
             fetch_result(context, QueryRequest { selection, format, summary_line: true }).await?
@@ -139,6 +143,7 @@ type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;
 async fn fetch_result(context: &Context, request: QueryRequest) -> anyhow::Result<EncodedResult> {
     let response = context.create_client()?.send_request(&Request::post(QUERY_PATH, &request)).await?;
     let counts = ResultCounts::from_response(&response)?;
+    warn_of_unknown_types(read_unknown_type(&response));
     let chunks = stream::try_unfold(response, |mut response| async move {
         Ok(response.read_chunk().await?.map(|chunk| (chunk, response)))
     });

@@ -52,6 +52,8 @@ async fn upload_after_four_months_resolves_archived_citations_and_completes_the_
     wait_for_pending(&cluster, 2).await;
     archive_everything(&cluster).await;
     advance_clocks(&cluster, 120).await;
+    // The robot's monotonic clock has not advanced, which is right only if it was switched off.
+    std::fs::remove_file(cluster.get_path("door/clock.toml")).unwrap();
     wait_for_pending(&cluster, 2).await;
     let answer = run_query(&cluster, &selection).await;
     assert_eq!(list_reasons(&answer), ["door not_sealed"]);

@@ -1,5 +1,6 @@
 //! Queries, exports, explanations, searches and stitching.
 
+mod coverage;
 mod explain;
 mod limits;
 mod location;

@@ -5,7 +5,8 @@ use rand::rngs::StdRng;
 use crate::{SECOND, check_seeds};
 
 const START: i64 = 1_800_000_000 * SECOND;
-const POLICY: ClockPolicy = ClockPolicy { drift_ppm: 200, wall_error_ns: 2 * SECOND, earliest_plausible_time: START };
+const POLICY: ClockPolicy =
+    ClockPolicy { drift_ppm: 200, wall_error_ns: 2 * SECOND, earliest_plausible_time: START, trusts_wall_clock: false };
 
 #[derive(Default)]
 struct History {
@@ -116,6 +117,7 @@ fn extreme_values_give_ordered_intervals() {
                 monotonic_time: draw(),
                 interval: Interval::new(draw(), draw()),
                 is_proven: draw() == 0,
+                first_boot: (draw() == 0).then_some(0),
             })
             .collect();
         let times = estimate_times(&entries, &anchors, &POLICY).times;
@@ -163,13 +165,13 @@ fn widens_to_proven_bounds_when_the_monotonic_clock_freezes() {
 }
 
 #[test]
-fn discards_wall_clock_that_precedes_enrolment_follows_receipt_or_jumps() {
+fn reports_wall_clock_that_precedes_enrolment_follows_receipt_or_jumps() {
     let receipt = [Anchor::from_receipt(1, SECOND, START + 100 * SECOND)];
     for wall_times in [[0, SECOND], [START + 200 * SECOND, START + 201 * SECOND], [START, START + 50 * SECOND]] {
         let timeline =
             estimate_times(&create_entries(&[(0, wall_times[0]), (SECOND, wall_times[1])]), &receipt, &POLICY);
         assert_eq!(timeline.anomalies[0].cause, AnomalyCause::WallClock);
-        assert_eq!(timeline.times[0].interval, Interval::new(i64::MIN, START + 100 * SECOND));
+        assert_eq!(timeline.times[1].interval, Interval::new(i64::MIN, START + 100 * SECOND));
     }
 }
 

@@ -70,6 +70,15 @@ impl Claims {
         }
     }
 
+    /// Returns the claims of a release that did not know `reason`.
+    pub(super) fn without_reason(mut self, reason: Reason) -> Self {
+        let removed = Vec::from_iter(self.incomplete.extract_if(.., |(_, own)| *own == reason).map(|(robot, _)| robot));
+        self.covered
+            .extend(removed.into_iter().filter(|robot| self.incomplete.iter().all(|(other, _)| other != robot)));
+        self.covered.sort();
+        self
+    }
+
     /// Fails unless these claims equal the `recomputed` ones.
     pub(super) fn check(&self, recomputed: &Self) -> Result<(), VerifyError> {
         compare_lists("list of covered robots", &self.covered, &recomputed.covered)?;

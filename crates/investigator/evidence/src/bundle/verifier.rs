@@ -10,7 +10,7 @@ use super::log_junction::check_ranges;
 use super::robot_section::{decode_excerpts, decode_registry, decode_segments};
 use super::roster::check_rosters;
 use super::{Claims, Manifest, RangeStatus, RosterStatus};
-use crate::{Answer, DecodeOptions, Evidence, Executor, TrustRoot, VerifyError, evaluate};
+use crate::{Answer, BundleVersion, DecodeOptions, Evidence, Executor, Reason, TrustRoot, VerifyError, evaluate};
 
 /// What a recorder signed. Nothing in it has been evaluated.
 #[derive(Clone, Debug)]
@@ -81,7 +81,10 @@ pub fn verify_bundle(
     let BundleContents { evidence, log_proofs, manifest, signer } = read_bundle(&file, trust_root, executor)?;
     let answer = evaluate(evidence, DecodeOptions { verify_seals: true, ..options }, executor)?;
     answer.check_excerpts()?;
-    manifest.claims.check(&Claims::new(answer.get_summary()))?;
+    manifest.claims.check(&match answer.header.version {
+        BundleVersion::V1 => Claims::new(answer.get_summary()).without_reason(Reason::TimeUnknown),
+        BundleVersion::V2 => Claims::new(answer.get_summary()),
+    })?;
 
     let (ranges, roster) = answer.check_log(&log_proofs, &trust_root.log, manifest.export.exported_at)?;
     let redaction = &manifest.export.redaction;

@@ -1,6 +1,4 @@
-use cbb_evidence::{
-    Answer, Circle, CitationStatus, Interval, Placement, Reason, RelationKind, Selection, TimeBasis, format_time,
-};
+use cbb_evidence::{Answer, Circle, CitationStatus, Placement, Reason, RelationKind, Selection, format_time};
 use cbb_format::system::SystemEvent;
 use cbb_format::{FindingKind, Hash, StreamClass, Token};
 use serde_json::json;
@@ -10,16 +8,16 @@ use crate::recorder::{evaluate_all, export, query, select, to_json, to_strings, 
 use crate::robot::{Input, Robot};
 use crate::{SECOND, START, at};
 
-fn list_types(answer: &Answer) -> Vec<&str> {
+pub fn list_types(answer: &Answer) -> Vec<&str> {
     answer.events().map(|event| event.event_type()).collect()
 }
 
-fn list_reasons(answer: &Answer) -> Vec<(&str, Reason)> {
+pub fn list_reasons(answer: &Answer) -> Vec<(&str, Reason)> {
     answer.get_summary().incomplete.iter().map(|span| (&*span.robot, span.reason)).collect()
 }
 
 /// Runs the agent with no input: it boots, anchors and shuts down.
-fn run_empty_agent(robot: &mut Robot, milliseconds: i64) {
+pub fn run_empty_agent(robot: &mut Robot, milliseconds: i64) {
     robot.boot(at(milliseconds));
     robot.anchor(at(milliseconds + 5));
     robot.shut_down(at(milliseconds + 6));
@@ -80,20 +78,6 @@ fn covers_a_brief_run_once_a_later_run_has_sealed_past_the_window() {
     assert_eq!((list_types(&answer), list_reasons(&answer)), (vec!["brake"], vec![("cart", Reason::NotSealed)]));
     run_empty_agent(&mut robot, 1001);
     assert_eq!(query(&[robot], select(-60_000, 1000)).get_summary().covered, ["cart"]);
-}
-
-#[test]
-fn dates_a_run_that_never_connected_by_its_wall_clock() {
-    let mut robot = Robot::start("cart");
-    robot.offline_until = at(60_000);
-    robot.record(at(10_000), Input::new("brake"));
-    robot.shut_down(at(10_001));
-    run_empty_agent(&mut robot, 60_000);
-    let answer = query(&[robot], select(9000, 11_000));
-    assert_eq!(answer.get_summary().covered, ["cart"]);
-    assert_eq!(answer.get_summary().findings, []);
-    let event = answer.get_event(0);
-    assert_eq!((event.interval(), event.time_basis()), (Interval::new(at(8000), at(12_000)), TimeBasis::WallClock));
 }
 
 #[test]

@@ -8,7 +8,9 @@ mod outline;
 mod random_fleet;
 mod recorder;
 mod robot;
+mod service;
 mod tampering;
+mod unanchored;
 mod vectors;
 
 const MILLISECOND: i64 = 1_000_000;

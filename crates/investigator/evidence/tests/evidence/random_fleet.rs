@@ -22,11 +22,13 @@ struct TrueEvent {
     ancestors: BTreeSet<usize>,
 }
 
-/// Robots reboot, start offline, have wrong clocks and lose segments.
-fn generate_fleet(random: &mut StdRng) -> (Vec<Robot>, Vec<TrueEvent>) {
+/// Robots reboot, start offline, have wrong clocks and lose segments. With `has_faulty_clocks`, wall
+/// clocks exceed the site's error bound, and restarts are frequent and can keep the monotonic clock.
+fn generate_fleet(random: &mut StdRng, has_faulty_clocks: bool) -> (Vec<Robot>, Vec<TrueEvent>) {
     let mut robots: Vec<Robot> = (0..5).map(|index| Robot::enroll(&format!("robot-{index}"), at(0))).collect();
     for robot in &mut robots {
         (robot.wall_offset, robot.drift_ppm) = (random.random_range(-SECOND..SECOND), random.random_range(-199..200));
+        robot.wall_offset *= if has_faulty_clocks { 20 } else { 1 };
         robot.offline_until = at([0, 0, 30_000][random.random_range(0..3)]);
         robot.boot(at(1));
     }
@@ -43,6 +45,10 @@ fn generate_fleet(random: &mut StdRng) -> (Vec<Robot>, Vec<TrueEvent>) {
             2..=4 => zones[index] = ZONES[random.random_range(0..3)],
             5..=25 if time > robot.offline_until => robot.anchor(time),
             5..=50 => robot.seal(),
+            51..=60 if has_faulty_clocks => {
+                robot.shut_down(time - SECOND / 20);
+                [Robot::boot, Robot::restart_agent][random.random_range(0..2)](robot, time);
+            }
             _ => {}
         }
         let cited = (!events.is_empty() && random.random_bool(0.3))
@@ -78,7 +84,10 @@ fn check_answer(answer: &Answer, robots: &[Robot], events: &[TrueEvent]) {
             "{event:?} precedes an ancestor"
         );
     }
-    assert_eq!(summary.findings, []);
+    for finding in &summary.findings {
+        let robot = robots.iter().find(|robot| robot.record.name == finding.robot).unwrap();
+        assert!(finding.detail.contains("wall clock is wrong") && robot.wall_offset.abs() > SECOND, "{finding:?}");
+    }
     for name in robots.iter().map(|robot| &robot.record.name) {
         let is_incomplete = summary.incomplete.iter().any(|span| span.robot == *name);
         assert_eq!(
@@ -101,9 +110,9 @@ fn check_answer(answer: &Answer, robots: &[Robot], events: &[TrueEvent]) {
     }
 }
 
-fn check_seed(seed: u64) {
+fn check_seed(seed: u64, has_faulty_clocks: bool) {
     let random = &mut StdRng::seed_from_u64(seed);
-    let (robots, events) = generate_fleet(random);
+    let (robots, events) = generate_fleet(random, has_faulty_clocks);
     for _ in 0..4 {
         let from = random.random_range(0..DURATION_MS);
         let mut selection: Selection = select(from, from + random.random_range(0..8000));
@@ -129,8 +138,18 @@ fn check_seed(seed: u64) {
 
 #[test]
 fn answers_and_bundles_agree_with_the_true_history() {
+    check_seeds(false);
+}
+
+#[test]
+fn answers_and_bundles_agree_with_the_true_history_whatever_the_wall_clocks() {
+    check_seeds(true);
+}
+
+fn check_seeds(has_faulty_clocks: bool) {
     let seed_count = std::env::var("CBB_SEED_COUNT").map_or(40, |count| count.parse().unwrap());
-    let failed: Vec<u64> =
-        (0..seed_count).filter(|&seed| std::panic::catch_unwind(|| check_seed(seed)).is_err()).collect();
+    let failed: Vec<u64> = (0..seed_count)
+        .filter(|&seed| std::panic::catch_unwind(|| check_seed(seed, has_faulty_clocks)).is_err())
+        .collect();
     assert!(failed.is_empty(), "failed seeds: {failed:?}");
 }

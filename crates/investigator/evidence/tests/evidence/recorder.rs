@@ -55,7 +55,7 @@ pub fn create_map() -> ZoneMap {
     ZoneMap(zones.map(draw).into())
 }
 
-fn create_header(selection: Selection) -> EvidenceHeader {
+pub fn create_header(selection: Selection) -> EvidenceHeader {
     EvidenceHeader {
         version: Default::default(),
         fleet: FLEET,
@@ -69,6 +69,7 @@ fn create_header(selection: Selection) -> EvidenceHeader {
         context_depth: 1,
         omitted_targets: Default::default(),
         attested_holes: Default::default(),
+        unknown_types: Vec::new(),
         path: Vec::new(),
     }
 }
@@ -105,8 +106,7 @@ pub fn summarize(segment: &EvidenceSegment) -> Summary {
 /// Loads what the summaries of `robot` show that the window needs.
 fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
     let mut evidence = RobotEvidence::new(robot.record.clone());
-    let (window, area, policy) =
-        (header.selection.window(), header.get_area(), robot.record.get_clock_policy(&header.site));
+    let (window, area, policy) = (header.selection.window(), header.get_area(), robot.record.get_clock_policy(header));
     let summaries: Vec<Summary> = robot.segments.iter().map(summarize).collect();
     let summaries: Vec<&Summary> = summaries.iter().collect();
     let narrowed = narrow_window(&summaries, window, &policy);
@@ -197,7 +197,10 @@ fn gather_robots(header: &EvidenceHeader, robots: &[Robot]) -> Vec<DecodedRobot>
 
 /// Evaluates `selection` on only what the summaries of `robots` show it needs, as a node does.
 pub fn query(robots: &[Robot], selection: Selection) -> Answer {
-    let header = create_header(selection);
+    query_with_header(robots, create_header(selection))
+}
+
+pub fn query_with_header(robots: &[Robot], header: EvidenceHeader) -> Answer {
     let decoded = gather_robots(&header, robots);
     assemble(header, decoded).unwrap()
 }

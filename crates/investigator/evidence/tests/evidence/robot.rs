@@ -64,6 +64,8 @@ pub struct Robot {
     boot_time: i64,
     /// The monotonic and the true time of the latest anchor of this boot.
     anchor: Option<(i64, i64)>,
+    /// The first boot of the monotonic clock.
+    first_boot: u32,
     builder: SegmentBuilder,
 }
 
@@ -104,6 +106,7 @@ impl Robot {
             time,
             boot_time: time,
             anchor: None,
+            first_boot: 0,
             builder: SegmentBuilder::default(),
         };
         robot.record_system(
@@ -186,7 +189,13 @@ impl Robot {
     }
 
     pub fn boot(&mut self, time: i64) {
-        (self.header.boot, self.boot_time, self.anchor) = (self.header.boot + 1, time, None);
+        (self.first_boot, self.boot_time) = (self.header.boot + 1, time);
+        self.restart_agent(time);
+    }
+
+    /// Starts a boot that keeps the monotonic clock.
+    pub fn restart_agent(&mut self, time: i64) {
+        (self.header.boot, self.anchor) = (self.header.boot + 1, None);
         self.record_system(time, &SystemEvent::Boot { last_sealed_sequence: self.head.sequence });
     }
 
@@ -200,6 +209,9 @@ impl Robot {
             reply_monotonic_time: monotonic_time as u64,
             node_time: TimeInterval { earliest: time - MILLISECOND, latest: time + MILLISECOND },
         };
+        if self.anchor.is_none() && self.first_boot < self.header.boot {
+            self.record_system(time, &SystemEvent::Clock { first_boot: self.first_boot });
+        }
         self.anchor = Some((monotonic_time, time));
         self.record_system(time, &SystemEvent::Anchor(anchor));
         self.seal();

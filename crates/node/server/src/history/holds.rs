@@ -61,8 +61,9 @@ pub(super) async fn protect_hold(
 ) -> Result<(), String> {
     let selection = convert_hold(state, hold);
     // A bundle also has the seals of the robots that were elsewhere.
-    let robots = (state.robots.iter_site(hold.site))
-        .filter(|robot| robot.was_in_site(hold.site, hold.from, hold.to) && selection.accepts_robot(&robot.name));
+    let robots = (state.robots.iter_site(hold.site)).filter(|robot| {
+        robot.can_have_events_in(hold.site, hold.from, hold.to) && selection.accepts_robot(&robot.name)
+    });
     let window =
         Window { from: hold.from.saturating_sub(WINDOW_MARGIN_NS), to: hold.to.saturating_add(WINDOW_MARGIN_NS) };
     let site = state.sites.get(hold.site).ok_or("its site is unknown")?;

@@ -20,7 +20,7 @@ use super::lookup::{find_robot, find_site};
 use super::scope::{contains_evidence, contains_finding, list_finding_sites};
 use super::state::repeat_at_sites;
 use super::{AppState, HttpError, Json, Principal, Query};
-use crate::findings::describe_finding;
+use crate::findings::{describe_finding, list_reached_limits};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
     OpenApiRouter::new().routes(routes!(list_findings)).routes(routes!(annotate_finding))
@@ -80,7 +80,8 @@ async fn list_findings(
     let has_quorum = list.unreachable_nodes.len() * 2 < registry.nodes.count_members();
     let degradation = Degradation { has_quorum, registry_version: registry.registry_version };
     let headers = (!list.unreachable_nodes.is_empty()).then(|| degradation.to_headers());
-    Ok((headers, Json(FindingList { findings: findings.collect() })))
+    let findings = Vec::from_iter(findings);
+    Ok((headers, Json(FindingList { limits_reached: list_reached_limits(&registry, &findings), findings })))
 }
 
 /// Attaches a note to a finding.

@@ -6,12 +6,16 @@ use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, IntoResponseParts, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
 use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
-use cbb_api::query::{ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest};
+use cbb_api::query::{
+    ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest, UNKNOWN_TYPE_HEADER,
+};
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Redaction, Selection};
+use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
 use cbb_query::{BundleSources, QueryError, QueryResult};
 use utoipa_axum::router::OpenApiRouter;
@@ -81,7 +85,11 @@ fn describe_degradation(summary: &AnswerSummary) -> [(&'static str, String); 2] 
 
 fn describe_summary(summary: &AnswerSummary) -> impl IntoResponseParts + use<> {
     let is_degraded = !summary.is_registry_confirmed || !summary.is_fork_absence_confirmed;
-    (count_summary(summary).to_headers(), is_degraded.then(|| describe_degradation(summary)))
+    let unknown_type = summary
+        .unknown_types
+        .first()
+        .map(|name| [(UNKNOWN_TYPE_HEADER, BASE64_STANDARD.encode(&name[..name.floor_char_boundary(MAX_NAME_BYTES)]))]);
+    (count_summary(summary).to_headers(), unknown_type, is_degraded.then(|| describe_degradation(summary)))
 }
 
 /// Requires `permission` at the site of `request`, and reads its times in that site's time zone.

@@ -102,7 +102,7 @@ async fn prioritize_backlog(
     let site = find_site(&registry, &selection.site)?;
     let find_id = |name: &String| {
         let robot = registry.robots.get_by_name(name);
-        let robot = robot.filter(|robot| robot.was_in_site(site.id, selection.from, selection.to));
+        let robot = robot.filter(|robot| robot.can_have_events_in(site.id, selection.from, selection.to));
         let refuse =
             || HttpError::not_found(format!("no robot {name:?} was in site {:?} during the window", site.name));
         robot.map(|robot| robot.id).ok_or_else(refuse)

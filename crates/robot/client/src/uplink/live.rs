@@ -422,6 +422,11 @@ impl LiveLane {
             let recording = &mut *self.shared.recording.lock();
             recording.chain.record_anchor(anchor, recording.spool_bytes).is_ok()
         });
+        let refresh_file = |anchor| self.shared.uplink.lock().clock_file.as_mut()?.refresh_anchor(anchor);
+        if let Some(file) = anchor.and_then(refresh_file) {
+            let directory = self.shared.directory.clone();
+            drop(self.shared.platform.run_blocking(WorkClass::Disk, move || file.write(&directory)));
+        }
         self.anchor_at = now + if is_recorded { ANCHOR_INTERVAL } else { ANCHOR_RETRY_DELAY };
         self.is_anchor_periodic = is_recorded;
         if is_recorded && is_needed {

@@ -38,8 +38,6 @@ pub struct ListedEvent<'a> {
     pub interval_ns: RangeInclusive<i64>,
     /// The bounds that depend on no robot clock.
     pub proven_interval_ns: RangeInclusive<i64>,
-    /// Its wall time, if `interval_ns` assumes that this is within the site's error bound.
-    pub trusted_wall_time_ns: Option<i64>,
     /// Whether it is listed only as context.
     pub is_context: bool,
     /// Its citations.
@@ -190,12 +188,7 @@ impl<'a> AnswerAudit<'a> {
 
     fn check_time(&self, robot: &RobotTruth, event: &EventTruth, listed: &ListedEvent) -> Result<(), (Check, String)> {
         let tolerance_ns = get_clock_tolerance_ns(self.context.plan);
-        let error_bound_ns = self.context.plan.sites[self.context.selection.site_index].get_clock_error_bound_ns();
-        let is_wall_clock_wrong = listed
-            .trusted_wall_time_ns
-            .is_some_and(|wall_time_ns| (wall_time_ns - event.time_ns).abs() > error_bound_ns);
-        let estimated_interval =
-            Some(&listed.interval_ns).filter(|_| !robot.has_unreliable_time && !is_wall_clock_wrong);
+        let estimated_interval = Some(&listed.interval_ns).filter(|_| !robot.has_unreliable_time);
         for interval in estimated_interval.into_iter().chain([&listed.proven_interval_ns]) {
             if event.time_ns + tolerance_ns < *interval.start() || event.time_ns - tolerance_ns > *interval.end() {
                 let [earliest, latest] =

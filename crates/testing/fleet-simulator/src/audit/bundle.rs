@@ -1,7 +1,7 @@
 //! Audits an exported evidence bundle.
 
 use bytes::Bytes;
-use cbb_evidence::{Answer, DecodeOptions, EvidenceError, Executor, Interval, TimeBasis, TrustRoot, verify_bundle};
+use cbb_evidence::{Answer, DecodeOptions, EvidenceError, Executor, Interval, TrustRoot, verify_bundle};
 
 use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent};
 use super::coverage::{Coverage, MissingSpan};
@@ -49,7 +49,6 @@ fn audit_answer(context: AuditContext, answer: &Answer) -> Result<AuditResult, E
             payload: payloads.read(&event)?,
             interval_ns: to_range(event.interval()),
             proven_interval_ns: to_range(event.proven_interval()),
-            trusted_wall_time_ns: (event.time_basis() == TimeBasis::WallClock).then(|| event.wall_time()),
             is_context: event.is_context(),
             citations: citations.collect(),
         });

@@ -76,7 +76,6 @@ impl Fixture {
                 payload: Some(&self.payloads[robot_index][sequence as usize]),
                 interval_ns: time_ns - 5_000..=time_ns + 5_000,
                 proven_interval_ns: i64::MIN..=time_ns + SECOND,
-                trusted_wall_time_ns: None,
                 is_context: false,
                 citations: cited_robot
                     .map(|robot| ListedCitation { robot: Some(robot), sequence, status: "resolved" })

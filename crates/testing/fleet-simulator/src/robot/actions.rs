@@ -199,10 +199,10 @@ impl SimulatedRobot {
     pub(super) fn power_on(&mut self) -> Result<(), SimError> {
         let time_ns = self.world.clock.get_time_ns();
         self.clock.restart_monotonic_clock(time_ns);
-        // A boot that may end without an anchor is placed in time by its wall clock alone.
+        // The wrong wall clock of a boot that ends without an anchor is reported, and dates nothing.
         let is_wall_clock_wrong = self.clock.get_wall_error_ns(time_ns).abs()
             > self.world.plan.sites[self.site_index].get_clock_error_bound_ns();
-        self.world.truth.lock_robot(self.index).has_unreliable_time |= is_wall_clock_wrong && !self.is_link_up;
+        self.world.truth.lock_robot(self.index).has_wrong_wall_clock |= is_wall_clock_wrong && !self.is_link_up;
         self.start_boot()?;
         self.start_uploader();
         Ok(())

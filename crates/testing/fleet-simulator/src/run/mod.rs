@@ -239,7 +239,7 @@ async fn audit_findings(
 ) -> Result<AuditResult, SimError> {
     let deadline = Instant::now() + FINDING_TIMEOUT;
     loop {
-        let FindingList { findings } = world.client.get_json(FINDINGS_PATH).await?;
+        let FindingList { findings, .. } = world.client.get_json(FINDINGS_PATH).await?;
 
         let result = check_findings(&world.plan, &world.truth, &findings);
         if !result.violation_counts.contains_key(&Check::MissedFinding) || Instant::now() >= deadline {

@@ -78,6 +78,8 @@ pub struct RobotTruth {
     pub expected_findings: Vec<ExpectedFinding>,
     /// Whether its clocks exceeded what estimated intervals assume, so that only proven ones hold.
     pub has_unreliable_time: bool,
+    /// Whether it booted without a link and with a wall clock outside the site's error bound.
+    pub has_wrong_wall_clock: bool,
     /// Total size of its payloads.
     pub payload_bytes: u64,
 }
@@ -108,6 +110,7 @@ impl RobotTruth {
             boots: self.boots.iter().map(copy_boot).collect(),
             expected_findings: self.expected_findings.clone(),
             has_unreliable_time: self.has_unreliable_time,
+            has_wrong_wall_clock: self.has_wrong_wall_clock,
             ..Self::default()
         }
     }
@@ -126,7 +129,7 @@ impl RobotTruth {
 
     /// Returns whether a finding of `kind` about this robot is justified.
     pub fn expects_finding(&self, kind: FindingKind) -> bool {
-        kind == FindingKind::ClockAnomaly && self.has_unreliable_time
+        kind == FindingKind::ClockAnomaly && (self.has_unreliable_time || self.has_wrong_wall_clock)
             || self.expected_findings.iter().any(|expected| expected.kind == kind)
     }
 

@@ -3,11 +3,14 @@
 use cbb_evidence::{Redaction, Selection};
 use cbb_merkle::LogProofs;
 
+use crate::SECOND;
 use crate::at;
 use crate::bundle::{export_path, record_busy_pair, select_reader};
 use crate::incident::select_dock;
 use crate::recorder::{evaluate_all, export, export_answer, query, select, to_strings};
 use crate::robot::{Input, Robot};
+use crate::service::record_out_of_service;
+use crate::unanchored::{export_false_version_1_bundle, record_offline_boot};
 
 use super::Suite;
 
@@ -37,6 +40,17 @@ impl Suite {
         self.accept("radius-and-types", "A radius query with a type filter", 0, export(robots, selection));
         self.accept("excerpts", "Context entries as excerpts", 0, export(&record_busy_pair(20), select_reader()));
         self.accept("path", "A proof that one event happened before another", 0, export_path(robots));
+        let robots = [
+            record_offline_boot("rebooted", -15 * SECOND, Robot::boot),
+            record_offline_boot("restarted", -15 * SECOND, Robot::restart_agent),
+        ];
+        let description = "Offline boots with a slow wall clock, of which one shares its monotonic clock";
+        self.accept("unanchored", description, 0, export(&robots, select(29_000, 31_000)));
+        let description = "A version 1 bundle that claims coverage on a wall clock, which a verifier withdraws";
+        self.accept("wall-clock-version-1", description, 0, export_false_version_1_bundle());
+        let robots = [record_out_of_service("early", 30_000, None), record_out_of_service("retired", 0, Some(5000))];
+        let description = "Events from before an enrolment and from after a retirement";
+        self.accept("out-of-service", description, 0, export(&robots, select(9000, 16_000)));
         let irregular = evaluate_all(&record_irregular_fleet(), select(1500, 8000));
         let description =
             "A fork, an unclean restart, an overflow, an unsealed tail, a boot in 1970 and an offline boot";

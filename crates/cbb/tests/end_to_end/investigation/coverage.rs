@@ -1,0 +1,115 @@
+//! Answers that must not be silent about what they lack.
+
+use serde_json::json;
+
+use super::stitching::change_hash;
+use super::*;
+use crate::harness::{list_field, wait_until};
+use crate::robot_session::run_query;
+
+/// Makes the robot's next run behave as after a restart of its operating system.
+fn remove_clock_file(cluster: &TestCluster, robot: &str) {
+    std::fs::remove_file(cluster.get_path(robot).join("clock.toml")).unwrap();
+}
+
+#[tokio::test]
+async fn dates_offline_runs_by_the_anchors_of_earlier_and_later_runs() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let start = Timestamp::now();
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "before"})]).await;
+    record_with(&cluster, "cart", "", &[]).await;
+    // An anchor is stored in the background, so a brief run can end before that.
+    wait_until("an anchor is stored", async || {
+        record_with(&cluster, "cart", "", &[]).await;
+        std::fs::read_to_string(cluster.get_path("cart/clock.toml")).unwrap().contains("anchor").then_some(())
+    })
+    .await;
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "after"})]).await;
+    remove_clock_file(&cluster, "cart");
+    record_with(&cluster, "cart", "--offline", &[json!({"type": "alone"})]).await;
+    remove_clock_file(&cluster, "cart");
+    let answer = run_query(&cluster, &close_window(&cluster, start, &["cart"]).await).await;
+    assert_eq!(list_types(&answer["events"]), ["before", "after", "alone"]);
+    assert_eq!(list_field(&answer["events"], "time_basis"), ["estimated", "estimated", "unanchored"]);
+    assert_eq!((&answer["covered"], &answer["findings"]), (&json!(["cart"]), &json!([])));
+}
+
+#[tokio::test]
+async fn names_an_unanchored_boot_that_is_too_large_to_list() {
+    let cluster = start_with_robots("[query]\nmemory_mib = 16", &["cart"]).await;
+    let start = Timestamp::now();
+    let events = vec![json!({"type": "scan", "payload": "x".repeat(200)}); 60_000];
+    // Only the wall clock places the events after the window.
+    cluster.run("site update plant --clock-error-bound-ms 1").await.assert_success();
+    record_with(&cluster, "cart", "--offline", &events).await;
+    remove_clock_file(&cluster, "cart");
+    record_with(&cluster, "cart", "", &[]).await;
+    let selection = format!("--site plant --from {start} --to {start}");
+    let answer = run_query(&cluster, &selection).await;
+    assert!(!list_reasons(&answer).is_empty() && list_reasons(&answer).iter().all(|row| row == "cart time_unknown"));
+    // An export rounds outward to the log's leaves, which can span the whole boot.
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    let offline = cluster.run(&format!("query {OFFLINE} --format json")).await.parse_json();
+    assert_eq!(offline["covered"] == json!(["cart"]), offline["event_count"] == events.len());
+}
+
+#[tokio::test]
+async fn lists_what_a_robot_recorded_after_its_retirement() {
+    let cluster = start_with_robots("", &["cart", "tug"]).await;
+    for robot in ["cart", "tug"] {
+        record_event(&cluster, robot, json!({"type": "start"})).await;
+        cluster.run(&format!("robot retire {robot}")).await.assert_success();
+    }
+    let start = wait_until("the retirement has taken effect", async || {
+        let now = Timestamp::now();
+        let answer = run_query(&cluster, &format!("--site plant --from {now} --to {now} --robot tug")).await;
+        (answer["not_in_site"] == json!(["tug"])).then_some(now)
+    })
+    .await;
+    record_event(&cluster, "cart", json!({"type": "collision"})).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for source in [selection.as_str(), OFFLINE] {
+        let answer = cluster.run(&format!("query {source} --format json")).await.parse_json();
+        assert_eq!(list_types(&answer["events"]), ["collision"]);
+        assert_eq!((&answer["covered"], &answer["incomplete"]), (&json!(["cart"]), &json!([])));
+    }
+    let found = cluster.run(&format!("search {selection} --type collision --format json")).await.parse_json();
+    assert_eq!((list_types(&found["events"]), &found["possibly_incomplete"]), (vec!["collision".into()], &json!([])));
+}
+
+#[tokio::test]
+async fn names_a_type_that_no_event_has() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    record_event(&cluster, "cart", json!({"type": "brake"})).await;
+    let selection = close_window(&cluster, Timestamp::now(), &["cart"]).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    let commands =
+        ["query", "query --format csv", "search", "export --output typed.cbb"].map(|it| format!("{it} {selection}"));
+    for command in commands.into_iter().chain(["query", "search"].map(|it| format!("{it} {OFFLINE}"))) {
+        let output = cluster.run(&format!("{command} --type brkae")).await.assert_success();
+        assert!(output.stderr.contains(r#"unknown type "brkae""#), "{command}: {}", output.stderr);
+    }
+    let answer = run_query(&cluster, &format!("{selection} --type brake --type brkae")).await;
+    assert_eq!(answer["unknown_types"], json!(["brkae"]));
+}
+
+#[tokio::test]
+async fn lists_each_finding_once_and_says_that_their_limit_is_reached() {
+    let cluster = start_with_robots("", &["door", "cart"]).await;
+    let start = Timestamp::now();
+    let targets = record_with(&cluster, "door", "", &vec![json!({"type": "open"}); 1030]).await;
+    let cite = |receipt| json!({"type": "react", "citations": [change_hash(receipt).to_string()]});
+    record_with(&cluster, "cart", "", &Vec::from_iter(targets.iter().map(cite))).await;
+    let limits = wait_until("the limit is reached", async || {
+        Some(cluster.run("findings --format json").await.parse_json()["limits_reached"].take()).filter(Value::is_array)
+    })
+    .await;
+    assert_eq!(limits, json!([{"robot": "cart", "kind": "mismatch", "count": 1024}]));
+    assert!(cluster.run("findings").await.stderr.contains("further ones are omitted"));
+    let answer = run_query(&cluster, &format!("--site plant --from {start} --to {}", Timestamp::now())).await;
+    let findings = answer["findings"].as_array().unwrap();
+    let ids = Vec::from_iter(findings.iter().filter_map(|finding| finding["id"].as_str()));
+    assert_eq!(ids.len(), std::collections::BTreeSet::from_iter(&ids).len());
+    assert!(findings.iter().any(|finding| finding["detail"].as_str().unwrap().contains("limit of 1024")));
+}

@@ -1,0 +1,56 @@
+//! Carries what a boot knows about its monotonic clock to the next boot of the robot library.
+//!
+//! The file is a cache: without it, a boot that never connects only gets wider time bounds.
+
+use cbb_format::system::Anchor;
+use cbb_format::{ChainId, SealBody};
+use cbb_platform::Clock;
+use serde::{Deserialize, Serialize};
+
+use crate::RobotDirectory;
+
+const FILE_NAME: &str = "clock.toml";
+/// The stored anchor is replaced at this age, at which drift has widened its bounds by 60 ms.
+const MAX_ANCHOR_AGE_NS: u64 = 300 * cbb_format::NANOSECONDS_PER_SECOND as u64;
+
+/// The consecutive boots of one chain that read one monotonic clock.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct ClockFile {
+    clock_id: String,
+    chain: ChainId,
+    pub first_boot: u32,
+    last_boot: u32,
+    /// A recent anchor of one of these boots.
+    pub anchor: Option<Anchor>,
+}
+
+impl ClockFile {
+    /// Adds the boot of `head` to the stored boots, or replaces them if they read another clock.
+    /// Returns `None` if `clock` has no id.
+    pub fn add_boot(directory: &RobotDirectory, clock: &dyn Clock, head: &SealBody) -> Option<Self> {
+        let clock_id = clock.read_monotonic_clock_id()?;
+        let stored = directory.read_toml::<Self>(FILE_NAME).unwrap_or_default().filter(|stored| {
+            (&stored.clock_id, stored.chain, Some(stored.last_boot))
+                == (&clock_id, head.chain, head.boot.checked_sub(1))
+        });
+        let (first_boot, anchor) = stored.map_or((head.boot, None), |stored| (stored.first_boot, stored.anchor));
+        let file = Self { clock_id, chain: head.chain, first_boot, last_boot: head.boot, anchor };
+        file.write(directory);
+        Some(file)
+    }
+
+    /// Takes `anchor` if the stored one is old, and returns a copy to write in that case.
+    pub fn refresh_anchor(&mut self, anchor: Anchor) -> Option<Self> {
+        let get_age_ns = |stored: Anchor| anchor.reply_monotonic_time.saturating_sub(stored.reply_monotonic_time);
+        self.anchor.is_none_or(|stored| get_age_ns(stored) >= MAX_ANCHOR_AGE_NS).then(|| {
+            self.anchor = Some(anchor);
+            self.clone()
+        })
+    }
+
+    pub fn write(&self, directory: &RobotDirectory) {
+        if let Err(error) = directory.write_toml(FILE_NAME, self) {
+            tracing::warn!(%error, "the next boot cannot use this boot's time anchors");
+        }
+    }
+}
