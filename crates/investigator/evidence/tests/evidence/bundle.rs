@@ -73,7 +73,7 @@ fn rejects_a_file_of_empty_or_tiny_sections_before_it_lists_them_all() {
 fn presence_seals_end_with_an_earlier_seal_only_if_that_is_after_the_window() {
     let mut robot = Robot::start("cart");
     for second in 1..100 {
-        robot.record(at(second * 1000), Input::in_zone("move", "yard"));
+        robot.record(at(second * 1000), Input::in_zone("move", "aisle-9"));
         robot.anchor(at(second * 1000 + 1));
     }
     let find_seal = |second: i64| {
