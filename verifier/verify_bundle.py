@@ -2558,8 +2558,9 @@ def describe_coverage(report: Report) -> Iterator[Statement]:
     yield from state_count("missing", "unlocated", unlocated[True], text)
     text = "Robots that this version 1 bundle leaves out, without proof that they were outside the"
     yield from state_count("missing", "absence_unproven", unlocated[False], text + " selected area")
-    text = "Unselected robots whose entries are not in the bundle, and which the recorder states it"
-    yield from state_count("attested", "elsewhere_stored", by_seals_count, text + " holds in full")
+    text = "Robots elsewhere or unselected whose entries are not in the bundle, and which the "
+    text += "recorder states it holds in full"
+    yield from state_count("attested", "elsewhere_stored", by_seals_count, text)
     text = "The recorder holds nothing more for this selection: no other branch of a chain, and "
     yield Statement("attested", "absence", text + "nothing for a missing span.")
     text = "Order through robots outside the bundle follows their logical clocks, not hashes in "

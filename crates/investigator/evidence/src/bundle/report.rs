@@ -247,7 +247,7 @@ impl Report {
         add_count(
             attested,
             "elsewhere_stored",
-            "Unselected robots whose entries are not in the bundle, and which the recorder states it holds in full",
+            "Robots elsewhere or unselected whose entries are not in the bundle, and which the recorder states it holds in full",
             by_seals_count,
         );
         add(attested, "absence", "The recorder holds nothing more for this selection: no other branch of a chain, and nothing for a missing span.".to_owned());
