@@ -3,7 +3,7 @@
 import { renderAskPage } from "./ask/page.js";
 import { ApiError, getJson } from "./core/api.js";
 import { formatRoute, parseSelection, readRoute } from "./core/route.js";
-import { getToken, restoreToken, setToken } from "./core/session.js";
+import { getToken, listenForSignOut, restoreToken, setToken } from "./core/session.js";
 import { renderFleetPage } from "./fleet/page.js";
 import { renderIncidentPage } from "./incident/page.js";
 import { renderSignInPage } from "./sign-in.js";
@@ -77,4 +77,5 @@ function showRoute() {
 renderBanner(null);
 document.body.replaceChildren(banner, region.element, notificationElement);
 addEventListener("hashchange", showRoute);
+listenForSignOut(showRoute);
 showRoute();

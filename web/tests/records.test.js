@@ -1,7 +1,7 @@
 // How the page shows records that are late, forked, observed, binary or full of markup, and whom it refuses.
 
 import assert from "node:assert/strict";
-import { cpSync, readFileSync, writeFileSync } from "node:fs";
+import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
 
@@ -17,6 +17,7 @@ import {
   launchBrowser,
   listEventTypes,
   openPage,
+  readCanvasTexts,
   waitForText,
 } from "./support/browser.js";
 import { Workspace } from "./support/workspace.js";
@@ -115,9 +116,99 @@ describe("unusual records", () => {
       await clickButton(getRegion(page, "Events"), new RegExp(`^\\d ${type}`));
       await waitForText(page, `from the ${type}`);
     }
+    assert.equal(await getRegion(page, "Events").getByText("on a branch of a fork").count(), 2);
+    assert.equal((await downloadReport(page)).match(/on a branch of a fork/g)?.length, 2);
+    const filtered = await openSite(test, "forked", { type: "clone" });
+    await waitForText(getRegion(filtered, "Events"), "on a branch of a fork");
+    assert.match(Object.keys(await readCanvasTexts(getRegion(filtered, "Timeline"))).join("|"), /branch [12] of 2/);
     await page.goto(`${pageUrl}#/fleet?site=forked`);
     await page.getByRole("row", { name: /^original fork .* Yes, by its own signature/ }).waitFor();
     await page.getByRole("row", { name: /^original .*offline/ }).waitFor();
+  });
+
+  it("does not call the lanes of a revoked robot branches", async (test) => {
+    createSite("revoked", ["stolen"]);
+    workspace.recordEvents("stolen", [{ type: "before" }]);
+    workspace.runCommand(["robot", "revoke", "stolen", "--reason", "theft"]);
+    // A node that has not seen the revocation yet reports nothing.
+    while (!workspace.runCommand(["findings", "--robot", "stolen"]).includes("after_revocation")) {
+      workspace.recordEvents("stolen", [{ type: "after" }]);
+    }
+    const page = await openSite(test, "revoked");
+    await waitForText(page, "signed with a revoked key");
+    const texts = Object.keys(await readCanvasTexts(getRegion(page, "Timeline"))).join("|");
+    assert.match(texts, /revoked key/);
+    assert.doesNotMatch(texts, /branch|fork/);
+  });
+
+  it("claims no proof across a gap in the chain", async (test) => {
+    createSite("gap", ["lossy"]);
+    const [first, , third] = ["first", "lost", "third"].map(
+      (type) => `lossy:${workspace.recordEvents("lossy", [{ type }], "--offline")[0].sequence}`,
+    );
+    rmSync(workspace.getPath("lossy/spool/000000000002.journal"));
+    workspace.recordEvents("lossy", []);
+    const page = await openSite(test, "gap", { event: first, other: third });
+    await waitForText(page, "Earlier by sequence number only");
+    assert.doesNotMatch(await page.locator("main").innerText(), /Proven by hashes|Download this proof/i);
+  });
+
+  it("presents a robot's recording of its own topics as signed by that robot", async (test) => {
+    createSite("ros", ["rover"]);
+    const events = ["/scan", "/stop"].map((type) => ({ type, observed: true }));
+    const [scan, stop] = workspace.recordEvents("rover", events).map(({ sequence }) => `rover:${sequence}`);
+    const page = await openSite(test, "ros", { event: scan });
+    await waitForText(page, "rover signed this message");
+    assert.doesNotMatch(await page.locator("main").innerText(), /bridge|signed nothing/i);
+    assert.doesNotMatch(Object.keys(await readCanvasTexts(getRegion(page, "Timeline"))).join("|"), /bridge/);
+    assert.doesNotMatch(await downloadReport(page), /not signed by the vehicle/);
+    const comparison = await openSite(test, "ros", { event: scan, other: stop });
+    await waitForText(comparison, "Recording order proven by hashes");
+  });
+
+  it("reports no event once every key event is unpinned", async (test) => {
+    createSite("unpinned", ["camera"]);
+    const [face] = workspace.recordEvents("camera", [{ type: "face", payload: "a visitor", urgent: true }]);
+    const page = await openSite(test, "unpinned", { event: `camera:${face.sequence}` });
+    await waitForText(page, "a visitor");
+    await page.keyboard.press("p");
+    await page.waitForURL(/pin=/);
+    const report = await downloadReport(page);
+    assert.match(report, /The author chose none.*not listed here: 1/);
+    assert.doesNotMatch(report, /a visitor/);
+  });
+
+  it("shows the bounds of an uncertain clock error", async (test) => {
+    createSite("clocks", ["punctual"]);
+    workspace.recordEvents("punctual", []);
+    const page = await openPage(test, browser, `${pageUrl}#/fleet?site=clocks&token=${token}`);
+    await page.getByRole("row", { name: /^punctual .* within / }).waitFor();
+    await page.route("**/v1/robots/status?*", async (route) => {
+      const json = await (await route.fetch()).json();
+      json.robots[0].clock_error_bounds_ms = [1000, 9000];
+      await route.fulfill({ json });
+    });
+    await page.reload();
+    await page.getByRole("row", { name: /^punctual .* \+1 s to \+9 s/ }).waitFor();
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+
+  it("clears every tab at a sign-out, also one that had left the page", async (test) => {
+    createSite("tabs", ["scanner"]);
+    workspace.recordEvents("scanner", [{ type: "badge-read" }]);
+    const page = await openSite(test, "tabs");
+    await waitForText(page, "badge-read");
+    const [shown, departed] = [await page.context().newPage(), await page.context().newPage()];
+    for (const tab of [shown, departed]) {
+      await tab.goto(page.url().replace("#/incident?", `#/incident?token=${token}&`));
+      await waitForText(tab, "badge-read");
+    }
+    await departed.goto(`${pageUrl}health`);
+    await clickButton(page, "Sign out");
+    await waitForText(shown, "API token");
+    await departed.goBack();
+    await waitForText(departed, "API token");
+    for (const tab of [page, shown, departed]) assert.doesNotMatch(await tab.content(), /badge-read|scanner/);
   });
 
   it("never presents what a bridge observed as a vehicle's own citation", async (test) => {

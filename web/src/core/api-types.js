@@ -64,6 +64,7 @@
  * @property {boolean} saved
  * @property {boolean} [urgent]
  * @property {boolean} [observed]
+ * @property {boolean} [forked]
  * @property {boolean} [unsealed]
  * @property {boolean} [after_revocation]
  * @property {string} [source]

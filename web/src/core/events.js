@@ -16,7 +16,7 @@ import { estimateTime, formatRfc3339 } from "./time.js";
  */
 
 /** The bits of the timeline's `flags` column. */
-export const Flag = { URGENT: 1, CONTEXT: 2, OBSERVED: 4, UNSEALED: 8, AFTER_REVOCATION: 16, UNSAVED: 32 };
+export const Flag = { URGENT: 1, CONTEXT: 2, OBSERVED: 4, UNSEALED: 8, AFTER_REVOCATION: 16, UNSAVED: 32, FORKED: 64 };
 export const HASH_PREFIX_LENGTH = 8;
 
 const WINDOW_BEFORE_MS = 20_000;
@@ -29,11 +29,20 @@ export function formatReference({ robot, sequence, hash }) {
 }
 
 /**
+ * Whether a bridge observed `event` of a vehicle. Without a subject, a robot observed its own software.
+ * @param {EventRow} event
+ */
+export function isBridged(event) {
+  return Boolean(event.observed && event.subjects?.length);
+}
+
+/**
  * @param {EventRow} event
  * @returns {EventLabel}
  */
 export function labelEvent(event) {
-  const flags = [event.urgent, false, event.observed, event.unsealed, event.after_revocation, !event.saved];
+  const { urgent, observed, unsealed, after_revocation: isAfterRevocation, saved, forked } = event;
+  const flags = [urgent, false, observed, unsealed, isAfterRevocation, !saved, forked];
   return {
     reference: formatReference(event),
     robot: event.robot,
@@ -48,10 +57,11 @@ export function labelEvent(event) {
  * Returns what a reader must know before relying on an event.
  * @param {EventLabel} label
  */
-export function listQualifiers({ flags, robot }) {
+export function listQualifiers({ flags, robot, actor }) {
   return [
     { flag: Flag.URGENT, tone: "danger", text: "urgent" },
-    { flag: Flag.OBSERVED, tone: "warning", text: `observed by bridge ${robot}` },
+    { flag: Flag.FORKED, tone: "danger", text: "on a branch of a fork" },
+    { flag: actor === robot ? 0 : Flag.OBSERVED, tone: "warning", text: `observed by bridge ${robot}` },
     { flag: Flag.UNSEALED, tone: "warning", text: "salvaged, unsigned" },
     { flag: Flag.AFTER_REVOCATION, tone: "warning", text: "signed with a revoked key" },
     { flag: Flag.UNSAVED, tone: "warning", text: "on one replica only" },

@@ -37,6 +37,34 @@ export function formatOffset(offsetMs) {
   return `${offsetMs < 0 ? "−" : "+"}${formatDuration(offsetMs)}`;
 }
 
+/** A clock error is shown as one value if its bounds are within this share of that value. */
+const MAX_RELATIVE_UNCERTAINTY = 0.1;
+
+/**
+ * Returns the middle of the bounds of a clock's error, or `null` if they are too wide for one value.
+ * @param {[number, number]} bounds
+ */
+function findClockError([min, max]) {
+  const middle = (min + max) / 2;
+  return max - middle <= MAX_RELATIVE_UNCERTAINTY * Math.abs(middle) ? middle : null;
+}
+
+/** @param {[number, number]} bounds Of a wall clock minus the true time, in milliseconds. */
+export function formatClockError(bounds) {
+  const [error, [min, max]] = [findClockError(bounds), bounds];
+  if (error !== null) return formatOffset(error);
+  if (min <= 0 && max >= 0) return `within ${formatDuration(Math.max(-min, max))}`;
+  return `${formatOffset(min)} to ${formatOffset(max)}`;
+}
+
+/** @param {[number, number]} bounds Like those of `formatClockError`. */
+export function describeClockError(bounds) {
+  const [error, [min, max]] = [findClockError(bounds), bounds];
+  if (min <= 0 && max >= 0) return formatClockError(bounds);
+  const amount = error === null ? `at least ${formatDuration(max < 0 ? max : min)}` : formatDuration(error);
+  return `${amount} ${max < 0 ? "behind" : "ahead"}`;
+}
+
 /** @param {number} byteCount */
 export function formatBytes(byteCount) {
   return formatWithUnit(byteCount, BYTE_UNITS);

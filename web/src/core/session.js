@@ -2,16 +2,26 @@
 // shared link opens without another sign-in, and the token is never in persistent storage.
 
 const STORAGE_KEY = "cbb-token";
+/**
+ * Changes at each sign-out. A token is valid only with the value that it was stored with, so a tab
+ * that was suspended, discarded or on another site at that moment is signed out too.
+ */
+const EPOCH_KEY = "cbb-session-epoch";
 const REPLY_TIMEOUT_MS = 150;
 
 const channel = new BroadcastChannel("cbb-session");
 channel.addEventListener("message", ({ data }) => {
-  if (data.kind === "request" && getToken()) channel.postMessage({ kind: "reply", token: getToken() });
-  if (data.kind === "reply" && !getToken()) setToken(data.token);
-  if (data.kind === "sign-out") sessionStorage.removeItem(STORAGE_KEY);
+  const token = getToken();
+  if (data.kind === "request" && token) channel.postMessage({ kind: "reply", token, epoch: getEpoch() });
+  if (data.kind === "reply" && !token && data.epoch === getEpoch()) setToken(data.token);
 });
 
+function getEpoch() {
+  return localStorage.getItem(EPOCH_KEY) ?? "";
+}
+
 export function getToken() {
+  if (sessionStorage.getItem(EPOCH_KEY) !== getEpoch()) sessionStorage.removeItem(STORAGE_KEY);
   return sessionStorage.getItem(STORAGE_KEY);
 }
 
@@ -19,10 +29,17 @@ export function getToken() {
 export function setToken(token) {
   if (token === null) {
     sessionStorage.removeItem(STORAGE_KEY);
-    channel.postMessage({ kind: "sign-out" });
+    localStorage.setItem(EPOCH_KEY, String(Number(getEpoch()) + 1));
   } else {
     sessionStorage.setItem(STORAGE_KEY, token);
+    sessionStorage.setItem(EPOCH_KEY, getEpoch());
   }
+}
+
+/** @param {() => void} listener Is called when this tab learns that another has signed out. */
+export function listenForSignOut(listener) {
+  addEventListener("storage", ({ key }) => key === EPOCH_KEY && !getToken() && listener());
+  addEventListener("pageshow", ({ persisted }) => persisted && !getToken() && listener());
 }
 
 /** Asks the other tabs for the token, unless this tab has one. */

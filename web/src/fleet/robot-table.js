@@ -1,6 +1,6 @@
 // The fleet page's table, which can be filtered and sorted.
 
-import { formatBytes, formatCount, formatDuration, formatOffset } from "../core/format.js";
+import { formatBytes, formatClockError, formatCount, formatDuration } from "../core/format.js";
 import { createParameters, formatRoute, formatSelectionLink } from "../core/route.js";
 import { Store } from "../core/store.js";
 import { formatRfc3339, parseTime } from "../core/time.js";
@@ -17,6 +17,7 @@ import { renderState } from "../ui/widgets.js";
  * @property {number | null} backlog_events
  * @property {number | null} backlog_bytes
  * @property {number | null} clock_error_ms
+ * @property {[number, number] | null} clock_error_bounds_ms
  * @property {number} finding_count
  */
 
@@ -55,7 +56,7 @@ function renderRow(robot, { site, clock, now }) {
       robot.name,
     );
   };
-  const { backlog_events: eventCount, backlog_bytes: byteCount, clock_error_ms: clockError, connection } = robot;
+  const { backlog_events: eventCount, backlog_bytes: byteCount, clock_error_bounds_ms: clockError, connection } = robot;
   return tr(
     td({ class: "name" }, sealTime === null ? robot.name : renderLink(sealTime)),
     td(
@@ -72,7 +73,7 @@ function renderRow(robot, { site, clock, now }) {
         ? `${formatCount(eventCount, "event")}, ${formatBytes(byteCount ?? 0)}`
         : renderMuted(eventCount === 0 ? "none" : "unknown"),
     ),
-    td(clockError === null ? renderMuted("unknown") : formatOffset(clockError)),
+    td(clockError === null ? renderMuted("unknown") : formatClockError(clockError)),
     td(robot.finding_count > 0 ? span({ class: "badge warning" }, `▲ ${robot.finding_count}`) : renderMuted("none")),
   );
 }

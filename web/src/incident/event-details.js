@@ -1,10 +1,10 @@
 // Everything that is recorded about one event.
 
 import { postJson } from "../core/api.js";
-import { formatReference, labelEvent } from "../core/events.js";
-import { formatDuration } from "../core/format.js";
+import { formatReference, isBridged, labelEvent } from "../core/events.js";
+import { describeClockError } from "../core/format.js";
 import { CITATION_PROBLEMS, TIME_BASES } from "../core/terms.js";
-import { estimateTime, isBounded, parseTime } from "../core/time.js";
+import { isBounded, parseTime } from "../core/time.js";
 import { renderPayload } from "../payload/view.js";
 import { tags } from "../ui/dom.js";
 import { renderQualifiers } from "../ui/event-label.js";
@@ -41,8 +41,8 @@ function renderSummary({ store, clock }, event) {
   const { timeline } = store.state;
   const [earliest, latest, wallTime] = [event.earliest, event.latest, event.wall_time].map(parseTime);
   const formatTime = (/** @type {number} */ time) => clock.formatNear(time, timeline.origin);
-  const clockError = wallTime - estimateTime(event);
   const isClockWrong = (wallTime < earliest || wallTime > latest) && [earliest, latest].every(isBounded);
+  const clockError = describeClockError([wallTime - latest, wallTime - earliest]);
   const position =
     event.pose &&
     `x ${event.pose.x} m, y ${event.pose.y} m, heading ${Math.round((event.pose.heading * 180) / Math.PI)}°`;
@@ -56,6 +56,12 @@ function renderSummary({ store, clock }, event) {
       renderQualifiers(label),
     ),
     event.observed &&
+      !isBridged(event) &&
+      p(
+        { class: "hint" },
+        `${event.robot} signed this message as it received it, and the times are those of its receipt.`,
+      ),
+    isBridged(event) &&
       p(
         { class: "callout warning" },
         "A bridge observed this message and signed it. The vehicle signed nothing, and the times are the bridge's.",
@@ -66,13 +72,8 @@ function renderSummary({ store, clock }, event) {
         [`${formatTime(earliest)} – ${formatTime(latest)}`, div({ class: "hint" }, TIME_BASES[event.time_basis])],
       ],
       [
-        event.observed ? "Bridge's clock" : "Robot's clock",
-        [
-          formatTime(wallTime),
-          " ",
-          isClockWrong &&
-            span({ class: "badge" }, `${formatDuration(clockError)} ${clockError < 0 ? "behind" : "ahead"}`),
-        ],
+        isBridged(event) ? "Bridge's clock" : "Robot's clock",
+        [formatTime(wallTime), " ", isClockWrong && span({ class: "badge" }, clockError)],
       ],
       ["Where", [event.zone, position].filter(Boolean).join(" · ")],
       ["Concerns", event.subjects?.join(", ")],
@@ -107,7 +108,7 @@ function renderCitations(incident, event, targets) {
     );
   });
   const caveat = p({ class: "hint" }, "This is the bridge's inference, not a citation that the vehicle signed.");
-  return event.observed ? renderList("Matched by the bridge to", rows, caveat) : renderList("Reacted to", rows);
+  return isBridged(event) ? renderList("Matched by the bridge to", rows, caveat) : renderList("Reacted to", rows);
 }
 
 /**

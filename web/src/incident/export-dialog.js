@@ -80,7 +80,7 @@ export function renderExportButton(incident) {
     const contents = {
       title: title.value,
       note: note.value,
-      events: store.state.pins ? listKeyReferences(store.state) : [],
+      events: store.state.pins ? listKeyReferences(store.state) : null,
     };
     const response = await postRequest("report", { selection, contents });
     saveFile(await response.blob(), `${getBaseName(incident)}-report.zip`);

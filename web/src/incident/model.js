@@ -11,7 +11,15 @@ import { parseTime } from "../core/time.js";
  */
 
 /**
- * @typedef {{robot: string, chain: string, observed_subject: string | null, event_count: number}} LaneHeader
+ * @typedef {object} LaneHeader
+ * @property {string} robot
+ * @property {string} chain
+ * @property {string | null} observed_subject
+ * @property {[index: number, count: number] | null} fork_branch
+ * @property {number} event_count
+ */
+
+/**
  * @typedef {LaneHeader & {index: number, start: number, end: number, actor: string}} Lane
  * @typedef {[start: number, end: number]} TimeRange
  */

@@ -1,7 +1,7 @@
 // How two events are ordered, and the hash path that proves it.
 
 import { postJson, postRequest } from "../core/api.js";
-import { formatReference, labelEvent } from "../core/events.js";
+import { formatReference, isBridged, labelEvent } from "../core/events.js";
 import { formatDuration } from "../core/format.js";
 import { TIME_BASES } from "../core/terms.js";
 import { parseTime } from "../core/time.js";
@@ -20,6 +20,7 @@ import { saveBundle } from "./export-dialog.js";
  * @typedef {object} Relation
  * @property {"happened_before" | "happened_after" | "earlier_by_time" | "later_by_time" | "unknown"} relation
  * @property {string | null} time_basis
+ * @property {boolean} proven_by_hashes
  * @property {boolean} search_complete
  * @property {("start" | "citation" | "chain" | "chain_with_omissions")[]} edges
  * @property {EventRow[]} path
@@ -28,10 +29,11 @@ import { saveBundle } from "./export-dialog.js";
 const { code, div, h3, li, ol, p, section, span, strong, ul } = tags;
 
 /**
- * @param {Relation} relation
+ * @param {Relation} response
  * @param {EventRow[]} pair The earlier event first, if either is.
  */
-function renderVerdict({ relation, path, time_basis: timeBasis, search_complete: isSearchComplete }, pair) {
+function renderVerdict(response, pair) {
+  const { relation, path, time_basis: timeBasis, search_complete: isSearchComplete } = response;
   const [earlier, later] = pair.map((event) => [strong(event.type), " of ", span(labelEvent(event).actor)]);
   /** @type {[tone: string, title: string, sentence: (string | (string | HTMLElement)[])[], basis: string]} */
   let verdict = [
@@ -40,12 +42,26 @@ function renderVerdict({ relation, path, time_basis: timeBasis, search_complete:
     ["Either ", earlier, " or ", later, " may have come first."],
     "Neither a hash path nor their time bounds decide it.",
   ];
-  if (path.some((event) => event.observed)) {
+  if (path.length > 0 && !response.proven_by_hashes) {
+    verdict = [
+      "warning",
+      "Earlier by sequence number only",
+      [earlier, " was recorded before ", later, "."],
+      "Entries on the path are missing or were not read, so hashes do not prove it. The gap could hide a fork.",
+    ];
+  } else if (path.some(isBridged)) {
     verdict = [
       "warning",
       "Recorded before, by a bridge",
       [earlier, " was recorded before ", later, "."],
       "The hashes prove the order in which a bridge observed messages. The vehicles signed none of the observed steps.",
+    ];
+  } else if (path.some((event) => event.observed)) {
+    verdict = [
+      "success",
+      "✓ Recording order proven by hashes",
+      [earlier, " was recorded before ", later, "."],
+      "This depends on no clock. Observed messages can have been sent in another order than they were recorded in.",
     ];
   } else if (path.length > 0) {
     verdict = [
@@ -83,11 +99,11 @@ function renderPath(incident, { path, edges }) {
     const descriptions = {
       start: null,
       citation: [
-        event.observed ? "matched by the bridge to hash " : "cited by hash ",
+        isBridged(event) ? "matched by the bridge to hash " : "cited by hash ",
         code(previous.hash.slice(0, 16)),
       ],
       chain: `same chain, entry ${previous.sequence} to ${event.sequence}`,
-      chain_with_omissions: "same chain, by sequence number; the entries between were not read",
+      chain_with_omissions: "same chain, by sequence number; the entries between are missing or were not read",
     };
     const description = descriptions[edges[index]];
     return [description && li({ class: "path-edge" }, description), renderRow(labelEvent(event))];
@@ -124,9 +140,9 @@ export async function renderRelation(incident, references, signal) {
         ),
     ),
     section(
-      h3("Hash path"),
+      h3(relation.proven_by_hashes ? "Hash path" : "Path"),
       renderPath(incident, relation),
-      !incident.bundleName && renderActionButton("Download this proof", downloadProof),
+      !incident.bundleName && relation.proven_by_hashes && renderActionButton("Download this proof", downloadProof),
     ),
   ];
 }

@@ -1,7 +1,7 @@
 // Each row's name, events, uncertainty and missing spans. The work is bounded by the visible pixels,
 // not by the number of events.
 
-import { formatDuration, formatOffset } from "../core/format.js";
+import { describeClockError, formatClockError } from "../core/format.js";
 import { findLowerBound } from "../core/math.js";
 import { MISSING_REASONS } from "../core/terms.js";
 import { LABEL_WIDTH } from "./layout.js";
@@ -19,13 +19,15 @@ const MAX_BAR_HEIGHT = 13;
 const HATCH_SPACING_PX = 8;
 
 /**
- * Returns the wall clock's error in the middle of `lane`.
+ * Returns the bounds of the wall clock's error in the middle of `lane`.
  * @param {TimelineLayout} layout
  * @param {Lane} lane
+ * @returns {[number, number]}
  */
 function getClockError({ state: { timeline } }, lane) {
   const index = (lane.start + lane.end) >>> 1;
-  return timeline.times.robot[index] - timeline.times.causal[index];
+  const offset = timeline.times.robot[index] - timeline.times.causal[index];
+  return [offset - timeline.latestOffsets[index], offset - timeline.earliestOffsets[index]];
 }
 
 /**
@@ -121,8 +123,8 @@ export function paintLane(layout, row) {
   else paintTicks(layout, indexes.subarray(start, end), y);
 
   const clockError = getClockError(layout, lane);
-  if (axis === "robot" && start === end && Math.abs(clockError) > range[1] - range[0]) {
-    const text = `Out of view: its clock is ${formatDuration(clockError)} ${clockError < 0 ? "behind" : "ahead"}`;
+  if (axis === "robot" && start === end && Math.abs(clockError[0] + clockError[1]) / 2 > range[1] - range[0]) {
+    const text = `Out of view: its clock is ${describeClockError(clockError)}`;
     surface.drawText(text, [LABEL_WIDTH + 8, y], { color: "danger" });
   }
 }
@@ -139,7 +141,7 @@ export function paintRowNames(layout, rows) {
     const y = row.note ? layout.getTop(row) + row.height / 2 - 6 : layout.getBaseline(row);
     const isSelected = layout.selectedEvents.some((index) => layout.getRow(index) === row);
     const isIncomplete = row.missingSpans.length > 0;
-    const clockError = state.axis === "robot" && row.lane ? formatOffset(getClockError(layout, row.lane)) : "";
+    const clockError = state.axis === "robot" && row.lane ? formatClockError(getClockError(layout, row.lane)) : "";
     const suffix = `${isIncomplete ? "▲ " : ""}${clockError || (row.isPartial ? "partial" : "")}`.trim();
     const maxWidth = LABEL_WIDTH - 26 - surface.measureText(suffix, {}).width;
     const color = isSelected ? "accent" : row.hasKeyEvent ? "text" : "muted";
@@ -151,6 +153,7 @@ export function paintRowNames(layout, rows) {
     });
     if (suffix)
       surface.drawText(suffix, [LABEL_WIDTH - 8, y], { color: isIncomplete ? "warning" : "muted", align: "right" });
-    if (row.note) surface.drawText(row.note, [12, y + 13], { color: "warning", size: 10.5 });
+    if (row.note)
+      surface.drawText(row.note, [12, y + 13], { color: "warning", size: 10.5, maxWidth: LABEL_WIDTH - 16 });
   }
 }

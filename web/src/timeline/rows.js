@@ -1,4 +1,4 @@
-// The rows of the timeline: one per lane, and one per incomplete robot that has no event.
+// The rows of the timeline: one per lane, and one per selected or incomplete robot that has no event.
 
 import { Flag } from "../core/events.js";
 import { listKeyEvents } from "../incident/state.js";
@@ -33,16 +33,15 @@ const PLAIN_ROW_HEIGHT = 18;
  */
 function describeLane(timeline, lane, robotLanes) {
   const flags = timeline.flags[lane.start];
-  const branches = robotLanes.filter((other) => other.observed_subject === lane.observed_subject);
-  const isOneChain = branches.every((other) => other.chain === lane.chain);
+  const isForked = timeline.flags[lane.end - 1] & Flag.FORKED;
   const notes = [
-    flags & Flag.OBSERVED && "observed by a bridge",
+    lane.fork_branch ? `branch ${lane.fork_branch[0] + 1} of ${lane.fork_branch[1]}` : isForked && "forked",
+    lane.observed_subject !== null && "observed by a bridge",
     flags & Flag.UNSEALED && "salvaged, unsigned",
     flags & Flag.AFTER_REVOCATION && "revoked key",
-    branches.length > 1 &&
-      (isOneChain ? `branch ${branches.indexOf(lane) + 1} of ${branches.length}` : `chain ${lane.chain.slice(0, 8)}`),
+    robotLanes.some((other) => other.chain !== lane.chain) && `chain ${lane.chain.slice(0, 8)}`,
   ];
-  return notes.find(Boolean) || null;
+  return notes.filter(Boolean).join(", ") || null;
 }
 
 /**
@@ -63,9 +62,9 @@ export function arrangeRows(state) {
     isPartial: !selectedRobots.has(lane.robot),
     missingSpans: spansByRobot.get(lane.robot) ?? [],
   }));
-  const silentRows = [...spansByRobot]
-    .filter(([robot]) => !lanesByRobot.has(robot))
-    .map(([name, missingSpans]) => ({ name, note: null, lane: null, isPartial: false, missingSpans }));
+  const silentRows = [...new Set([...spansByRobot.keys(), ...selectedRobots])]
+    .filter((robot) => !lanesByRobot.has(robot))
+    .map((name) => ({ name, note: null, lane: null, isPartial: false, missingSpans: spansByRobot.get(name) ?? [] }));
   const getRank = (/** @type {Pick<Row, "name" | "missingSpans" | "isPartial">} */ row) => {
     const keyIndex = keyLanes.findIndex((lane) => lane.actor === row.name);
     return keyIndex >= 0

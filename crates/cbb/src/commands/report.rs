@@ -35,7 +35,7 @@ pub struct Arguments {
     note: String,
     /// A key event; may repeat [default: urgent events, their causes and rare events]
     #[arg(long = "event", value_name = "ROBOT:SEQUENCE[@HASH]")]
-    events: Vec<String>,
+    events: Option<Vec<String>>,
 }
 
 /// The files that a report or the page is made from.

@@ -13,7 +13,8 @@ use crate::robot_session::run_query;
 /// Everything that `depot` must keep to itself has one of these: its name, or a payload as text or Base64.
 const MARKERS: [&str; 3] = ["depot", "secret", "c2VjcmV0"];
 
-/// `leaver` moved from `plant` to `depot`, and `comer` the other way. `cart` cites `lift`, which cites `crane`.
+/// `leaver` moved from `plant` to `depot`, and `comer` and `idler` the other way.
+/// `cart` cites `lift`, which cites `crane`.
 struct TwoSites {
     cluster: TestCluster,
     token: String,
@@ -32,7 +33,7 @@ impl TwoSites {
     async fn start() -> Self {
         let (cluster, start) = (TestCluster::start().await, Timestamp::now());
         cluster.run("site create depot").await.assert_success();
-        for (site, robots) in [("plant", &["cart", "leaver"][..]), ("depot", &["lift", "crane", "comer"])] {
+        for (site, robots) in [("plant", &["cart", "leaver"][..]), ("depot", &["lift", "crane", "comer", "idler"])] {
             for robot in robots {
                 cluster.run(&format!("robot enroll {robot} --site {site} --robot-dir {robot}")).await.assert_success();
             }
@@ -41,7 +42,9 @@ impl TwoSites {
         let create_stop = |event_type: &str| json!({"type": event_type, "payload": "public", "urgent": true});
         record_event(&cluster, "leaver", create_stop("early-stop")).await;
         let before = record_with(&cluster, "comer", "", &vec![create_secret("depot-before"); 3]).await.remove(0);
+        record_event(&cluster, "idler", json!({"type": "park", "zone": "depot-bay"})).await;
         separate_events().await;
+        cluster.run("robot move idler --site plant").await.assert_success();
         cluster.run("robot move leaver --site depot").await.assert_success();
         cluster.run("robot move comer --site plant").await.assert_success();
         separate_events().await;
@@ -104,7 +107,7 @@ impl TwoSites {
         let (mut text, mut payloads) = (String::new(), answer.payload_reader());
         for event in answer.loaded_events() {
             text += &String::from_utf8_lossy(payloads.read(&event).unwrap().unwrap_or_default());
-            if !["leaver", "comer"].contains(&event.robot()) {
+            if !["leaver", "comer", "idler"].contains(&event.robot()) {
                 text += &format!("{} {:?}", event.event_type(), event.robot_record());
             }
         }
@@ -119,7 +122,10 @@ impl TwoSites {
         }
         let mut selection = self.selection.clone();
         selection["include_system"] = json!(true);
+        let mut robot_selection = selection.clone();
+        robot_selection["robots"] = json!(["leaver", "comer"]);
         let mut bodies = vec![
+            json!({"selection": robot_selection}),
             json!({"selection": self.selection}),
             json!({"selection": selection}),
             json!({"selection": selection, "urgent": true, "newest_first": true}),
@@ -211,7 +217,7 @@ async fn findings_and_audit_entries_belong_to_the_site_of_their_time() {
 
     cluster.run(&format!("explain {}", references[4])).await.assert_success();
     for (action, expected_counts) in
-        [("explain", [0, 1]), ("finding.read_evidence", [0, 1]), ("robot.move", [2, 2]), ("token.create", [2, 1])]
+        [("explain", [0, 1]), ("finding.read_evidence", [0, 1]), ("robot.move", [3, 3]), ("token.create", [2, 1])]
     {
         for (config, expected_count) in ["local", "depot"].into_iter().zip(expected_counts) {
             let list = cluster.run(&format!("audit --action {action} --format json --config {config}.toml")).await;

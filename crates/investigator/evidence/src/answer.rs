@@ -26,7 +26,7 @@ pub struct Answer {
     loaded: Vec<EventId>,
     /// The listed entries, in causal order.
     listed: Vec<EventId>,
-    summary: AnswerSummary,
+    pub(crate) summary: AnswerSummary,
     /// For each robot: whether a bundle holds it as excerpts. Computed at the first export.
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
     /// One element per lane.

@@ -171,6 +171,21 @@ impl<'a> Event<'a> {
         self.branch.class == StreamClass::Unsealed
     }
 
+    /// Whether the entry's chain has forked at or before it, so that another history conflicts with it.
+    pub fn is_forked(&self) -> bool {
+        let DecodedRobot { record, branches, .. } = self.robot;
+        let known = record.defects.iter().filter(|it| it.reason == crate::Reason::Fork && it.chain == self.chain());
+        let loaded = (branches.len() > 1).then(|| self.robot.find_fork(self.chain())).flatten();
+        known.map(|defect| defect.first_sequence).chain(loaded).any(|sequence| sequence <= self.sequence())
+    }
+
+    /// For a sealed entry of a chain with several loaded branches: the index of its branch, and their number.
+    pub fn fork_branch(&self) -> Option<[usize; 2]> {
+        let branches = Vec::from_iter(self.robot.list_sealed_branches(self.chain()));
+        let index = branches.iter().position(|&branch| std::ptr::eq(branch, self.branch))?;
+        (branches.len() > 1).then_some([index, branches.len()])
+    }
+
     /// Whether the entry was sealed with a revoked key.
     pub fn is_after_revocation(&self) -> bool {
         let is_affected = |defect: &crate::DefectRecord| {

@@ -89,7 +89,8 @@ impl<'a> EventWriter<'a> {
         output.extend_from_slice(b",\"wall_time\":");
         self.wall_time_writers[event.id().lane as usize].write(entry.header.wall_time, output);
 
-        let flags: [(bool, &[u8]); 6] = [
+        let flags: [(bool, &[u8]); 7] = [
+            (event.is_forked(), b",\"forked\":true"),
             (event.is_unsealed(), b",\"unsealed\":true"),
             (event.is_after_revocation(), b",\"after_revocation\":true"),
             (entry.header.flags.urgent, b",\"urgent\":true"),

@@ -88,6 +88,7 @@ impl SiteScope {
         robots.iter_mut().for_each(|robot| self.restrict_record(robot));
         let mut answer = assemble(header, robots)?;
         self.restrict_entries(&mut answer);
+        self.restrict_last_zones(&mut answer);
         Ok(answer)
     }
 
@@ -116,6 +117,23 @@ impl SiteScope {
                 entries
                     .any(|(it, time)| sequences.contains(&it.sequence) && self.overlaps(&robot.record, time.interval))
             })
+    }
+
+    /// Removes the last zone of a robot that has recorded nothing since it moved into the scope.
+    fn restrict_last_zones(&self, answer: &mut Answer) {
+        for span in &mut answer.summary.incomplete {
+            let Ok(index) = answer.robots.binary_search_by(|robot| robot.record.name.cmp(&span.robot)) else {
+                continue;
+            };
+            let DecodedRobot { record, branches, .. } = &answer.robots[index];
+            let intervals = branches.iter().flat_map(|branch| &branch.timeline.times).map(|time| time.interval);
+            let last = intervals.filter(|interval| interval.earliest <= span.from).max();
+            if !self.covers(record, Interval::new(i64::MIN, span.from))
+                && !last.is_some_and(|it| self.overlaps(record, it))
+            {
+                span.last_zone = None;
+            }
+        }
     }
 
     fn restrict_entries(&self, answer: &mut Answer) {

@@ -34,6 +34,8 @@ struct Lane<'a> {
     robot: &'a str,
     chain: ChainId,
     observed_subject: Option<&'a str>,
+    /// For a branch of a fork: its index, and the number of loaded branches.
+    fork_branch: Option<[usize; 2]>,
     event_count: usize,
 }
 
@@ -98,6 +100,7 @@ impl Columns {
             event.is_unsealed(),
             event.is_after_revocation(),
             !event.is_saved(),
+            event.is_forked(),
         ];
         self.flags.push(flags.iter().rev().fold(0, |bits, &is_set| bits << 1 | u8::from(is_set)));
     }
@@ -153,7 +156,13 @@ pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
     let lanes = lanes.iter().map(|(key, ids)| {
         let event = answer.get_event_by_id(ids[0]);
         let (robot, chain) = (event.robot(), event.chain());
-        Lane { robot, chain, observed_subject: key.observed_subject, event_count: ids.len() }
+        Lane {
+            robot,
+            chain,
+            observed_subject: key.observed_subject,
+            fork_branch: event.fork_branch(),
+            event_count: ids.len(),
+        }
     });
     let header = Header {
         summary: answer.get_summary(),

@@ -173,7 +173,7 @@ impl Question {
                     return Err(QueryError::OutsideScope);
                 }
                 let is_doubtful = relation.path.iter().any(|step| {
-                    step.edge == EdgeKind::ChainWithOmissions && is_forked(answer, answer.get_event_by_id(step.node))
+                    step.edge == EdgeKind::ChainWithOmissions && answer.get_event_by_id(step.node).is_forked()
                 });
                 if is_doubtful {
                     (relation.kind, relation.path) = (RelationKind::Unknown, Vec::new());
@@ -191,14 +191,6 @@ impl Question {
             }
         }
     }
-}
-
-/// Whether sequence numbers alone do not order the entries of the chain of `event`.
-fn is_forked(answer: &Answer, event: Event<'_>) -> bool {
-    let mut defects = answer.get_robots().iter().flat_map(|robot| &robot.get_record().defects);
-    defects.any(|defect| {
-        defect.reason == Reason::Fork && defect.chain == event.chain() && defect.first_sequence <= event.sequence()
-    })
 }
 
 /// Returns `event`, the entries that it cites and its latest `limit` ancestors, and whether it has more.

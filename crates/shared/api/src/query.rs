@@ -252,6 +252,9 @@ pub struct EventRow {
     /// Whether the entry was sealed with a revoked key.
     #[serde(default)]
     pub after_revocation: bool,
+    /// Whether its chain has forked at or before it.
+    #[serde(default)]
+    pub forked: bool,
     /// Whether a bridge observed the event and matched its citations. Its subject signed neither.
     #[serde(default)]
     pub observed: bool,

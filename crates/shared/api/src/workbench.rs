@@ -51,8 +51,8 @@ pub struct ReportContents {
     pub title: String,
     /// The author's own account.
     pub note: String,
-    /// The key events, as `ROBOT:SEQUENCE[@HASH]`; by default urgent and rare ones.
-    pub events: Vec<String>,
+    /// The key events, as `ROBOT:SEQUENCE[@HASH]`; if absent, urgent and rare ones.
+    pub events: Option<Vec<String>>,
 }
 
 /// Asks for a printable report together with the bundle that it describes.
@@ -99,8 +99,10 @@ pub struct RobotStatus {
     pub backlog_events: Option<u64>,
     /// The size of that backlog.
     pub backlog_bytes: Option<u64>,
-    /// Its wall clock minus the true time at that seal; `null` if that boot had no time anchor.
+    /// The error that its wall clock certainly had at that seal: the value in `clock_error_bounds_ms` nearest to 0.
     pub clock_error_ms: Option<f64>,
+    /// The bounds of its wall clock minus the true time at that seal; `null` if that boot had no time anchor.
+    pub clock_error_bounds_ms: Option<[f64; 2]>,
     /// The number of findings that concern it.
     pub finding_count: usize,
 }

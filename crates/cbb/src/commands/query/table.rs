@@ -141,6 +141,7 @@ fn list_notes(event: &EventRow) -> Vec<String> {
     let flags = [
         (event.context, "context"),
         (!event.saved, "not saved"),
+        (event.forked, "forked"),
         (event.unsealed, "unsealed"),
         (event.after_revocation, "after revocation"),
         (event.observed, "observed"),

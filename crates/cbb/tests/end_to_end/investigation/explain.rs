@@ -69,6 +69,22 @@ async fn claims_no_order_for_a_citation_that_does_not_match() {
 }
 
 #[tokio::test]
+async fn claims_no_hash_path_across_missing_entries() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let mut references = Vec::new();
+    for event_type in ["first", "lost", "third"] {
+        let receipt = record_with(&cluster, "cart", "--offline", &[json!({"type": event_type})]).await.remove(0);
+        references.push(format!("cart:{}", receipt["sequence"]));
+    }
+    std::fs::remove_file(cluster.get_path("cart/spool/000000000002.journal")).unwrap();
+    record_with(&cluster, "cart", "", &[]).await;
+    let pair = format!("{} {}", references[0], references[2]);
+    assert_eq!(explain(&cluster, &pair).await["proven_by_hashes"], false);
+    let text = cluster.run(&format!("explain {pair}")).await.assert_success().stdout;
+    assert!(text.contains("hashes do not prove it") && !text.contains("hash path"), "{text}");
+}
+
+#[tokio::test]
 async fn asks_for_the_hash_when_two_chains_have_the_sequence() {
     let cluster = start_with_robots("", &["cart"]).await;
     let old = record_with(&cluster, "cart", "", &vec![json!({"type": "old"}); 10]).await;

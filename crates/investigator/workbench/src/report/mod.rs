@@ -32,8 +32,8 @@ pub struct IncidentReport<'a> {
     pub title: &'a str,
     /// The author's own account, which the report marks as not being evidence.
     pub note: &'a str,
-    /// The events to show; empty for the suggested ones.
-    pub key_events: BTreeSet<EventId>,
+    /// The events to show; `None` for the suggested ones.
+    pub key_events: Option<BTreeSet<EventId>>,
     /// The site's map as GeoJSON.
     pub map: Option<&'a serde_json::Value>,
 }
@@ -44,9 +44,9 @@ impl IncidentReport<'_> {
         let answer = &self.bundle.answer;
         let summary = answer.get_summary();
         let (clock, graph) = (SiteClock::new(&summary.time_zone), Graph::new(answer));
-        let events: Vec<Event<'_>> = match self.key_events.is_empty() {
-            true => suggest_key_events(&graph),
-            false => graph.sort_events(self.key_events.iter().copied()),
+        let events: Vec<Event<'_>> = match &self.key_events {
+            None => suggest_key_events(&graph),
+            Some(ids) => graph.sort_events(ids.iter().copied()),
         };
         let is_listed = |event: &Event<'_>| events.iter().any(|listed| listed.id() == event.id());
         let other_urgent_count = answer.events().filter(|event| event.is_urgent() && !is_listed(event)).count();
@@ -78,19 +78,22 @@ impl IncidentReport<'_> {
                     }
                     h2 { "Key events" }
                     @if events.is_empty() {
-                        p { "No event is urgent or of a rare type, and the author chose none." }
+                        p {
+                            @if self.key_events.is_none() { "No event is urgent or of a rare type." }
+                            @else { "The author chose none." }
+                        }
                     } @else {
                         p {
-                            @if self.key_events.is_empty() { "Urgent events, their causes and rare events" }
+                            @if self.key_events.is_none() { "Urgent events, their causes and rare events" }
                             @else { "The events that the author chose" }
                             ", in causal order. Only a chain or a citation proves that one came after another; "
                             "position in this list does not."
                         }
                         (sections::render_events(answer, &events, &clock)?)
-                        @if other_urgent_count > 0 {
-                            p.verdict.warning { "▲ Further urgent events in the bundle, not listed here: " (other_urgent_count) "." }
-                        }
                         (order_figure::render_figures(&events, &graph, &clock))
+                    }
+                    @if other_urgent_count > 0 {
+                        p.verdict.warning { "▲ Further urgent events in the bundle, not listed here: " (other_urgent_count) "." }
                     }
                     (map_figure::render_figure(&graph, &events, self.map))
                     (sections::render_conclusions(self.bundle))

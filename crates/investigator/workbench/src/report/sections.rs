@@ -7,6 +7,7 @@ use maud::{Markup, html};
 
 use super::IncidentReport;
 use super::text::{SiteClock, Untrusted, name_actor, quote_argument};
+use crate::lanes::get_observed_subject;
 
 const MAX_PAYLOAD_CHARACTERS: usize = 300;
 const MAX_HEX_BYTES: usize = 48;
@@ -113,7 +114,11 @@ pub fn render_events(answer: &Answer, events: &[Event<'_>], clock: &SiteClock) -
 fn list_labels(event: &Event<'_>) -> impl Iterator<Item = String> {
     let labels = [
         (event.is_urgent(), "urgent".to_owned()),
-        (event.header().flags.observed, format!("observed by bridge {}, not signed by the vehicle", event.robot())),
+        (
+            get_observed_subject(event).is_some(),
+            format!("observed by bridge {}, not signed by the vehicle", event.robot()),
+        ),
+        (event.is_forked(), "on a branch of a fork".to_owned()),
         (event.is_context(), "outside the selection".to_owned()),
         (event.is_unsealed(), "salvaged without a signature".to_owned()),
         (event.is_after_revocation(), "signed with a revoked key".to_owned()),
@@ -126,7 +131,7 @@ fn render_citations(event: &Event<'_>, events: &[Event<'_>]) -> Markup {
     html! {
         @for citation in event.citations() {
             div {
-                @if event.header().flags.observed { "Matched by the bridge to " } @else { "Cites " }
+                @if get_observed_subject(event).is_some() { "Matched by the bridge to " } @else { "Cites " }
                 @if let Some(index) = events.iter().position(|other| Some(other.id()) == citation.target) {
                     "event " (index + 1) ", " (Untrusted(events[index].event_type()))
                 } @else {

@@ -43,7 +43,7 @@ pub fn describe_verification(bundle: &VerifiedBundle) -> Verification {
 
 fn validate_contents(contents: &ReportContents) -> Result<(), QueryError> {
     let limits = [
-        ("key events", contents.events.len(), MAX_REPORT_EVENTS),
+        ("key events", contents.events.as_ref().map_or(0, Vec::len), MAX_REPORT_EVENTS),
         ("bytes of title and note", contents.title.len() + contents.note.len(), MAX_REPORT_TEXT_BYTES),
     ];
     match limits.into_iter().find(|(_, count, limit)| count > limit) {
@@ -64,7 +64,8 @@ pub fn convert_report<'a>(
 ) -> Result<IncidentReport<'a>, QueryError> {
     validate_contents(contents)?;
     let resolve = |text: &String| Ok(text.parse::<EventReference>()?.resolve(&bundle.answer)?.id());
-    let key_events = contents.events.iter().map(resolve).collect::<Result<_, QueryError>>()?;
+    let key_events =
+        contents.events.as_ref().map(|it| it.iter().map(resolve).collect::<Result<_, QueryError>>()).transpose()?;
     let (title, note) = (&contents.title, &contents.note);
     Ok(IncidentReport { bundle, bundle_bytes, bundle_name, title, note, key_events, map })
 }

@@ -22,7 +22,7 @@ const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct LastSeal {
     time: i64,
-    clock_error_ns: Option<i64>,
+    clock_error_bounds_ns: Option<[i64; 2]>,
 }
 
 /// One replica's view of one robot.
@@ -69,7 +69,8 @@ async fn find_last_seal(node: &Node, robot: RobotId) -> Result<Option<LastSeal>,
             let estimate = summary.time_estimate.map(|interval| interval.earliest.midpoint(interval.latest));
             LastSeal {
                 time: estimate.map_or(summary.received_at, |time| time.min(summary.received_at)),
-                clock_error_ns: estimate.map(|time| summary.last.wall_time.saturating_sub(time)),
+                clock_error_bounds_ns: (summary.time_estimate)
+                    .map(|it| [it.latest, it.earliest].map(|time| summary.last.wall_time.saturating_sub(time))),
             }
         }));
     }
@@ -109,6 +110,8 @@ fn list_replicas(state: &ControlState, robot: &Robot) -> impl Iterator<Item = No
 fn merge_views(state: &ControlState, robot: &Robot, scope: &SiteScope, views: &[RobotView]) -> RobotStatus {
     let backlog = views.iter().filter_map(|view| view.backlog).max();
     let last_seal = views.iter().filter_map(|view| view.last_seal).max();
+    let bounds_ms =
+        last_seal.and_then(|seal| seal.clock_error_bounds_ns).map(|bounds| bounds.map(|it| it as f64 / 1e6));
     let connection = match backlog {
         Some(_) => "online",
         None if views.len() == list_replicas(state, robot).count() => "offline",
@@ -120,7 +123,8 @@ fn merge_views(state: &ControlState, robot: &Robot, scope: &SiteScope, views: &[
         last_seal: last_seal.map(|seal| format_time(seal.time)),
         backlog_events: backlog.map(|(event_count, _)| event_count),
         backlog_bytes: backlog.map(|(_, byte_count)| byte_count),
-        clock_error_ms: last_seal.and_then(|seal| seal.clock_error_ns).map(|error_ns| error_ns as f64 / 1e6),
+        clock_error_ms: bounds_ms.map(|[min, max]| min.max(0.0).min(max)),
+        clock_error_bounds_ms: bounds_ms,
         finding_count: state
             .findings
             .iter_robot(robot.id)
