@@ -81,3 +81,14 @@ markers hid each other, so numbered markers are now moved apart, in order.
 - The suggested key events stopped at eight urgent ones without saying that there were more.
 - A robot that was only cited looked like one that had recorded almost nothing. Its lane is now marked `partial`.
 - The arrow to a fork's branch was never drawn, because a fork starts at a boot entry, which is not listed.
+
+## Claims that the page made without evidence
+
+Each came from deriving a statement from a proxy. A path meant "proven by hashes", also across a hole; the response now
+has `proven_by_hashes`. A second lane of a chain meant a fork, but salvaged and revoked entries have lanes too, and a fork
+with one listed branch has only one; the timeline now carries `fork_branch` and a flag per event. `observed` meant a
+bridge, but the ROS 2 node sets it too; a bridge's entry also has a subject. An empty list of key events meant the
+suggested ones; now only an absent list does. The middle of an interval was a clock error; the page now gets the bounds.
+
+Broadcasting the sign-out was not enough: a tab that is on another site or discarded misses the message, and keeps its
+session storage. A counter in local storage invalidates every stored token, and holds no secret.

@@ -96,7 +96,8 @@ describe("the demo's collision", () => {
     await form.locator("canvas").click({ position: labels["aisle-3"] });
     await assertAccessible(page);
     await clickButton(page, "Investigate");
-    await waitForText(page, /^2 selected/);
+    // The third is the controller, which reports no location.
+    await waitForText(page, /^3 selected · 1 of unknown location/);
 
     await page.getByRole("link", { name: "Edit question" }).click();
     await page.getByLabel("Around a point").check();

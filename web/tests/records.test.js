@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
 import { after, before, describe, it } from "node:test";
+import { setImmediate } from "node:timers/promises";
 
 import { strFromU8, unzipSync } from "fflate";
 
@@ -209,6 +210,28 @@ describe("unusual records", () => {
     await departed.goBack();
     await waitForText(departed, "API token");
     for (const tab of [page, shown, departed]) assert.doesNotMatch(await tab.content(), /badge-read|scanner/);
+  });
+
+  it("draws a parked robot at its last pose, and gives every selected robot a lane", async (test) => {
+    createSite("parking", ["parked", "moving", "blind"]);
+    const [from, near] = [await recordParking(), "0,0,10"];
+    workspace.recordEvents("moving", [{ type: "bump", urgent: true, pose: { x: 2, y: 1, heading: 0 } }]);
+    const to = new Date().toISOString();
+    for (const robot of ["parked", "moving", "blind"]) workspace.recordEvents(robot, []);
+    const page = await openSite(test, "parking", { from, to, near });
+    await waitForText(page, "1 of unknown location");
+    await assertCanvasDraws(getRegion(page, "Timeline"), ["parked", "moving", "blind", "location unknown"]);
+    await assertCanvasDraws(getRegion(page, "Map replay"), ["moving", "parked (before the window)"]);
+    assert.match(await downloadReport(page), /<text class="name"[^>]*>parked</);
+
+    /** Returns a time that is certainly after the pose of `parked`. */
+    async function recordParking() {
+      const [{ sequence }] = workspace.recordEvents("parked", [{ type: "park", pose: { x: 1, y: 1, heading: 0 } }]);
+      const { events } = JSON.parse(workspace.runCommand(["explain", `parked:${sequence}`, "--format", "json"]));
+      const end = Date.parse(events.at(-1).latest) + 1;
+      while (Date.now() <= end) await setImmediate();
+      return new Date(end).toISOString();
+    }
   });
 
   it("never presents what a bridge observed as a vehicle's own citation", async (test) => {

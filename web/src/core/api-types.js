@@ -25,6 +25,7 @@
  * @typedef {{name: string, time_zone: string, zones: string[], robot_count: number}} Site
  * @typedef {{robot: string, reason: string, from: string, to: string, last_zone: string | null}} MissingSpan
  * @typedef {{kind: string, robot: string | null, detail: string, blames_robot: boolean}} Finding
+ * @typedef {{robot: string, vehicle: string | null, pose: {x: number, y: number, heading: number}}} LastPose
  * @typedef {{robot: string | null, sequence: number, hash: string, status: string}} Citation
  */
 
@@ -37,6 +38,8 @@
  * @property {string[]} covered
  * @property {string[]} selected
  * @property {string[]} elsewhere
+ * @property {string[]} unlocated
+ * @property {LastPose[]} last_poses
  * @property {string[]} not_in_site
  * @property {string[]} unknown_types
  * @property {MissingSpan[]} incomplete

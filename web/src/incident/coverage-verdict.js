@@ -87,6 +87,7 @@ export function describeCoverage(incident) {
   const counts = [
     !isComplete && covered,
     `${summary.selected.length} selected`,
+    summary.unlocated.length > 0 && `${summary.unlocated.length} of unknown location`,
     elsewhere.size > 0 && `${elsewhere.size} elsewhere`,
     formatCount(summary.event_count, "event"),
   ];
@@ -99,6 +100,7 @@ export function describeCoverage(incident) {
         { class: "row robot-lists" },
         renderRobotList("Covered and selected", present),
         renderRobotList("Covered and elsewhere", summary.elsewhere),
+        renderRobotList("Location unknown, so possibly in the area", summary.unlocated),
         renderPrioritizeButton(incident),
       ),
       caveats.map((text) => p({ class: "callout warning" }, text)),

@@ -75,7 +75,7 @@ export function paintRobots(map, { cursor, timeline }, tracks, { keyLanes, selec
     const notes = [
       isObserved && "observed",
       isForked && "forked",
-      isStale && `${formatDuration(cursor - pose.time)} ago`,
+      isStale && (pose.event === null ? "before the window" : `${formatDuration(cursor - pose.time)} ago`),
     ].filter(Boolean);
     const text = notes.length > 0 ? `${track.lane.actor} (${notes.join(", ")})` : track.lane.actor;
     /** @type {(width: number) => Point[]} */

@@ -50,7 +50,7 @@ export function renderReplay({ store, selection, signal }, zones) {
     const getDistance = (/** @type {{position: Point}} */ { position }) => Math.hypot(position[0] - x, position[1] - y);
     const poses = tracks.flatMap((track) => track.findPose(store.state.cursor) ?? []);
     const nearest = poses.sort((left, right) => getDistance(left) - getDistance(right)).at(0);
-    if (nearest && getDistance(nearest) * map.pixelsPerMetre <= HIT_DISTANCE_PX) {
+    if (nearest && nearest.event !== null && getDistance(nearest) * map.pixelsPerMetre <= HIT_DISTANCE_PX) {
       selectEvent(store, store.state.timeline.getReference(nearest.event), click.shiftKey);
     }
   }
@@ -66,7 +66,7 @@ export function renderReplay({ store, selection, signal }, zones) {
     },
     signal,
   );
-  const emptyState = renderState("No positions", "No event of this answer has a pose.");
+  const emptyState = renderState("No positions", "No robot of this answer has reported a pose.");
 
   store.subscribe(["timeline"], ({ timeline }) => {
     tracks = listTracks(timeline);
@@ -84,7 +84,7 @@ export function renderReplay({ store, selection, signal }, zones) {
         ? [...keyTracks, ...tracks.filter(({ lane }) => emphasis.selectedLanes.includes(lane))]
         : tracks;
     const poses = fitted.flatMap((track) => [
-      track.getPose(track.end - 1),
+      ...[track.findPose(-Infinity), track.findPose(Infinity)].filter((pose) => pose !== null),
       ...track.samplePoses(...timeline.extent, FIT_SAMPLE_COUNT),
     ]);
     bounds = computeBounds(

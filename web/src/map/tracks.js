@@ -1,10 +1,20 @@
 // Each lane's reported poses over time.
 
+import { Flag } from "../core/events.js";
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
 
 /**
+ * @import { LastPose } from "../core/api-types.js"
  * @import { Lane, Timeline } from "../incident/model.js"
  * @import { Point } from "../ui/canvas-surface.js"
+ */
+
+/**
+ * @typedef {object} TrackPose
+ * @property {Point} position
+ * @property {number} heading
+ * @property {number | null} event `null` for the last pose before the window, whose time is minus infinity.
+ * @property {number} time
  */
 
 export class Track {
@@ -13,8 +23,14 @@ export class Track {
   /**
    * @param {Timeline} timeline
    * @param {Lane} lane
+   * @param {LastPose} [lastPose] The pose that is in force at the start of the window.
    */
-  constructor(timeline, lane) {
+  constructor(timeline, lane, lastPose) {
+    const pose = lastPose?.pose;
+    /** @type {TrackPose | null} */
+    this.initialPose = pose
+      ? { position: [pose.x, pose.y], heading: pose.heading, event: null, time: -Infinity }
+      : null;
     this.#timeline = timeline;
     this.lane = lane;
     this.start = findLowerBound(timeline.poseEvents, lane.start);
@@ -45,7 +61,11 @@ export class Track {
    */
   findPose(time) {
     const end = this.#findEnd(time);
-    return end > this.start ? this.getPose(end - 1) : null;
+    const pose = end > this.start ? this.getPose(end - 1) : null;
+    const { flags, window } = this.#timeline;
+    // Context from before the window can be older than the last pose.
+    const isCurrent = pose && !(flags[pose.event] & Flag.CONTEXT && pose.time < window[0]);
+    return isCurrent ? pose : (this.initialPose ?? pose);
   }
 
   /**
@@ -65,5 +85,19 @@ export class Track {
 
 /** @param {Timeline} timeline */
 export function listTracks(timeline) {
-  return timeline.lanes.map((lane) => new Track(timeline, lane)).filter((track) => track.start < track.end);
+  const getKey = (/** @type {string} */ robot, /** @type {string | null} */ vehicle) =>
+    JSON.stringify([robot, vehicle]);
+  const lastPoses = new Map(timeline.summary.last_poses.map((last) => [getKey(last.robot, last.vehicle), last]));
+  const tracks = timeline.lanes.map((lane) => {
+    const key = getKey(lane.robot, lane.observed_subject);
+    const track = new Track(timeline, lane, lastPoses.get(key));
+    lastPoses.delete(key);
+    return track;
+  });
+  const emptyLane = { index: -1, start: 0, end: 0, event_count: 0, chain: "", fork_branch: null };
+  for (const last of lastPoses.values()) {
+    const { robot, vehicle } = last;
+    tracks.push(new Track(timeline, { ...emptyLane, robot, observed_subject: vehicle, actor: vehicle ?? robot }, last));
+  }
+  return tracks.filter((track) => track.start < track.end || track.initialPose);
 }

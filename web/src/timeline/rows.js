@@ -55,16 +55,24 @@ export function arrangeRows(state) {
   const lanesByRobot = Map.groupBy(timeline.lanes, (lane) => lane.robot);
   const spansByRobot = Map.groupBy(timeline.missingSpans, (span) => span.robot);
   const selectedRobots = new Set(timeline.summary.selected);
+  const unlocatedRobots = new Set(timeline.summary.unlocated);
+  const describeLocation = (/** @type {string} */ robot) => (unlocatedRobots.has(robot) ? "location unknown" : null);
   const laneRows = timeline.lanes.map((lane) => ({
     name: lane.actor,
-    note: describeLane(timeline, lane, lanesByRobot.get(lane.robot) ?? []),
+    note: describeLane(timeline, lane, lanesByRobot.get(lane.robot) ?? []) ?? describeLocation(lane.robot),
     lane,
     isPartial: !selectedRobots.has(lane.robot),
     missingSpans: spansByRobot.get(lane.robot) ?? [],
   }));
   const silentRows = [...new Set([...spansByRobot.keys(), ...selectedRobots])]
     .filter((robot) => !lanesByRobot.has(robot))
-    .map((name) => ({ name, note: null, lane: null, isPartial: false, missingSpans: spansByRobot.get(name) ?? [] }));
+    .map((name) => ({
+      name,
+      note: describeLocation(name),
+      lane: null,
+      isPartial: false,
+      missingSpans: spansByRobot.get(name) ?? [],
+    }));
   const getRank = (/** @type {Pick<Row, "name" | "missingSpans" | "isPartial">} */ row) => {
     const keyIndex = keyLanes.findIndex((lane) => lane.actor === row.name);
     return keyIndex >= 0

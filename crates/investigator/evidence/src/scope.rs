@@ -101,6 +101,7 @@ impl SiteScope {
         robot.findings = findings;
         if !self.overlaps(&robot.record, Interval::UNBOUNDED) {
             robot.record.placements.clear();
+            robot.record.fixed_locations.clear();
             robot.record.defects.retain(|defect| defect.reason == Reason::Expired);
         }
     }

@@ -1,14 +1,16 @@
 //! The robots' paths during the window, on the site's zones.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use cbb_evidence::Event;
+use cbb_format::Pose;
 use maud::{Markup, html};
 use serde::Deserialize;
 use serde_json::Value;
 
 use super::order_figure::{FIGURE_WIDTH, MARKER_RADIUS, render_marker};
-use super::text::{Untrusted, name_actor};
+use super::text::{Untrusted, format_actor, name_actor};
 use crate::graph::Graph;
 use crate::lanes::{LaneKey, group_by_lane};
 
@@ -63,19 +65,36 @@ fn measure_distance(first: Point, second: Point) -> f64 {
 }
 
 fn get_position(event: &Event<'_>) -> Option<Point> {
-    event.pose().map(|pose| pose.to_metres()).map(|(x, y, _)| [x, y])
+    event.pose().map(convert_pose)
 }
 
+fn convert_pose(pose: Pose) -> Point {
+    let (x, y, _) = pose.to_metres();
+    [x, y]
+}
+
+/// Returns the path of each lane. It starts at the last pose before the window, which is all that a parked robot has.
 fn list_trails(graph: &Graph<'_>, key_events: &[Event<'_>]) -> Vec<Trail> {
-    let trails = group_by_lane(graph).into_iter().map(|(key, ids)| {
+    let last_poses = graph.answer.get_summary().last_poses.iter();
+    let mut starts =
+        BTreeMap::from_iter(last_poses.map(|it| ((&*it.robot, it.vehicle.as_deref()), convert_pose(it.pose))));
+    let mut trails = Vec::from_iter(group_by_lane(graph).into_iter().map(|(key, ids)| {
         let events = ids.iter().map(|&id| graph.answer.get_event_by_id(id)).filter(|event| !event.is_context());
+        let first = graph.answer.get_event_by_id(ids[0]);
+        let start = starts.remove(&(first.robot(), key.observed_subject));
         Trail {
-            name: name_actor(&graph.answer.get_event_by_id(ids[0])),
+            name: name_actor(&first),
             has_key_event: key_events.iter().any(|event| LaneKey::new(event) == key),
-            points: events.filter_map(|event| get_position(&event)).collect(),
+            points: start.into_iter().chain(events.filter_map(|event| get_position(&event))).collect(),
         }
-    });
-    trails.filter(|trail| !trail.points.is_empty()).collect()
+    }));
+    trails.extend(starts.into_iter().map(|((robot, vehicle), start)| Trail {
+        name: format_actor(robot, vehicle),
+        has_key_event: false,
+        points: vec![start],
+    }));
+    trails.retain(|trail| !trail.points.is_empty());
+    trails
 }
 
 /// Appends each list of positions in the GeoJSON `coordinates`, at any depth.
@@ -102,7 +121,7 @@ fn arrange_markers(key_events: &[Event<'_>], viewport: &Viewport) -> Vec<(usize,
     markers
 }
 
-/// Returns nothing if no event has a pose.
+/// Returns nothing if no robot has a pose.
 pub fn render_figure(graph: &Graph<'_>, key_events: &[Event<'_>], map: Option<&Value>) -> Markup {
     let mut trails = list_trails(graph, key_events);
     trails.sort_by_key(|trail| trail.has_key_event);
@@ -121,7 +140,7 @@ pub fn render_figure(graph: &Graph<'_>, key_events: &[Event<'_>], map: Option<&V
                 @for outline in &outlines { polyline.zone points=(viewport.format_points(outline)) {} }
                 @for trail in &trails {
                     polyline.trail.key[trail.has_key_event] points=(viewport.format_points(&trail.points)) {}
-                    @if trail.has_key_event {
+                    @if trail.has_key_event || trail.points.iter().all(|point| *point == trail.points[0]) {
                         @let [x, y] = viewport.project(trail.points[0]);
                         circle.start cx=(x) cy=(y) r="3" {}
                         text.name x=(x) y=(y + 20.0) { (Untrusted(&trail.name)) }
@@ -134,7 +153,8 @@ pub fn render_figure(graph: &Graph<'_>, key_events: &[Event<'_>], map: Option<&V
             }
             figcaption {
                 strong { "Reported positions. " }
-                "A robot with a key event is drawn bold and named where its path starts. The figure is "
+                "A robot with a key event is drawn bold and named where its path starts. One that reported no "
+                "movement is named at its last pose, which can be from before the window. The figure is "
                 (format!("{:.0}", FIGURE_WIDTH / viewport.scale)) " m wide."
                 @if !outlines.is_empty() { " Dashed outlines are from the site's map, which is not part of the evidence." }
             }

@@ -5,7 +5,7 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use maud::Render;
 
-use crate::lanes::LaneKey;
+use crate::lanes::get_observed_subject;
 
 /// Text that is escaped as HTML, and whose control and bidirectional characters are made visible.
 #[derive(Clone, Copy)]
@@ -26,10 +26,12 @@ impl Render for Untrusted<'_> {
 
 /// Returns who acted: the robot that signed `event`, or the vehicle that a bridge observed.
 pub fn name_actor(event: &Event<'_>) -> String {
-    match LaneKey::new(event).observed_subject {
-        Some(subject) => format!("{subject} (observed)"),
-        None => event.robot().to_owned(),
-    }
+    format_actor(event.robot(), get_observed_subject(event))
+}
+
+/// Names `robot`, or the `vehicle` that it observed.
+pub fn format_actor(robot: &str, vehicle: Option<&str>) -> String {
+    vehicle.map_or_else(|| robot.to_owned(), |vehicle| format!("{vehicle} (observed)"))
 }
 
 /// Returns `argument` as one word of a POSIX shell command.
