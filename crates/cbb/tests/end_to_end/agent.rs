@@ -95,17 +95,39 @@ async fn keeps_the_valid_fields_of_an_event_and_names_its_span() {
 
 #[tokio::test]
 async fn selects_robots_by_utm_coordinates() {
-    let (cluster, start) = (TestCluster::start().await, Timestamp::now());
-    // The stored millimetres of a northing wrap at 6,442,450.944 m.
-    let routes = [("near", [6_442_440.0, 6_442_455.5])];
-    for (robot, northings) in routes {
+    let cluster = TestCluster::start().await;
+    // The stored millimetres of a northing wrap at 6,442,450.944 m, which lies in the zone.
+    let ring =
+        [[499_990, 6_442_449], [500_010, 6_442_449], [500_010, 6_442_453], [499_990, 6_442_453], [499_990, 6_442_449]];
+    let zone = json!({"type": "Feature", "properties": {"zone": "gate"}, "geometry": {"type": "Polygon", "coordinates": [ring]}});
+    let map = json!({"type": "FeatureCollection", "features": [zone]});
+    std::fs::write(cluster.get_path("map.geojson"), map.to_string()).unwrap();
+    cluster.run("site update plant --map map.geojson").await.assert_success();
+    let routes = [
+        ("crossing", [6_442_400.0, 6_442_500.0]),
+        ("far", [6_440_000.0, 6_440_001.0]),
+        ("near", [6_442_440.0, 6_442_451.5]),
+    ];
+    let create_event = |y| json!({"type": "pose", "pose": {"x": 500_000.25, "y": y, "heading": -1.5}});
+    let mut agents = Vec::new();
+    for (robot, [northing, _]) in routes {
         enroll_robot(&cluster, robot).await;
-        let lines =
-            northings.map(|y| json!({"type": "pose", "pose": {"x": 500_000.25, "y": y, "heading": -1.5}}).to_string());
-        run_agent(&cluster, robot, "", &lines.join("\n")).await.assert_success();
+        agents.push(RunningAgent::start(&cluster, robot, ""));
+        agents.last_mut().unwrap().save_event(create_event(northing)).await;
     }
-    let answer = run_query(&cluster, &format!("{} --near 500000,6442455,2 --robot near", select_since(start))).await;
-    assert_eq!(list_events(&answer)[1]["pose"], json!({"x": 500_000.25, "y": 6_442_455.5, "heading": -1.5}));
+    let start = Timestamp::now();
+    for (agent, (_, [_, northing])) in agents.iter_mut().zip(routes) {
+        agent.save_event(create_event(northing)).await;
+    }
+    let window = format!("--site plant --from {start} --to {}", Timestamp::now());
+    for agent in agents {
+        agent.finish().await;
+    }
+    for area in ["--near 500000,6442451,2", "--zone gate"] {
+        let answer = run_query(&cluster, &format!("{window} {area}")).await;
+        assert_eq!(BTreeSet::from_iter(list_field(&answer["events"], "robot")), ["crossing", "near"].into(), "{area}");
+        assert!(list_events(&answer).iter().any(|event| event["pose"] == create_event(6_442_451.5)["pose"]));
+    }
 }
 
 /// Waits until `cart` has sealed an entry that is certainly after `time`, and returns why it is incomplete then.

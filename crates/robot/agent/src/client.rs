@@ -21,6 +21,8 @@ use crate::socket::BURST_INTERVAL;
 const SEND_BUFFER_BYTES: usize = 16 << 20;
 /// The interval at which buffered requests are retried and commands are polled.
 const RETRY_INTERVAL: Duration = Duration::from_millis(2);
+/// The span in which events waited longer than this for an absent agent is incomplete.
+const MAX_EVENT_DELAY: Duration = Duration::from_secs(2);
 /// How long a call in a burst polls for its response before it sleeps.
 const RESPONSE_POLL_DURATION: Duration = Duration::from_micros(50);
 
@@ -226,6 +228,10 @@ impl Connection {
             if let Some(name) = self.input.clone().filter(|_| self.stream.is_some()) {
                 self.push_request(&Command::OpenInput { name }, 0, None);
             }
+            // The agent dates an event by its arrival, so the span in which it happened lacks it.
+            let first_time = self.unsent.iter().find_map(|request| request.event_time);
+            let late_time = first_time.filter(|time| self.stream.is_some() && time.elapsed() > MAX_EVENT_DELAY);
+            count_dropped_events(&mut self.dropped_events, 0, late_time);
         }
         if self.write_requests().is_err() {
             // The responses that precede the end of the stream are valid.
