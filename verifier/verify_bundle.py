@@ -1850,6 +1850,19 @@ def assess_robot(robot: Robot, header: Header) -> None:
             if silences
         ]
         robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
+        if header.version > 1:
+            robot.missing_spans = merge_overflow_spans(robot.missing_spans)
+
+
+def merge_overflow_spans(spans: list[MissingSpan]) -> list[MissingSpan]:
+    merged: list[Interval] = []
+    for interval in sorted(interval for interval, reason in spans if reason == "overflow"):
+        if merged and interval.earliest <= merged[-1].latest:
+            merged[-1] = Interval(merged[-1].earliest, max(merged[-1].latest, interval.latest))
+        else:
+            merged.append(interval)
+    others = [span for span in spans if span.reason != "overflow"]
+    return others + [MissingSpan(interval, "overflow") for interval in merged]
 
 
 # ---- Bundle format, 5: events --------------------------------------------------------------------

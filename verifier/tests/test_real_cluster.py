@@ -3,7 +3,7 @@
 import json
 import subprocess
 from collections.abc import Iterator
-from datetime import datetime
+from datetime import UTC, datetime
 from pathlib import Path
 
 import pytest
@@ -99,3 +99,24 @@ def test_agrees_with_cbb_on_other_selections(
         *("--site", selection.site, *options.split()),
     )
     assert_verifiers_agree(bundle, trust_root)
+
+
+def test_agrees_with_cbb_on_losses_and_utm_poses(demo_directory: Path, tmp_path: Path) -> None:
+    config, bundle = ("--config", demo_directory / "client.toml"), tmp_path / "export.cbb"
+    run_cbb("site", "create", "field", *config)
+    run_cbb("robot", "enroll", "mower", "--site", "field", "--robot-dir", tmp_path / "r", *config)
+    start = datetime.now(UTC).isoformat()
+    requests = [
+        {"type": "pose", "pose": {"x": 500_000, "y": 5_400_000}},
+        {"type": "stop", "citations": ["x"]},
+        {"type": "stop", "subjects": 7},
+        {"command": "report_dropped_events", "event_count": 1, "age_ms": 500},
+    ]
+    command = ["cbb", "agent", "--stdio", "--robot-dir", tmp_path / "r"]
+    subprocess.run(command, input="\n".join(map(json.dumps, requests)), text=True, check=True)
+    window = ("--from", start, "--to", datetime.now(UTC).isoformat())
+    area = ("--site", "field", "--near", "500000,5400001,2")
+    run_cbb("export", *config, *window, *area, "--include-system", "--output", bundle)
+    report = assert_verifiers_agree(bundle, demo_directory / "trust-root.json")
+    assert {"pose", "cbb.loss:1"} <= {event["type"] for event in report["events"]}
+    assert [span["reason"] for span in report["incomplete"]].count("overflow") == 1

@@ -181,7 +181,9 @@ async fn is_incomplete_while_an_input_has_failed() {
         wait_until("the coverage follows the input", async || is_expected().await.then_some(())).await
     };
     drop(open_input());
-    for _ in 0..3 {
+    wait_for_reasons(&["overflow"]).await;
+    let failure_time = Timestamp::now();
+    for _ in 0..2 {
         wait_for_reasons(&["overflow"]).await;
     }
     let recorder = open_input();
@@ -191,6 +193,8 @@ async fn is_incomplete_while_an_input_has_failed() {
     for _ in 0..2 {
         wait_for_reasons(&[]).await;
     }
+    let answer = run_query(&cluster, &format!("--site plant --from {failure_time} --to {closed_time}")).await;
+    assert_eq!(list_field(&answer["incomplete"], "reason").iter().filter(|reason| **reason == "overflow").count(), 1);
     let _recorder = open_input();
     stop_socket_agent(agent).await;
     assert_eq!(list_reasons_at(&cluster, closed_time, "").await, ["overflow".into()].into());

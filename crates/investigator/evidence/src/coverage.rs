@@ -67,7 +67,22 @@ pub(crate) fn assess_coverage(
         let result = assessor.assess_seals(&robot.presence_seals);
         result.map_err(|reason| EvidenceError::InvalidPresence { robot: robot.record.name.clone(), reason })?;
     }
+    if header.version > BundleVersion::V1 {
+        merge_overflow_spans(&mut assessor.coverage.missing);
+    }
     Ok(Some(assessor.coverage))
+}
+
+/// Joins overlapping `overflow` spans, because a lasting loss is declared before each entry.
+fn merge_overflow_spans(missing: &mut Vec<Incomplete>) {
+    let mut overflows = Vec::from_iter(missing.extract_if(.., |span| span.reason == Reason::Overflow));
+    if overflows.is_empty() {
+        return;
+    }
+    overflows.sort_by_key(|span| span.from);
+    overflows.dedup_by(|next, span| (next.from <= span.to).then(|| span.to = span.to.max(next.to)).is_some());
+    missing.extend(overflows);
+    missing.sort_by_key(|span| (span.from, span.reason));
 }
 
 struct Assessor<'a> {
