@@ -25,6 +25,15 @@ pub enum Presence {
     Inside,
 }
 
+/// What the index of the node that verified a robot's entries shows: its poses miss a region.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexedAbsence {
+    /// The index of the region in [`Area::list_regions`].
+    pub region_index: usize,
+    /// Whether that settles it. Otherwise the robot changed zones, and each of its stays needs a pose.
+    pub is_conclusive: bool,
+}
+
 const OUTSIDE: Presence = Presence::Outside(Absence(()));
 
 impl From<Overlap> for Presence {
@@ -47,16 +56,20 @@ impl Area<'_> {
     /// Locates a robot by the `seals` of consecutive stays.
     ///
     /// A seal's box has all poses since its stay began, but not their times. So it cannot replace a
-    /// zone, unless the recorder's index shows that the poses miss the region at `indexed_region`.
-    pub fn locate_stays(&self, seals: &[Seal], indexed_region: Option<usize>) -> Presence {
+    /// zone, except with an `indexed_absence`.
+    pub fn locate_stays(&self, seals: &[Seal], indexed_absence: Option<IndexedAbsence>) -> Presence {
         self.locate(|index, region| {
-            let is_indexed = indexed_region == Some(index);
+            let indexed_absence = indexed_absence.filter(|absence| absence.region_index == index);
+            let (is_indexed, is_conclusive) =
+                (indexed_absence.is_some(), indexed_absence.is_some_and(|it| it.is_conclusive));
             if !is_indexed && region.meets_path(seals.iter().filter_map(|seal| seal.body.bounds)) {
                 return Presence::Inside;
             }
             let locate_stay = |Seal { body, .. }: &Seal| match region.measure_zone(&body.zone) {
                 Overlap::Unknown | Overlap::Partial
-                    if is_indexed && body.bounds.is_some() && region.can_poses_exclude(&body.zone) =>
+                    if is_indexed
+                        && (is_conclusive || body.bounds.is_some())
+                        && region.can_poses_exclude(&body.zone) =>
                 {
                     OUTSIDE
                 }
@@ -72,11 +85,11 @@ impl Area<'_> {
         &self,
         before: Option<&Seal>,
         has_attested_holes: bool,
-        indexed_region: Option<usize>,
+        indexed_absence: Option<IndexedAbsence>,
     ) -> Presence {
         match before.filter(|seal| seal.body.boot > 0) {
             None if has_attested_holes => self.locate(|_, _| OUTSIDE),
-            before => self.locate_stays(before.map_or(&[], std::slice::from_ref), indexed_region),
+            before => self.locate_stays(before.map_or(&[], std::slice::from_ref), indexed_absence),
         }
     }
 }
@@ -173,7 +186,8 @@ impl<'a> Tracker<'a> {
         if !self.has_location && (!report.zone.is_empty() || report.point.is_some()) {
             self.has_location = true;
             let is_prompt = report.time.earliest <= self.deadline;
-            if !is_before && !(is_prompt && self.has_all_entries && !is_after) {
+            let covers_window_start = is_before || (is_prompt && self.has_all_entries && !is_after);
+            if !covers_window_start {
                 self.add_presence(self.default);
             }
         }

@@ -6,7 +6,8 @@ use serde::{Deserialize, Serialize};
 use crate::geometry::Overlap;
 use crate::narrowing::{has_branches, is_unclean_restart};
 use crate::{
-    ChainStatus, ClockPolicy, Interval, Narrowed, Reason, Region, Window, estimate_summary_times, to_signed_time,
+    ChainStatus, ClockPolicy, IndexedAbsence, Interval, Narrowed, Reason, Region, Window, estimate_summary_times,
+    to_signed_time,
 };
 
 /// The number of summaries after a window that are tried for a seal which is certainly after it.
@@ -29,10 +30,15 @@ pub struct PresencePlan {
     pub holes: Vec<Hole>,
     /// The entries whose absence makes the robot incomplete.
     pub missing: SequenceSet,
-    /// The index of the region that the stored poses miss. If it is set, the seals must place the robot outside.
-    pub indexed_region: Option<usize>,
-    /// Whether the index alone shows that the robot was outside, whatever its seals show.
-    pub is_outside: bool,
+    /// If it is set, the seals must place the robot outside.
+    pub indexed_absence: Option<IndexedAbsence>,
+}
+
+impl PresencePlan {
+    /// Returns whether the index alone shows that the robot was outside.
+    pub fn is_outside(&self) -> bool {
+        self.indexed_absence.is_some_and(|absence| absence.is_conclusive)
+    }
 }
 
 /// The poses next to the run that spans a window.
@@ -144,7 +150,7 @@ impl PresencePlanner<'_> {
         {
             return None;
         }
-        let absence = self.find_absence(run).filter(|plan| plan.is_outside)?;
+        let absence = self.find_absence(run).filter(PresencePlan::is_outside)?;
         let after = self.find_seal_after();
         // One reference seal dates only one boot.
         let get_reference = |index: Option<usize>| self.date_seal(index?)?.1;
@@ -191,9 +197,9 @@ impl PresencePlanner<'_> {
         }
         let bracketed = self.summaries[self.narrowed.bracketed.clone()].iter().copied();
         let path = previous.into_iter().chain(bracketed).chain(next).filter_map(|summary| summary.bounds);
-        self.regions.iter().enumerate().find_map(|(index, region)| {
+        self.regions.iter().enumerate().find_map(|(region_index, region)| {
             let zone_sets = run.chunk_by(|left, right| left.zones == right.zones);
-            let is_outside = match zone_sets.map(|summaries| region.measure_zones(summaries[0])).max()? {
+            let is_conclusive = match zone_sets.map(|summaries| region.measure_zones(summaries[0])).max()? {
                 Overlap::Disjoint => true,
                 Overlap::Whole => return None,
                 // Only the seals show whether each of several stays has a pose.
@@ -202,7 +208,8 @@ impl PresencePlanner<'_> {
                     zones.len() == 1 && run.iter().all(|it| it.zones == *zones) && region.can_poses_exclude(last_zone)
                 }
             };
-            let plan = PresencePlan { indexed_region: Some(index), is_outside, ..PresencePlan::default() };
+            let indexed_absence = Some(IndexedAbsence { region_index, is_conclusive });
+            let plan = PresencePlan { indexed_absence, ..PresencePlan::default() };
             (!region.meets_path(path.clone())).then_some(plan)
         })
     }

@@ -143,7 +143,7 @@ impl Assessor<'_> {
         let reference = self.robot.reference_seal.as_ref().map(|seal| &seal.body);
         let clock = SealClock { policy: record.get_clock_policy(self.header), reference };
         let (header, status) = (self.header, self.get_chain_status(0));
-        let (area, indexed_region) = (header.get_area(), self.robot.indexed_region);
+        let (area, indexed_absence) = (header.get_area(), self.robot.indexed_absence);
         let locate = |presence, seals: &[Seal]| {
             Location::new(header, presence, || is_selected_by_seals(seals, &header.selection))
         };
@@ -158,7 +158,7 @@ impl Assessor<'_> {
             if !list_boot_ends(seals).all(|seal| self.is_on_shutdown(seal)) {
                 return Err("they span a restart without its shutdown entry");
             }
-            self.coverage.location = locate(area.locate_stays(seals, indexed_region), seals);
+            self.coverage.location = locate(area.locate_stays(seals, indexed_absence), seals);
             let is_proven = clock.spans_window(seals, self.window) && !self.coverage.location.is_selected;
             return is_proven
                 .then_some(())
@@ -182,7 +182,7 @@ impl Assessor<'_> {
         }
         let before = &seals[..usize::from(before.is_some())];
         let has_holes = header.attested_holes.contains_key(&self.robot.record.name);
-        self.coverage.location = locate(area.locate_silence(before.first(), has_holes, indexed_region), before);
+        self.coverage.location = locate(area.locate_silence(before.first(), has_holes, indexed_absence), before);
         Ok(())
     }
 

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_causality::{Area, Hole, ZoneMap};
+use cbb_causality::{Area, Hole, IndexedAbsence, ZoneMap};
 use cbb_format::{FleetId, PublicKey, Seal, StoredRecord, StreamClass};
 use serde::{Deserialize, Serialize};
 
@@ -83,9 +83,9 @@ pub struct RobotEvidence {
     /// Whether the recorder attests that it holds every entry that `presence_seals` span, and that
     /// none is an overflow. If false, the seals are the two sides of a silence.
     pub is_continuous: bool,
-    /// The index of the region of the area that the robot's poses miss, by the index of the node that
-    /// verified them. No bundle holds this, so an export must prove it with seals or entries.
-    pub indexed_region: Option<usize>,
+    /// What the recorder's index adds to `presence_seals`.
+    /// No bundle holds this, so an export must prove it with seals or entries.
+    pub indexed_absence: Option<IndexedAbsence>,
     /// Whether an up-to-date quorum of the robot's replicas answered.
     pub is_available: bool,
     /// The durable findings to list in the answer.
@@ -101,7 +101,7 @@ impl RobotEvidence {
             presence_seals: Vec::new(),
             reference_seal: None,
             is_continuous: false,
-            indexed_region: None,
+            indexed_absence: None,
             is_available: true,
             findings: Vec::new(),
         }

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 
-use cbb_causality::{AnomalyCause, EntryKind, Window};
+use cbb_causality::{AnomalyCause, EntryKind, IndexedAbsence, Window};
 use cbb_format::{ChainId, Entry, Seal, StreamClass, Token};
 
 use crate::chain::{Branch, Location, MAX_BRANCHES, Position, find_entry, link_segments};
@@ -21,7 +21,7 @@ pub struct DecodedRobot {
     pub(crate) presence_seals: Vec<Seal>,
     pub(crate) reference_seal: Option<Seal>,
     pub(crate) is_continuous: bool,
-    pub(crate) indexed_region: Option<usize>,
+    pub(crate) indexed_absence: Option<IndexedAbsence>,
     pub(crate) is_available: bool,
     pub(crate) findings: Vec<FindingRecord>,
     pub(crate) segments: Vec<LoadedSegment>,
@@ -107,7 +107,7 @@ impl DecodedRobot {
             presence_seals,
             reference_seal,
             is_continuous,
-            indexed_region,
+            indexed_absence,
             is_available,
             findings,
         } = evidence;
@@ -120,7 +120,7 @@ impl DecodedRobot {
             presence_seals,
             reference_seal,
             is_continuous,
-            indexed_region,
+            indexed_absence,
             is_available,
             findings,
             segments,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
-use cbb_causality::{Hole, Presence, PresencePlan, SealClock, list_boot_ends};
+use cbb_causality::{Hole, IndexedAbsence, Presence, PresencePlan, SealClock, list_boot_ends};
 use cbb_evidence::{EvidenceSegment, RobotEvidence};
 use cbb_format::{
     Compression, DecodedSegment, Entry, Seal, Segment, SegmentBuilder, SequenceRange, StreamClass, StreamKey, system,
@@ -27,7 +27,7 @@ pub(crate) struct PresenceProof {
     seals: Vec<Seal>,
     reference: Option<Seal>,
     is_continuous: bool,
-    indexed_region: Option<usize>,
+    indexed_absence: Option<IndexedAbsence>,
     /// For each restart that `seals` span, a segment with the shutdown entry before it.
     shutdown_segments: Vec<Bytes>,
     pub(crate) holes: Vec<Hole>,
@@ -42,7 +42,7 @@ impl PresenceProof {
         evidence.presence_seals = self.seals;
         evidence.reference_seal = self.reference;
         evidence.is_continuous = self.is_continuous;
-        evidence.indexed_region = self.indexed_region;
+        evidence.indexed_absence = self.indexed_absence;
         evidence.segments.extend(self.shutdown_segments.into_iter().map(|bytes| EvidenceSegment {
             bytes,
             received_at: i64::MAX,
@@ -94,19 +94,19 @@ impl SealSearch {
         seals.reverse();
         let reference = self.plan.reference.and_then(|_| seals.pop());
         let clock = self.create_clock(scope, reference.as_ref());
-        let (area, indexed_region) = (scope.get_area(), self.plan.indexed_region.filter(|_| !scope.needs_proofs));
+        let (area, indexed_absence) = (scope.get_area(), self.plan.indexed_absence.filter(|_| !scope.needs_proofs));
         let presence = if is_continuous {
-            clock.spans_window(&seals, scope.window).then(|| area.locate_stays(&seals, indexed_region))
+            clock.spans_window(&seals, scope.window).then(|| area.locate_stays(&seals, indexed_absence))
         } else {
             let sides = clock.split_silence(&seals, scope.window);
             sides.map(|[before, _]| {
-                area.locate_silence(before.and(seals.first()), !self.plan.holes.is_empty(), indexed_region)
+                area.locate_silence(before.and(seals.first()), !self.plan.holes.is_empty(), indexed_absence)
             })
         };
         let is_proven =
-            presence.is_some_and(|it| self.plan.indexed_region.is_none() || matches!(it, Presence::Outside(_)));
+            presence.is_some_and(|it| self.plan.indexed_absence.is_none() || matches!(it, Presence::Outside(_)));
         let (shutdown_segments, holes) = (Vec::new(), self.plan.holes);
-        let proof = PresenceProof { seals, reference, is_continuous, indexed_region, shutdown_segments, holes };
+        let proof = PresenceProof { seals, reference, is_continuous, indexed_absence, shutdown_segments, holes };
         Ok(SearchStep::Finished(is_proven.then(|| Box::new(proof))))
     }
 

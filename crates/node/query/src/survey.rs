@@ -252,7 +252,7 @@ fn survey_window(
         undated = Some(undated).filter(|it| it.get_count() > scope.max_undated_entries).unwrap_or_default();
         needed = needed.subtract(&undated);
     }
-    let is_outside = presence.as_ref().is_some_and(|plan| plan.is_outside);
+    let is_outside = presence.as_ref().is_some_and(|plan| plan.is_outside());
     let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read, is_outside);
     pose_ranges
         .into_iter()

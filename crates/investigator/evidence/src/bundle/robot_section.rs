@@ -173,7 +173,7 @@ pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
             presence_seals,
             reference_seal: reference_seal.as_ref().map(decode_seal).transpose()?,
             is_continuous,
-            indexed_region: None,
+            indexed_absence: None,
             is_available,
             findings,
         })

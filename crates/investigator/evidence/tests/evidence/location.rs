@@ -150,7 +150,7 @@ fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
             neighbours: PoseNeighbours { previous, is_previous_linked: true, ..PoseNeighbours::default() },
             min_attested_entries: 0,
         };
-        assert_eq!(planner.plan_presence().is_some_and(|plan| plan.is_outside), is_outside);
+        assert_eq!(planner.plan_presence().is_some_and(|plan| plan.is_outside()), is_outside);
     }
 }
 
