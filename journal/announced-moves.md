@@ -43,3 +43,12 @@ A former leader with an empty disk never started while another node was down. Th
 under the vote for that same node, which Raft takes as a won election, so they were refused; and without a majority no
 later term came. A recovering node now stores them under the next term with no leader. Raising a vote is always safe.
 Doing so after recovery too would depose a node that has just won an election while its long poll was open.
+
+## What else a cut-off warehouse needed
+
+| Dependency on the centre | Change |
+|---|---|
+| A node read the clocks of the four nodes after it by id, which could all be unreachable, so it issued no beacons | Live nodes with the same labels come first |
+| The audit log's copies were on random nodes, so each request waited for their timeout | Nodes with the same labels come first |
+| An export waited 20 s for the witnesses, and 5 s for each read of the log | Without a leader, all reads share 2 s |
+| Votes spread over all failure domains, so a warehouse could take the majority with it | Its nodes vote last |

@@ -32,6 +32,8 @@ pub(crate) struct ProofSource {
     pub(crate) transparency: Transparency,
     /// The roster is not from before this time, even if the window ended earlier.
     pub(crate) min_roster_time: i64,
+    /// On a node that is cut off from the control plane, when the export goes without further proofs.
+    pub(crate) outage_deadline: Option<Instant>,
 }
 
 /// Returns the proofs of the loaded evidence, once every citation of its result has been looked up.
@@ -116,7 +118,8 @@ impl ProofSource {
 
     /// Returns no proofs if the log is unavailable: evidence is exported also during an outage.
     pub(crate) async fn request_proofs(&self, request: ProofRequest) -> LogProofs {
-        let result = tokio::time::timeout(request.timeout + ASSEMBLY_TIMEOUT, self.transparency.prove(&request)).await;
+        let deadline = self.outage_deadline.unwrap_or_else(|| Instant::now() + request.timeout + ASSEMBLY_TIMEOUT);
+        let result = tokio::time::timeout_at(deadline, self.transparency.prove(&request)).await;
         let result = result.map_err(|error| error.to_string()).and_then(|it| it.map_err(|error| error.to_string()));
         result.inspect_err(|cause| tracing::warn!(cause, "exporting without log proofs")).unwrap_or_default()
     }

@@ -25,6 +25,8 @@ use crate::{QueryError, QueryResult, ScopedEngine};
 /// How long an export waits for the log and its witnesses, if the cluster has witnesses. It covers
 /// an election, and another replica's takeover of a shard's trees.
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
+/// How long an export reads the log without a control plane. The log's records may be on unreachable nodes.
+const OUTAGE_PROOF_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_EXPORT_RETRIES: usize = 5;
 
 /// What a bundle needs beside its answer.
@@ -103,9 +105,14 @@ impl ScopedEngine {
         F: Future<Output = (Result<(Answer, BundleSources), QueryError>, Session)>,
     {
         let (mut log, mut retry_count) =
-            (ProofSource { transparency: transparency.clone(), min_roster_time: i64::MIN }, 0);
+            (ProofSource { transparency: transparency.clone(), min_roster_time: i64::MIN, outage_deadline: None }, 0);
         loop {
-            let (result, evidence) = self.run_attempts(|session| attempt(session, log.clone())).await?;
+            let start_attempt = |session: Session| {
+                let is_cut_off = !session.is_state_confirmed && self.0.control.get_status().leader.is_none();
+                let outage_deadline = is_cut_off.then(|| Instant::now() + OUTAGE_PROOF_TIMEOUT);
+                attempt(session, ProofSource { outage_deadline, ..log.clone() })
+            };
+            let (result, evidence) = self.run_attempts(start_attempt).await?;
             if !evidence.is_retryable || retry_count == MAX_EXPORT_RETRIES {
                 return Ok((result, evidence));
             }
@@ -129,7 +136,7 @@ async fn export_selection(
     let (mut loader, mut plans) = session.survey_selection(selection, entry_bytes, true).await?;
     let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
     session.reservation.check_limit(entry_count.saturating_mul(entry_bytes))?;
-    let timeout = get_log_timeout(session);
+    let timeout = get_log_timeout(session, log);
     let seal_proofs = SealProofs::start(&loader, &plans, log, timeout);
     let early_proofs = EarlyProofs::request(&loader, &plans, log).await;
     early_proofs.align_plans(&mut plans);
@@ -143,9 +150,13 @@ async fn export_selection(
     finish_export(loader, log, timeout.is_zero().then_some(early_proofs), seal_proofs).await
 }
 
-/// Returns how long an export waits for the log.
-fn get_log_timeout(session: &Session) -> Duration {
-    if session.state.transparency.settings.witnesses.is_empty() { Duration::ZERO } else { WITNESS_TIMEOUT }
+/// Returns how long an export waits for the log, which cannot grow without the control plane.
+fn get_log_timeout(session: &Session, log: &ProofSource) -> Duration {
+    if session.state.transparency.settings.witnesses.is_empty() || log.outage_deadline.is_some() {
+        Duration::ZERO
+    } else {
+        WITNESS_TIMEOUT
+    }
 }
 
 async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
@@ -175,7 +186,7 @@ async fn finish_export(
 ) -> Result<(Answer, BundleSources), QueryError> {
     let (session, started_at) = (loader.session, Instant::now());
     let policy = session.state.transparency.settings.build_policy();
-    let timeout = get_log_timeout(session);
+    let timeout = get_log_timeout(session, log);
     let mut proofs = prove_evidence(&mut loader, log, early_proofs, timeout).await?;
     let mut seal_proofs = seal_proofs.await;
     let unaligned_robots = seal_proofs.replace_seals(&mut loader).await;
@@ -201,9 +212,11 @@ async fn finish_export(
     let is_log_unavailable = sources.proofs.checkpoints.is_empty()
         || started_at.elapsed() >= timeout
         || session.engine.control.get_status().leader.is_none();
+    let is_cut_off = log.outage_deadline.is_some();
     let check = move || {
         let error = answer.check_log(&sources.proofs, &policy, now).err();
         let is_retryable = match error {
+            _ if is_cut_off => false,
             Some(VerifyError::Unwitnessed { .. }) => {
                 let is_cosigned = |log: VerifiedLog| {
                     let rosters = log.rosters.iter().map(|roster| &roster.attestation);

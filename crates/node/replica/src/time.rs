@@ -133,11 +133,15 @@ impl Context {
         is_valid
     }
 
-    /// Returns the nodes that follow this one in id order, wrapping around, with live ones first.
+    /// Returns the nodes that follow this one in id order, wrapping around, with live ones first. Nodes with
+    /// the same labels are preferred, because a warehouse's own nodes may be cut off from all others.
     fn select_time_peers(&self) -> Vec<NodeId> {
         let state = self.control.get_state();
         let mut peers: Vec<_> = state.nodes.iter_members().filter(|node| node.id != self.node_id).collect();
-        peers.sort_by_key(|node| (node.down_since.is_some(), node.id < self.node_id, node.id));
+        let own_labels = state.nodes.get(self.node_id).map(|node| &node.labels);
+        peers.sort_by_cached_key(|node| {
+            (!self.control.is_node_live(node.id), Some(&node.labels) != own_labels, node.id < self.node_id, node.id)
+        });
         peers.iter().take(POLLED_PEER_COUNT).map(|node| node.id).collect()
     }
 

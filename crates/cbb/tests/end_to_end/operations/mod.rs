@@ -3,6 +3,7 @@
 pub mod backup;
 mod membership;
 mod restarts;
+mod warehouse;
 pub mod workload;
 
 use serde_json::Value;

@@ -11,7 +11,8 @@ use crate::{ControlState, Node, NodeStatus};
 const VOTER_COUNTS: [usize; 3] = [5, 3, 1];
 
 /// Returns the voters that the cluster should have, given its `current` ones: five, three or one,
-/// spread over the failure domains, with as few changes as possible.
+/// spread over the failure domains, with as few changes as possible. A node that a single site
+/// requires is the last choice, because that warehouse's uplink may fail.
 pub fn choose_voters(state: &ControlState, health: &ClusterHealth, current: &BTreeSet<NodeId>) -> BTreeSet<NodeId> {
     let is_healthy = |node: &Node| node.status == NodeStatus::Active && !health.dead.contains(&node.id);
     let mut candidates: Vec<&Node> = (state.nodes.iter_members())
@@ -23,13 +24,18 @@ pub fn choose_voters(state: &ControlState, health: &ClusterHealth, current: &BTr
     let min_count = candidates.len().min(current.len()).min(3);
     let voter_count = VOTER_COUNTS.into_iter().find(|count| *count <= healthy_count).unwrap_or(1).max(min_count);
 
+    let is_dedicated = |node: &&&Node| {
+        let sites = state.sites.iter().filter(|site| !site.placement_labels.is_empty() && node.can_store(site));
+        sites.take(2).count() == 1
+    };
+    let dedicated_nodes: BTreeSet<NodeId> = candidates.iter().filter(is_dedicated).map(|node| node.id).collect();
     let mut voters = BTreeSet::new();
     let mut domain_counts: BTreeMap<&str, usize> = BTreeMap::new();
     while voters.len() < voter_count {
         let best = (0..candidates.len()).min_by_key(|index| {
             let node = candidates[*index];
             let domain_count = domain_counts.get(node.failure_domain.as_str()).copied().unwrap_or(0);
-            (!is_healthy(node), domain_count, !current.contains(&node.id), node.id)
+            (!is_healthy(node), dedicated_nodes.contains(&node.id), domain_count, !current.contains(&node.id), node.id)
         });
         let Some(index) = best else {
             return current.clone();

@@ -59,13 +59,15 @@ impl Rpc for ListUncommittedHeads {
 }
 
 /// Returns all members, ordered so that the first [`COPY_COUNT`] keep `chain`:
-/// its writer, then nodes of other failure domains by rendezvous hashing.
+/// its writer, then nodes of other failure domains by rendezvous hashing. Among those, nodes with the
+/// writer's labels come first, which keeps the copies reachable in a warehouse that is cut off.
 pub(super) fn rank_holders(state: &ControlState, chain: Hash, writer: NodeId) -> Vec<NodeId> {
     let writer_domain = state.nodes.get(writer).map(|node| &node.failure_domain);
+    let writer_labels = state.nodes.get(writer).map(|node| &node.labels);
     let mut members: Vec<_> = state.nodes.iter_members().collect();
     members.sort_by_cached_key(|node| {
         let rank = sha256(&[&chain.0, &node.id.0.to_le_bytes()]);
-        (node.id != writer, Some(&node.failure_domain) == writer_domain, rank)
+        (node.id != writer, Some(&node.failure_domain) == writer_domain, Some(&node.labels) != writer_labels, rank)
     });
     members.iter().map(|node| node.id).collect()
 }
