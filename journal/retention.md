@@ -48,6 +48,9 @@ One merged set of earlier rules and one end time give every change its 7 days, i
 A time per rule would have missed that case. An unchanged rule does not restart the period, or daily configuration management would
 postpone retention for ever.
 
+A rule for a type that no node holds is refused, since a warning would not have saved the events of the intended type. A cluster
+without events cannot check a name, and only warns.
+
 ## A pass with nothing due
 
 It read every catalogue entry twice to look for replaced extents. A node now remembers, in memory, where each catalogue ended

@@ -51,6 +51,9 @@ enum Command {
         /// How long the events are kept, such as 30d, 13mo or 7y
         #[arg(long, value_name = "DURATION", value_parser = parse_max_age_seconds)]
         max_age: u64,
+        /// Accept a type that no robot has recorded yet
+        #[arg(long)]
+        allow_unrecorded_types: bool,
         /// Change nothing, and count what would be deleted now
         #[arg(long)]
         dry_run: bool,
@@ -73,15 +76,15 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let is_change = matches!(arguments.command, Command::Set { .. } | Command::Remove { .. });
     let policy: RetentionPolicy = match arguments.command {
         Command::List => client.get_json(RETENTION_PATH).await?,
-        Command::Set { class, max_age, dry_run } => {
-            let change = ChangeRetention { types: class.types, max_age_seconds: Some(max_age) };
+        Command::Set { class, max_age, allow_unrecorded_types, dry_run } => {
+            let change = ChangeRetention { types: class.types, max_age_seconds: Some(max_age), allow_unrecorded_types };
             if dry_run {
                 return preview_expiry(&client, Some(change), format).await;
             }
             client.post_json(RETENTION_PATH, &change).await?
         }
         Command::Remove { class } => {
-            let change = ChangeRetention { types: class.types, max_age_seconds: None };
+            let change = ChangeRetention { types: class.types, max_age_seconds: None, allow_unrecorded_types: false };
             client.post_json(RETENTION_PATH, &change).await?
         }
         Command::Apply { dry_run: true } => return preview_expiry(&client, None, format).await,
@@ -89,6 +92,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
             return print_expiry(&run_rewrite(&client, JobKind::Expire, "Expiring").await?, "Deleted", format);
         }
     };
+    if !policy.unrecorded_types.is_empty() {
+        eprintln!("warning: no robot has recorded {:?} yet; check the spelling", policy.unrecorded_types);
+    }
     match format {
         ListFormat::Json => print_json(&policy)?,
         ListFormat::Table => print_policy(&policy)?,

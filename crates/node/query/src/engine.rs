@@ -249,6 +249,15 @@ impl ScopedEngine {
         self.run_attempts(|session| async move { (session.explain(question).await, session) }).await
     }
 
+    /// Returns those of `types` that no robot of any site has ever recorded, as far as quorums confirm.
+    pub async fn list_unrecorded_types(&self, mut types: Vec<String>) -> Result<Vec<String>, QueryError> {
+        let session = self.start_survey_session().await;
+        for site in session.state.sites.iter() {
+            types = session.list_unknown_names(site, crate::messages::NameField::Type, types).await?;
+        }
+        Ok(types)
+    }
+
     /// Runs `search`. The list refers to the events of the result.
     pub async fn search(&self, search: Search) -> Result<(QueryResult, EventList), QueryError> {
         let search = &search;

@@ -52,7 +52,7 @@ impl Session {
     }
 
     /// Returns those of `names` for which a quorum of every shard confirms that no entry has them in `field`.
-    async fn list_unknown_names(
+    pub(crate) async fn list_unknown_names(
         &self,
         site: &Site,
         field: NameField,

@@ -78,6 +78,9 @@ pub struct ChangeRetention {
     pub types: Vec<String>,
     /// For how long after their receipt the events are kept; `null` removes the rules.
     pub max_age_seconds: Option<u64>,
+    /// Accepts a new rule for a type that no robot has recorded yet.
+    #[serde(default)]
+    pub allow_unrecorded_types: bool,
 }
 
 /// The retention rules, and what they deleted last.
@@ -90,6 +93,9 @@ pub struct RetentionPolicy {
     /// If a recent change deletes more than the rules before it: when the daily pass starts to apply it.
     #[serde(default)]
     pub scheduled_from: Option<String>,
+    /// After a change: its new types that no robot has recorded.
+    #[serde(default)]
+    pub unrecorded_types: Vec<String>,
     /// The latest expiries, oldest first. The transparency log has all of them.
     pub expiries: Vec<ExpiryInfo>,
 }

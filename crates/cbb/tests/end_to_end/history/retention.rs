@@ -219,6 +219,9 @@ async fn new_rule_is_checked_and_deletes_nothing_by_itself_for_a_week() {
     let incident = Incident::record(&cluster, &[json!({"type": "brake", "payload": "hard"})]).await;
     advance_clocks(&cluster, 2).await;
     cluster.run("retention set --other-types --max-age 13m").await.assert_error(2, "ambiguous");
+    let mistyped_rule = "retention set --type brake,crash --max-age 10y";
+    cluster.run(mistyped_rule).await.assert_error(2, "no robot has recorded");
+    cluster.run(&format!("{mistyped_rule} --allow-unrecorded-types")).await.assert_error(0, "warning");
     let output = cluster.run("retention set --type brake --max-age 1d").await.assert_success();
     for text in ["delete nothing before", "the payloads of 1 more"] {
         assert!(output.stdout.contains(text), "{}", output.stdout);

@@ -136,6 +136,7 @@ fn describe_retention(state: &ControlState, time: i64) -> RetentionPolicy {
         type_max_age_seconds: state.retention.rules.type_max_ages.clone(),
         default_max_age_seconds: state.retention.rules.default_max_age,
         scheduled_from: state.retention_grace.get_end(&state.retention.rules, time).map(format_time),
+        unrecorded_types: Vec::new(),
         expiries: expiries.collect(),
     }
 }
@@ -159,11 +160,27 @@ async fn change_retention(
 ) -> Result<Json<RetentionPolicy>, HttpError> {
     principal.authorize_all_sites(Permission::Administer)?;
     let change = RetentionChange { types: request.types.clone(), max_age_seconds: request.max_age_seconds };
+    let registry = state.get_recent_state().await;
+    (*registry.retention.rules).clone().apply_change(&change)?;
+    let is_new = |name: &&String| {
+        change.max_age_seconds.is_some() && !registry.retention.rules.type_max_ages.contains_key(*name)
+    };
+    let new_types = change.types.iter().filter(is_new).cloned().collect();
+    let unrecorded_types = principal.open_queries(&state).list_unrecorded_types(new_types).await?;
+    // A new cluster gets its rules before its first event.
+    let has_history = registry.robots.iter().any(|robot| !robot.is_recorder && !robot.chains.is_empty());
+    if has_history && !unrecorded_types.is_empty() && !request.allow_unrecorded_types {
+        let reason = format!(
+            "no robot has recorded {unrecorded_types:?}, so the rule would apply to nothing; \
+             give each type its own --type, or add --allow-unrecorded-types"
+        );
+        return Err(CommandError::invalid("event type", reason).into());
+    }
     // One slow clock must not shorten the grace period.
     let time = state.node.replica.get_time_interval().map_or_else(|| state.node.get_wall_time(), |now| now.latest);
     let command = Command::Retention(RetentionCommand::ChangeRulesWithGrace { change, time });
     state.propose_audited(&principal, "retention.change", None, &request, command).await?;
-    Ok(Json(describe_retention(&state.node.control.get_state(), time)))
+    Ok(Json(RetentionPolicy { unrecorded_types, ..describe_retention(&state.node.control.get_state(), time) }))
 }
 
 /// Starts a scrub, an archiving pass or a retention pass on every node.

@@ -4,6 +4,7 @@ mod all_keys;
 mod attestations;
 mod authentic;
 mod caveats;
+mod expiry;
 mod forgery;
 mod junction;
 mod location;
@@ -60,6 +61,7 @@ pub fn list_cases() -> Vec<Case> {
     suite.add_caveat_cases();
     suite.add_long_run_cases();
     suite.add_location_cases(&witnessed);
+    suite.add_expiry_cases();
     suite.0
 }
 

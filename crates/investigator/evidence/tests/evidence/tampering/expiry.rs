@@ -1,0 +1,59 @@
+//! A bundle with entries that retention has deleted.
+
+use cbb_evidence::{CitationStatus, DefectRecord, Reason};
+
+use super::Suite;
+use crate::at;
+use crate::recorder::{export, parse, select, verify};
+use crate::robot::{Input, Robot};
+
+/// Replaces all segments of `robot` but the last by a defect.
+fn expire_history(robot: &mut Robot) {
+    robot.segments.drain(..robot.segments.len() - 1);
+    let last_sequence = parse(&robot.segments[0]).sequences.first - 1;
+    let defect = DefectRecord { chain: robot.get_chain(), reason: Reason::Expired, first_sequence: 0, last_sequence };
+    robot.record.defects.push(defect);
+}
+
+/// The cart cites an expired entry of the gate. The door is restored from an image whose successors have expired.
+fn export_expired_history() -> Vec<u8> {
+    let [mut gate, mut door, mut cart] = ["gate", "door", "cart"].map(Robot::start);
+    door.seal();
+    let (mut restored, cause) = (door.clone(), gate.record(at(100), Input::new("open")));
+    for robot in [&mut gate, &mut door] {
+        for time in 200..220 {
+            robot.record(at(time), Input::new("tick"));
+        }
+        robot.seal();
+        robot.shut_down(at(300));
+        expire_history(robot);
+    }
+    // Citing the last entry of the original branch brings it into the bundle.
+    let head = door.record(at(400), Input::new("head"));
+    door.seal();
+    restored.segments.clear();
+    restored.anchor(at(9000));
+    restored.record(at(10_000), Input::new("collision"));
+    restored.anchor(at(12_000));
+    door.segments.splice(..0, restored.segments);
+    cart.anchor(at(9000));
+    cart.record(at(10_100), Input::citing("follow", &[cause, head]));
+    cart.anchor(at(12_000));
+    export(&[cart, door, gate], select(9500, 11_000))
+}
+
+impl Suite {
+    pub(super) fn add_expiry_cases(&mut self) {
+        let description = "A citation of an expired entry, and a branch at expired sequences.";
+        self.accept("expired-history", description, 0, export_expired_history());
+    }
+}
+
+#[test]
+fn expired_hole_hides_neither_a_branch_nor_the_cause_of_a_missing_target() {
+    let answer = verify(&export_expired_history(), 0).unwrap().answer;
+    assert_eq!(Vec::from_iter(answer.events().map(|event| event.event_type())), ["head", "collision", "follow"]);
+    let statuses = answer.events().flat_map(|event| event.citations()).map(|citation| citation.status);
+    assert_eq!(Vec::from_iter(statuses), [CitationStatus::Expired, CitationStatus::Resolved]);
+    assert!(!answer.get_robots().iter().any(|robot| robot.has_clock_anomaly()), "the branches were joined");
+}
