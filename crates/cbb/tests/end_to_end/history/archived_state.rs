@@ -107,6 +107,25 @@ async fn archives_no_record_until_the_archive_has_its_robot() {
 }
 
 #[tokio::test]
+async fn scrub_repairs_the_archived_audit_log_which_then_refills_the_nodes() {
+    let cluster = TestCluster::start_with(3, DIRECTORY_ARCHIVE).await;
+    let entries = wait_until_audit_committed(&cluster).await;
+    cluster.run("archive run --all").await.assert_success();
+    let chain_prefix = format!("audit/{}/", entries[0]["chain"].as_str().unwrap());
+    let (_, piece) = find_files(&cluster, &format!("{chain_prefix}0000000000-")).remove(0);
+    std::fs::write(piece, "damaged").unwrap();
+    assert!(cluster.run("scrub").await.assert_success().stdout.contains("1 damaged, 1 repaired"));
+
+    wait_until_audit_committed(&cluster).await;
+    cluster.run("archive run --all").await.assert_success();
+    restart_nodes(&cluster, |directory| _ = std::fs::remove_dir_all(directory.join("audit"))).await;
+    assert_eq!(list_audit_entries(&cluster).await[0], entries[0]);
+    let file_name = format!("{}.log", chain_prefix.trim_end_matches('/'));
+    let is_refilled = async || (find_files(&cluster, &file_name).len() == 3).then_some(());
+    wait_until("the nodes have the chain again", is_refilled).await;
+}
+
+#[tokio::test]
 async fn rollback_behind_the_archive_is_reported_and_a_restore_undoes_it() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["door"]).await;
     save_data_directories(&cluster).await;

@@ -62,6 +62,24 @@ impl Copies {
         Ok(())
     }
 
+    /// Archives again what the archive lacks of `lengths`. Returns the path of each such chain, and whether it is repaired.
+    pub(super) async fn scrub_chains(
+        &self,
+        state: &ControlState,
+        mut lengths: ArchivedLengths,
+    ) -> Result<Vec<(String, bool)>, ArchiveError> {
+        let Some(objects) = &self.archive else { return Ok(Vec::new()) };
+        let mut damaged = Vec::new();
+        for (chain, length) in &mut lengths {
+            let actual_length = read_chain(objects, *chain).await?.len() as u64;
+            if actual_length < *length {
+                damaged.push((*chain, std::mem::replace(length, actual_length)));
+            }
+        }
+        self.archive_chains(state, &mut lengths).await?;
+        Ok(damaged.into_iter().map(|(chain, length)| (get_prefix(chain), lengths[&chain] >= length)).collect())
+    }
+
     /// Like [`Self::fetch_best_copy`], and also reads the archive if no node's copy reaches `head`.
     pub(super) async fn fetch_any_copy(&self, head: &AuditHead, class: WorkClass) -> (VerifiedChain, Bytes) {
         let best = self.fetch_best_copy(head, class).await;

@@ -96,6 +96,15 @@ impl AuditLog {
         self.copies.archive_chains(state, lengths).await
     }
 
+    /// Archives again what the archive lacks of `lengths`. Returns the path of each such chain, and whether it is repaired.
+    pub(crate) async fn scrub_chains(
+        &self,
+        state: &ControlState,
+        lengths: ArchivedLengths,
+    ) -> Result<Vec<(String, bool)>, ArchiveError> {
+        self.copies.scrub_chains(state, lengths).await
+    }
+
     /// Gathers, verifies and returns the entries that `query` selects.
     pub async fn list_entries(&self, query: &AuditQuery) -> cbb_api::audit::AuditList {
         listing::list_entries(&self.copies, query).await

@@ -17,7 +17,7 @@ use tokio::time::Instant;
 
 use super::{RuleChoice, plan_retention};
 use crate::Node;
-use crate::operations::archived_state::archive_state;
+use crate::operations::archived_state::{archive_state, scrub_copies};
 
 const MAX_REMEMBERED_JOBS: usize = 64;
 const MAX_RUNNING_JOBS: usize = 4;
@@ -154,6 +154,7 @@ async fn run_scrub(node: &Node, status: &SharedStatus) -> Result<(), ArchiveErro
         (status.checked_bytes, status.total_bytes) = (progress.checked_bytes, progress.total_bytes);
     };
     let mut damage = node.history.archive.scrub(report_progress).await?.damage;
+    damage.extend(scrub_copies(node).await?);
     let deadline = Instant::now() + REPAIR_TIMEOUT;
     let is_settled = |report: &DamageReport| report.kind == DamageKind::Archive || is_repaired(node, report);
     while !damage.iter().all(is_settled) && Instant::now() < deadline {

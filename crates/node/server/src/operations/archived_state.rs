@@ -8,6 +8,7 @@ use cbb_archive::{ArchiveError, EncryptedObjects};
 use cbb_control_state::{Command, ControlState, StateArchive};
 use cbb_format::{Finding, FindingKind};
 use cbb_platform::WorkClass;
+use cbb_storage::{DamageKind, DamageReport};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -33,17 +34,25 @@ pub(super) struct ArchivedState {
     pub state: ControlState,
 }
 
-impl ArchivedState {
-    /// Returns the copy at `path`, or nothing if it is damaged.
-    pub async fn read(objects: &EncryptedObjects, path: &str) -> Result<Option<Self>, ArchiveError> {
-        Ok(objects.read(path).await?.and_then(|bytes| postcard::from_bytes(&bytes).ok()))
-    }
-}
-
 /// Returns the number and the path of each copy, oldest first.
 pub(super) async fn list_copies(objects: &EncryptedObjects) -> Result<Vec<(u64, String)>, ArchiveError> {
     let parse_number = |path: &str| path.rsplit_once('/')?.1.split_once('-')?.0.parse().ok();
     Ok(objects.list(PREFIX).await?.into_iter().filter_map(|path| Some((parse_number(&path)?, path))).collect())
+}
+
+/// Returns the latest intact one of `copies`, and the paths of the later ones.
+pub(super) async fn read_latest_copy(
+    objects: &EncryptedObjects,
+    copies: &[(u64, String)],
+) -> Result<(Option<ArchivedState>, Vec<String>), ArchiveError> {
+    let mut damaged_paths = Vec::new();
+    for (_, path) in copies.iter().rev() {
+        match objects.read(path).await?.and_then(|bytes| postcard::from_bytes(&bytes).ok()) {
+            Some(copy) => return Ok((Some(copy), damaged_paths)),
+            None => damaged_paths.push(path.clone()),
+        }
+    }
+    Ok((None, damaged_paths))
 }
 
 /// A node's writer of copies.
@@ -98,13 +107,7 @@ pub(crate) async fn archive_state(node: &Node, min_version: u64) -> Result<usize
     node.history.archive.check_identity().await?;
     let copies = list_copies(objects).await?;
     check_rollback(node, copies.last().map_or(0, |(number, _)| *number)).await?;
-    let (mut latest, mut paths) = (None, copies.iter().rev().map(|(_, path)| path));
-    while latest.is_none()
-        && let Some(path) = paths.next()
-    {
-        latest = ArchivedState::read(objects, path).await?;
-    }
-    let mut audit_lengths = match latest {
+    let mut audit_lengths = match read_latest_copy(objects, &copies).await?.0 {
         Some(latest) if latest.state.version >= min_version => return Ok(0),
         latest => latest.map(|latest| latest.audit_lengths).unwrap_or_default(),
     };
@@ -124,6 +127,31 @@ pub(crate) async fn archive_state(node: &Node, min_version: u64) -> Result<usize
         }
     }
     Ok(byte_count)
+}
+
+/// On the leader, reads the archived state and audit log, and writes again what is damaged or missing.
+pub(crate) async fn scrub_copies(node: &Node) -> Result<Vec<DamageReport>, ArchiveError> {
+    let state = node.control.get_state();
+    let is_due = node.control.is_leader() && !state.state_archive.is_rolled_back;
+    let Some(objects) = node.history.state_archiver.objects.as_ref().filter(|_| is_due) else {
+        return Ok(Vec::new());
+    };
+    let (latest, damaged_paths) = read_latest_copy(objects, &list_copies(objects).await?).await?;
+    let mut damage = match latest {
+        Some(latest) => node.audit.scrub_chains(&node.control.get_state(), latest.audit_lengths).await?,
+        None => Vec::new(),
+    };
+    // No copy has the version after the current one, so that forces a new copy.
+    let min_version = if damaged_paths.is_empty() { state.state_archive.changed_version } else { state.version + 1 };
+    archive_state(node, min_version).await?;
+    damage.extend(damaged_paths.into_iter().map(|path| (path, true)));
+    let describe = |(path, is_repaired)| DamageReport {
+        kind: if is_repaired { DamageKind::RepairedArchive } else { DamageKind::Archive },
+        path,
+        reason: "it is incomplete or not authentic".to_owned(),
+        ranges: Vec::new(),
+    };
+    Ok(damage.into_iter().map(describe).collect())
 }
 
 /// Archives each change while this node is the leader.

@@ -16,7 +16,7 @@ use cbb_protocol::{MeshLane, Rpc};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
-use super::archived_state::{ArchivedState, list_copies};
+use super::archived_state::{ArchivedState, list_copies, read_latest_copy};
 use crate::config::NodeConfig;
 use crate::identity::list_seeds;
 use crate::{Node, NodeIdentity};
@@ -157,19 +157,13 @@ impl Backup {
             return Ok(Vec::new());
         };
         let get_position = |state: &ControlState| (state.state_archive.reserved_number, state.version);
-        let (mut damaged_paths, mut highest_number) = (Vec::new(), self.state.state_archive.reserved_number);
-        for (number, path) in list_copies(&objects).await?.into_iter().rev() {
-            highest_number = highest_number.max(number);
-            match ArchivedState::read(&objects, &path).await? {
-                None => damaged_paths.push(path),
-                Some(copy) if get_position(&copy.state) <= get_position(&self.state) => break,
-                Some(copy) => {
-                    self.replace_state(copy)?;
-                    break;
-                }
-            }
+        let copies = list_copies(&objects).await?;
+        let (latest, damaged_paths) = read_latest_copy(&objects, &copies).await?;
+        if let Some(copy) = latest.filter(|copy| get_position(&copy.state) > get_position(&self.state)) {
+            self.replace_state(copy)?;
         }
-        self.state.state_archive.reserved_number = highest_number;
+        let reserved_number = &mut self.state.state_archive.reserved_number;
+        *reserved_number = copies.last().map_or(0, |(number, _)| *number).max(*reserved_number);
         Ok(damaged_paths)
     }
 
