@@ -115,15 +115,16 @@ async fn run_job(node: &Node, kind: JobKind, status: &SharedStatus) -> Result<()
         JobKind::Scrub => return run_scrub(node, status).await,
         JobKind::ReleaseCopies => return archive.release_copies().await,
         JobKind::Archive { min_age_seconds } => {
-            if node.control.is_leader() {
-                archive_state(node, node.control.get_state().state_archive.changed_version).await?;
-            }
             let min_age = min_age_seconds.saturating_mul(NANOSECONDS_PER_SECOND as u64);
             let received_before = match min_age {
                 0 => i64::MAX,
                 _ => node.get_wall_time().saturating_sub_unsigned(min_age),
             };
-            return archive.archive_records(received_before, report_progress).await.map(drop);
+            archive.archive_records(received_before, report_progress).await?;
+            if node.control.is_leader() {
+                archive_state(node, node.control.get_state().state_archive.changed_version).await?;
+            }
+            return Ok(());
         }
         JobKind::Expire => (None, false),
         JobKind::PreviewExpiry { change } => (change, true),
