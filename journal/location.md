@@ -20,6 +20,21 @@ Three kinds of evidence feed it, all through the same `Region`:
 
 The segment format, the summaries and the robots are unchanged, so stored data and old robots get the new answers.
 
+## Measurements
+
+One robot with only poses recorded 200,000 events outside the zone and restarted twice in the window. These are three
+zone queries on a test build, on a heavily loaded machine.
+
+| | Decode phase |
+|---|---|
+| First version, which required a pose in every stay | 361, 887 and 1,390 ms: a boot that had no pose yet sent it to its entries |
+| With `IndexedAbsence::is_conclusive` | 0.5, 0.8 and 1.4 ms |
+
+The export of that question has the robot's headers: 7.4 MiB, or 39 bytes an entry.
+
+Poses reach UTM coordinates, but boxes hold them modulo 2^32 mm. So polygons use 64 bits, a box is shifted to the polygon,
+and a box around the point where coordinates wrap meets everything.
+
 ## Options that were rejected
 
 None of these was built; each failed on a counterexample.
