@@ -155,7 +155,7 @@ pub async fn run_retire(RetireArguments { name }: RetireArguments, context: &Con
 
 async fn change_robot(context: &Context, path: &str, request: &impl serde::Serialize) -> CommandResult {
     let robot = context.create_client()?.post_json(path, request).await?;
-    print_table(["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"], [format_robot(robot)].into_iter())?;
+    print_table(["ROBOT", "SITE", "STATE", "ENROLLED", "KEY"], [format_robot(robot)])?;
     Ok(ExitStatus::Success)
 }
 
