@@ -4,11 +4,13 @@ use std::path::PathBuf;
 
 use cbb_api::query::{EXPORT_PATH, ExportRequest, LOG_WARNING_HEADER, ResultCounts};
 use cbb_api::{Request, Response};
+use cbb_evidence::BUNDLE_MAGIC;
 use indicatif::HumanBytes;
 
 use crate::context::Context;
 use crate::destination::{Destination, set_progress_template};
-use crate::exit::{CommandResult, ExitStatus};
+use crate::exit::{BadInput, CommandResult, ExitStatus};
+use crate::output_check::starts_with;
 use crate::selection::{SelectionArguments, read_unknown_type, warn_of_unknown_types};
 
 /// Write the evidence bundle of a selection, which `cbb verify` checks offline
@@ -50,6 +52,12 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     let mut response = client.send_request(&request).await?;
     let counts = ResultCounts::from_response(&response)?;
     progress.suspend(|| warn_of_unknown_types(read_unknown_type(&response)));
+    if read_unknown_type(&response).is_some() && starts_with(&arguments.output, BUNDLE_MAGIC) {
+        let path = arguments.output.display();
+        let message =
+            format!("--output {path} is a bundle, and a --type matches nothing; correct it or name another file");
+        return Err(BadInput::new(message).into());
+    }
     set_progress_template(&progress, "{spinner} downloading {bytes} at {bytes_per_sec}");
     while let Some(chunk) = response.read_chunk().await? {
         destination.write_bytes(&chunk)?;

@@ -35,6 +35,7 @@ async fn output_never_destroys_an_input_a_bundle_or_a_backup() {
     ] {
         cluster.run(&command_line).await.assert_error(2, &format!("would overwrite {expected}"));
     }
+    cluster.run(&format!("export {selection} --type break -o a.cbb")).await.assert_error(2, "a.cbb is a bundle");
     assert!(names.map(read) == originals);
 
     for (output, kept) in [("a.cbb", "a.1.cbb"), ("link", "a.2.cbb")] {
