@@ -104,7 +104,7 @@ describe("the demo's collision", () => {
     await form.locator("canvas").click({ position: labels["dock-1"] });
     await clickButton(page, "Investigate");
     await waitForText(page, "within 10 m of");
-    await waitForText(page, "No robot recorded a matching event");
+    await waitForText(page, /^1 selected · 1 of unknown location/);
   });
 
   it("draws the brake after its cause, except by the robots' clocks", async (test) => {

@@ -223,6 +223,9 @@ describe("unusual records", () => {
     await assertCanvasDraws(getRegion(page, "Timeline"), ["parked", "moving", "blind", "location unknown"]);
     await assertCanvasDraws(getRegion(page, "Map replay"), ["moving", "parked (before the window)"]);
     assert.match(await downloadReport(page), /<text class="name"[^>]*>parked</);
+    const alone = await openSite(test, "parking", { from, to, robot: "parked" });
+    await waitForText(alone, "1 selected");
+    await assertCanvasDraws(getRegion(alone, "Timeline"), ["parked"]);
 
     /** Returns a time that is certainly after the pose of `parked`. */
     async function recordParking() {
@@ -309,6 +312,7 @@ describe("unusual records", () => {
     await page.getByLabel("Date").fill("2026-10-26");
     await clickButton(page, "Investigate");
     await waitForText(page, "2026-10-26, 02:30:00 – 02:30:30 Europe/Berlin");
+    await waitForText(page, "No robot recorded a matching event");
     await page.waitForURL(/from=2026-10-26T01:30:00Z/);
   });
 

@@ -68,7 +68,8 @@ impl TwoSites {
                 record_event(&cluster, robot, create_secret("depot-revoked")).await;
             }
             let findings = cluster.run("findings --format json").await.parse_json();
-            (findings["findings"].as_array().unwrap().len() >= 2).then_some(())
+            let robots = list_field(&findings["findings"], "robot");
+            (robots.contains(&"lift") && robots.contains(&"leaver")).then_some(())
         };
         wait_until("both revocations have a finding", probe).await;
 
@@ -213,6 +214,8 @@ async fn findings_and_audit_entries_belong_to_the_site_of_their_time() {
     let describe = |it: &Value| (it["robot"].as_str().unwrap().to_owned(), it["evidence_base64"].is_string());
     let mut findings = Vec::from_iter(findings["findings"].as_array().unwrap().iter().map(describe));
     findings.sort();
+    // Two nodes can each report the first revoked segment that they receive.
+    findings.dedup();
     // The evidence of `leaver` could be backlog from `plant`.
     assert_eq!(findings, [("leaver".to_owned(), false), ("lift".to_owned(), true)]);
     assert_eq!(cluster.run("status --format json --config local.toml").await.parse_json()["findings"], json!({}));

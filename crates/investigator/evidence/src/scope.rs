@@ -121,7 +121,7 @@ impl SiteScope {
     }
 
     /// Removes the last zone of a robot that has recorded nothing since it moved into the scope.
-    fn restrict_last_zones(&self, answer: &mut Answer) {
+    pub fn restrict_last_zones(&self, answer: &mut Answer) {
         for span in &mut answer.summary.incomplete {
             let Ok(index) = answer.robots.binary_search_by(|robot| robot.record.name.cmp(&span.robot)) else {
                 continue;

@@ -86,6 +86,7 @@ async fn export_and_verify<T: Send + 'static>(
     let node = &state.node;
     let slot = state.verification_slots.clone().acquire_owned().await.map_err(HttpError::internal)?;
     let (result, log) = principal.open_queries(state).run_export(selection, &node.transparency).await?;
+    let scope = principal.get_scope();
     let export = ExportInfo { exported_by: principal.name, exported_at: node.get_wall_time(), ..ExportInfo::default() };
     let reservation = result.reserve_verification_memory(&log).ok_or_else(|| {
         let cause = "the answer takes over half of query.memory_mib, so a node cannot also verify it; \
@@ -98,7 +99,10 @@ async fn export_and_verify<T: Send + 'static>(
     let trust_root = build_trust_root(&node.control.get_state());
     let verify = move || {
         let _guards = (slot, reservation);
-        finish(&bytes, verify_bundle(bytes.clone(), &trust_root, DecodeOptions::default(), &Serial))
+        let mut outcome = verify_bundle(bytes.clone(), &trust_root, DecodeOptions::default(), &Serial);
+        // The verifier recomputes them from the last entry before a move, which the bundle must hold.
+        outcome.iter_mut().for_each(|bundle| scope.restrict_last_zones(&mut bundle.answer));
+        finish(&bytes, outcome)
     };
     Ok(node.platform.run_blocking(WorkClass::Query, verify).await)
 }
