@@ -9,9 +9,12 @@ use parking_lot::Mutex;
 
 const MAX_CLOSED_INPUT_COUNT: usize = 1024;
 
-/// When each input without a connection ended, and its failure unless it was closed.
+/// When an input ended, and its failure unless it was closed.
+type InputEnd = (Instant, Option<LostInput>);
+
+/// The inputs without a connection, by name.
 #[derive(Clone, Default)]
-pub(crate) struct ClosedInputs(Arc<Mutex<HashMap<String, (Instant, Option<LostInput>)>>>);
+pub(crate) struct ClosedInputs(Arc<Mutex<HashMap<String, InputEnd>>>);
 
 /// An input with a connection. Dropping it without [`OpenInput::close`] is a failure.
 pub(crate) struct OpenInput {
