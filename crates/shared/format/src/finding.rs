@@ -69,6 +69,9 @@ pub struct Finding {
 impl Finding {
     /// The limit on `evidence`.
     pub const MAX_EVIDENCE_BYTES: usize = 4096;
+    /// The `discriminator` of a defect of a whole chain. Its `sequences` are only where the reporting
+    /// node first saw it, so they are not part of the id.
+    pub const ONCE_PER_CHAIN: u64 = u64::MAX;
 
     /// Creates a finding that concerns no robot and has no evidence; set other fields as needed.
     pub fn new(kind: FindingKind, reported_by: NodeId, reported_at: Timestamp, detail: String) -> Self {
@@ -104,7 +107,7 @@ impl Finding {
             self.kind,
             self.robot,
             self.chain,
-            self.sequences,
+            self.sequences.filter(|_| self.discriminator != Self::ONCE_PER_CHAIN),
             self.other_robot,
             self.blames_robot,
             self.discriminator,

@@ -193,6 +193,17 @@ async fn saves_and_marks_segments_of_a_revoked_key() {
 }
 
 #[tokio::test]
+async fn reports_a_revocation_once_whichever_segment_each_node_sees_first() {
+    let (cluster, mut robot) = start_robot("").await;
+    robot.record_events(3, "a");
+    cluster.run("robot revoke cart").await.assert_success();
+    let mut connections = futures::future::join_all((0..3).map(|index| robot.connect(index))).await;
+    let uploads = connections.iter_mut().zip(3..).map(|(it, first)| it.upload(robot.build_segment(first, first)));
+    futures::future::try_join_all(uploads).await.unwrap();
+    wait_for_findings(&cluster, &["after_revocation"]).await;
+}
+
+#[tokio::test]
 async fn reports_an_unknown_key_without_naming_a_robot() {
     let (cluster, mut robot) = start_robot("").await;
     robot.record_events(3, "a");

@@ -180,10 +180,10 @@ impl Context {
                 let detail = "segments of the chain are sealed with a revoked key, and give no coverage";
                 let streams = self.store.get_ranges(&stream);
                 let first = streams.first().map_or(sequences.first, |range| range.sequences.first);
-                Some((FindingKind::AfterRevocation, first, detail))
+                Some((FindingKind::AfterRevocation, first, Finding::ONCE_PER_CHAIN, detail))
             }
             StreamClass::Sealed if !is_chain_registered && has_other_chain => {
-                Some((FindingKind::ChainRestart, 0, "the robot started a new chain"))
+                Some((FindingKind::ChainRestart, 0, 0, "the robot started a new chain"))
             }
             StreamClass::Unsealed if !is_chain_registered => {
                 return Err(Refusal::Invalid {
@@ -198,8 +198,9 @@ impl Context {
                 .iter_robot(stream.robot)
                 .any(|record| record.finding.kind == kind && record.finding.chain == Some(stream.chain))
         };
-        if let Some((kind, sequence, detail)) = finding.filter(|(kind, ..)| !is_recorded(*kind)) {
+        if let Some((kind, sequence, discriminator, detail)) = finding.filter(|(kind, ..)| !is_recorded(*kind)) {
             let finding = Finding {
+                discriminator,
                 submitted_by: submitted_by.to_owned(),
                 evidence: extract_evidence(&record.segment),
                 ..self.create_chain_finding(
