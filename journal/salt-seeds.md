@@ -17,5 +17,12 @@ The rule is stated by what a bundle discloses, not by what it withholds, so abse
 case. A run with the start of a boot counts as partial, since entries that a power cut lost had the earlier seed. A forked or
 salvaged chain has no seeds at all. Excerpts and shutdown entries already had single salts. No option was timed.
 
-Retention had the same fault inside the archive: it left an expired payload's digest beside its seed. A page that loses payloads now
-keeps only the seeds of runs that it has whole. A neighbouring page that loses none is not rewritten, and keeps one such seed.
+Retention had the same fault inside the archive: it left an expired payload's digest beside its seed. The first fix removed the seeds
+only from pages that lost payloads, and so left one in each unexpired neighbour.
+
+| Option | Cost | Outcome |
+|---|---|---|
+| Rewrite the neighbours of whatever expires | Every object is read and written once more, where an expired one is now deleted unread | Only for extents of 0.1.0, which lack a bit in their tag |
+| Every page keeps only the seeds of runs that it has whole, from its first write | At most 4 KiB at each end of a page of up to 4 MiB; not timed | Chosen |
+
+A hot record has its seed as the robot sent it until it is archived. The robot has the seed of an open run too.

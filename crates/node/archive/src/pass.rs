@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use cbb_format::{SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags, Timestamp};
+use cbb_format::{
+    SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags, Timestamp, widen_to_salt_runs,
+};
 use cbb_storage::cold::Extent;
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -89,8 +91,13 @@ impl Context {
             held: self.find_held_entries(plan, &status).await?,
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
+            expiring_runs: SequenceSet::default(),
             confirmed_receipts,
         };
+        let summaries = extents.iter().map(|(_, extent)| &extent.summary);
+        let expiring = summaries.filter(|it| stream_plan.is_expiring(it)).map(|it| &it.range.sequences);
+        let hot_ranges = self.store.list_hot_ranges(&stream, plan.get_latest_cutoff()).await?;
+        stream_plan.expiring_runs = widen_to_salt_runs(expiring.chain(hot_ranges.iter().map(|(_, range)| range)));
         let (cutoff, mut branches) = (plan.get_earliest_cutoff(), BTreeMap::<u32, SequenceSet>::new());
         let cold = extents.iter().filter(|(_, extent)| stream_plan.get_receipt(&extent.summary) < cutoff);
         let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));

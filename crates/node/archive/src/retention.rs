@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::boundary::split_last_entry;
 use crate::holds::HeldEntries;
+use crate::salts::CONCEALED_SEEDS_TAG;
 
 /// Set in the tag of an extent that keeps headers for which every rule has expired.
 const KEPT_HEADERS_TAG: u64 = 1 << 33;
@@ -74,6 +75,8 @@ pub(crate) struct StreamPlan {
     pub expired: SequenceSet,
     /// The last entry of each run of those; see [`crate::boundary`].
     pub boundaries: SequenceSet,
+    /// The salt runs in which a payload has expired or may expire in this pass.
+    pub expiring_runs: SequenceSet,
     /// The last sequence number and the receipt of each extent whose receipts are all confirmed.
     pub confirmed_receipts: BTreeMap<u64, Timestamp>,
 }
@@ -169,7 +172,16 @@ impl StreamPlan {
         let is_deleted = summary.flags.intersects(SummaryFlags::EXPIRED)
             && summary.payload_bytes == 0
             && policy_tag & KEPT_HEADERS_TAG == 0;
-        !is_deleted && ![0, policy_tag].contains(&self.compute_tag(summary, self.get_receipt(summary)))
+        let has_exposed_seed =
+            policy_tag & CONCEALED_SEEDS_TAG == 0 && self.expiring_runs.overlaps(summary.range.sequences);
+        let expected_tag = self.compute_tag(summary, self.get_receipt(summary));
+        !is_deleted && (has_exposed_seed || ![0, policy_tag & !CONCEALED_SEEDS_TAG].contains(&expected_tag))
+    }
+
+    /// Whether a payload of an extent with `summary` has expired, or may expire in this pass.
+    pub fn is_expiring(&self, summary: &Summary) -> bool {
+        summary.flags.intersects(SummaryFlags::REDACTED)
+            || self.plan.may_have_expired(summary, self.get_receipt(summary))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
@@ -248,7 +260,6 @@ impl StreamPlan {
             }
         }
         output.extend(deleted.map(create_tombstone));
-        crate::salts::conceal_seeds(&mut output, digest_secret);
         (output, counts)
     }
 
@@ -288,5 +299,27 @@ impl StreamPlan {
         *counts += removed;
         let digest_secret = (!record.metadata.get_token_digests().is_empty()).then_some(digest_secret);
         Ok(Some(StoredRecord::new(summary, &segment, &decoded, digest_secret)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_storage::testing::TestChain;
+
+    use super::*;
+
+    #[test]
+    fn unexpired_extent_is_due_only_if_it_may_have_the_seed_of_an_expiring_run() {
+        let plan = StreamPlan {
+            plan: Default::default(),
+            held: Default::default(),
+            expired: SequenceSet::default(),
+            boundaries: SequenceSet::default(),
+            expiring_runs: SequenceSet::from_iter([SequenceRange::new(0, 255)]),
+            confirmed_receipts: BTreeMap::new(),
+        };
+        let chain = TestChain::generate(1, 300);
+        let is_due = |first, policy_tag| plan.is_due(chain.build_record(first, 299).get_summary(), policy_tag);
+        assert_eq!([is_due(255, 0), is_due(255, CONCEALED_SEEDS_TAG), is_due(256, 0)], [true, false, false]);
     }
 }

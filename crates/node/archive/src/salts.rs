@@ -5,14 +5,15 @@ use cbb_format::{
     StoredRecord, SummaryFlags, widen_to_salt_runs,
 };
 
-/// If some of `records` lack payloads, leaves a seed only in the salt runs that they hold in full.
+/// Set in the tag of an extent whose pages went through [`conceal_seeds`]. Release 0.1.0 wrote none.
+pub(crate) const CONCEALED_SEEDS_TAG: u64 = 1 << 34;
+
+/// Leaves a seed only in the salt runs of which `records` hold every payload. The rest of any other
+/// run can expire without `records` being read again.
 pub(crate) fn conceal_seeds(records: &mut [StoredRecord], digest_secret: u64) {
     let is_whole = |record: &&StoredRecord| {
         !record.is_tombstone() && !record.get_summary().flags.intersects(SummaryFlags::REDACTED)
     };
-    if records.iter().all(|record| is_whole(&record)) {
-        return;
-    }
     let whole = SequenceSet::from_iter(records.iter().filter(is_whole).map(|it| it.get_summary().range.sequences));
     let concealed = widen_to_salt_runs(SequenceSet::from_iter([SequenceRange::ALL]).subtract(&whole).get_ranges());
     for record in records.iter_mut().filter(|it| !it.is_tombstone()) {
@@ -61,7 +62,7 @@ mod tests {
         };
         let mut records = original.clone();
         conceal_seeds(&mut records, 0);
-        assert!(records.iter().zip(&original).all(|(left, right)| left.segment == right.segment));
+        assert!(records.iter().zip(&original).take(2).all(|(left, right)| left.segment == right.segment));
         records[0] = create_tombstone(records[0].get_summary().clone());
         conceal_seeds(&mut records, 0);
         for (record, original) in records.iter().zip(&original).skip(1) {

@@ -15,6 +15,7 @@ use crate::envelope::encode_envelope;
 use crate::objects::get_object_path;
 use crate::orphans::{COMMIT_TIMEOUT_NS, UploadMarker};
 use crate::pass::{Page, Pass};
+use crate::salts::{CONCEALED_SEEDS_TAG, conceal_seeds};
 use crate::{ArchiveError, ExpiryBatch, ExpiryCounts, PassReport, ShardView};
 
 const MAX_CONCURRENT_JOBS: usize = 4;
@@ -53,11 +54,11 @@ impl Context {
             if let Some(plan) = page.unit.plan.as_ref().filter(|_| page.unit.deleted.is_none()) {
                 (records, page.counts) = plan.expire_records(records, &page.unit.proof_sequences, codec.digest_secret);
             }
-            Ok(EncodedPage {
-                page,
-                latest_receipt,
-                blocks: if is_dry_run { Vec::new() } else { codec.encode_records(records) },
-            })
+            if is_dry_run {
+                return Ok(EncodedPage { page, latest_receipt, blocks: Vec::new() });
+            }
+            conceal_seeds(&mut records, codec.digest_secret);
+            Ok(EncodedPage { page, latest_receipt, blocks: codec.encode_records(records) })
         };
         let rewrites = self.plan_rewrites(shard, pass).await?;
         let mut pages = (self.read_pages(shard, pass, &rewrites))
@@ -146,7 +147,9 @@ impl ShardWriter<'_> {
         let is_full = self.object.get_length() >= object_bytes;
         if page.is_last || is_full {
             let retention = unit.plan.as_ref().zip(self.extent_receipt.take());
-            let compute_tag = |summary: &Summary| retention.map_or(0, |(plan, time)| plan.compute_tag(summary, time));
+            let compute_tag = |summary: &Summary| {
+                CONCEALED_SEEDS_TAG | retention.map_or(0, |(plan, time)| plan.compute_tag(summary, time))
+            };
             self.object.finish_extent(unit.generation, compute_tag);
         }
         if page.is_last {

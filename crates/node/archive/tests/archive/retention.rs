@@ -4,7 +4,9 @@ use std::sync::Arc;
 
 use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
 use cbb_causality::{ClockPolicy, Window};
-use cbb_format::{DecodedSegment, NANOSECONDS_PER_SECOND, Segment, SequenceSet, StoredRecord, Summary, Timestamp};
+use cbb_format::{
+    DecodedSegment, NANOSECONDS_PER_SECOND, Payload, Segment, SequenceSet, StoredRecord, Summary, Timestamp,
+};
 use cbb_platform::MemoryFileSystem;
 use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
 use cbb_storage::{InsertOutcome, Priority, Store, StoreConfig};
@@ -130,4 +132,22 @@ async fn pass_with_nothing_due_reads_only_new_catalogue_entries() {
             objects.put(&entry.location, "damaged".into()).await.unwrap();
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unexpired_neighbours_keep_no_seed_of_an_expired_payload() {
+    let ((store, archive, _), chain) = (open_memory_node().await, TestChain::generate(0, 1024));
+    for (first, last, receipt_day) in [(0, 299, 2), (300, 599, 0), (600, 1023, 2)] {
+        let record = set_receipt(chain.build_record(first, last), chain.time + receipt_day * DAY_NS);
+        archive_records(&store, &archive, vec![record]).await;
+    }
+    let report = archive.apply_retention(create_plan(chain.time + DAY_NS), false, |_| ()).await.unwrap();
+    assert_eq!((report.expiry.deleted_entries, report.expiry.redacted_events, report.deleted_objects), (299, 1, 1));
+    let (mut decoded, mut seeded) = (DecodedSegment::default(), Vec::new());
+    for record in read_stream(&store, &chain.stream).await.unwrap().iter().filter(|it| !it.is_tombstone()) {
+        decoded.decode(&Segment::parse(record.segment.clone()).unwrap()).unwrap();
+        let entries = decoded.iter_entries().filter(|entry| matches!(entry.payload, Payload::Seeded { .. }));
+        seeded.extend(entries.map(|entry| entry.header.sequence));
+    }
+    assert_eq!(seeded, Vec::from_iter((0..256).chain(768..1024)));
 }
