@@ -113,7 +113,9 @@ impl SiteScope {
         let sequences = finding.sequence.zip(finding.last_sequence).map(|(first, last)| first..=last);
         let branches = robot.branches.iter().filter(|branch| Some(branch.chain) == finding.chain);
         let mut entries = branches.flat_map(|branch| branch.entries.iter().zip(&branch.timeline.times));
-        reported_at.is_some_and(|time| self.overlaps(&robot.record, Interval::new(time, time)))
+        // A retained entry belongs to its robot's later sites too.
+        finding.kind == cbb_format::FindingKind::RetainedLimit
+            || reported_at.is_some_and(|time| self.overlaps(&robot.record, Interval::new(time, time)))
             || sequences.is_some_and(|sequences| {
                 entries
                     .any(|(it, time)| sequences.contains(&it.sequence) && self.overlaps(&robot.record, time.interval))

@@ -127,8 +127,8 @@ impl Session {
             let is_requested = named_robots.is_empty() || named_robots.contains(&plan.robot.name);
             !plan.portions.is_empty() || (is_requested && plan.robot.was_in_site(site.id, selection.from, selection.to))
         });
-        loader.undated =
-            plans.iter().flat_map(|plan| plan.undated.iter().map(|defect| (plan.robot.id, *defect))).collect();
+        let limited_plans = plans.iter().filter(|plan| !plan.omissions.is_empty());
+        loader.omissions = limited_plans.map(|plan| (plan.robot.id, plan.omissions.clone())).collect();
         Ok((loader, plans))
     }
 

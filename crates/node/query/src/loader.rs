@@ -20,7 +20,7 @@ use crate::expiry::list_expiry_defects;
 use crate::fetch::DECODED_ENTRY_BYTES;
 use crate::messages::{ChainNeed, Need, Scope};
 use crate::outlines::{OUTLINED_ENTRY_BYTES, Outlining};
-use crate::plan::RobotPlan;
+use crate::plan::{Omissions, RobotPlan};
 use crate::session::Session;
 use crate::targets::TargetStatus;
 
@@ -75,8 +75,7 @@ pub(crate) struct Loader<'a> {
     pub(crate) handled_tokens: HandledTokens,
     /// Set for a large export.
     pub(crate) outlining: Option<Outlining>,
-    /// The entries that the survey left out because of [`Scope::max_undated_entries`].
-    pub(crate) undated: Vec<(RobotId, DefectRecord)>,
+    pub(crate) omissions: BTreeMap<RobotId, Omissions>,
     /// The findings that this node has reported and the registry does not have yet.
     pending_findings: Vec<Finding>,
 }
@@ -109,7 +108,7 @@ impl<'a> Loader<'a> {
             robots: BTreeMap::new(),
             handled_tokens: HandledTokens::default(),
             outlining: None,
-            undated: Vec::new(),
+            omissions: BTreeMap::new(),
             target_statuses: Vec::new(),
             pending_findings,
         }
@@ -304,7 +303,9 @@ impl<'a> Loader<'a> {
     pub(crate) fn create_evidence(&self, robot: &Robot) -> RobotEvidence {
         let state = &self.session.state;
         let mut evidence = RobotEvidence::from_registry(state, robot);
-        evidence.record.defects.extend(self.undated.iter().filter(|(id, _)| *id == robot.id).map(|(_, defect)| defect));
+        if let Some(omissions) = self.omissions.get(&robot.id) {
+            omissions.add_to_evidence(&mut evidence);
+        }
         for finding in self.pending_findings.iter().filter(|finding| finding.robot == Some(robot.id)) {
             let other_robot = finding.other_robot.and_then(|id| state.robots.get(id));
             evidence.findings.push(FindingRecord::new(

@@ -131,6 +131,8 @@ pub(crate) struct StreamSurvey {
     pub(crate) needed: SequenceSet,
     /// The entries that can be in the window, and that exceed [`Scope::max_undated_entries`].
     pub(crate) undated: SequenceSet,
+    /// The last entry of the records that were left out of `needed` for the limit on retained entries.
+    pub(crate) last_omitted_retained: Option<u64>,
     /// The uncompressed size of the payloads of `needed`, as far as the index tells.
     pub(crate) payload_bytes: u64,
     /// Whether an entry of the window has subjects.

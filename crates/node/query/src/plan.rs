@@ -5,8 +5,8 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_control_state::{ReplicaSet, Robot, Shard};
-use cbb_evidence::{DefectRecord, Interval, Reason, RobotRecord};
-use cbb_format::{NodeId, SequenceSet, StreamKey};
+use cbb_evidence::{DefectRecord, FindingRecord, Interval, Reason, RobotEvidence, RobotRecord};
+use cbb_format::{ChainId, FindingKind, NodeId, SequenceSet, StreamKey};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 
@@ -39,8 +39,54 @@ pub(crate) struct RobotPlan {
     pub(crate) common_sequences: Vec<(StreamKey, SequenceSet)>,
     /// Whether a replica holds one unbroken run from before the window to after it.
     pub(crate) spans_window: bool,
+    pub(crate) omissions: Omissions,
+}
+
+/// What the surveys of one robot left out because of a limit.
+#[derive(Clone, Default)]
+pub(crate) struct Omissions {
     /// The entries that can be in the window, and are too many to read.
-    pub(crate) undated: Vec<DefectRecord>,
+    undated: Vec<DefectRecord>,
+    /// For each chain, the entry up to which retained entries are not read.
+    last_retained: BTreeMap<ChainId, u64>,
+}
+
+impl Omissions {
+    pub(crate) fn is_empty(&self) -> bool {
+        self.undated.is_empty() && self.last_retained.is_empty()
+    }
+
+    fn add_survey(&mut self, chain: ChainId, views: &StreamViews) {
+        let undated: SequenceSet = views.iter_surveys().flat_map(|view| view.undated.get_ranges()).copied().collect();
+        self.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
+            chain,
+            reason: Reason::TimeUnknown,
+            first_sequence: range.first,
+            last_sequence: range.last,
+        }));
+        let last_retained = views.iter_surveys().filter_map(|view| view.last_omitted_retained).max();
+        self.last_retained.extend(last_retained.map(|sequence| (chain, sequence)));
+    }
+
+    /// States the omissions in `evidence`, so that every answer and bundle has them.
+    pub(crate) fn add_to_evidence(&self, evidence: &mut RobotEvidence) {
+        evidence.record.defects.extend(&self.undated);
+        evidence.findings.extend(self.last_retained.iter().map(|(&chain, &sequence)| FindingRecord {
+            id: None,
+            kind: FindingKind::RetainedLimit,
+            robot: evidence.record.name.clone(),
+            chain: Some(chain),
+            sequence: Some(0),
+            last_sequence: Some(sequence),
+            other_robot: None,
+            blames_robot: false,
+            detail: format!(
+                "the robot has too many types and sources of retained entries: up to sequence={sequence}, \
+                 some that are in force are omitted, and a listed one may have been replaced"
+            ),
+            reported_at: None,
+        }));
+    }
 }
 
 impl RobotPlan {
@@ -55,14 +101,15 @@ impl RobotPlan {
             has_subjects: false,
             common_sequences: Vec::new(),
             spans_window: false,
-            undated: Vec::new(),
+            omissions: Omissions::default(),
         }
     }
 
     /// Adds the entries of a later plan for the same robot.
     pub(crate) fn extend(&mut self, later: Self) {
         self.portions.extend(later.portions);
-        self.undated.extend(later.undated);
+        self.omissions.undated.extend(later.omissions.undated);
+        self.omissions.last_retained.extend(later.omissions.last_retained);
         self.is_available &= later.is_available;
         self.payload_bytes += later.payload_bytes;
     }
@@ -155,14 +202,7 @@ impl Session {
                 plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
                 plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
                 plan.spans_window |= views.iter_surveys().any(|view| view.spans_window);
-                let undated: SequenceSet =
-                    views.iter_surveys().flat_map(|view| view.undated.get_ranges()).copied().collect();
-                plan.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
-                    chain: stream.chain,
-                    reason: Reason::TimeUnknown,
-                    first_sequence: range.first,
-                    last_sequence: range.last,
-                }));
+                plan.omissions.add_survey(stream.chain, views);
                 plan.has_subjects |= views.iter_surveys().any(|view| view.has_subjects);
                 plan.payload_bytes += views.iter_surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
             }

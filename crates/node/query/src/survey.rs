@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_causality::{ClockPolicy, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
-use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, StreamKey, Summary, SummaryFlags};
+use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, Summary, SummaryFlags};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
@@ -14,8 +14,8 @@ use crate::window_search::{Block, find_losses, find_proven_range, list_summaries
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
 const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
-/// The most earlier blocks of one stream that are read for their retained entries.
-const MAX_RETAINED_BLOCKS: usize = 4096;
+/// The most earlier records of one stream that are read for their retained entries.
+const MAX_RETAINED_RECORDS: usize = 4096;
 
 /// One stream of a surveyed robot.
 struct Subject {
@@ -73,10 +73,7 @@ impl Service {
         for found in self.store.search_streams(subjects, search).await?.into_iter().flatten() {
             let WindowSurvey { robot_index, mut survey, retained_end, is_forked } = found;
             if let Some(end) = retained_end {
-                self.find_retained(&survey.stream, end)
-                    .await?
-                    .into_iter()
-                    .for_each(|range| survey.needed.insert(range));
+                self.add_retained(&mut survey, end).await?;
             }
             if is_forked {
                 self.add_fork(&mut survey).await?;
@@ -107,10 +104,10 @@ impl Service {
         Ok(held.map(|range| range.get_count()).sum())
     }
 
-    /// Returns the records before `end` that hold the latest retained entry of some type and source.
-    async fn find_retained(&self, stream: &StreamKey, mut end: u64) -> Result<Vec<SequenceRange>, ServiceError> {
-        let (mut ranges, mut seen_types) = (Vec::new(), BTreeSet::new());
-        while end > 0 && ranges.len() < MAX_RETAINED_BLOCKS {
+    /// Adds the records before `end` that hold the latest retained entry of some type and source.
+    async fn add_retained(&self, survey: &mut StreamSurvey, mut end: u64) -> Result<(), ServiceError> {
+        let (stream, mut ranges, mut seen_types) = (&survey.stream, Vec::new(), BTreeSet::new());
+        while end > 0 && ranges.len() <= MAX_RETAINED_RECORDS {
             let known_types = seen_types.clone();
             let has_new_type =
                 move |summary: &Summary| summary.retained_types.iter().any(|hash| !known_types.contains(hash));
@@ -126,11 +123,14 @@ impl Service {
                 ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
             }
         }
+        survey.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
+        ranges.truncate(MAX_RETAINED_RECORDS);
         let anchors = self.store.search_streams(vec![(*stream, ranges.clone())], |index, ranges| {
             index.find_anchors(SequenceSet::from(ranges.clone()).get_ranges())
         });
         ranges.extend(anchors.await?.into_iter().flatten());
-        Ok(ranges)
+        ranges.into_iter().for_each(|range| survey.needed.insert(range));
+        Ok(())
     }
 }
 
@@ -153,6 +153,7 @@ fn survey_entries(
         ranges: status.ranges.clone(),
         needed,
         undated: SequenceSet::default(),
+        last_omitted_retained: None,
         payload_bytes: 0,
         has_subjects: false,
         presence: None,
@@ -275,6 +276,7 @@ fn survey_window(
         needed,
         spans_window: narrowed.is_regular && undated.is_empty(),
         undated,
+        last_omitted_retained: None,
     };
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
     // A robot that was elsewhere is not selected, so its retained entries are not listed.

@@ -125,6 +125,7 @@ mod tests {
         let missing = (head < 50).then_some(SequenceRange::new(head + 1, u64::MAX));
         StreamSurvey {
             undated: SequenceSet::default(),
+            last_omitted_retained: None,
             stream: chain.stream,
             ranges: vec![chain.get_range(0, head)],
             needed: SequenceSet::from_iter([SequenceRange::new(10, last)]),

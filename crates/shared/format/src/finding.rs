@@ -40,6 +40,8 @@ pub enum FindingKind {
     StorageDamage,
     /// A witness refused a checkpoint.
     WitnessRefusal,
+    /// An answer omits older retained entries of a robot. It is never recorded.
+    RetainedLimit,
 }
 
 /// A report of a defect, with the bytes that show it.

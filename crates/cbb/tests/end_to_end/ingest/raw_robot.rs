@@ -170,6 +170,26 @@ impl Connection {
         }
     }
 
+    /// Sends all of `segments` at once, and again those that are refused, until each is saved.
+    pub async fn upload_all(&mut self, segments: &[Bytes]) {
+        let mut unsaved: std::collections::BTreeMap<u64, &Bytes> =
+            segments.iter().map(|it| (Segment::parse(it.clone()).unwrap().sequences.first, it)).collect();
+        while !unsaved.is_empty() {
+            for &segment in unsaved.values() {
+                self.send_message(&RobotMessage::Segment { is_expedited: true }, Some(segment.clone())).await;
+            }
+            for _ in 0..unsaved.len() {
+                match self.read_answer().await {
+                    NodeMessage::Saved { range, .. } => drop(unsaved.remove(&range.sequences.first)),
+                    NodeMessage::Refused {
+                        refusal: Refusal::Unavailable { .. } | Refusal::Deferred { .. }, ..
+                    } => {}
+                    other => panic!("unexpected answer {other:?}"),
+                }
+            }
+        }
+    }
+
     /// Sends `segment` until the node is available, and returns the saved range or the refusal.
     pub async fn upload(&mut self, segment: Bytes) -> Result<SequenceRange, Refusal> {
         loop {

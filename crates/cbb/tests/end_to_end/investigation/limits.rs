@@ -9,6 +9,7 @@ use serde_json::json;
 
 use super::stitching::change_hash;
 use super::*;
+use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot};
 use crate::robot_session::{RunningAgent, list_events, run_query, select_since};
 
 const EVENT_COUNT: usize = 20_000;
@@ -199,4 +200,35 @@ async fn covers_a_robot_that_restarted_elsewhere_without_exporting_its_entries()
             (vec!["tug unclean_restart".into()], &json!(["cart"]))
         );
     }
+}
+
+#[tokio::test]
+async fn says_when_it_omits_retained_entries_that_are_in_force() {
+    const RETAINED_COUNT: u64 = 4200;
+    let cluster = TestCluster::start().await;
+    let mut robot = RawRobot::enroll(&cluster, "cart").await;
+    for index in 0..RETAINED_COUNT {
+        robot.record(format!("map-{index}").leak(), b"", |header| header.flags.retained = true);
+    }
+    let mut connection = robot.connect(0).await;
+    connection.upload(robot.genesis_segment.clone()).await.unwrap();
+    let segments =
+        Vec::from_iter((FIRST_EVENT - 1..FIRST_EVENT + RETAINED_COUNT).map(|it| robot.build_segment(it, it)));
+    for batch in segments.chunks(128) {
+        connection.upload_all(batch).await;
+    }
+
+    let start = Timestamp::now() + jiff::SignedDuration::from_secs(60);
+    let answer = run_query(
+        &cluster,
+        &format!("--site plant --from {start} --to {}", start + jiff::SignedDuration::from_secs(1)),
+    )
+    .await;
+    let findings = answer["findings"].as_array().unwrap();
+    let finding =
+        findings.iter().find(|finding| finding["kind"] == "retained_limit").expect("a retained_limit finding");
+    let listed = Vec::from_iter(answer["events"].as_array().unwrap().iter().map(|it| it["sequence"].as_u64().unwrap()));
+    let expected = Vec::from_iter(finding["last_sequence"].as_u64().unwrap() + 1..FIRST_EVENT + RETAINED_COUNT);
+    assert!(expected.len() >= 4096 && listed.ends_with(&expected), "{finding}");
+    assert!(listed.len() < RETAINED_COUNT as usize);
 }
