@@ -132,8 +132,10 @@ A seed does not fix the timing, and A and B were each seen once, so their absenc
 **F is no defect.** A context event is read with the whole record that holds it, and the archive merges small records into
 blocks. So other receipts and anchors bound it, and other entries happen to be loaded with it. The citations of the outermost
 context are never looked up: they are `resolved` if the target was loaded anyway, and else `unchecked`. Neither value claims
-anything false, and equal values would need the archive to keep every record's boundaries. The checker demanded equality, which no
-document promised. It now lets a context event differ only by bounds that contain its true time and by `unchecked` statuses.
+anything false, and equal values would need the archive to keep every record's boundaries. The checker demanded equality.
+`docs/storage.md` already exempted the interval, but did promise equal citations, so that promise was narrowed. The checker lets a
+context event differ only by bounds that contain its true time, and by `resolved` for `unchecked` where the target is saved and not
+listed. Its first version accepted any status opposite `unchecked`, even a false `mismatch`.
 That explanation is from reading the code; the seeds were not run again.
 
 **H:** a citation on a fork's second branch had no `lost_tail` finding 68 s after both of its ends were saved. The

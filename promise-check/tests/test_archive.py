@@ -1,6 +1,7 @@
 import pytest
 from msgspec.structs import replace
 
+from promise_check.history.answers import Citation
 from promise_check.history.records import ArchiveRead
 from promise_check.history.times import SECOND
 from tests.planting import list_failed_checkers
@@ -34,4 +35,25 @@ def test_context_event_may_have_other_bounds_only_if_they_are_true(shift, is_acc
     final, archived = (replace(ANSWER, events=(event,)) for event in (context, widened))
     read = ArchiveRead(create_call(99), FINAL_QUERY.selection, archived)
     failed = list_failed_checkers(replace(FINAL_QUERY, answer=final), read)
+    assert ("check_archive_gives_same_answers" not in failed) == is_accepted
+
+
+@pytest.mark.parametrize(
+    ("target", "status", "is_accepted"),
+    [
+        (ANSWER.events[1].hash, "resolved", True),
+        (ANSWER.events[1].hash, "mismatch", False),
+        (ANSWER.events[2].hash, "resolved", False),
+        ("never-saved", "resolved", False),
+    ],
+)
+def test_context_citation_may_differ_only_for_saved_unlisted_target(target, status, is_accepted):
+    def create_answer(status):
+        context = replace(ANSWER.events[0], context=True, citations=(Citation(target, status),))
+        return replace(ANSWER, events=(context, ANSWER.events[2]))
+
+    selection = replace(FINAL_QUERY.selection, types=("other",))
+    final = replace(FINAL_QUERY, selection=selection, answer=create_answer("unchecked"))
+    read = ArchiveRead(create_call(99), selection, create_answer(status))
+    failed = list_failed_checkers(final, read)
     assert ("check_archive_gives_same_answers" not in failed) == is_accepted

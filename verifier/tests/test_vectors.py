@@ -83,6 +83,32 @@ def test_rejects_forgery(vector: Vector, capsys: Capture) -> None:
     assert capsys.readouterr().err.startswith("NOT AUTHENTIC")
 
 
+# The published reports are generated, so these expectations are written out separately.
+@pytest.mark.parametrize(
+    ("name", "heading", "code", "text"),
+    [
+        ("zone", "unwitnessed", "roster", "the list of the site's robots"),
+        ("resigned-and-logged-late", "unwitnessed", "late_witness", "forklift"),
+        ("resigned-as-late-upload", "unwitnessed", "late_witness", "forklift"),
+        ("omitted-robot-logged-late", "unwitnessed", "late_roster", "site's robots"),
+        ("omitted-all-robots", "unwitnessed", "early_roster", "a robot that came after"),
+        ("attested-holes", "attested", "holes", "elsewhere"),
+        ("revoked", "attested", "after_revocation", "revoked key"),
+    ],
+)
+def test_labels_what_it_can_neither_prove_nor_reject(
+    name: str, heading: str, code: str, text: str, capsys: Capture
+) -> None:
+    assert run_verifier(get_vector(name), "--format", "json") == 0
+    statements = json.loads(capsys.readouterr().out)[heading]
+    assert any(it["code"] == code and text in it["text"] for it in statements)
+
+
+def test_witnessed_bundle_has_nothing_unwitnessed(capsys: Capture) -> None:
+    assert run_verifier(get_vector("witnessed"), "--format", "json") == 0
+    assert json.loads(capsys.readouterr().out)["unwitnessed"] == []
+
+
 def test_names_what_it_does_not_check(capsys: Capture) -> None:
     assert run_verifier(get_vector("witnessed")) == 0
     section = capsys.readouterr().out.split("Not checked by this verifier:")[1]

@@ -62,17 +62,21 @@ def check_archive_gives_same_answers(history: History) -> Iterator[Violation]:
             final = final_answers[read.selection]
             final_events = {event.hash: event for event in final.events}
             events = tuple(
-                _reconcile_context(history, event, final_events.get(event.hash, event))
-                for event in read.answer.events
+                _reconcile_context(history, event, final_events) for event in read.answer.events
             )
             expected, actual = asdict(final), asdict(replace(read.answer, events=events))
             if fields := [name for name in expected if expected[name] != actual[name]]:
                 yield Violation.from_call(read.call, f"{fields=} differ from the final answer")
 
 
-def _reconcile_context(history: History, event: ListedEvent, final: ListedEvent) -> ListedEvent:
-    """Take from `final` what a context event may differ in: true bounds, and unchecked statuses."""
-    recorded = history.events_by_hash.get(event.hash)
+def _reconcile_context(
+    history: History, event: ListedEvent, final_events: Mapping[str, ListedEvent]
+) -> ListedEvent:
+    """Take from the final answer what a context event may differ in.
+
+    That is true bounds, and whether a saved target that is not listed happened to be read.
+    """
+    recorded, final = history.events_by_hash.get(event.hash), final_events.get(event.hash, event)
     if not event.context or recorded is None or len(event.citations) != len(final.citations):
         return event
     if event.earliest <= recorded.answered and recorded.sent <= event.latest:
@@ -80,7 +84,11 @@ def _reconcile_context(history: History, event: ListedEvent, final: ListedEvent)
             event, earliest=final.earliest, latest=final.latest, time_basis=final.time_basis
         )
     citations = tuple(
-        replace(own, status=other.status) if "unchecked" in (own.status, other.status) else own
+        replace(own, status=other.status)
+        if {own.status, other.status} == {"resolved", "unchecked"}
+        and own.hash in history.final_hashes
+        and own.hash not in final_events
+        else own
         for own, other in zip(event.citations, final.citations, strict=True)
     )
     return replace(event, citations=citations)

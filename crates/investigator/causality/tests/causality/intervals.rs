@@ -172,6 +172,9 @@ fn reports_wall_clock_that_precedes_enrolment_follows_receipt_or_jumps() {
             estimate_times(&create_entries(&[(0, wall_times[0]), (SECOND, wall_times[1])]), &receipt, &POLICY);
         assert_eq!(timeline.anomalies[0].cause, AnomalyCause::WallClock);
         assert_eq!(timeline.times[1].interval, Interval::new(i64::MIN, START + 100 * SECOND));
+        // The first entry is earlier by the monotonic clock's second, less the drift.
+        let Interval { earliest, latest } = timeline.times[0].interval;
+        assert!(earliest == i64::MIN && (START + 99 * SECOND..=START + 100 * SECOND).contains(&latest), "{latest}");
     }
 }
 
