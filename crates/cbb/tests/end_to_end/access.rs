@@ -214,6 +214,11 @@ async fn node_without_a_leader_asks_its_peers_for_revocations_and_accepts_tokens
         [create_token(&cluster, "alice --role auditor").await, create_token(&cluster, "bob --role auditor").await];
     let call_node =
         async |token: &str| send_request(get_loopback_address(&cluster, 0), Method::GET, "/v1/caller", token, "").await;
+    let start_node = async || {
+        cluster.nodes.start_node(0).await.unwrap();
+        let address = get_loopback_address(&cluster, 0);
+        wait_until("the node listens", async || tokio::net::TcpStream::connect(address).await.ok()).await;
+    };
     assert_eq!(call_node(&valid).await.0, 200);
     cluster.nodes.kill_node(0).await.unwrap();
     let list = cluster.run("token list --format json").await.parse_json();
@@ -221,7 +226,7 @@ async fn node_without_a_leader_asks_its_peers_for_revocations_and_accepts_tokens
     cluster.run(&format!("token revoke {}", alice["id"].as_str().unwrap())).await.assert_success();
     // The restarted node cannot vote without the third, so there is no majority.
     cluster.nodes.kill_node(crate::monitoring::find_leader_index(&cluster).await).await.unwrap();
-    cluster.nodes.start_node(0).await.unwrap();
+    start_node().await;
     wait_until("the revocation applies", async || call_node(&revoked).await.1.contains("revoked at").then_some(()))
         .await;
     assert_eq!(call_node(&valid).await.0, 200);
@@ -229,7 +234,7 @@ async fn node_without_a_leader_asks_its_peers_for_revocations_and_accepts_tokens
     cluster.nodes.kill_node(0).await.unwrap();
     let path = cluster.get_path("cluster/node-1/node.toml");
     std::fs::write(&path, std::fs::read_to_string(&path).unwrap() + "\n[http.limits]\nisolation_s = 1").unwrap();
-    cluster.nodes.start_node(0).await.unwrap();
+    start_node().await;
     wait_until("the limit applies", async || call_node(&valid).await.1.contains("isolation_s=1").then_some(())).await;
 }
 

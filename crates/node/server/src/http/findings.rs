@@ -98,7 +98,8 @@ async fn annotate_finding(
     let registry = state.get_confirmed_state().await?;
     let finding = &find_record(&registry)?.finding;
     if !contains_finding(&principal.get_scope(), &registry, finding) {
-        return Err(HttpError::new(ErrorCode::Forbidden, "the finding is outside the caller's sites"));
+        // An id can be computed, so another error would disclose that another site has the finding.
+        return Err(CommandError::not_found("finding", request.id).into());
     }
     let acts = repeat_at_sites(list_finding_sites(&registry, finding), &request)?;
     let annotation =
