@@ -1,4 +1,4 @@
-//! The audit log in the archive. A chain is the immutable pieces `audit/CHAIN/START-END` of its file.
+//! The audit log in the archive. A chain is the immutable pieces `audit/CHAIN/START-END-NODE` of its file.
 
 use std::collections::BTreeMap;
 
@@ -55,7 +55,8 @@ impl Copies {
             }
             let (verified, bytes) = self.fetch_best_copy(head, WorkClass::Repair).await;
             if let Some(piece) = bytes.get(start as usize..end as usize).filter(|_| verified.contains_head(head)) {
-                objects.write(format!("{}/{start:010}-{end:010}", get_prefix(head.chain)), piece.to_vec()).await?;
+                let path = format!("{}/{start:010}-{end:010}-{}", get_prefix(head.chain), self.control.get_node_id());
+                objects.write(path, piece.to_vec()).await?;
                 lengths.insert(head.chain, end);
             }
         }

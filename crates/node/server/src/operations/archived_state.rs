@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::Node;
 use crate::audit::ArchivedLengths;
 
-/// A copy is `control/NUMBER-VERSION`.
+/// A copy is `control/NUMBER-VERSION-NODE`. Nodes write concurrently, and no two may write one path.
 const PREFIX: &str = "control";
 /// The earlier copies that stay, in case the latest is damaged.
 const KEPT_COPY_COUNT: usize = 2;
@@ -116,7 +116,7 @@ pub(crate) async fn archive_state(node: &Node, min_version: u64) -> Result<usize
     node.control.propose(Command::ReserveArchiveNumber).await.map_err(describe_outage)?;
     let state = ControlState::clone(&node.control.get_state());
     node.audit.archive_chains(&state, &mut audit_lengths).await?;
-    let path = format!("{PREFIX}/{:012}-{:020}", state.state_archive.reserved_number, state.version);
+    let path = format!("{PREFIX}/{:012}-{:020}-{}", state.state_archive.reserved_number, state.version, node.id);
     let copy = ArchivedState { time, audit_lengths, state };
     let encode = move || postcard::to_stdvec(&copy).expect("serialization to a Vec cannot fail");
     let byte_count = objects.write(path, node.platform.run_blocking(WorkClass::Repair, encode).await).await?;
@@ -138,7 +138,10 @@ pub(crate) async fn scrub_copies(node: &Node) -> Result<Vec<DamageReport>, Archi
     };
     let (latest, damaged_paths) = read_latest_copy(objects, &list_copies(objects).await?).await?;
     let mut damage = match latest {
-        Some(latest) => node.audit.scrub_chains(&node.control.get_state(), latest.audit_lengths).await?,
+        Some(latest) => {
+            let _write_lock = node.history.state_archiver.write_lock.lock().await;
+            node.audit.scrub_chains(&node.control.get_state(), latest.audit_lengths).await?
+        }
         None => Vec::new(),
     };
     // No copy has the version after the current one, so that forces a new copy.
