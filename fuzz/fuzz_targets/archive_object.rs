@@ -37,6 +37,10 @@ impl ColdTier for SingleObjectTier {
         unreachable!("the tier is not shared")
     }
 
+    fn has_imported_catalog(&self) -> bool {
+        true
+    }
+
     async fn import_catalog(&self, _: &[RobotId]) -> Result<(), StoreError> {
         Ok(())
     }
@@ -71,7 +75,7 @@ fn check_input(input: &[u8]) -> Option<()> {
     block_on(async {
         let store = open_store(&MemoryFileSystem::default()).await?;
         store.attach_cold_tier(Arc::downgrade(&tier));
-        store.import_extents(extents.clone(), None).await.ok()?;
+        store.import_extents(extents.clone(), store.get_import_checkpoint()).await.ok()?;
         for extent in &extents {
             _ = store.scrub_extent(extent).await;
         }
