@@ -101,6 +101,30 @@ async fn bench_audits_every_event_of_a_storm_with_defects_and_a_power_loss() {
     }
 }
 
+/// Runs a file of `scenarios/` with `options`, and returns the report of its passed audit.
+async fn run_reference_scenario(name: &str, options: &str) -> Value {
+    let (_permit, workspace) = (acquire_cluster_permit().await, Workspace::new());
+    let directory = std::path::Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scenarios");
+    std::os::unix::fs::symlink(directory, workspace.get_path("scenarios")).unwrap();
+    let command_line = format!(
+        "bench scenarios/{name} --data-dir . --report report.json --set servers.config.worker_threads=2 {options}"
+    );
+    workspace.run(&command_line).await.assert_success();
+    read_report(&workspace, "report.json")
+}
+
+#[tokio::test]
+async fn area_selections_have_every_robot_that_was_in_the_area() {
+    let options = "--scale 0.4 --set run.duration_s=8 --set queries.rate_hz=5";
+    let report = run_reference_scenario("locations.toml", options).await;
+    let get_count = |kind: &str, field: &str| report["area_selection"][kind][field].as_u64().unwrap();
+    for kind in ["zones", "poses", "both"] {
+        assert!((1..get_count(kind, "robots")).contains(&get_count(kind, "selected")), "kind={kind}: {report:#}");
+    }
+    assert_eq!(get_count("neither", "selected"), get_count("neither", "robots"));
+    assert!(report["needlessly_selected_robots"].as_u64().unwrap() >= get_count("neither", "needless").max(1));
+}
+
 #[tokio::test]
 async fn bench_fails_when_every_copy_of_acknowledged_events_is_destroyed() {
     let (output, report) = run_bench(

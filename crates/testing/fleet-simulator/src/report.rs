@@ -6,6 +6,7 @@ use std::ops::RangeBounds;
 use cbb_format::FindingKind;
 use serde::{Deserialize, Serialize};
 
+use crate::audit::area::{AreaCounts, LocationKind};
 use crate::audit::violation::{Check, Violation};
 use crate::latency::LatencySummary;
 use crate::measurements::{Goodput, Measurements, SLICE_NS, SiteTotals};
@@ -97,6 +98,8 @@ pub struct Report {
     events_per_query: Option<f64>,
     bytes_per_query: Option<f64>,
     cancelled_queries: u64,
+    needlessly_selected_robots: u64,
+    area_selection: BTreeMap<LocationKind, AreaCounts>,
 
     events_recorded: u64,
     events_saved: u64,
@@ -208,6 +211,8 @@ impl Report {
             events_per_query: divide(measured.query_event_count as f64, queries.count as f64),
             bytes_per_query: divide(measured.query_bytes as f64, queries.count as f64),
             cancelled_queries: measured.cancelled_query_count,
+            needlessly_selected_robots: measured.audit.area_counts.values().map(|counts| counts.needless).sum(),
+            area_selection: measured.audit.area_counts.clone(),
             events_recorded: measured.recorded_event_count,
             events_saved: measured.saved_event_count,
             events_audited: measured.audit.audited_event_count,

@@ -54,8 +54,9 @@ fn audit_answer(context: AuditContext, answer: &Answer) -> Result<AuditResult, E
         });
     }
     let summary = answer.get_summary();
-    let mut coverage =
-        Coverage { covered: summary.covered.iter().map(ToString::to_string).collect(), ..Coverage::default() };
+    let [covered, selected, elsewhere] =
+        [&summary.covered, &summary.selected, &summary.elsewhere].map(|names| names.iter().cloned().collect());
+    let mut coverage = Coverage { covered, selected, elsewhere, ..Coverage::default() };
     for row in &summary.incomplete {
         let span = MissingSpan { reason: row.reason.as_str().to_owned(), times_ns: row.from..=row.to };
         coverage.incomplete.entry(row.robot.to_string()).or_default().push(span);

@@ -6,6 +6,7 @@ use std::ops::RangeInclusive;
 use cbb_format::SequenceSet;
 
 use super::answer::{AuditContext, Listings};
+use super::area::{AreaCounts, LocationKind, Visit, find_visit};
 use super::selection::get_clock_tolerance_ns;
 use super::violation::{AuditResult, Check};
 use crate::truth::{RobotTruth, find_range};
@@ -33,6 +34,10 @@ pub struct MissingSpan {
 pub struct Coverage {
     /// Names of the covered robots.
     pub covered: BTreeSet<String>,
+    /// Names of the robots whose events are listed.
+    pub selected: BTreeSet<String>,
+    /// Names of the robots that are said to have been outside the area.
+    pub elsewhere: BTreeSet<String>,
     /// Missing spans by robot name.
     pub incomplete: BTreeMap<String, Vec<MissingSpan>>,
 }
@@ -47,11 +52,21 @@ pub fn check_coverage(context: AuditContext, listings: &Listings, coverage: &Cov
         let name = &plan.robots[robot_index].name;
         let robot = context.truth.lock_robot(robot_index);
         let spans = coverage.incomplete.get(name).map_or(&[][..], Vec::as_slice);
-        let events = compare_events(context, robot_index, &robot, listings, spans);
+        let (is_covered, is_selected) = (coverage.covered.contains(name), coverage.selected.contains(name));
+        let visit = find_visit(context, robot_index, &robot);
+        let is_required = is_selected || visit.is_none_or(|visit| visit == Visit::Reported);
+        let events = compare_events(context, robot_index, &robot, listings, spans, is_required);
         // A robot with unreliable time is counted, and checked for missing events, in its own export.
         let is_window_reliable = !robot.has_unreliable_time || covers_lifetime(&robot, &selection.window_ns);
         result.audited_event_count += if is_window_reliable { events.audited_count } else { 0 };
-        let is_covered = coverage.covered.contains(name);
+        if let Some(visit) = visit.filter(|_| (is_covered || is_selected) && !robot.boots.is_empty()) {
+            *result.area_counts.entry(LocationKind::new(&plan.robots[robot_index])).or_default() += AreaCounts {
+                robots: 1,
+                selected: is_selected.into(),
+                needless: (is_selected && visit == Visit::Outside).into(),
+                unreported: (!is_selected && visit == Visit::Unreported).into(),
+            };
+        }
         let mut report = |check, message: String| {
             result.add_violation(check, format_args!("{name}: {message}; incomplete={spans:?}, {selection:?}"));
         };
@@ -61,12 +76,19 @@ pub fn check_coverage(context: AuditContext, listings: &Listings, coverage: &Cov
         if events.is_in_site && !is_covered && spans.is_empty() {
             report(Check::FalseCoverage, "it is neither covered nor incomplete".into());
         }
+        let is_elsewhere = coverage.elsewhere.contains(name);
+        if is_elsewhere && (is_selected || !is_covered) {
+            report(Check::FalseElsewhere, "it is elsewhere, and also selected or not covered".into());
+        }
         let is_unavailable =
             plan.scenario.run.allow_unavailable && spans.iter().any(|span| span.reason == "replicas_unavailable");
         if !is_window_reliable || is_unavailable {
             continue;
         }
-        if let Some((sequence, count)) = events.lost.filter(|_| events.is_provably_selected) {
+        if is_elsewhere && visit.is_none_or(|visit| visit == Visit::Reported) {
+            let lines = Vec::from_iter(robot.track.iter_lines(selection.site_index, selection.window_ns.clone()));
+            report(Check::FalseElsewhere, format!("it is elsewhere, but its true path is {lines:.2?}"));
+        } else if let Some((sequence, count)) = events.lost.filter(|_| events.is_provably_selected) {
             report(Check::LostEvent, format!("{count} acknowledged events are missing, from sequence {sequence}"));
         } else if let Some(sequence) =
             events.first_unnamed.filter(|_| events.is_provably_selected || events.is_selected && is_covered)
@@ -83,9 +105,9 @@ pub fn check_coverage(context: AuditContext, listings: &Listings, coverage: &Cov
 struct EventComparison {
     /// The robot recorded an event in the site during the window.
     is_in_site: bool,
-    /// It recorded one in the selected area.
+    /// Its events are required, or one of them names a selected zone.
     is_selected: bool,
-    /// The recorder must know that: the selection has no area, or such an event was acknowledged.
+    /// The recorder must know that: the robot's events are required, or such an event was acknowledged.
     is_provably_selected: bool,
     audited_count: u64,
     /// The first sequence and the number of acknowledged events that are not listed.
@@ -94,16 +116,18 @@ struct EventComparison {
     first_unnamed: Option<u64>,
 }
 
+/// Compares a robot's events in the window with the answer, which must list them if `is_required`.
 fn compare_events(
     context: AuditContext,
     robot_index: usize,
     robot: &RobotTruth,
     listings: &Listings,
     spans: &[MissingSpan],
+    is_required: bool,
 ) -> EventComparison {
     let AuditContext { plan, selection, .. } = context;
     let tolerance_ns = get_clock_tolerance_ns(plan);
-    let has_area = !selection.zone_indexes.is_empty() || selection.near.is_some();
+    let reports_zone = plan.robots[robot_index].profile.settings.movement.reports_zone;
     let mut comparison = EventComparison::default();
     for (boot_index, boot) in robot.boots.iter().enumerate() {
         let saved = context.saved.get_boots(robot_index).get(boot_index);
@@ -116,11 +140,12 @@ fn compare_events(
                 continue;
             };
             let is_saved = saved.is_some_and(|saved| find_range(saved, event.sequence).is_some());
-            let is_in_area = !has_area || selection.zone_indexes.contains(&(stay.zone_index as usize));
+            let is_in_area =
+                is_required || reports_zone && selection.zone_indexes.contains(&(stay.zone_index as usize));
             while listed_sequences.next_if(|&sequence| sequence < event.sequence).is_some() {}
             comparison.is_in_site = true;
             comparison.is_selected |= is_in_area;
-            comparison.is_provably_selected |= !has_area || is_in_area && is_saved;
+            comparison.is_provably_selected |= is_required || is_in_area && is_saved;
             if listed_sequences.peek() == Some(&event.sequence) {
                 comparison.audited_count += u64::from(is_saved);
                 continue;

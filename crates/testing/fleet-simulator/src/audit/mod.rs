@@ -2,10 +2,12 @@
 //! own truth. It never reads a server's counters.
 
 pub mod answer;
+pub mod area;
 pub mod bundle;
 pub mod coverage;
 pub mod findings;
 mod order;
+mod region;
 pub mod selection;
 #[cfg(test)]
 mod tests;

@@ -1,9 +1,11 @@
 //! Each check passes on a right answer and fails on a planted defect.
 
 use cbb_api::findings::FindingInfo;
+use cbb_api::query::Circle;
 use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet};
 
 use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent};
+use super::area::AreaCounts;
 use super::coverage::{Coverage, MissingSpan};
 use super::findings::check_findings;
 use super::selection::{SavedSnapshot, Selection};
@@ -11,6 +13,7 @@ use super::violation::{AuditResult, Check};
 use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::truth::event_log::{CitationTruth, EventId, EventLog};
+use crate::truth::track::Waypoint;
 use crate::truth::{BootTruth, ExpectedFinding, FleetTruth, Stay};
 
 const SECOND: i64 = 1_000_000_000;
@@ -18,6 +21,10 @@ const EVENT_COUNT: u64 = 20;
 
 fn get_time_ns(robot_index: usize, sequence: u64) -> i64 {
     sequence as i64 * SECOND + robot_index as i64 * 10_000_000
+}
+
+fn get_event_id(robot_index: usize, sequence: u64) -> EventId {
+    EventId { robot_index: robot_index as u32, boot_index: 0, sequence }
 }
 
 /// Three robots record one event per second in zone `dock-1`. In second 10, robot 1 cites robot 0
@@ -32,7 +39,11 @@ struct Fixture {
 
 impl Fixture {
     fn new() -> Self {
-        let plan = Plan::new(Scenario::parse("sites = [{ name = 'site', robots = 3 }]").unwrap()).unwrap();
+        Self::from_scenario("sites = [{ name = 'site', robots = 3 }]")
+    }
+
+    fn from_scenario(text: &str) -> Self {
+        let plan = Plan::new(Scenario::parse(text).unwrap()).unwrap();
         let truth = FleetTruth::new(3);
         let mut payloads = vec![vec![Vec::new(); EVENT_COUNT as usize]; 3];
         for (robot_index, payloads) in payloads.iter_mut().enumerate() {
@@ -54,7 +65,13 @@ impl Fixture {
                 events,
                 saved,
             });
-            robot.stays.push(Stay { first_event_index: 0, time_ns: 0, site_index: 0, zone_index: 0 });
+            robot.stays.push(Stay {
+                first_event: get_event_id(robot_index, 0),
+                first_event_index: 0,
+                time_ns: 0,
+                site_index: 0,
+                zone_index: 0,
+            });
         }
         let coverage = Coverage { covered: plan.robot_indexes.keys().cloned().collect(), ..Coverage::default() };
         Self { plan, truth, payloads, selection: Selection::new(0, 8 * SECOND..=12 * SECOND + SECOND / 2), coverage }
@@ -182,6 +199,83 @@ fn zone_query_must_return_the_robots_that_were_in_the_zone() {
     assert_eq!(list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))), [Check::LostEvent]);
     fixture.truth.lock_robot(2).stays[0].zone_index = 1;
     assert_eq!(list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))), []);
+}
+
+/// Robot 0 is in `zone_index` if it reports zones, and drives along `path`, whose elements are a
+/// second, a point, and whether that second's event has a pose. The area is `zone`, or else a
+/// circle of 2 m around (15, 15).
+fn create_area_fixture(zone_index: Option<u32>, path: &[(u64, [f32; 2], bool)], zone: Option<usize>) -> Fixture {
+    let mut fixture = Fixture::from_scenario(&format!(
+        "robots.movement.reports_zone = {}
+        [[sites]]
+        name = 'site'
+        robots = 3
+        zones = [
+          {{ name = 'yard', bounds = [20, 0, 40, 20] }},
+          {{ name = 'hall', bounds = [0, 0, 20, 20] }},
+          {{ name = 'charger', bounds = [14, 14, 16, 16] }},
+        ]",
+        zone_index.is_some()
+    ));
+    let mut robot = fixture.truth.lock_robot(0);
+    robot.stays[0].zone_index = zone_index.unwrap_or(0);
+    for &(second, point, has_pose) in path {
+        let waypoint = Waypoint { time_ns: get_time_ns(0, second), site_index: 0, point };
+        robot.track.start_leg(waypoint);
+        if has_pose {
+            robot.track.add_pose(waypoint, get_event_id(0, second), second);
+        }
+    }
+    drop(robot);
+    fixture.selection.robot_indexes = vec![0];
+    fixture.selection.zone_indexes.extend(zone);
+    fixture.selection.near = zone.is_none().then_some(Circle { x: 15.0, y: 15.0, radius: 2.0 });
+    fixture.coverage.elsewhere.insert(fixture.plan.robots[0].name.clone());
+    fixture
+}
+
+#[test]
+fn robot_that_was_in_the_area_must_not_be_elsewhere() {
+    let (inside, west, east) = ([15.0, 15.0], [5.0, 15.0], [25.0, 15.0]);
+    for (name, zone_index, path, zone) in [
+        ("no location", None, vec![(0, inside, false)], None),
+        ("no location yet", None, vec![(0, inside, false), (14, inside, false), (19, west, true)], None),
+        ("pose in a zone", None, vec![(9, inside, true)], Some(1)),
+        ("zone inside the circle", Some(2), vec![(0, inside, false)], None),
+        ("zone around the circle", Some(1), vec![(0, inside, false)], None),
+        ("zone inside a zone", Some(2), vec![(0, inside, false)], Some(1)),
+        ("zone around a zone", Some(1), vec![(0, inside, false)], Some(2)),
+        ("circle between poses", None, vec![(0, west, true), (19, east, true)], None),
+        ("zone between poses", Some(1), vec![(0, west, true), (19, east, true)], Some(2)),
+        ("parked, then leaves", None, vec![(0, inside, true), (9, inside, false), (10, west, true)], None),
+    ] {
+        let mut fixture = create_area_fixture(zone_index, &path, zone);
+        assert_eq!(list_failed_checks(fixture.audit_events(&[])), [Check::FalseElsewhere], "{name}");
+        fixture.coverage.elsewhere.clear();
+        assert_eq!(list_failed_checks(fixture.audit_events(&[])), [Check::LostEvent], "{name}");
+    }
+}
+
+#[test]
+fn needless_selections_and_unreported_visits_are_counted() {
+    let (west, corner, south) = ([5.0, 15.0], [15.0, 15.0], [15.0, 5.0]);
+    let audit = |fixture: &Fixture| {
+        let zone = if fixture.plan.robots[0].profile.settings.movement.reports_zone { "hall" } else { "" };
+        let events = fixture.list_events(&Vec::from_iter(fixture.coverage.selected.iter().map(|_| 0)));
+        let result =
+            fixture.audit_events(&Vec::from_iter(events.into_iter().map(|event| ListedEvent { zone, ..event })));
+        assert!(result.violations.is_empty(), "{:?}", result.violations);
+        result.area_counts.into_values().next().unwrap()
+    };
+    let one_robot = AreaCounts { robots: 1, ..AreaCounts::default() };
+
+    let fixture = create_area_fixture(None, &[(0, west, true), (10, corner, false), (19, south, true)], None);
+    assert_eq!(audit(&fixture), AreaCounts { unreported: 1, ..one_robot });
+    let fixture = create_area_fixture(None, &[(0, corner, true), (7, west, true)], None);
+    assert_eq!(audit(&fixture), one_robot, "it left before the window");
+    let mut fixture = create_area_fixture(Some(1), &[(0, west, false)], None);
+    fixture.coverage.selected = std::mem::take(&mut fixture.coverage.elsewhere);
+    assert_eq!(audit(&fixture), AreaCounts { selected: 1, needless: 1, ..one_robot });
 }
 
 #[test]

@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use super::area::{AreaCounts, LocationKind};
+
 /// Violations listed per check. Further ones are only counted.
 const MAX_LISTED_PER_CHECK: u64 = 20;
 
@@ -27,6 +29,8 @@ pub enum Check {
     FalseCoverage,
     /// A robot is called incomplete although everything around the window was acknowledged.
     FalseIncompleteness,
+    /// A robot is called elsewhere although it was in the area, and its record does not show otherwise.
+    FalseElsewhere,
     /// A defect has no finding.
     MissedFinding,
     /// A finding has no defect.
@@ -57,6 +61,8 @@ pub struct AuditResult {
     pub violation_counts: BTreeMap<Check, u64>,
     /// Acknowledged events that were returned and compared with the truth.
     pub audited_event_count: u64,
+    /// The verdicts of area selections, by what the robots report.
+    pub area_counts: BTreeMap<LocationKind, AreaCounts>,
 }
 
 impl AuditResult {
@@ -78,6 +84,9 @@ impl AuditResult {
         }
         for (check, count) in unlisted_counts {
             *self.violation_counts.entry(check).or_default() += count;
+        }
+        for (kind, counts) in other.area_counts {
+            *self.area_counts.entry(kind).or_default() += counts;
         }
         self.audited_event_count += other.audited_event_count;
     }

@@ -11,6 +11,7 @@ use cbb_platform::TaskGroup;
 use parking_lot::Mutex;
 
 use super::SimulatedRobot;
+use super::emission::write_corners;
 use super::enrollment::enroll_robots;
 use super::shaping::{Bottleneck, Path};
 use super::simulated::{Parameter, Recorder, SHUTDOWN_TIMEOUT};
@@ -99,6 +100,12 @@ impl SimulatedRobot {
                     .client
                     .fetch_bytes(&Request::post(MOVE_ROBOT_PATH, &RobotPlacement { name, site: site.name.clone() }))
                     .await?;
+                write_corners(
+                    &world,
+                    self.site_index,
+                    &mut self.movement,
+                    &mut world.truth.lock_robot(self.index).track,
+                );
                 (self.site_index, self.acknowledgements.lock_state().site_index) = (site_index, site_index);
                 self.movement = Movement::new(
                     &site.layout,
@@ -106,6 +113,7 @@ impl SimulatedRobot {
                     world.get_run_time_ns(),
                     &mut self.rng,
                 );
+                write_corners(&world, site_index, &mut self.movement, &mut world.truth.lock_robot(self.index).track);
                 self.configure_link();
             }
             (Action::Defect(defect), Some(robot)) => self.commit_defect(defect, robot).await?,

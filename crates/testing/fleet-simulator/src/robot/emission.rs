@@ -11,7 +11,10 @@ use super::token_board::{BROADCAST_INTERVAL_NS, Broadcast, Location};
 use crate::scenario::settings::TargetKind;
 use crate::scenario::timeline::Defect;
 use crate::truth::event_log::{CitationTruth, EventId};
+use crate::truth::track::{Track, Waypoint};
 use crate::truth::{ExpectedFinding, Stay};
+use crate::workload::movement::Movement;
+use crate::world::World;
 
 const YEAR_NS: u64 = 365 * 86_400 * 1_000_000_000;
 /// An overflow entry can make its robot incomplete for this long around the refusal.
@@ -21,6 +24,26 @@ const OVERFLOW_MARGIN_NS: i64 = 5_000_000_000;
 struct Citations {
     tokens: SmallVec<[Citation; 1]>,
     truths: SmallVec<[CitationTruth; 1]>,
+}
+
+/// Where an event was recorded.
+struct Placement {
+    location: Location,
+    run_time_ns: i64,
+    point: [f64; 2],
+    has_pose: bool,
+}
+
+fn create_waypoint(world: &World, site_index: usize, run_time_ns: i64, point: [f64; 2]) -> Waypoint {
+    let point = point.map(|coordinate| coordinate as f32);
+    Waypoint { time_ns: world.get_true_time_ns(run_time_ns), site_index: site_index as u32, point }
+}
+
+/// Adds the legs that `movement` has started to `track`.
+pub(super) fn write_corners(world: &World, site_index: usize, movement: &mut Movement, track: &mut Track) {
+    for (run_time_ns, point) in movement.drain_corners() {
+        track.start_leg(create_waypoint(world, site_index, run_time_ns, point));
+    }
 }
 
 impl SimulatedRobot {
@@ -41,11 +64,12 @@ impl SimulatedRobot {
             .map(|_| world.plan.robots[self.rng.random_range(site.robot_indexes.clone())].name.as_str().into())
             .collect();
         let has_pose = self.rng.random_bool(profile.settings.movement.pose_share);
+        let reports_zone = self.get_plan().profile.settings.movement.reports_zone;
         let event_type = profile.generate_event(self.content_seed, self.event_count, &mut self.payload);
         let event = Event {
             event_type: &event_type.name,
             payload: &self.payload,
-            zone: Some(&site.layout.zones[position.zone_index].name),
+            zone: reports_zone.then_some(&site.layout.zones[position.zone_index].name),
             citations: &citations.tokens,
             pose: has_pose
                 .then(|| Pose::from_metres(position.point[0], position.point[1], position.heading).ok())
@@ -55,7 +79,7 @@ impl SimulatedRobot {
             retained: event_type.retained,
             ..Event::default()
         };
-        let is_urgent = event.urgent;
+        let (is_urgent, has_pose) = (event.urgent, event.pose.is_some());
         self.clock.pin_time(Some(time_ns));
         let outcome = self.recorder.record_event(&event);
         if run_time_ns >= 0 {
@@ -65,7 +89,8 @@ impl SimulatedRobot {
             self.count_refusal(outcome.is_some(), time_ns);
             return None;
         };
-        let id = self.write_truth(&receipt, action_index, location, time_ns, &citations.truths);
+        let placement = Placement { location, run_time_ns, point: position.point, has_pose };
+        let id = self.write_truth(&receipt, action_index, placement, time_ns, &citations.truths);
         let mut state = self.acknowledgements.lock_state();
         if self.is_link_up && run_time_ns >= 0 {
             let is_live = state.count_backlog_events() == 0;
@@ -146,7 +171,7 @@ impl SimulatedRobot {
         &mut self,
         receipt: &Receipt,
         action_index: Option<u32>,
-        location: Location,
+        Placement { location, run_time_ns, point, has_pose }: Placement,
         time_ns: i64,
         citations: &[CitationTruth],
     ) -> EventId {
@@ -158,13 +183,24 @@ impl SimulatedRobot {
         if robot.profile_changes.last().and_then(|(_, index)| *index) != action_index {
             robot.profile_changes.push((event_index, action_index));
         }
-        let (site_index, zone_index) = (location.site_index as u32, location.zone_index as u32);
-        if robot.stays.last().is_none_or(|stay| (stay.site_index, stay.zone_index) != (site_index, zone_index)) {
-            robot.stays.push(Stay { first_event_index: event_index, time_ns, site_index, zone_index });
-        }
         let boot_index = robot.boots.len() - 1;
         robot.boots[boot_index].events.append_event(receipt.sequence, event_index, time_ns, citations);
         let id = EventId { robot_index: self.index as u32, boot_index: boot_index as u32, sequence: receipt.sequence };
+        let (site_index, zone_index) = (location.site_index as u32, location.zone_index as u32);
+        if robot.stays.last().is_none_or(|stay| (stay.site_index, stay.zone_index) != (site_index, zone_index)) {
+            robot.stays.push(Stay { first_event: id, first_event_index: event_index, time_ns, site_index, zone_index });
+        }
+        write_corners(&self.world, self.site_index, &mut self.movement, &mut robot.track);
+        let waypoint = create_waypoint(&self.world, self.site_index, run_time_ns, point);
+        // True time passes between the history and the load, so no leg can span both.
+        if run_time_ns >= 0 && robot.track.path.last().is_some_and(|last| last.time_ns < self.world.get_true_time_ns(0))
+        {
+            robot.track.start_leg(waypoint);
+        }
+        robot.track.extend_leg(waypoint, time_ns);
+        if has_pose {
+            robot.track.add_pose(waypoint, id, event_index);
+        }
         for citation in citations {
             if let CitationTruth::Forged(target) = citation {
                 robot

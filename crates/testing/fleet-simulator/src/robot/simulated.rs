@@ -12,6 +12,7 @@ use rand::rngs::SmallRng;
 
 use super::acknowledgements::Acknowledgements;
 use super::clock::RobotClock;
+use super::emission::write_corners;
 use super::enrollment::{PreparedRobot, ROBOT_DIRECTORY, create_platform};
 use super::flash::Flash;
 use super::link::Link;
@@ -186,6 +187,7 @@ impl SimulatedRobot {
             history_sent_bytes: None,
             world: world.clone(),
         };
+        write_corners(&world, plan.site_index, &mut robot.movement, &mut world.truth.lock_robot(index).track);
         world.board.set_offline(index, plan.has_backlog);
         robot.link.set_cut(plan.has_backlog.then_some(CutMode::Clean));
         robot.schedule_clock_step(start_time_ns);

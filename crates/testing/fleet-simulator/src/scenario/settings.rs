@@ -175,6 +175,8 @@ pub struct MovementSettings {
     pub dwell_s: Distribution,
     /// Share of events that carry a pose.
     pub pose_share: f64,
+    /// Whether events name the zone that the robot is in.
+    pub reports_zone: bool,
 }
 
 impl Default for MovementSettings {
@@ -185,6 +187,7 @@ impl Default for MovementSettings {
             speed_m_s: Distribution::uniform(0.8, 1.8),
             dwell_s: Distribution::uniform(5.0, 40.0),
             pose_share: 0.1,
+            reports_zone: true,
         }
     }
 }

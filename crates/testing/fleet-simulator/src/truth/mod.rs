@@ -1,6 +1,7 @@
 //! The simulator's own record of what happened. The audit compares the cluster's answers with it.
 
 pub mod event_log;
+pub mod track;
 
 use std::ops::RangeInclusive;
 
@@ -8,6 +9,7 @@ use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet};
 use event_log::{EventId, EventLog};
 use parking_lot::{Mutex, MutexGuard};
 use serde::{Deserialize, Serialize};
+use track::{Track, find_overlapping};
 
 use crate::plan::RobotPlan;
 use crate::plan::profile::Profile;
@@ -43,6 +45,8 @@ impl BootTruth {
 /// A robot's stay in one zone, from the first event that it recorded there.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Stay {
+    /// That event.
+    pub first_event: EventId,
     /// Index of that event.
     pub first_event_index: u64,
     /// True time of that event.
@@ -69,6 +73,8 @@ pub struct RobotTruth {
     pub boots: Vec<BootTruth>,
     /// Its stays, in order.
     pub stays: Vec<Stay>,
+    /// Its true path, and its poses.
+    pub track: Track,
     /// From which event index each profile applies. A profile is named by the index of the action
     /// that set it, or `None` for the robot's first profile.
     pub profile_changes: Vec<(u64, Option<u32>)>,
@@ -98,8 +104,7 @@ impl RobotTruth {
 
     /// Returns the stays that overlap `times_ns`.
     pub fn list_stays(&self, times_ns: &RangeInclusive<i64>) -> &[Stay] {
-        let start = self.stays.partition_point(|stay| stay.time_ns <= *times_ns.start()).saturating_sub(1);
-        &self.stays[start..self.stays.partition_point(|stay| stay.time_ns <= *times_ns.end()).max(start)]
+        &self.stays[find_overlapping(&self.stays, times_ns, |stay| stay.time_ns)]
     }
 
     /// Returns what the audit of findings needs, which is small.

@@ -31,6 +31,8 @@ pub struct Movement {
     end_time_ns: i64,
     destination_zone_index: usize,
     speed_m_s: f64,
+    /// The run time and the point at which each leg started, since [`Self::drain_corners`].
+    corners: Vec<(i64, [f64; 2])>,
 }
 
 impl Movement {
@@ -47,6 +49,7 @@ impl Movement {
             end_time_ns: now_ns + settings.dwell_s.sample_seconds_as_ns(rng).max(MIN_LEG_NS),
             destination_zone_index: zone_index,
             speed_m_s: 0.0,
+            corners: vec![(now_ns, point)],
         }
     }
 
@@ -70,10 +73,16 @@ impl Movement {
         Position { zone_index, point, heading: self.start.heading }
     }
 
+    /// Removes and returns the run time and the point of each start of a leg.
+    pub fn drain_corners(&mut self) -> impl Iterator<Item = (i64, [f64; 2])> {
+        self.corners.drain(..)
+    }
+
     fn start_next_leg(&mut self, layout: &SiteLayout, settings: &MovementSettings, rng: &mut SmallRng) {
         let was_driving = self.start.point != self.end_point;
         self.start = Position { zone_index: self.end_zone_index, point: self.end_point, ..self.start };
         self.start_time_ns = self.end_time_ns;
+        self.corners.push((self.start_time_ns, self.start.point));
         if self.end_zone_index == self.destination_zone_index {
             if was_driving {
                 self.end_time_ns += settings.dwell_s.sample_seconds_as_ns(rng).max(MIN_LEG_NS);

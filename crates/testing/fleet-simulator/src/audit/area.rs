@@ -1,0 +1,129 @@
+//! Decides from a robot's true path whether an area selection has to select it.
+
+use std::ops::RangeInclusive;
+
+use serde::{Deserialize, Serialize};
+
+use super::answer::AuditContext;
+use super::region::Region;
+use crate::plan::RobotPlan;
+use crate::truth::RobotTruth;
+use crate::truth::track::find_overlapping;
+
+/// A robot must be this far inside an area, because poses and waypoints are rounded.
+const MARGIN_M: f64 = 0.01;
+
+/// What a robot's events say about its location.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum LocationKind {
+    /// Zones, and no poses.
+    Zones,
+    /// Poses, and no zones.
+    Poses,
+    /// Zones and poses.
+    Both,
+    /// Nothing.
+    Neither,
+}
+
+impl LocationKind {
+    /// Returns the kind that `robot` has at the start.
+    pub fn new(robot: &RobotPlan) -> Self {
+        let movement = &robot.profile.settings.movement;
+        match (movement.reports_zone, movement.pose_share > 0.0) {
+            (true, false) => Self::Zones,
+            (false, true) => Self::Poses,
+            (true, true) => Self::Both,
+            (false, false) => Self::Neither,
+        }
+    }
+}
+
+/// Counts of the verdicts about robots, over all answers with an area.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct AreaCounts {
+    /// Robots that were selected or covered.
+    pub robots: u64,
+    /// Those that were selected.
+    pub selected: u64,
+    /// Those that were selected, and never in the area during the window.
+    pub needless: u64,
+    /// Those that were not selected, and in the area only between two reports that do not show it.
+    pub unreported: u64,
+}
+
+impl std::ops::AddAssign for AreaCounts {
+    fn add_assign(&mut self, other: Self) {
+        self.robots += other.robots;
+        self.selected += other.selected;
+        self.needless += other.needless;
+        self.unreported += other.unreported;
+    }
+}
+
+/// A robot's true relation to the selected area during the window.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Visit {
+    /// It was never in the area.
+    Outside,
+    /// It was, but its reports from before and after show it outside.
+    Unreported,
+    /// It was, and its acknowledged reports do not show it outside at that moment.
+    Reported,
+}
+
+/// Returns the relation of a robot to the selection's area, or `None` if the selection has no area.
+pub fn find_visit(context: AuditContext, robot_index: usize, robot: &RobotTruth) -> Option<Visit> {
+    let AuditContext { plan, selection, .. } = context;
+    let zones = &plan.sites[selection.site_index].layout.zones;
+    let rectangles = selection.zone_indexes.iter().map(|&index| Region::Rectangle(zones[index].bounds));
+    let classify = |region: Region| {
+        let mut lines = robot.track.iter_lines(selection.site_index, selection.window_ns.clone());
+        if !lines.any(|line| region.intersects_line(line)) {
+            Visit::Outside
+        } else if is_visit_reported(context, robot_index, robot, region) {
+            Visit::Reported
+        } else {
+            Visit::Unreported
+        }
+    };
+    rectangles.chain(selection.near.map(Region::Disc)).map(classify).max()
+}
+
+fn is_visit_reported(context: AuditContext, robot_index: usize, robot: &RobotTruth, region: Region) -> bool {
+    let AuditContext { plan, selection, saved, .. } = context;
+    let (track, site_index, interior) = (&robot.track, selection.site_index, region.shrink(MARGIN_M));
+    // An event that is scheduled in this range is recorded in the window.
+    let window_ns: RangeInclusive<i64> = *selection.window_ns.start()..=selection.window_ns.end() - track.max_lag_ns;
+    let was_inside = |from_ns: i64, to_ns: Option<i64>| {
+        let times_ns = from_ns.max(*window_ns.start())..=to_ns.unwrap_or(i64::MAX).min(*window_ns.end());
+        track.iter_lines(site_index, times_ns).any(|line| interior.intersects_line(line))
+    };
+    let stays = if plan.robots[robot_index].profile.settings.movement.reports_zone { &robot.stays[..] } else { &[] };
+
+    // A location in a robot's first event also stands for its start.
+    let is_inside_unlocated = stays.is_empty()
+        && track.first_pose.is_none_or(|(_, event_index)| event_index > 0)
+        && was_inside(i64::MIN, track.first_pose.map(|(time_ns, _)| time_ns - 1));
+    let is_shown_by_zone = |index: usize| {
+        let stay = &stays[index];
+        stay.site_index as usize == site_index && saved.find_range(&stay.first_event).is_some() && {
+            let bounds = plan.sites[site_index].layout.zones[stay.zone_index as usize].bounds;
+            (region.contains_rectangle(bounds) || track.poses.is_empty() && interior.intersects_rectangle(bounds))
+                && was_inside(stay.time_ns, stays.get(index + 1).map(|next| next.time_ns - 1))
+        }
+    };
+    let is_shown_by_poses = |index: usize| {
+        let get_point = |index: usize| {
+            let (waypoint, id) = track.poses.get(index)?;
+            saved.find_range(id).filter(|_| waypoint.site_index as usize == site_index)?;
+            Some(waypoint.point.map(f64::from))
+        };
+        get_point(index).is_some_and(|start| interior.intersects_line([start, get_point(index + 1).unwrap_or(start)]))
+            && was_inside(track.poses[index].0.time_ns, track.poses.get(index + 1).map(|(next, _)| next.time_ns))
+    };
+    is_inside_unlocated
+        || find_overlapping(stays, &window_ns, |stay| stay.time_ns).any(is_shown_by_zone)
+        || find_overlapping(&track.poses, &window_ns, |(waypoint, _)| waypoint.time_ns).any(is_shown_by_poses)
+}
