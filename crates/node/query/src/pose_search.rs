@@ -134,9 +134,9 @@ impl<'a> PoseSearch<'a> {
 
     /// `bounds` are those of the last poses up to `last`, which ends the run.
     fn is_next_needed(&self, bounds: Option<BoundingBox>, last: &Summary, next: &Summary) -> bool {
-        let adds_line = |region: &Region<'_>| {
-            bounds.is_some_and(|it| !region.meets_box(it)) && region.meets_path(bounds.into_iter().chain(next.bounds))
-        };
+        // `bounds` can meet a region through an earlier pose, which does not select the robot.
+        let adds_line =
+            |region: &Region<'_>| bounds.is_some() && region.meets_path(bounds.into_iter().chain(next.bounds));
         let elapsed = next.first.monotonic_time.saturating_sub(last.last.monotonic_time);
         (next.first.boot == last.last.boot && elapsed <= NEXT_POSE_HORIZON_NS) || self.regions.iter().any(adds_line)
     }

@@ -19,7 +19,7 @@ async fn update_map(cluster: &TestCluster, zones: &[(&str, i32, i32)]) {
 
 #[tokio::test]
 async fn selects_every_robot_that_its_record_does_not_place_outside() {
-    let robots = ["aisle", "bridge", "crossing", "door", "far", "nested", "parked", "silent"];
+    let robots = ["aisle", "bridge", "crossing", "door", "far", "nested", "parked", "returning", "silent"];
     let cluster = start_with_robots("", &robots).await;
     update_map(&cluster, &[("dock", -5, 5), ("bay", -1, 1), ("aisle", 5, 20)]).await;
     cluster.run("robot locate door --at -40,0").await.assert_success();
@@ -34,6 +34,7 @@ async fn selects_every_robot_that_its_record_does_not_place_outside() {
         ("far", vec![at(50)]),
         ("nested", vec![json!({"type": "enter", "zone": "bay"})]),
         ("parked", vec![at(1)]),
+        ("returning", vec![at(0), at(-30)]),
     ] {
         record_with(&cluster, robot, "", &events).await;
     }
@@ -45,6 +46,7 @@ async fn selects_every_robot_that_its_record_does_not_place_outside() {
     }
     let window = close_window(&cluster, start, &robots).await;
     record_event(&cluster, "crossing", at(30)).await;
+    record_event(&cluster, "returning", at(30)).await;
     // A later map changes no verdict.
     update_map(&cluster, &[("dock", 100, 105), ("bay", -1, 1), ("aisle", 5, 20)]).await;
 
@@ -52,9 +54,16 @@ async fn selects_every_robot_that_its_record_does_not_place_outside() {
         cluster.run(&format!("export {window} {area} --output incident.cbb")).await.assert_success();
         for answer in [run_query(&cluster, &format!("{window} {area}")).await, run_query(&cluster, OFFLINE).await] {
             assert_eq!(answer["elsewhere"], json!(["aisle", "door", "far"]), "{area}");
-            assert_eq!(answer["selected"], json!(["bridge", "crossing", "nested", "parked", "silent"]), "{area}");
+            assert_eq!(
+                answer["selected"],
+                json!(["bridge", "crossing", "nested", "parked", "returning", "silent"]),
+                "{area}"
+            );
             assert_eq!(answer["unlocated"], json!(["silent"]), "{area}");
-            assert_eq!(list_field(&answer["last_poses"], "robot"), ["bridge", "bridge", "crossing", "parked"]);
+            assert_eq!(
+                list_field(&answer["last_poses"], "robot"),
+                ["bridge", "bridge", "crossing", "parked", "returning"]
+            );
         }
         let table = cluster.run(&format!("query {window} {area}")).await.assert_success();
         assert!(table.stdout.contains("LOCATION UNKNOWN: silent"), "{}", table.stdout);
@@ -66,5 +75,5 @@ async fn selects_every_robot_that_its_record_does_not_place_outside() {
         cluster.run("search --site plant --zone dock --type odometry --type enter --format json").await.parse_json();
     let mut found = list_field(&found["events"], "robot");
     found.sort_unstable();
-    assert_eq!(found, ["far", "nested", "parked"]);
+    assert_eq!(found, ["far", "nested", "parked", "returning"]);
 }
