@@ -115,7 +115,7 @@ async fn run_reference_scenario(name: &str, options: &str) -> Value {
 
 #[tokio::test]
 async fn area_selections_have_every_robot_that_was_in_the_area() {
-    let options = "--scale 0.4 --set run.duration_s=8 --set queries.rate_hz=5";
+    let options = "--scale 0.4 --set run.duration_s=8";
     let report = run_reference_scenario("locations.toml", options).await;
     let get_count = |kind: &str, field: &str| report["area_selection"][kind][field].as_u64().unwrap();
     for kind in ["zones", "poses", "both"] {
@@ -123,6 +123,28 @@ async fn area_selections_have_every_robot_that_was_in_the_area() {
     }
     assert_eq!(get_count("neither", "selected"), get_count("neither", "robots"));
     assert!(report["needlessly_selected_robots"].as_u64().unwrap() >= get_count("neither", "needless").max(1));
+}
+
+#[tokio::test]
+async fn every_command_is_timed_and_audited() {
+    let options = "--scale 0.02 --set run.history_s=10 --set run.warm_up_s=1 --set run.duration_s=6 \
+        --set queries.rate_hz=10 --set robots.emission.rate_hz=20";
+    let report = run_reference_scenario("commands.toml", options).await;
+    for class in ["export", "query", "search", "explain", "explain_pair"] {
+        assert!(report["query_classes"][class]["p50_ms"].as_f64() > Some(0.0), "class={class}: {report:#}");
+        assert!(report["query_class_means"][class]["events"].as_f64() > Some(0.0), "class={class}: {report:#}");
+    }
+}
+
+#[tokio::test]
+async fn payloads_come_from_a_recording_of_the_test_data() {
+    if crate::robot_session::find_test_data("laser_people.mcap").is_none() {
+        return;
+    }
+    let (output, report) =
+        run_bench("robots.payload.generators = [{ kind = 'mcap', file = '$CBB_TEST_DATA/laser_people.mcap' }]").await;
+    output.assert_success();
+    assert!(report["payload_bytes"].as_u64().unwrap() > 1_000 * report["events_recorded"].as_u64().unwrap());
 }
 
 #[tokio::test]
@@ -180,6 +202,8 @@ async fn invalid_scenario_is_refused_with_its_cause() {
         ("timeline = [{ action = { kind = 'vanish', when = 1 } }]", "`when`"),
         ("timeline = [{ at_s = -5, action = { kind = 'reboot' } }]", "before the run"),
         ("server_faults = [{ kind = 'kill', node = 'node-9' }]", "node-9"),
+        ("queries.classes = [{ name = 'a', selection = 'site', limit = 1 }]", "`limit` is limited to"),
+        ("queries.classes = [{ name = 'a', selection = 'near', command = 'explain' }]", "an explanation needs"),
         ("run.scale = -1", "scale must be positive"),
         ("run.scale = 1e9", "more than 2000000 robots"),
         ("[run", "line 2"),

@@ -120,7 +120,16 @@ impl<'a> AnswerAudit<'a> {
     }
 
     /// Checks order and coverage, and returns everything found.
-    pub fn finish(mut self, coverage: &Coverage) -> AuditResult {
+    pub fn finish(self, coverage: &Coverage) -> AuditResult {
+        let context = self.context;
+        let (listings, mut result) = self.check_order();
+        coverage::check_coverage(context, &listings, coverage, &mut result);
+        result
+    }
+
+    /// Checks order. Returns the listed events in sequence order, and everything found.
+    pub fn check_order(mut self) -> (Listings, AuditResult) {
+        self.result.listed_event_count = self.position as u64;
         let mut listings = Listings::new();
         for (robot_index, cursors) in self.cursors {
             for (boot_index, cursor) in cursors.into_iter().enumerate() {
@@ -130,8 +139,7 @@ impl<'a> AnswerAudit<'a> {
         order::check_chain_order(self.context, &listings, &mut self.result);
         listings.values_mut().for_each(|listed| listed.sort_unstable());
         order::check_causal_order(self.context, &listings, &mut self.result);
-        coverage::check_coverage(self.context, &listings, coverage, &mut self.result);
-        self.result
+        (listings, self.result)
     }
 
     fn find_event(

@@ -5,13 +5,10 @@ use std::ops::RangeInclusive;
 use serde::{Deserialize, Serialize};
 
 use super::answer::AuditContext;
-use super::region::Region;
+use super::region::{MARGIN_M, Region, list_regions};
 use crate::plan::RobotPlan;
-use crate::truth::RobotTruth;
 use crate::truth::track::find_overlapping;
-
-/// A robot must be this far inside an area, because poses and waypoints are rounded.
-const MARGIN_M: f64 = 0.01;
+use crate::truth::{RobotTruth, Stay};
 
 /// What a robot's events say about its location.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -76,8 +73,6 @@ pub enum Visit {
 /// Returns the relation of a robot to the selection's area, or `None` if the selection has no area.
 pub fn find_visit(context: AuditContext, robot_index: usize, robot: &RobotTruth) -> Option<Visit> {
     let AuditContext { plan, selection, .. } = context;
-    let zones = &plan.sites[selection.site_index].layout.zones;
-    let rectangles = selection.zone_indexes.iter().map(|&index| Region::Rectangle(zones[index].bounds));
     let classify = |region: Region| {
         let mut lines = robot.track.iter_lines(selection.site_index, selection.window_ns.clone());
         if !lines.any(|line| region.intersects_line(line)) {
@@ -88,7 +83,7 @@ pub fn find_visit(context: AuditContext, robot_index: usize, robot: &RobotTruth)
             Visit::Unreported
         }
     };
-    rectangles.chain(selection.near.map(Region::Disc)).map(classify).max()
+    list_regions(plan, selection).into_iter().map(classify).max()
 }
 
 fn is_visit_reported(context: AuditContext, robot_index: usize, robot: &RobotTruth, region: Region) -> bool {
@@ -120,8 +115,15 @@ fn is_visit_reported(context: AuditContext, robot_index: usize, robot: &RobotTru
             saved.find_range(id).filter(|_| waypoint.site_index as usize == site_index)?;
             Some(waypoint.point.map(f64::from))
         };
-        get_point(index).is_some_and(|start| interior.intersects_line([start, get_point(index + 1).unwrap_or(start)]))
-            && was_inside(track.poses[index].0.time_ns, track.poses.get(index + 1).map(|(next, _)| next.time_ns))
+        let ((waypoint, id), next_point) = (&track.poses[index], get_point(index + 1));
+        let next_pose_ns = track.poses.get(index + 1).map(|(next, _)| next.time_ns);
+        // Until the next pose is known, a later zone replaces this one.
+        let is_earlier =
+            |stay: &Stay| (stay.first_event.boot_index, stay.first_event.sequence) <= (id.boot_index, id.sequence);
+        let next_stay = stays.get(stays.partition_point(is_earlier)).filter(|_| next_point.is_none());
+        let end_ns = next_pose_ns.into_iter().chain(next_stay.map(|stay| stay.time_ns - 1)).min();
+        get_point(index).is_some_and(|start| interior.intersects_line([start, next_point.unwrap_or(start)]))
+            && was_inside(waypoint.time_ns, end_ns)
     };
     is_inside_unlocated
         || find_overlapping(stays, &window_ns, |stay| stay.time_ns).any(is_shown_by_zone)

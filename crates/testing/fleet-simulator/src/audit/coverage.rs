@@ -46,7 +46,7 @@ pub struct Coverage {
 pub fn check_coverage(context: AuditContext, listings: &Listings, coverage: &Coverage, result: &mut AuditResult) {
     let AuditContext { plan, selection, .. } = context;
     for robot_index in plan.sites[selection.site_index].iter_robot_indexes() {
-        if !selection.robot_indexes.is_empty() && !selection.robot_indexes.contains(&robot_index) {
+        if !selection.accepts_robot(robot_index) {
             continue;
         }
         let name = &plan.robots[robot_index].name;
@@ -151,8 +151,9 @@ fn compare_events(
                 continue;
             }
             let profile = robot.get_profile(&plan.robots[robot_index], event.event_index);
-            let get_type = || &profile.get_event_type(plan.get_content_seed(robot_index), event.event_index).name;
-            if !selection.types.is_empty() && !selection.types.contains(get_type()) {
+            if !selection
+                .accepts_type(&profile.get_event_type(plan.get_content_seed(robot_index), event.event_index).name)
+            {
                 continue;
             }
             let is_in_span = |span: &MissingSpan| {

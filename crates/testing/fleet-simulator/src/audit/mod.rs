@@ -5,9 +5,13 @@ pub mod answer;
 pub mod area;
 pub mod bundle;
 pub mod coverage;
+mod explain;
 pub mod findings;
+mod json;
 mod order;
+pub mod question;
 mod region;
+mod search;
 pub mod selection;
 #[cfg(test)]
 mod tests;

@@ -2,6 +2,19 @@
 
 use cbb_api::query::Circle;
 
+use super::selection::Selection;
+use crate::plan::Plan;
+
+/// A robot must be this far inside a region, because poses and waypoints are rounded.
+pub const MARGIN_M: f64 = 0.01;
+
+/// Returns the parts of the area of `selection`, which has zones or a circle, or neither.
+pub fn list_regions(plan: &Plan, selection: &Selection) -> Vec<Region> {
+    let zones = &plan.sites[selection.site_index].layout.zones;
+    let rectangles = selection.zone_indexes.iter().map(|&index| Region::Rectangle(zones[index].bounds));
+    rectangles.chain(selection.near.map(Region::Disc)).collect()
+}
+
 /// A convex part of a selected area, in metres.
 #[derive(Clone, Copy, Debug)]
 pub enum Region {

@@ -41,6 +41,16 @@ impl Selection {
         }
     }
 
+    /// Returns whether the list of robots allows `robot_index`.
+    pub fn accepts_robot(&self, robot_index: usize) -> bool {
+        self.robot_indexes.is_empty() || self.robot_indexes.contains(&robot_index)
+    }
+
+    /// Returns whether the list of types allows `event_type`.
+    pub fn accepts_type(&self, event_type: &str) -> bool {
+        self.types.is_empty() || self.types.iter().any(|name| name == event_type)
+    }
+
     /// Returns the request, whose window is wider by the uncertainty of the truth.
     pub fn to_request(&self, plan: &Plan) -> SelectionRequest {
         let site = &plan.sites[self.site_index];

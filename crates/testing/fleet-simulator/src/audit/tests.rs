@@ -1,13 +1,19 @@
 //! Each check passes on a right answer and fails on a planted defect.
 
+use base64::Engine as _;
 use cbb_api::findings::FindingInfo;
 use cbb_api::query::Circle;
+use cbb_evidence::format_time;
 use cbb_format::{ChainId, FindingKind, SequenceRange, SequenceSet};
+use serde_json::{Value, json};
 
 use super::answer::{AnswerAudit, AuditContext, ListedCitation, ListedEvent};
 use super::area::AreaCounts;
 use super::coverage::{Coverage, MissingSpan};
+use super::explain::{audit_ancestors, audit_relation};
 use super::findings::check_findings;
+use super::json::{ParseError, audit_query};
+use super::search::audit_search;
 use super::selection::{SavedSnapshot, Selection};
 use super::violation::{AuditResult, Check};
 use crate::plan::Plan;
@@ -113,6 +119,30 @@ impl Fixture {
         });
         events.iter().for_each(|event| audit.check_event(event));
         audit.finish(&self.coverage)
+    }
+
+    /// Returns the JSON of the events at `positions`, each a robot index and a sequence.
+    fn list_rows(&self, positions: &[(usize, u64)]) -> Vec<Value> {
+        let create_row = |&(robot_index, sequence): &(usize, u64)| {
+            let event = self.list_events(&[robot_index]).remove(sequence as usize - 8);
+            let citations = event.citations.iter().map(
+                |citation| json!({"robot": citation.robot, "sequence": citation.sequence, "hash": "", "status": citation.status}),
+            );
+            json!({
+                "robot": event.robot, "chain": event.chain.to_string(), "boot": 1, "sequence": sequence, "hash": "",
+                "type": event.event_type, "zone": event.zone, "saved": true, "context": false, "wall_time": "",
+                "earliest": format_time(*event.interval_ns.start()), "latest": format_time(*event.interval_ns.end()),
+                "payload_base64": base64::engine::general_purpose::STANDARD.encode(event.payload.unwrap()),
+                "citations": Vec::from_iter(citations),
+            })
+        };
+        positions.iter().map(create_row).collect()
+    }
+
+    fn run_audit(&self, audit: impl FnOnce(AuditContext) -> Result<AuditResult, ParseError>) -> Vec<Check> {
+        let saved = SavedSnapshot::new(&self.plan, &self.truth, 0);
+        let context = AuditContext { plan: &self.plan, truth: &self.truth, selection: &self.selection, saved: &saved };
+        list_failed_checks(audit(context).unwrap())
     }
 
     fn set_incomplete(&mut self, robot_index: usize, from_s: i64) {
@@ -273,9 +303,90 @@ fn needless_selections_and_unreported_visits_are_counted() {
     assert_eq!(audit(&fixture), AreaCounts { unreported: 1, ..one_robot });
     let fixture = create_area_fixture(None, &[(0, corner, true), (7, west, true)], None);
     assert_eq!(audit(&fixture), one_robot, "it left before the window");
+    let fixture =
+        create_area_fixture(Some(1), &[(0, corner, true), (5, [25.0, 15.0], false), (10, corner, false)], None);
+    let stay = Stay {
+        first_event: get_event_id(0, 5),
+        first_event_index: 5,
+        time_ns: 5 * SECOND,
+        site_index: 0,
+        zone_index: 0,
+    };
+    fixture.truth.lock_robot(0).stays.push(stay);
+    assert_eq!(audit(&fixture), AreaCounts { unreported: 1, ..one_robot }, "it named another zone, and returned");
     let mut fixture = create_area_fixture(Some(1), &[(0, west, false)], None);
     fixture.coverage.selected = std::mem::take(&mut fixture.coverage.elsewhere);
     assert_eq!(audit(&fixture), AreaCounts { selected: 1, needless: 1, ..one_robot });
+}
+
+#[test]
+fn query_response_is_audited_like_a_bundle() {
+    let mut fixture = Fixture::new();
+    fixture.selection.robot_indexes = vec![1];
+    let audit = |sequences: &[u64]| {
+        let names = [&fixture.plan.robots[1].name];
+        let summary = json!({"summary": {"covered": names, "selected": names, "elsewhere": [], "incomplete": []}});
+        let rows = fixture.list_rows(&Vec::from_iter(sequences.iter().map(|&sequence| (1, sequence))));
+        let body = String::from_iter([summary].iter().chain(&rows).map(|line| format!("{line}\n")));
+        fixture.run_audit(|context| audit_query(context, body.as_bytes()))
+    };
+    assert_eq!(audit(&[8, 9, 10, 11, 12]), []);
+    assert_eq!(audit(&[8, 9, 11, 12]), [Check::LostEvent]);
+    assert_eq!(audit(&[9, 8, 10, 11, 12]), [Check::WrongOrder]);
+}
+
+#[test]
+fn search_must_return_its_first_matches_and_no_other_event() {
+    let mut fixture = Fixture::new();
+    (fixture.selection.robot_indexes, fixture.selection.zone_indexes) = (vec![0], vec![0]);
+    let audit = |limit, truncated: bool, positions: &[(usize, u64)]| {
+        let events = fixture.list_rows(positions);
+        let response = json!({"time_zone": "", "truncated": truncated, "timed_out": false, "possibly_incomplete": [], "events": events});
+        fixture.run_audit(|context| audit_search(context, limit, &serde_json::from_value(response)?))
+    };
+    assert_eq!(audit(9, false, &[(0, 8), (0, 9), (0, 10), (0, 11), (0, 12)]), []);
+    assert_eq!(audit(2, true, &[(0, 8), (0, 9)]), []);
+    assert_eq!(audit(2, false, &[(0, 8), (0, 9)]), [Check::LostEvent]);
+    assert_eq!(audit(2, true, &[(0, 8), (0, 12)]), [Check::LostEvent]);
+    assert_eq!(audit(2, true, &[(0, 8), (1, 8)]), [Check::UnknownEvent]);
+    assert_eq!(audit(3, true, &[(0, 8), (0, 9)]), [Check::FailedQuery]);
+}
+
+#[test]
+fn ancestors_must_lead_to_the_event_and_include_its_causes() {
+    let fixture = Fixture::new();
+    let audit = |positions: &[(usize, u64)]| {
+        let events = fixture.list_rows(positions);
+        let response = json!({"robot": "", "sequence": 10, "time_zone": "", "truncated": true, "events": events});
+        fixture
+            .run_audit(|context| audit_ancestors(context, get_event_id(2, 10), 1, &serde_json::from_value(response)?))
+    };
+    assert_eq!(audit(&[(0, 9), (0, 10), (1, 10), (2, 10)]), []);
+    assert_eq!(audit(&[(0, 11), (1, 10), (2, 10)]), [Check::WrongOrder]);
+    assert_eq!(audit(&[(2, 9), (2, 10)]), [Check::LostEvent]);
+    assert_eq!(audit(&[(0, 10), (1, 10)]), [Check::LostEvent]);
+}
+
+#[test]
+fn relation_must_agree_with_the_true_paths_and_times() {
+    let fixture = Fixture::new();
+    let audit = |ends: [(usize, u64); 2], relation: &str, path: &[(usize, u64)]| {
+        let response = json!({
+            "relation": relation, "time_zone": "", "search_complete": true, "proven_by_hashes": true, "edges": [],
+            "path": fixture.list_rows(path),
+        });
+        let ids = ends.map(|(robot_index, sequence)| get_event_id(robot_index, sequence));
+        fixture.run_audit(|context| audit_relation(context, ids, &serde_json::from_value(response)?))
+    };
+    let (ordered, concurrent, path) =
+        ([(0, 9), (2, 11)], [(0, 11), (2, 12)], [(0, 9), (0, 10), (1, 10), (2, 10), (2, 11)]);
+    assert_eq!(audit(ordered, "happened_before", &path), []);
+    assert_eq!(audit(concurrent, "earlier_by_time", &[]), []);
+    assert_eq!(audit(ordered, "happened_after", &path), [Check::WrongOrder]);
+    assert_eq!(audit(ordered, "earlier_by_time", &[]), [Check::WrongOrder]);
+    assert_eq!(audit([ordered[1], ordered[0]], "unknown", &[]), [Check::WrongOrder]);
+    assert_eq!(audit(concurrent, "happened_before", &concurrent), [Check::WrongOrder]);
+    assert_eq!(audit(concurrent, "later_by_time", &[]), [Check::WrongOrder]);
 }
 
 #[test]

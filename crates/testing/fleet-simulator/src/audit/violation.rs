@@ -15,13 +15,13 @@ const MAX_LISTED_PER_CHECK: u64 = 20;
 pub enum Check {
     /// An acknowledged event is not in an answer that selects it.
     LostEvent,
-    /// An answer has an event that no robot recorded, or has one twice.
+    /// An answer has an event that no robot recorded, has one twice, or is a search and has one that does not match.
     UnknownEvent,
     /// An event's payload, type, zone or citations differ from what was recorded.
     ChangedEvent,
     /// An event's interval does not contain its true time.
     WrongTime,
-    /// An event precedes one that happened before it.
+    /// An event precedes one that happened before it, or an explanation contradicts the true order.
     WrongOrder,
     /// A citation has a status that contradicts the truth.
     WrongCitationStatus,
@@ -61,6 +61,8 @@ pub struct AuditResult {
     pub violation_counts: BTreeMap<Check, u64>,
     /// Acknowledged events that were returned and compared with the truth.
     pub audited_event_count: u64,
+    /// Events in the audited answers.
+    pub listed_event_count: u64,
     /// The verdicts of area selections, by what the robots report.
     pub area_counts: BTreeMap<LocationKind, AreaCounts>,
 }
@@ -88,6 +90,7 @@ impl AuditResult {
         for (kind, counts) in other.area_counts {
             *self.area_counts.entry(kind).or_default() += counts;
         }
+        self.listed_event_count += other.listed_event_count;
         self.audited_event_count += other.audited_event_count;
     }
 }

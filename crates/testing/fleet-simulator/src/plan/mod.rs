@@ -21,6 +21,7 @@ pub use timeline::{Action, PlannedAction};
 
 use crate::random::{Stream, derive_stream_seed};
 use crate::scenario::fleet::SiteSpec;
+use crate::scenario::queries::{QueryCommand, SelectionKind};
 use crate::scenario::servers::ServerFaultKind;
 use crate::scenario::{Scenario, ScenarioError, require, seconds_to_ns};
 
@@ -195,6 +196,19 @@ impl Plan {
         if let Some(queries) = &self.scenario.queries {
             require!(queries.rate_hz > 0.0, "queries.rate_hz must be positive, found {}", queries.rate_hz);
             for class in queries.classes.as_slice() {
+                require!(
+                    class.limit.is_none() || matches!(class.command, QueryCommand::Search | QueryCommand::Explain),
+                    "query class {:?}: `limit` is limited to the commands `search` and `explain`",
+                    class.name
+                );
+                let is_explanation = matches!(class.command, QueryCommand::Explain | QueryCommand::ExplainPair);
+                require!(
+                    !is_explanation
+                        || class.types.is_empty()
+                            && matches!(class.selection, SelectionKind::Robots | SelectionKind::Site),
+                    "query class {:?}: an explanation needs the selection `robots` or `site`, and no `types`",
+                    class.name
+                );
                 self.get_group(class.group.as_deref().unwrap_or(ALL_GROUP))?;
                 self.get_mark(class.window_end.as_deref().filter(|name| !["now", "ingesting"].contains(name)))?;
             }

@@ -18,8 +18,11 @@ fn count_robots(plan: &Plan) -> usize {
 #[test]
 fn every_reference_scenario_has_a_plan_at_full_and_small_scale() {
     for entry in std::fs::read_dir(Path::new(env!("CARGO_MANIFEST_DIR")).join("../../../scenarios")).unwrap() {
+        let name = entry.unwrap().file_name().into_string().unwrap();
+        let lacks_recordings = name == "peak-recorded.toml" && std::env::var_os("CBB_TEST_DATA").is_none();
+        let payloads = if lacks_recordings { "robots.payload.generators = [{ kind = 'random' }]" } else { "" };
         for scale in ["run.scale = 1", "run.scale = 0.01"] {
-            assert!(!load_plan(entry.as_ref().unwrap().file_name().to_str().unwrap(), &[scale]).robots.is_empty());
+            assert!(!load_plan(&name, &[scale, payloads]).robots.is_empty());
         }
     }
 }

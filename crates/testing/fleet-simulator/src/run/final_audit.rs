@@ -10,11 +10,11 @@ use cbb_evidence::Threads;
 use futures::{StreamExt, stream};
 use tokio::sync::RwLock;
 
-use super::investigations::create_export_request;
 use crate::SimError;
 use crate::audit::answer::AuditContext;
 use crate::audit::bundle::audit_bundle;
 use crate::audit::coverage::LIFETIME_MARGIN_NS;
+use crate::audit::question::Question;
 use crate::audit::selection::{SavedSnapshot, Selection};
 use crate::audit::violation::{AuditResult, Check};
 use crate::partition::PartitionGroup;
@@ -113,7 +113,7 @@ async fn audit_selection(
 ) -> AuditResult {
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
     let client = world.client.with_preferred_endpoint(endpoint_index);
-    let request = create_export_request(&world, &selection);
+    let request = Question::Export.create_request(&world.plan, &selection);
     let concurrent_export = exports.read().await;
     let mut result = client.fetch_bytes(&request).await;
     drop(concurrent_export);

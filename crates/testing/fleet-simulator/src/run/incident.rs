@@ -7,7 +7,8 @@ use cbb_api::ApiError;
 use cbb_format::SequenceRange;
 use tokio_util::sync::CancellationToken;
 
-use super::investigations::{Export, audit_export, fetch_export};
+use super::investigations::{Reply, audit_response, fetch_reply};
+use crate::audit::question::Question;
 use crate::audit::selection::{SavedSnapshot, Selection};
 use crate::audit::violation::Check;
 use crate::measurements::{IncidentResult, Measurements};
@@ -48,11 +49,11 @@ async fn fetch_complete_export(
     world: &World,
     selection: &Selection,
     load_end: &CancellationToken,
-) -> Result<Option<(Export, SavedSnapshot)>, ApiError> {
+) -> Result<Option<(Reply, SavedSnapshot)>, ApiError> {
     loop {
         let is_last_attempt = load_end.is_cancelled();
         let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
-        match fetch_export(world, selection, 0, None).await? {
+        match fetch_reply(world, Question::Export, selection, 0, None).await? {
             export if export.incomplete_count == 0 => return Ok(Some((export, saved))),
             _ if is_last_attempt => return Ok(None),
             _ => tokio::time::sleep(RETRY_INTERVAL).await,
@@ -99,7 +100,7 @@ pub async fn investigate_incident(
             let result =
                 IncidentResult { saved_seconds, complete_seconds, event_count: export.event_count, reconnects };
             measurements.incidents.insert(incident.name, result);
-            measurements.audit = audit_export(world.clone(), selection, saved, export.chunks).await;
+            measurements.audit = audit_response(world.clone(), Question::Export, selection, saved, export.chunks).await;
         }
         Ok(None) => {}
         Err(error) => {

@@ -4,17 +4,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_api::query::{EXPORT_PATH, ExportRequest, ResultCounts};
-use cbb_api::{ApiError, Request};
-use cbb_evidence::Serial;
+use cbb_api::ApiError;
+use cbb_api::query::ResultCounts;
 use cbb_platform::{Platform, WorkClass};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
 use super::incident::investigate_incident;
-use super::query_generator::choose_selection;
+use super::query_generator::{choose_question, choose_selection};
 use crate::audit::answer::AuditContext;
-use crate::audit::bundle::audit_bundle;
+use crate::audit::question::Question;
 use crate::audit::selection::{SavedSnapshot, Selection};
 use crate::audit::violation::{AuditResult, Check};
 use crate::measurements::Measurements;
@@ -28,8 +27,8 @@ const MAX_OUTSTANDING_QUERIES: usize = 256;
 /// Times that a query whose answer was cut off, as by a node's death, is sent.
 const QUERY_ATTEMPT_COUNT: usize = 3;
 
-/// An exported bundle and what its response headers say.
-pub(super) struct Export {
+/// The body of a response, and what its headers say.
+pub(super) struct Reply {
     pub chunks: Vec<Bytes>,
     /// The size, and the milliseconds of each phase, by the names that the report gives them.
     details: Vec<(String, f64)>,
@@ -37,19 +36,15 @@ pub(super) struct Export {
     pub incomplete_count: u64,
 }
 
-/// Returns the request that exports `selection`.
-pub fn create_export_request(world: &World, selection: &Selection) -> Request {
-    Request::post(EXPORT_PATH, &ExportRequest::new(selection.to_request(&world.plan)))
-}
-
-/// Exports `selection` through endpoint `endpoint_index`, reading at most `read_mbit_s`.
-pub(super) async fn fetch_export(
+/// Asks `question` about `selection` through endpoint `endpoint_index`, reading at most `read_mbit_s`.
+pub(super) async fn fetch_reply(
     world: &World,
+    question: Question,
     selection: &Selection,
     endpoint_index: usize,
     read_mbit_s: Option<f64>,
-) -> Result<Export, ApiError> {
-    let request = create_export_request(world, selection);
+) -> Result<Reply, ApiError> {
+    let request = question.create_request(&world.plan, selection);
     let fetch_once = async |attempt: usize| {
         let mut response =
             world.client.with_preferred_endpoint(endpoint_index + attempt).send_request(&request).await?;
@@ -63,14 +58,14 @@ pub(super) async fn fetch_export(
         }
         let ResultCounts { event_count, incomplete_count, .. } = ResultCounts::from_response(&response)?;
         let body_ms = (world.clock.get_time_ns() - start_ns) as f64 / 1e6;
-        let totals = [("events", event_count as f64), ("bytes", byte_count), ("body_ms", body_ms)];
+        let totals = [("bytes", byte_count), ("body_ms", body_ms)];
         let timing = response.headers().get("server-timing").and_then(|value| value.to_str().ok());
         let phases = timing.unwrap_or_default().split(", ").filter_map(|phase| {
             let (name, duration) = phase.split_once(";dur=")?;
             Some((format!("{name}_ms"), duration.parse().ok()?))
         });
         let details = phases.chain(totals.map(|(name, value)| (name.to_owned(), value))).collect();
-        Ok(Export { chunks, details, event_count, incomplete_count })
+        Ok(Reply { chunks, details, event_count, incomplete_count })
     };
     let mut attempt = 0;
     loop {
@@ -81,9 +76,10 @@ pub(super) async fn fetch_export(
     }
 }
 
-/// Audits a bundle on a low-priority thread, so that the robots keep their schedule.
-pub(super) async fn audit_export(
+/// Audits a response on a low-priority thread, so that the robots keep their schedule.
+pub(super) async fn audit_response(
     world: Arc<World>,
+    question: Question,
     selection: Selection,
     saved: SavedSnapshot,
     chunks: Vec<Bytes>,
@@ -93,7 +89,7 @@ pub(super) async fn audit_export(
         // `audited_event_count` counts each event once, in the final audit.
         AuditResult {
             audited_event_count: 0,
-            ..audit_bundle(context, chunks.concat().into(), &world.trust_root, &Serial)
+            ..question.audit_response(context, chunks.concat().into(), &world.trust_root)
         }
     };
     Platform::system().run_blocking(WorkClass::Background, audit).await
@@ -111,22 +107,32 @@ async fn run_query(world: Arc<World>, query_index: usize, run_time_ns: i64) -> M
         return measurements;
     };
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
+    let Some(question) = choose_question(&world, class, &selection, &saved, &mut rng) else {
+        return measurements;
+    };
     let cancel_after_ns = class.cancel_after_ms.as_ref().map(|ms| ms.sample_ms_as_ns(&mut rng).max(0) as u64);
     let timeout = cancel_after_ns.map_or(Duration::MAX, Duration::from_nanos);
-    match tokio::time::timeout(timeout, fetch_export(&world, &selection, query_index, class.read_mbit_s)).await {
+    match tokio::time::timeout(timeout, fetch_reply(&world, question, &selection, query_index, class.read_mbit_s)).await
+    {
         Err(_) => measurements.cancelled_query_count += 1,
         Ok(Err(_)) if world.plan.scenario.run.allow_unavailable => measurements.cancelled_query_count += 1,
-        Ok(Err(error)) => measurements.audit.add_violation(Check::FailedQuery, format_args!("{selection:?}: {error}")),
-        Ok(Ok(export)) => {
+        Ok(Err(error)) => {
+            measurements.audit.add_violation(Check::FailedQuery, format_args!("{question:?} of {selection:?}: {error}"))
+        }
+        Ok(Ok(reply)) => {
             measurements
                 .query_by_class
                 .get_histogram(class_index)
                 .record_latency(world.get_run_time_ns() - run_time_ns);
-            measurements.query_event_count += export.event_count;
-            measurements.query_bytes += export.chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
-            measurements.query_detail_sums =
-                export.details.into_iter().map(|(name, value)| ((class_index, name), value)).collect();
-            measurements.audit = audit_export(world.clone(), selection, saved, export.chunks).await;
+            measurements.query_bytes += reply.chunks.iter().map(|chunk| chunk.len() as u64).sum::<u64>();
+            measurements.audit = audit_response(world.clone(), question, selection, saved, reply.chunks).await;
+            // The headers count the events of a selection, which a search or an explanation does not list.
+            measurements.query_event_count = match question {
+                Question::Export | Question::Query => reply.event_count,
+                _ => measurements.audit.listed_event_count,
+            };
+            let details = reply.details.into_iter().chain([("events".into(), measurements.query_event_count as f64)]);
+            measurements.query_detail_sums = details.map(|(name, value)| ((class_index, name), value)).collect();
         }
     }
     measurements

@@ -1,17 +1,19 @@
-//! Draws the selections of the investigations that run during the load.
+//! Draws the selections and questions of the investigations that run during the load.
 
 use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
-use cbb_api::query::Circle;
+use cbb_api::query::{Circle, DEFAULT_ANCESTOR_LIMIT, DEFAULT_SEARCH_LIMIT};
 use rand::seq::{IndexedRandom, SliceRandom};
 use rand::{Rng, rngs::SmallRng};
 
-use crate::audit::selection::Selection;
-use crate::plan::ALL_GROUP;
+use crate::audit::question::Question;
+use crate::audit::selection::{SavedSnapshot, Selection};
+use crate::plan::{ALL_GROUP, Action};
 use crate::scenario::distribution::Distribution;
-use crate::scenario::queries::{QueryClass, SelectionKind};
+use crate::scenario::queries::{QueryClass, QueryCommand, SelectionKind};
 use crate::scenario::seconds_to_ns;
+use crate::truth::event_log::EventId;
 use crate::world::World;
 
 const DEFAULT_ROBOT_COUNT: f64 = 40.0;
@@ -19,6 +21,53 @@ const DEFAULT_WINDOW_S: f64 = 30.0;
 const DEFAULT_RADIUS_M: f64 = 10.0;
 /// An `ingesting` window ends up to this long before the acknowledged part of the backlog does.
 const INGESTING_LAG_NS: RangeInclusive<i64> = 5_000_000_000..=65_000_000_000;
+
+/// Draws of a robot and a time, after which a selection is taken to have no event to explain.
+const EVENT_DRAW_COUNT: usize = 100;
+
+/// Draws what a query of `class` asks about `selection`, unless there is no event to explain.
+pub fn choose_question(
+    world: &World,
+    class: &QueryClass,
+    selection: &Selection,
+    saved: &SavedSnapshot,
+    rng: &mut SmallRng,
+) -> Option<Question> {
+    let mut events = (0..EVENT_DRAW_COUNT).filter_map(|_| draw_saved_event(world, selection, saved, rng));
+    Some(match class.command {
+        QueryCommand::Export => Question::Export,
+        QueryCommand::Query => Question::Query,
+        QueryCommand::Search => Question::Search(class.limit.unwrap_or(DEFAULT_SEARCH_LIMIT)),
+        QueryCommand::Explain => Question::Ancestors(events.next()?, class.limit.unwrap_or(DEFAULT_ANCESTOR_LIMIT)),
+        QueryCommand::ExplainPair => {
+            let first = events.next()?;
+            Question::Relation([first, events.find(|&second| second != first)?])
+        }
+    })
+}
+
+/// Returns a random robot's first event after a random time of the window, if it is acknowledged.
+fn draw_saved_event(
+    world: &World,
+    selection: &Selection,
+    saved: &SavedSnapshot,
+    rng: &mut SmallRng,
+) -> Option<EventId> {
+    let site_robots = world.plan.sites[selection.site_index].robot_indexes.clone();
+    let robot_index = selection.robot_indexes.choose(rng).copied().unwrap_or_else(|| rng.random_range(site_robots));
+    // A new chain or a fork gives one sequence number to several events.
+    let actions = &world.plan.robots[robot_index].actions;
+    if actions.iter().any(|planned| matches!(planned.action, Action::NewChain | Action::Defect(_))) {
+        return None;
+    }
+    let times_ns = rng.random_range(selection.window_ns.clone())..=*selection.window_ns.end();
+    let robot = world.truth.lock_robot(robot_index);
+    robot.boots.iter().enumerate().find_map(|(boot_index, boot)| {
+        let sequence = boot.events.iter_times(times_ns.clone()).next()?.sequence;
+        let id = EventId { robot_index: robot_index as u32, boot_index: boot_index as u32, sequence };
+        saved.find_range(&id).map(|_| id)
+    })
+}
 
 /// Draws one selection of `class` at the true time `now_ns`, unless its group is empty.
 pub fn choose_selection(world: &World, class: &QueryClass, now_ns: i64, rng: &mut SmallRng) -> Option<Selection> {

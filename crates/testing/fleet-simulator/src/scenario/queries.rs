@@ -31,6 +31,23 @@ pub enum SelectionKind {
     Site,
 }
 
+/// The command that a query runs.
+#[derive(Clone, Copy, Debug, Default, Deserialize, PartialEq, Eq)]
+#[serde(rename_all = "snake_case")]
+pub enum QueryCommand {
+    /// `cbb export`.
+    #[default]
+    Export,
+    /// `cbb query`.
+    Query,
+    /// `cbb search`.
+    Search,
+    /// `cbb explain` of one acknowledged event.
+    Explain,
+    /// `cbb explain` of two acknowledged events.
+    ExplainPair,
+}
+
 /// One item of `queries.classes`.
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -40,6 +57,11 @@ pub struct QueryClass {
     /// Relative frequency.
     #[serde(default = "get_unit_weight")]
     pub weight: f64,
+    /// What is asked about the selection.
+    #[serde(default)]
+    pub command: QueryCommand,
+    /// The most matches of a search, or ancestors of an explanation; the command's default if absent.
+    pub limit: Option<usize>,
     /// How robots are selected.
     pub selection: SelectionKind,
     /// The group or class from which the site and the robots are drawn; all robots if absent.

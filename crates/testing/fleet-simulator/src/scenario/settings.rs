@@ -157,7 +157,7 @@ pub struct PayloadSource {
     pub weight: f64,
     /// Compression ratio of the `compressible` generator.
     pub ratio: Option<f64>,
-    /// Input of the `mcap` generator, relative to the scenario file.
+    /// Input of the `mcap` generator, relative to the scenario file unless it starts with `$CBB_TEST_DATA`.
     pub file: Option<PathBuf>,
 }
 

@@ -54,6 +54,15 @@ impl RecordingCache {
     }
 }
 
+/// Resolves `file`, which starts with `$CBB_TEST_DATA` or is relative to the directory of `scenario_path`.
+fn resolve_path(file: &Path, scenario_path: &Path) -> Result<PathBuf, ScenarioError> {
+    let Ok(relative_path) = file.strip_prefix("$CBB_TEST_DATA") else {
+        return Ok(scenario_path.parent().unwrap_or(Path::new("")).join(file));
+    };
+    let create_error = || ScenarioError::Invalid(format!("CBB_TEST_DATA is not set, but {} needs it", file.display()));
+    Ok(Path::new(&std::env::var_os("CBB_TEST_DATA").ok_or_else(create_error)?).join(relative_path))
+}
+
 enum Generator {
     Json,
     Numbers,
@@ -70,7 +79,7 @@ pub struct PayloadGenerator {
 }
 
 impl PayloadGenerator {
-    /// Builds the generator. MCAP paths are relative to the directory of `scenario_path`.
+    /// Builds the generator of the scenario at `scenario_path`.
     pub fn new(
         settings: &PayloadSettings,
         scenario_path: &Path,
@@ -88,8 +97,7 @@ impl PayloadGenerator {
                     Generator::Compressible { random_bytes_per_period }
                 }
                 (PayloadKind::Mcap, None, Some(file)) => {
-                    let directory = scenario_path.parent().unwrap_or(Path::new(""));
-                    Generator::Recording(recordings.load_messages(directory.join(file))?)
+                    Generator::Recording(recordings.load_messages(resolve_path(file, scenario_path)?)?)
                 }
                 (kind, ..) => {
                     return Err(ScenarioError::Invalid(format!(

@@ -1,0 +1,142 @@
+//! Checks the ancestors of an event, and the relation of two.
+
+use std::collections::HashMap;
+
+use cbb_api::query::{AncestorsResponse, EventRow, RelationResponse};
+
+use super::answer::AuditContext;
+use super::json::{ParseError, audit_rows};
+use super::selection::get_clock_tolerance_ns;
+use super::violation::{AuditResult, Check};
+use crate::truth::event_log::{CitationTruth, EventId, EventTruth};
+
+fn get_position<'a>(context: AuditContext<'a>, id: EventId) -> (&'a str, u64) {
+    (&context.plan.robots[id.robot_index as usize].name, id.sequence)
+}
+
+fn get_row_position(row: &EventRow) -> (&str, u64) {
+    (&row.robot, row.sequence)
+}
+
+/// Returns the last event of the boot of `id` whose sequence is at most that of `id`.
+fn find_event(context: AuditContext, id: EventId) -> Option<EventTruth> {
+    let robot = context.truth.lock_robot(id.robot_index as usize);
+    robot.boots.get(id.boot_index as usize)?.events.find_last_event_up_to(id.sequence)
+}
+
+fn iter_genuine_targets(event: EventTruth) -> impl Iterator<Item = EventId> {
+    event.citations.into_iter().filter_map(|citation| match citation {
+        CitationTruth::Genuine(target) => Some(target),
+        CitationTruth::Forged(_) | CitationTruth::Nonexistent => None,
+    })
+}
+
+/// Returns the index of the last of `rows` from which neither a chain nor a citation leads to a later one.
+fn find_unlinked_row(rows: &[EventRow]) -> Option<usize> {
+    let mut reached: HashMap<&str, u64> = HashMap::from_iter(rows.last().map(get_row_position));
+    rows.iter().rposition(|row| {
+        let is_linked = reached.get(row.robot.as_str()).is_some_and(|&sequence| row.sequence <= sequence);
+        // A forged citation names a row too, but orders nothing.
+        for citation in row.citations.iter().filter(|citation| ["resolved", "unchecked"].contains(&&*citation.status)) {
+            let sequence = reached.entry(citation.robot.as_deref().unwrap_or_default()).or_default();
+            *sequence = citation.sequence.max(*sequence);
+        }
+        !is_linked
+    })
+}
+
+/// Compares the at most `limit` latest ancestors of the acknowledged event `id` with the truth.
+pub fn audit_ancestors(
+    context: AuditContext,
+    id: EventId,
+    limit: usize,
+    response: &AncestorsResponse,
+) -> Result<AuditResult, ParseError> {
+    let (rows, position) = (&response.events, get_position(context, id));
+    let mut result = audit_rows(context, rows)?.1;
+    let mut report = |check, message: String| {
+        result.add_violation(check, format_args!("the ancestors of {position:?}: {message}"));
+    };
+    if rows.last().map(get_row_position) != Some(position) {
+        report(Check::LostEvent, "the last row is not that event".into());
+    } else if let Some(index) = find_unlinked_row(rows) {
+        report(Check::WrongOrder, format!("{:?} leads to no later row", get_row_position(&rows[index])));
+    }
+    if response.truncated && rows.len() <= limit {
+        report(Check::LostEvent, format!("{} rows are truncated, with limit={limit}", rows.len()));
+    }
+    // The limit applies to the previous event, but not to the cited ones.
+    let previous = find_event(context, EventId { sequence: id.sequence.saturating_sub(1), ..id })
+        .filter(|previous| context.saved.find_range(&id).is_some_and(|range| range.contains(previous.sequence)))
+        .filter(|_| response.search_complete && !response.truncated)
+        .map(|previous| EventId { sequence: previous.sequence, ..id });
+    for cause in find_event(context, id).into_iter().flat_map(iter_genuine_targets).chain(previous) {
+        let cause_position = get_position(context, cause);
+        if context.saved.find_range(&cause).is_some()
+            && (response.search_complete || !context.plan.scenario.run.allow_unavailable)
+            && !rows.iter().any(|row| get_row_position(row) == cause_position)
+        {
+            report(Check::LostEvent, format!("its cause {cause_position:?} is missing"));
+        }
+    }
+    Ok(result)
+}
+
+/// Returns whether acknowledged entries of the site's robots lead from `ancestor`, which was recorded
+/// at `from_ns`, to `descendant`.
+fn has_saved_path(context: AuditContext, ancestor: EventId, from_ns: i64, descendant: EventId) -> bool {
+    let (mut stack, mut visited_ends) = (vec![descendant], HashMap::new());
+    while let Some(id) = stack.pop() {
+        let Some(range) = context.saved.find_range(&id) else {
+            continue;
+        };
+        if (id.robot_index, id.boot_index) == (ancestor.robot_index, ancestor.boot_index)
+            && (range.first..=id.sequence).contains(&ancestor.sequence)
+        {
+            return true;
+        }
+        let robot = context.truth.lock_robot(id.robot_index as usize);
+        let events = &robot.boots[id.boot_index as usize].events;
+        let visited_end = visited_ends.entry((id.robot_index, id.boot_index, range.first)).or_insert_with(|| {
+            events.iter_times(from_ns..=i64::MAX).next().map_or(u64::MAX, |event| event.sequence.max(range.first))
+        });
+        if *visited_end <= id.sequence {
+            let unvisited = events.iter_from_sequence(*visited_end).take_while(|event| event.sequence <= id.sequence);
+            stack.extend(unvisited.flat_map(iter_genuine_targets));
+            *visited_end = id.sequence + 1;
+        }
+    }
+    false
+}
+
+/// Compares the stated relation of two acknowledged events with the truth.
+pub fn audit_relation(
+    context: AuditContext,
+    ids: [EventId; 2],
+    response: &RelationResponse,
+) -> Result<AuditResult, ParseError> {
+    let mut result = audit_rows(context, &response.path)?.1;
+    let relation = response.relation.as_str();
+    let [earlier, later] = if ["happened_after", "later_by_time"].contains(&relation) { [ids[1], ids[0]] } else { ids };
+    let [earlier_ns, later_ns] = [earlier, later].map(|id| find_event(context, id).map_or(0, |event| event.time_ns));
+    let is_time_reliable = ids.iter().all(|id| !context.truth.lock_robot(id.robot_index as usize).has_unreliable_time);
+    let fault = if relation.starts_with("happened_") {
+        let ends = [response.path.first(), response.path.last()].map(|row| row.map(get_row_position));
+        let is_path = ends == [earlier, later].map(|id| Some(get_position(context, id)))
+            && find_unlinked_row(&response.path).is_none();
+        (!is_path).then_some("its path does not lead from one to the other")
+    } else if relation != "unknown" && is_time_reliable && earlier_ns > later_ns + get_clock_tolerance_ns(context.plan)
+    {
+        Some("their true times contradict that")
+    } else {
+        let has_path =
+            || has_saved_path(context, earlier, earlier_ns, later) || has_saved_path(context, later, later_ns, earlier);
+        (response.search_complete && has_path()).then_some("acknowledged entries lead from one to the other")
+    };
+    if let Some(fault) = fault {
+        let positions = ids.map(|id| get_position(context, id));
+        result
+            .add_violation(Check::WrongOrder, format_args!("the relation of {positions:?} is {relation}, but {fault}"));
+    }
+    Ok(result)
+}
