@@ -2491,6 +2491,11 @@ def state_count(heading: str, code: str, count: int, text: str) -> Iterator[Stat
         yield Statement(heading, code, f"{text}: {count}.")
 
 
+def is_of_vehicle(entry: Entry) -> bool:
+    """Without a subject, an observed entry is a robot's record of its own software."""
+    return entry.flags & 4 > 0 and bool(entry.subjects)
+
+
 def count_citations(report: Report) -> Counter[str]:
     tokens = {entry.get_token() for robot in report.robots for entry in robot.entries.values()}
     owners = {chain.id: robot for robot in report.robots for chain in robot.record.chains}
@@ -2500,7 +2505,7 @@ def count_citations(report: Report) -> Counter[str]:
             status = "resolved"
             if token not in tokens:
                 status = classify_unresolved(entry, token, owners.get(token.chain), report.header)
-            is_inferred = entry.flags & 4 and status in ("resolved", "omitted")
+            is_inferred = is_of_vehicle(entry) and status in ("resolved", "omitted")
             counts["inferred" if is_inferred else status] += 1
     return counts
 
@@ -2539,7 +2544,7 @@ def describe_events(report: Report) -> Iterator[Statement]:
     text = "Events that only one replica held at export"
     yield from state_count("attested", "unsaved", sum(not e.is_saved for _, e in events), text)
     text = "Events that a bridge observed and signed in place of their sender"
-    yield from state_count("attested", "observed", sum(e.flags & 4 > 0 for _, e in events), text)
+    yield from state_count("attested", "observed", sum(is_of_vehicle(e) for _, e in events), text)
     text = "Citations that a bridge inferred, and that no sender signed"
     yield from state_count("attested", "matched_citations", citations["inferred"], text)
 

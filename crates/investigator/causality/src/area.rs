@@ -110,6 +110,11 @@ impl Region<'_> {
         })
     }
 
+    /// Returns whether some line meets the region.
+    pub(crate) fn has_shape(&self) -> bool {
+        self.circle.is_some() || self.iter_polygons().next().is_some()
+    }
+
     pub(crate) fn meets_line(&self, line: Line) -> bool {
         self.circle.is_some_and(|circle| circle.meets_line(line)) || self.iter_polygons().any(|it| it.meets_line(line))
     }

@@ -174,6 +174,13 @@ impl<'a> Tracker<'a> {
         }
     }
 
+    /// Notes that the entries which follow were not searched for a pose. The line to one can meet the region.
+    pub fn add_unsearched_entries(&mut self) {
+        if self.point.is_some() && !self.has_point_after_window && self.region.has_shape() {
+            self.add_presence(Presence::Unknown);
+        }
+    }
+
     /// Adds the next entry.
     pub fn add_report(&mut self, report: LocationReport<'a>) {
         if self.has_point_after_window || self.presence == Some(Presence::Inside) {

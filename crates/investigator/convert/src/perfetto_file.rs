@@ -170,7 +170,7 @@ impl PerfettoEncoder {
         let (pid, (tid, ts)) = (EVENT_PROCESS_ID, locate_event(position));
         write_record(&Slice { ph: "X", cat: "event", name: event.event_type(), pid, tid, ts, dur: 0, args }, output);
 
-        let name = if event.header().flags.observed { "matched by a bridge" } else { "citation" };
+        let name = if event.get_vehicle().is_some() { "matched by a bridge" } else { "citation" };
         for (index, target_position) in target_positions.into_iter().enumerate() {
             let id = position * cbb_format::limits::MAX_CITATIONS + index;
             for (ph, (tid, ts)) in [("s", locate_event(target_position)), ("f", (tid, ts))] {

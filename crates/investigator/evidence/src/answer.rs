@@ -255,7 +255,12 @@ impl Answer {
         selection.validate()?;
         selection.check_inside(&self.header.selection)?;
         let unknown_types = selection.list_absent_types(&self.robots);
-        let (header, mut robots) = (EvidenceHeader { selection, unknown_types, ..self.header }, self.robots);
+        let outer = &self.header.selection;
+        let is_area_added = self.header.is_area_added
+            || selection.near != outer.near
+            || selection.zones.is_empty() != outer.zones.is_empty();
+        let header = EvidenceHeader { selection, unknown_types, is_area_added, ..self.header };
+        let mut robots = self.robots;
         robots.iter_mut().try_for_each(|robot| robot.apply_selection(&header))?;
         assemble(header, robots)
     }

@@ -8,7 +8,7 @@ use cbb_format::{ChainId, Entry, Pose};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::chain::Branch;
-use crate::{DecodedRobot, EvidenceHeader};
+use crate::{DecodedRobot, Event, EvidenceHeader};
 
 /// The pose that is in force at the start of a window.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +37,13 @@ pub(crate) fn serialize_last_poses<S: Serializer>(poses: &[LastPose], serializer
 /// Returns the vehicle whose location `entry` reports, unless that is the robot itself.
 fn get_vehicle<'a>(entry: &Entry<'a>) -> Option<&'a str> {
     entry.subjects.first().filter(|_| entry.header.flags.observed).map(|name| name.as_str())
+}
+
+impl<'a> Event<'a> {
+    /// Returns the vehicle of which a bridge observed the event. Without a subject, a robot observed its own software.
+    pub fn get_vehicle(&self) -> Option<&'a str> {
+        get_vehicle(&self.get_entry())
+    }
 }
 
 /// Reads the locations in the entries of one robot.
@@ -132,6 +139,9 @@ impl<'a> Locator<'a> {
                 if !(branch.entries[index].is_linked || (is_first_chain && entry.header.sequence == 0)) {
                     vehicles.values_mut().chain([&mut own, &mut unreported]).for_each(|it| it.add_hole(time));
                     can_lack_vehicles |= !has_passed_window;
+                    if self.header.is_area_added && has_passed_window {
+                        vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
+                    }
                 }
                 has_passed_window |= time.is_after(window);
                 let tracker = match get_vehicle(&entry) {
@@ -146,6 +156,9 @@ impl<'a> Locator<'a> {
                     is_system: is_system_type(entry.event_type),
                 });
             }
+        }
+        if self.header.is_area_added {
+            vehicles.values_mut().chain([&mut own]).for_each(Tracker::add_unsearched_entries);
         }
         // A bridge is where its vehicles are, and one that has been silent for long is in no loaded entry.
         let own = (vehicles.is_empty() || own.has_location() || default != Presence::Unknown).then(|| own.finish());

@@ -36,6 +36,7 @@ impl EvidenceHeader {
             attested_holes: Default::default(),
             unknown_types: Vec::new(),
             path: Vec::new(),
+            is_area_added: false,
         }
     }
 }

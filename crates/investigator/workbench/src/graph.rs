@@ -7,8 +7,6 @@ use std::ops::{Index, IndexMut, Range};
 
 use cbb_evidence::{Answer, CitationStatus, Event, EventId, Interval};
 
-use crate::lanes::get_observed_subject;
-
 /// One value for each loaded entry of an answer.
 pub struct EntryTable<T>(Vec<Vec<T>>);
 
@@ -117,7 +115,7 @@ fn list_edges(event: &Event<'_>) -> impl Iterator<Item = Edge> {
     let parent = (event.id().index == 0).then(|| event.predecessor()).flatten();
     let citations = event.citations().filter_map(|citation| {
         let kind = match citation.status {
-            CitationStatus::Resolved if get_observed_subject(event).is_some() => EdgeKind::MatchedByBridge,
+            CitationStatus::Resolved if event.get_vehicle().is_some() => EdgeKind::MatchedByBridge,
             CitationStatus::Resolved => EdgeKind::Cited,
             CitationStatus::Pending => EdgeKind::Pending,
             CitationStatus::Expired => EdgeKind::Expired,

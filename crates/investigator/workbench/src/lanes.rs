@@ -16,13 +16,8 @@ pub struct LaneKey<'a> {
 
 impl<'a> LaneKey<'a> {
     pub fn new(event: &Event<'a>) -> Self {
-        Self { branch: event.id().lane, observed_subject: get_observed_subject(event) }
+        Self { branch: event.id().lane, observed_subject: event.get_vehicle() }
     }
-}
-
-/// Returns the vehicle of which a bridge observed `event`. Without a subject, a robot observed its own software.
-pub fn get_observed_subject<'a>(event: &Event<'a>) -> Option<&'a str> {
-    event.subjects().first().filter(|_| event.header().flags.observed).map(|name| name.as_str())
 }
 
 /// Returns the listed events of each lane, in chain order. Lanes are sorted by robot name.

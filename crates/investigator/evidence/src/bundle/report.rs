@@ -98,12 +98,12 @@ impl EventCounts {
         self.after_revocation += usize::from(event.is_after_revocation());
         self.unsaved += usize::from(!event.is_saved());
         self.redacted += usize::from(event.is_redacted());
-        self.observed += usize::from(event.header().flags.observed);
+        self.observed += usize::from(event.get_vehicle().is_some());
         self.wall_clock += usize::from(event.time_basis() == TimeBasis::WallClock);
         self.excerpts += usize::from(event.time_basis() == TimeBasis::Attested);
         for citation in event.citations() {
             match citation.status {
-                CitationStatus::Resolved if event.header().flags.observed => self.matched_by_bridge += 1,
+                CitationStatus::Resolved if event.get_vehicle().is_some() => self.matched_by_bridge += 1,
                 CitationStatus::Resolved if citation.target.is_none() => self.omitted_targets += 1,
                 CitationStatus::Resolved => self.resolved += 1,
                 CitationStatus::Pending => self.pending += 1,

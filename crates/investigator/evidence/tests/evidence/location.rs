@@ -99,6 +99,33 @@ fn robot_is_elsewhere_only_if_its_record_shows_it_outside() {
 }
 
 #[test]
+fn area_added_to_an_answer_selects_a_robot_whose_next_pose_is_not_loaded() {
+    let create_robots = || {
+        let cases: [(&str, &[Report]); 3] = [
+            ("next-pose-loaded", &[(9000, None, Some(-30)), (15_000, None, Some(-40))]),
+            ("next-pose-unloaded", &[(9000, None, Some(-30))]),
+            ("zone-only", &[(9000, Some("office"), None)]),
+        ];
+        let robots = cases.map(|(name, reports)| create_robot(name, |it| record_reports(it, reports, &[])));
+        // The loaded pose after the window follows a hole, which has a pose on the other side of the area.
+        let mut cited = create_robot("pose-after-hole", |it| record_reports(it, &[(9000, None, Some(-30))], &[]));
+        for (time, x) in [(31_000, 50), (32_000, -30)] {
+            cited.seal();
+            record_reports(&mut cited, &[(time, None, Some(x))], &[]);
+        }
+        cited.seal();
+        cited.segments.remove(cited.segments.len() - 2);
+        Vec::from_iter(robots.into_iter().chain([cited]))
+    };
+    for selection in [select_dock(), select_disc()] {
+        let site = Selection { zones: Vec::new(), near: None, ..selection.clone() };
+        let answer = evaluate_all(&create_robots(), site).reselect(selection).unwrap();
+        assert_eq!(answer.get_summary().elsewhere, ["next-pose-loaded", "zone-only"]);
+        assert_eq!(answer.get_summary().selected, ["next-pose-unloaded", "pose-after-hole"]);
+    }
+}
+
+#[test]
 fn only_another_name_excludes_a_zone_that_the_map_lacks() {
     let robots = to_strings(&["adjacent-zone", "left-earlier", "undrawn-zone"]);
     let selection = Selection { zones: to_strings(&["undrawn"]), robots, ..select_dock() };

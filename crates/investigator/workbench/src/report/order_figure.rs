@@ -6,7 +6,7 @@ use maud::{Markup, html};
 
 use super::text::{SiteClock, Untrusted, name_actor};
 use crate::graph::Graph;
-use crate::lanes::{LaneKey, get_observed_subject};
+use crate::lanes::LaneKey;
 
 /// The width of every figure, in SVG units.
 pub const FIGURE_WIDTH: f64 = 720.0;
@@ -25,7 +25,7 @@ pub fn render_figures(events: &[Event<'_>], graph: &Graph<'_>, clock: &SiteClock
             figcaption {
                 strong { "In causal order. " }
                 "A solid arrow leads from an event to the one that cites its hash. "
-                @if events.iter().any(|event| get_observed_subject(event).is_some()) {
+                @if events.iter().any(|event| event.get_vehicle().is_some()) {
                     "A dotted arrow is a bridge's match, which no vehicle signed. "
                 }
                 "A square is an urgent event."
@@ -99,7 +99,7 @@ fn render_lanes<'a>(
             }
             @for &(cause, effect) in edges {
                 @let is_reversed = get_time(&events[effect]) < get_time(&events[cause]);
-                g.edge.reversed[is_reversed].matched[get_observed_subject(&events[effect]).is_some()] {
+                g.edge.reversed[is_reversed].matched[events[effect].get_vehicle().is_some()] {
                     (render_arrow(points[cause], points[effect]))
                 }
             }

@@ -7,7 +7,6 @@ use maud::{Markup, html};
 
 use super::IncidentReport;
 use super::text::{SiteClock, Untrusted, name_actor, quote_argument};
-use crate::lanes::get_observed_subject;
 
 const MAX_PAYLOAD_CHARACTERS: usize = 300;
 const MAX_HEX_BYTES: usize = 48;
@@ -114,10 +113,7 @@ pub fn render_events(answer: &Answer, events: &[Event<'_>], clock: &SiteClock) -
 fn list_labels(event: &Event<'_>) -> impl Iterator<Item = String> {
     let labels = [
         (event.is_urgent(), "urgent".to_owned()),
-        (
-            get_observed_subject(event).is_some(),
-            format!("observed by bridge {}, not signed by the vehicle", event.robot()),
-        ),
+        (event.get_vehicle().is_some(), format!("observed by bridge {}, not signed by the vehicle", event.robot())),
         (event.is_forked(), "on a branch of a fork".to_owned()),
         (event.is_context(), "outside the selection".to_owned()),
         (event.is_unsealed(), "salvaged without a signature".to_owned()),
@@ -131,7 +127,7 @@ fn render_citations(event: &Event<'_>, events: &[Event<'_>]) -> Markup {
     html! {
         @for citation in event.citations() {
             div {
-                @if get_observed_subject(event).is_some() { "Matched by the bridge to " } @else { "Cites " }
+                @if event.get_vehicle().is_some() { "Matched by the bridge to " } @else { "Cites " }
                 @if let Some(index) = events.iter().position(|other| Some(other.id()) == citation.target) {
                     "event " (index + 1) ", " (Untrusted(events[index].event_type()))
                 } @else {

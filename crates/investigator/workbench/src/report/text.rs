@@ -5,8 +5,6 @@ use jiff::Timestamp;
 use jiff::tz::TimeZone;
 use maud::Render;
 
-use crate::lanes::get_observed_subject;
-
 /// Text that is escaped as HTML, and whose control and bidirectional characters are made visible.
 #[derive(Clone, Copy)]
 pub struct Untrusted<'a>(pub &'a str);
@@ -26,7 +24,7 @@ impl Render for Untrusted<'_> {
 
 /// Returns who acted: the robot that signed `event`, or the vehicle that a bridge observed.
 pub fn name_actor(event: &Event<'_>) -> String {
-    format_actor(event.robot(), get_observed_subject(event))
+    format_actor(event.robot(), event.get_vehicle())
 }
 
 /// Names `robot`, or the `vehicle` that it observed.

@@ -26,7 +26,8 @@ impl Suite {
         let [omitted, pending] = [100, 101].map(|sequence| Token { sequence, boot: 2, ..sent });
         let mismatched = Token { hash: Hash::ZERO, boot: 2, ..sent };
         reader.record(at(4000), Input::citing("reaction", &[sent, lost, omitted, pending, mismatched]));
-        reader.record(at(4100), Input { is_observed: true, ..Input::citing("state", &[sent]) });
+        reader.record(at(4100), Input { is_observed: true, subjects: &["acme/1"], ..Input::citing("state", &[sent]) });
+        reader.record(at(4200), Input { is_observed: true, ..Input::citing("/odom", &[sent]) });
         reader.anchor(at(9000));
         reader.segments.last_mut().unwrap().is_saved = false;
         let robots = [reader, sender];
@@ -88,4 +89,14 @@ fn some_bundle_of_the_suite_has_each_caveat() {
     for code in codes.split_whitespace() {
         assert!(statements.iter().any(|statement| statement.code == code), "{code}");
     }
+}
+
+#[test]
+fn report_attributes_to_a_bridge_only_the_events_of_its_vehicles() {
+    let case = list_cases().into_iter().find(|case| case.name == "caveats").unwrap();
+    let bundle = verify(&case.file, 0).unwrap();
+    assert_eq!(bundle.answer.events().filter(|event| event.header().flags.observed).count(), 2);
+    let attested = bundle.create_report().attested;
+    let about_bridges = attested.iter().filter(|statement| statement.text.contains("bridge"));
+    assert_eq!(Vec::from_iter(about_bridges.map(|statement| statement.text.ends_with(": 1."))), [true; 2]);
 }
