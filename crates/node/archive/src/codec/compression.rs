@@ -1,6 +1,7 @@
 //! The zstd frames of a cold block.
 
 use std::cell::RefCell;
+use std::io::Cursor;
 
 use bytes::BufMut;
 use cbb_format::FormatError;
@@ -42,11 +43,20 @@ pub(super) fn write_compressed(raw: &[u8], level: i32, output: &mut Vec<u8>) {
     });
 }
 
+/// Reads the result of [`write_compressed`], and appends its content to `output`.
+pub(super) fn append_decompressed(reader: &mut Reader<'_>, output: &mut Vec<u8>) -> Result<(), FormatError> {
+    output.reserve_exact(reader.read_count(FIELD, MAX_SEGMENT_BYTES)?);
+    let length = reader.read_count(FIELD, usize::MAX)?;
+    let (compressed, start) = (reader.read_bytes(length)?, output.len() as u64);
+    let mut output = Cursor::new(output);
+    output.set_position(start);
+    let result =
+        DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress_to_buffer(compressed, &mut output));
+    result.map(drop).map_err(|error| FormatError::malformed(FIELD, error))
+}
+
 /// Reads the result of [`write_compressed`].
 pub(super) fn read_compressed(reader: &mut Reader<'_>) -> Result<Vec<u8>, FormatError> {
-    let raw_length = reader.read_count(FIELD, MAX_SEGMENT_BYTES)?;
-    let length = reader.read_count(FIELD, usize::MAX)?;
-    let compressed = reader.read_bytes(length)?;
-    (DECOMPRESSOR.with_borrow_mut(|decompressor| decompressor.decompress(compressed, raw_length)))
-        .map_err(|error| FormatError::malformed(FIELD, error))
+    let mut output = Vec::new();
+    append_decompressed(reader, &mut output).map(|()| output)
 }

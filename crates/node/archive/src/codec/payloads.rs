@@ -5,13 +5,14 @@
 //! column, with or without differences, if a sample then compresses better.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use bytes::BufMut;
 use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::limits::MAX_SEGMENT_BYTES;
 use cbb_format::{FormatError, Name};
 
-use super::compression::{FAST_LEVEL, read_compressed, write_compressed};
+use super::compression::{FAST_LEVEL, append_decompressed, read_compressed, write_compressed};
 use super::{BlockCodec, FIELD};
 
 const MIN_TRANSPOSED_ROWS: usize = 16;
@@ -45,128 +46,136 @@ struct Group {
     has_differences: bool,
 }
 
-/// Returns the offset and length of each payload in entry order, sorted by type.
-fn list_spans(types: &TypeColumn, lengths: &[u32]) -> Vec<(u32, usize, usize)> {
-    let mut offset = 0;
-    let mut spans: Vec<_> = (types.rows.iter().zip(lengths))
-        .map(|(number, length)| {
-            offset += *length as usize;
-            (*number, offset - *length as usize, *length as usize)
-        })
-        .collect();
-    spans.sort_by_key(|span| span.0);
-    spans
+/// The type number, the length and the index of a payload.
+type Member = (u32, usize, usize);
+
+/// Returns the payloads of `lengths` in entry order, sorted by type.
+fn list_members(types: &TypeColumn, lengths: impl Iterator<Item = usize>) -> Vec<Member> {
+    let rows = types.rows.iter().zip(lengths).enumerate();
+    let mut members: Vec<_> = rows.map(|(index, (number, length))| (*number, length, index)).collect();
+    members.sort_by_key(|member| member.0);
+    members
 }
 
 impl Group {
-    /// Removes this group's payloads from `spans`, and returns their offsets.
-    fn take_offsets(&self, spans: &mut Vec<(u32, usize, usize)>) -> Vec<usize> {
-        let is_member = |span: &mut (u32, usize, usize)| (span.0, span.2) == (self.type_number, self.width);
-        spans.extract_if(.., is_member).map(|span| span.1).collect()
+    /// Removes this group's payloads from `members`, and returns their indexes.
+    fn take_indexes(&self, members: &mut Vec<Member>) -> Vec<usize> {
+        let is_member = |member: &mut Member| (member.0, member.1) == (self.type_number, self.width);
+        members.extract_if(.., is_member).map(|member| member.2).collect()
     }
 
-    fn transpose(&self, payloads: &[u8], offsets: &[usize]) -> Vec<u8> {
-        let mut columns = Vec::with_capacity(offsets.len() * self.width);
+    fn transpose(&self, rows: &[&[u8]]) -> Vec<u8> {
+        let mut columns = Vec::with_capacity(rows.len() * self.width);
         for column in 0..self.width {
             let mut previous = 0;
-            columns.extend(offsets.iter().map(|offset| {
-                let byte = payloads[offset + column];
-                let stored = byte.wrapping_sub(previous);
-                previous = byte * u8::from(self.has_differences);
+            columns.extend(rows.iter().map(|row| {
+                let stored = row[column].wrapping_sub(previous);
+                previous = row[column] * u8::from(self.has_differences);
                 stored
             }));
         }
         columns
     }
 
-    fn restore(&self, columns: &[u8], offsets: &[usize], payloads: &mut [u8]) {
-        for (column, bytes) in columns.chunks(offsets.len().max(1)).enumerate() {
+    /// Writes the concatenated rows of `columns` to `rows`.
+    fn restore(&self, columns: &[u8], rows: &mut [u8]) {
+        let row_count = columns.len().checked_div(self.width).unwrap_or(0);
+        for (column, bytes) in columns.chunks(row_count.max(1)).enumerate() {
             let mut previous = 0;
-            for (offset, stored) in offsets.iter().zip(bytes) {
-                let byte = stored.wrapping_add(previous);
-                previous = byte * u8::from(self.has_differences);
-                payloads[offset + column] = byte;
+            for (row, stored) in rows.chunks_exact_mut(self.width).zip(bytes) {
+                row[column] = stored.wrapping_add(previous);
+                previous = row[column] * u8::from(self.has_differences);
             }
         }
     }
 }
 
-/// Returns the group of `spans`, which have one type and length, if transposing a sample pays.
-fn choose_group(payloads: &[u8], spans: &[(u32, usize, usize)]) -> Option<Group> {
-    let width = spans[0].2;
-    if spans.len() < MIN_TRANSPOSED_ROWS || spans.len() * width < MIN_TRANSPOSED_BYTES {
+/// Returns the group of `members`, which have one type and length, if transposing a sample pays.
+fn choose_group(payloads: &[&[u8]], members: &[Member]) -> Option<Group> {
+    let (type_number, width, _) = members[0];
+    if members.len() < MIN_TRANSPOSED_ROWS || members.len() * width < MIN_TRANSPOSED_BYTES {
         return None;
     }
-    let offsets: Vec<usize> = spans.iter().map(|span| span.1).collect();
-    let sample = &offsets[..offsets.len().min((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS))];
+    let sample = members.iter().take((SAMPLE_BYTES / width).max(MIN_TRANSPOSED_ROWS));
+    let rows: Vec<&[u8]> = sample.map(|member| payloads[member.2]).collect();
     let measure = |bytes: &[u8]| {
         let mut output = Vec::new();
         write_compressed(bytes, FAST_LEVEL, &mut output);
         output.len()
     };
-    let rows: Vec<&[u8]> = sample.iter().map(|offset| &payloads[*offset..][..width]).collect();
     let plain_length = measure(&rows.concat());
     let candidates = [false, true].map(|has_differences| {
-        let group = Group { type_number: spans[0].0, width, has_differences };
-        (measure(&group.transpose(payloads, sample)), group)
+        let group = Group { type_number, width, has_differences };
+        (measure(&group.transpose(&rows)), group)
     });
     let (length, group) = candidates.into_iter().min_by_key(|(length, _)| *length)?;
     (length < plain_length).then_some(group)
 }
 
-/// Writes `payloads`, the concatenation of payloads with `types` and `lengths`.
-pub(super) fn write_payloads(
-    codec: &BlockCodec,
-    types: &TypeColumn,
-    lengths: &[u32],
-    payloads: &[u8],
-    output: &mut Vec<u8>,
-) {
-    let mut spans = list_spans(types, lengths);
-    let mut spans_by_length = spans.clone();
-    spans_by_length.sort_by_key(|span| (span.0, span.2));
-    let groups: Vec<Group> = (spans_by_length.chunk_by(|left, right| (left.0, left.2) == (right.0, right.2)))
+/// Writes `payloads`, which have `types`.
+pub(super) fn write_payloads(codec: &BlockCodec, types: &TypeColumn, payloads: &[&[u8]], output: &mut Vec<u8>) {
+    let mut members = list_members(types, payloads.iter().map(|payload| payload.len()));
+    let mut members_by_length = members.clone();
+    members_by_length.sort_unstable();
+    let groups: Vec<Group> = (members_by_length.chunk_by(|left, right| (left.0, left.1) == (right.0, right.1)))
         .filter(|_| codec.transposes)
-        .filter_map(|spans| choose_group(payloads, spans))
+        .filter_map(|members| choose_group(payloads, members))
         .collect();
     output.put_varint(groups.len() as u64);
     for group in groups {
         output.put_varint(group.type_number.into());
         output.put_varint(group.width as u64);
         output.put_u8(group.has_differences.into());
-        let columns = group.transpose(payloads, &group.take_offsets(&mut spans));
-        write_compressed(&columns, codec.level, output);
+        let rows: Vec<&[u8]> = group.take_indexes(&mut members).into_iter().map(|index| payloads[index]).collect();
+        write_compressed(&group.transpose(&rows), codec.level, output);
     }
-    let rest: Vec<&[u8]> = spans.iter().map(|(_, offset, length)| &payloads[*offset..][..*length]).collect();
+    let rest: Vec<&[u8]> = members.iter().map(|member| payloads[member.2]).collect();
     write_compressed(&rest.concat(), codec.level, output);
 }
 
-/// Reads the result of [`write_payloads`].
-pub(super) fn read_payloads(
-    reader: &mut Reader<'_>,
-    types: &TypeColumn,
-    lengths: &[u32],
-) -> Result<Vec<u8>, FormatError> {
-    let total_length = lengths.iter().map(|length| *length as usize).sum();
-    FormatError::check_limit("payload bytes of a cold block", total_length, MAX_SEGMENT_BYTES)?;
-    let (mut payloads, mut spans) = (vec![0; total_length], list_spans(types, lengths));
-    for _ in 0..reader.read_count(FIELD, lengths.len())? {
-        let group = Group {
-            type_number: reader.read_count(FIELD, types.numbers.len())? as u32,
-            width: reader.read_count(FIELD, total_length)?,
-            has_differences: reader.read_bool()?,
-        };
-        let (offsets, columns) = (group.take_offsets(&mut spans), read_compressed(reader)?);
-        if columns.len() != offsets.len() * group.width {
-            return Err(FormatError::malformed(FIELD, "a payload group has the wrong length"));
+/// The payloads of a block, in the order in which they are stored.
+pub(super) struct Payloads {
+    bytes: Vec<u8>,
+    /// The range of each entry's payload in `bytes`.
+    ranges: Vec<Range<usize>>,
+}
+
+impl Payloads {
+    /// Reads the result of [`write_payloads`].
+    pub fn read(reader: &mut Reader<'_>, types: &TypeColumn, lengths: &[u32]) -> Result<Self, FormatError> {
+        let total_length = lengths.iter().map(|length| *length as usize).sum();
+        FormatError::check_limit("payload bytes of a cold block", total_length, MAX_SEGMENT_BYTES)?;
+        let mut members = list_members(types, lengths.iter().map(|length| *length as usize));
+        let (mut bytes, mut order) = (Vec::with_capacity(total_length), Vec::with_capacity(lengths.len()));
+        for _ in 0..reader.read_count(FIELD, lengths.len())? {
+            let group = Group {
+                type_number: reader.read_count(FIELD, types.numbers.len())? as u32,
+                width: reader.read_count(FIELD, total_length)?,
+                has_differences: reader.read_bool()?,
+            };
+            let (indexes, columns) = (group.take_indexes(&mut members), read_compressed(reader)?);
+            if columns.len() != indexes.len() * group.width {
+                return Err(FormatError::malformed(FIELD, "a payload group has the wrong length"));
+            }
+            let start = bytes.len();
+            bytes.resize(start + columns.len(), 0);
+            group.restore(&columns, &mut bytes[start..]);
+            order.extend(indexes);
         }
-        group.restore(&columns, &offsets, &mut payloads);
+        append_decompressed(reader, &mut bytes)?;
+        if bytes.len() != total_length {
+            return Err(FormatError::malformed(FIELD, "the payloads have the wrong length"));
+        }
+        let (mut ranges, mut end) = (vec![0..0; lengths.len()], 0);
+        for index in order.into_iter().chain(members.iter().map(|member| member.2)) {
+            ranges[index] = end..end + lengths[index] as usize;
+            end = ranges[index].end;
+        }
+        Ok(Self { bytes, ranges })
     }
-    let rest = read_compressed(reader)?;
-    let mut rest = Reader::new(FIELD, &rest);
-    for (_, offset, length) in spans {
-        payloads[offset..][..length].copy_from_slice(rest.read_bytes(length)?);
+
+    /// Returns the payloads in entry order.
+    pub fn iter(&self) -> impl Iterator<Item = &[u8]> {
+        self.ranges.iter().map(|range| &self.bytes[range.clone()])
     }
-    rest.finish()?;
-    Ok(payloads)
 }
