@@ -1,15 +1,11 @@
-//! Reports the defects that the data plane sees, and quarantines refused segments.
+//! Reports the defects that the data plane sees.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use cbb_format::{
-    ChainId, Finding, FindingId, FindingKind, PublicKey, RobotId, Segment, SequenceRange, StreamClass, StreamKey,
-};
-use cbb_platform::{OpenMode, WorkClass};
+use cbb_format::{ChainId, Finding, FindingId, FindingKind, PublicKey, Segment, SequenceRange, StreamClass, StreamKey};
 use cbb_storage::{Fork, InsertOutcome};
 use parking_lot::{Mutex, RwLock};
 
@@ -18,8 +14,6 @@ use crate::context::Context;
 const MAX_REMEMBERED_FINDINGS: usize = 65_536;
 const MAX_UNCONFIRMED_FINDINGS: usize = 1024;
 const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
-const MAX_QUARANTINE_BYTES: u64 = 1 << 30;
-const MAX_QUARANTINE_FILES_PER_ROBOT: usize = 16;
 
 #[derive(Default)]
 pub(crate) struct Reporter {
@@ -29,7 +23,7 @@ pub(crate) struct Reporter {
     forks: RwLock<BTreeMap<ChainId, u64>>,
     /// The findings that wait for a leader.
     unconfirmed: Mutex<BTreeSet<FindingId>>,
-    quarantine_lock: tokio::sync::Mutex<()>,
+    pub quarantine_lock: tokio::sync::Mutex<()>,
 }
 
 impl Reporter {
@@ -139,31 +133,5 @@ impl Context {
         if is_recorded || self.report_finding(finding).await {
             self.reporter.forks.write().insert(stream.chain, sequence);
         }
-    }
-
-    /// Keeps the bytes of a refused segment, within the quotas. Returns the file's name if it was kept.
-    pub async fn quarantine_segment(self: &Arc<Self>, robot: RobotId, bytes: Bytes) -> Option<String> {
-        let _exclusive = self.reporter.quarantine_lock.lock().await;
-        let (file_system, directory) = (self.platform.file_system.clone(), self.options.quarantine_directory.clone());
-        let write_file = move || -> io::Result<Option<String>> {
-            let prefix = format!("robot-{robot}-");
-            let name = format!("{prefix}{}.segment", cbb_crypto::sha256(&[&bytes]));
-            file_system.create_directories(&directory)?;
-            let names = file_system.list_directory(&directory)?;
-            if names.contains(&name) {
-                return Ok(Some(name));
-            }
-            if names.iter().filter(|name| name.starts_with(&prefix)).count() >= MAX_QUARANTINE_FILES_PER_ROBOT {
-                return Ok(None);
-            }
-            let get_length = |name: &String| file_system.open(&directory.join(name), OpenMode::Read)?.get_length();
-            if names.iter().map(get_length).sum::<io::Result<u64>>()? + bytes.len() as u64 > MAX_QUARANTINE_BYTES {
-                return Ok(None);
-            }
-            file_system.replace_file(&directory.join(&name), &bytes)?;
-            Ok(Some(name))
-        };
-        let result = self.platform.run_blocking(WorkClass::Disk, write_file).await;
-        result.inspect_err(|error| tracing::warn!(%error, %robot, "cannot quarantine a segment")).ok().flatten()
     }
 }

@@ -6,6 +6,7 @@ mod fencing;
 mod findings;
 mod ingest;
 mod options;
+mod quarantine;
 mod quorum;
 mod recorder_chain;
 mod repair;

@@ -6,7 +6,7 @@ use std::time::Duration;
 /// Settings of a [`Replica`](crate::Replica).
 #[derive(Debug, Clone)]
 pub struct ReplicaOptions {
-    /// Where refused segments are kept.
+    /// Where refused segments are kept, without their payloads.
     pub quarantine_directory: PathBuf,
     /// The greatest error of a node's wall clock while it is synchronized.
     pub clock_error_bound: Duration,

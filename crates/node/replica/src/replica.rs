@@ -67,6 +67,7 @@ impl Replica {
         });
         time::start(&context);
         fencing::start(&context);
+        crate::quarantine::start(&context);
         quorum::start(&context);
         repair::start(&context);
         ingest::start(&context, queues);

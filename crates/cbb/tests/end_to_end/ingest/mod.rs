@@ -3,7 +3,7 @@
 pub mod raw_robot;
 
 use bytes::Bytes;
-use cbb_format::{SequenceRange, SigningKey};
+use cbb_format::{DecodedSegment, Payload, Segment, SequenceRange, SigningKey};
 use cbb_protocol::robot::{Lane, NodeMessage, Refusal};
 use serde_json::Value;
 
@@ -93,7 +93,7 @@ async fn refuses_and_quarantines_invalid_segments_and_accepts_later_ones() {
     assert_invalid(connection.upload(edited.build_segment(3, 5)).await, "bad hash");
 
     let segment = robot.build_segment(4, 5);
-    let signature = cbb_format::Segment::parse(segment.clone()).unwrap().seals[0].signature.0;
+    let signature = Segment::parse(segment.clone()).unwrap().seals[0].signature.0;
     let mut forged = segment.to_vec();
     forged[segment.windows(64).position(|window| window == signature).unwrap()] ^= 1;
     assert_invalid(connection.upload(forged.into()).await, "bad signature");
@@ -108,6 +108,37 @@ async fn refuses_and_quarantines_invalid_segments_and_accepts_later_ones() {
     assert_eq!(blames, [false, false, true]);
     assert_eq!(std::fs::read_dir(cluster.nodes.get_node_data_directory(0).join("quarantine")).unwrap().count(), 3);
     assert_eq!(list_sequences(&cluster).await, (FIRST_EVENT..=10).collect::<Vec<_>>());
+}
+
+#[tokio::test]
+async fn quarantine_keeps_the_defect_and_no_payload_or_seed() {
+    let (cluster, mut robot) = start_robot("").await;
+    robot.record_events(3, "badge 4711");
+    robot.edit_payload(4);
+    let refused = robot.build_segment(BOOT, 5);
+    let mut connection = robot.connect(0).await;
+    assert_invalid(connection.upload(refused.clone()).await, "bad hash");
+    assert_invalid(connection.upload(refused.slice(..refused.len() - 1)).await, "not the declared");
+    wait_for_findings(&cluster, &["invalid_segment"; 2]).await;
+
+    let directory = cluster.nodes.get_node_data_directory(0).join("quarantine");
+    let version_1_path = directory.join("robot-1-00.segment");
+    cluster.nodes.stop_node(0).await.unwrap();
+    std::fs::write(&version_1_path, &refused).unwrap();
+    cluster.nodes.start_node(0).await.unwrap();
+    wait_until("the version 1 file is replaced", async || (!version_1_path.exists()).then_some(())).await;
+
+    let mut decoded = DecodedSegment::default();
+    let expected_error = decoded.decode(&Segment::parse(refused.clone()).unwrap()).unwrap_err().to_string();
+    let files = std::fs::read_dir(directory).unwrap().map(|file| std::fs::read(file.unwrap().path()).unwrap());
+    let (envelopes, segments): (Vec<_>, Vec<_>) = files.partition(|file| file == Segment::get_envelope_bytes(&refused));
+    assert_eq!((envelopes.len(), segments.len()), (1, 2));
+    for bytes in segments {
+        assert_eq!(decoded.decode(&Segment::parse(bytes.into()).unwrap()).unwrap_err().to_string(), expected_error);
+        let payloads: Vec<_> = decoded.iter_entries().map(|entry| entry.payload).collect();
+        assert!(matches!(payloads[0], Payload::Salted { .. }), "{payloads:?}");
+        assert!(payloads[1..].iter().all(|payload| payload.get_bytes().is_none()), "{payloads:?}");
+    }
 }
 
 #[tokio::test]
