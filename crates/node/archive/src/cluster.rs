@@ -40,6 +40,11 @@ pub trait Cluster: Send + Sync {
     /// Returns the id of the shared archive, once the cluster has adopted one.
     fn get_archive_id(&self) -> Option<u64>;
 
+    /// Returns once this node knows every change that the cluster has committed before the call.
+    async fn confirm_state(&self) -> Result<(), ArchiveError> {
+        Ok(())
+    }
+
     /// Adopts the archive with the marker `id` if the nodes confirm it, unless another call has come first.
     async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError>;
 

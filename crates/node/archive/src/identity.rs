@@ -28,6 +28,8 @@ impl Context {
     pub async fn check_identity(&self) -> Result<(), ArchiveError> {
         if self.is_shared && self.cluster.get_archive_id().is_none() {
             let _adoption_lock = self.adoption_lock.lock().await;
+            // A node with an old or empty disk may not know of the archive yet, and must write no marker.
+            self.cluster.confirm_state().await?;
             if self.cluster.get_archive_id().is_none() {
                 self.cluster.adopt_archive(self.choose_candidate().await?).await?;
             }

@@ -106,6 +106,14 @@ impl Cluster for NodeCluster {
         self.control.get_state().archive_id
     }
 
+    async fn confirm_state(&self) -> Result<(), ArchiveError> {
+        self.control
+            .confirm_version_across_election()
+            .await
+            .map(drop)
+            .map_err(|error| ArchiveError::Unconfirmed(error.to_string()))
+    }
+
     async fn adopt_archive(&self, id: u64) -> Result<(), ArchiveError> {
         adoption::adopt_archive(&*self.get_node().map_err(ArchiveError::Unconfirmed)?, id).await
     }
