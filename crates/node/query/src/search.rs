@@ -151,6 +151,23 @@ impl Search {
 
 impl Session {
     pub(crate) async fn search(&self, search: &Search) -> Result<(Answer, EventList), QueryError> {
+        // One match beyond the limit shows that there are more.
+        let mut candidate_count = search.limit + 1;
+        loop {
+            if let Some(result) = self.search_candidates(search, candidate_count).await? {
+                return Ok(result);
+            }
+            candidate_count *= 4;
+        }
+    }
+
+    /// Searches among the best `candidate_count` entries by the replicas' estimates of their times.
+    /// Returns `None` if there can be further candidates, and too many of these lie outside the window.
+    async fn search_candidates(
+        &self,
+        search: &Search,
+        candidate_count: usize,
+    ) -> Result<Option<(Answer, EventList)>, QueryError> {
         let selection = &search.selection;
         let site = self.resolve_selection(selection).await?;
         let search = &search.apply_maps(&site.list_zone_maps(selection.from, selection.to));
@@ -171,9 +188,8 @@ impl Session {
             let scope = Scope { window: Window { from, to }, ..loader.scope.clone() };
             self.group_by_shard(robots).into_iter().map(move |(shard, robots)| (shard, robots, scope.clone()))
         });
-        // One match beyond the limit shows that there are more.
         let mut best =
-            BestMatches { matches: Vec::new(), limit: search.limit + 1, is_newest_first: search.is_newest_first };
+            BestMatches { matches: Vec::new(), limit: candidate_count, is_newest_first: search.is_newest_first };
         let scans =
             groups.map(|(shard, robots, scope)| self.scan_shard(shard, robots, scope, &search.filter, best.clone()));
         let (mut reasons, mut is_timed_out) = (BTreeMap::new(), false);
@@ -201,9 +217,12 @@ impl Session {
         let list_matches = move || {
             let events = answer.loaded_events().filter(|event| positions.contains(&(event.chain(), event.sequence())));
             let ids = search.filter_events(&answer, events)?;
+            if ids.len() <= search.limit && best.matches.len() == candidate_count && !is_timed_out {
+                return Ok(None);
+            }
             let list =
                 search.create_list(&answer, ids, reasons, is_timed_out, answer.get_header().unknown_types.clone());
-            Ok((answer, list))
+            Ok(Some((answer, list)))
         };
         self.engine.platform.run_blocking(cbb_platform::WorkClass::Query, list_matches).await
     }

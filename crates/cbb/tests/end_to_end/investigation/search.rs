@@ -44,3 +44,26 @@ async fn finds_events_by_each_condition_online_and_offline() {
     cluster.run("search --site plant --field =1").await.assert_error(2, "empty key");
     cluster.run("search --site plant --limit 0").await.assert_error(2, "limit 0");
 }
+
+#[tokio::test]
+async fn events_just_outside_the_range_do_not_count_toward_the_limit() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let start = Timestamp::now();
+    for event_count in [3, 2000, 3] {
+        record_with(&cluster, "cart", "", &vec![json!({"type": "odometry"}); event_count]).await;
+    }
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    let (answer, end) = (crate::robot_session::run_query(&cluster, &selection).await, Timestamp::now());
+    for event in answer["events"].as_array().unwrap()[3..2003].iter().step_by(400) {
+        let shift = |bound: &str, nanoseconds| {
+            event[bound].as_str().unwrap().parse::<Timestamp>().unwrap() + jiff::SignedDuration::from_nanos(nanoseconds)
+        };
+        let (from, to) = (shift("latest", 1), shift("earliest", -1));
+        for range in
+            [format!("--from {from} --to {end}"), format!("--from 2000-01-01T00:00:00Z --to {to} --newest-first")]
+        {
+            let found = cluster.run(&format!("search --site plant {range} --limit 1 --format json")).await.parse_json();
+            assert_eq!((list_types(&found["events"]).len(), &found["truncated"]), (1, &json!(true)), "{range}");
+        }
+    }
+}
