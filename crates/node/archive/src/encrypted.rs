@@ -44,7 +44,7 @@ impl EncryptedObjects {
         };
         let bytes = self.platform.run_blocking(WorkClass::Repair, encrypt).await;
         let byte_count = bytes.len();
-        self.objects.write_verified(path, bytes.into()).await.map(|_| byte_count)
+        self.objects.write_verified(path, bytes).await.map(|_| byte_count)
     }
 
     /// Returns the contents of `path`, or nothing if it is missing or not authentic.

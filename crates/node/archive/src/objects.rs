@@ -6,10 +6,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{NANOSECONDS_PER_SECOND, ShardId, Timestamp};
-use cbb_storage::cold::{ColdError, ObjectName};
+use cbb_storage::cold::{Chunks, ColdError, ObjectName};
 use futures::{StreamExt, TryStreamExt, stream};
 use object_store::path::Path;
-use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt};
+use object_store::{Error, GetOptions, ObjectMeta, ObjectStore, ObjectStoreExt, PutPayload};
 use parking_lot::Mutex;
 
 use crate::identity::get_marker_path;
@@ -100,7 +100,7 @@ impl Objects {
     }
 
     pub async fn write_identity_marker(&self, archive_id: u64) -> Result<(), ArchiveError> {
-        self.upload(get_marker_path(archive_id), Bytes::new()).await.map(drop)
+        self.upload(get_marker_path(archive_id), PutPayload::new()).await.map(drop)
     }
 
     /// Fails if the cluster has adopted an archive, and the backend is not that one now.
@@ -183,28 +183,29 @@ impl Objects {
         Ok(current.is_some_and(|current| current.version == object.version))
     }
 
-    async fn upload(&self, path: String, bytes: Bytes) -> Result<ObjectName, ArchiveError> {
-        let result = async { self.backend.get_store()?.put(&Path::from(path.as_str()), bytes.into()).await }.await;
+    async fn upload(&self, path: String, payload: PutPayload) -> Result<ObjectName, ArchiveError> {
+        let result = async { self.backend.get_store()?.put(&Path::from(path.as_str()), payload).await }.await;
         let version = result.map_err(|error| describe_failure("upload", &path, error))?.version;
         Ok(ObjectName { path, version })
     }
 
     /// Uploads `bytes` in one request, which either creates the whole object or nothing, and
     /// returns only after it has read back the same bytes.
-    pub async fn write_verified(&self, path: String, bytes: Bytes) -> Result<ObjectName, ArchiveError> {
+    pub async fn write_verified(&self, path: String, bytes: impl Into<Chunks>) -> Result<ObjectName, ArchiveError> {
+        let bytes = &bytes.into();
         self.check_write_access().await?;
-        let object = self.upload(path, bytes.clone()).await?;
+        let object = self.upload(path, PutPayload::from_iter(bytes.iter().cloned())).await?;
         let compare = |start: usize| {
-            let (object, expected) = (&object, bytes.slice(start..bytes.len().min(start + READ_BACK_BYTES)));
+            let (object, end) = (&object, bytes.get_length().min(start + READ_BACK_BYTES));
             async move {
-                match self.get_range(object, start as u64..(start + expected.len()) as u64).await {
-                    Ok(actual) if actual == expected => Ok(()),
+                match self.get_range(object, start as u64..end as u64).await {
+                    Ok(actual) if bytes.matches_range(start..end, &actual) => Ok(()),
                     Ok(_) => Err(format!("the bytes from offset={start} differ from the upload")),
                     Err(error) => Err(error.to_string()),
                 }
             }
         };
-        let starts = stream::iter((0..bytes.len()).step_by(READ_BACK_BYTES));
+        let starts = stream::iter((0..bytes.get_length()).step_by(READ_BACK_BYTES));
         match starts.map(compare).buffered(MAX_CONCURRENT_READ_BACKS).try_collect().await {
             // The directory may have been unmounted since the first check.
             Ok(()) => self.check_location().await.map(|()| object),

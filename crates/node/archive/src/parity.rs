@@ -7,6 +7,7 @@ use std::borrow::Cow;
 
 use bytes::Bytes;
 use cbb_format::codec::compute_checksum;
+use cbb_storage::cold::Chunks;
 use reed_solomon_simd::{ReedSolomonDecoder, ReedSolomonEncoder};
 use serde::{Deserialize, Serialize};
 
@@ -29,30 +30,40 @@ fn compute_fragment_length(object_length: usize) -> usize {
     object_length.div_ceil(MAX_FRAGMENTS).max(1).next_multiple_of(SLICE_BYTES)
 }
 
+fn pad_slice(mut slice: Cow<'_, [u8]>) -> Cow<'_, [u8]> {
+    if slice.len() < SLICE_BYTES {
+        slice.to_mut().resize(SLICE_BYTES, 0);
+    }
+    slice
+}
+
 /// Returns the slice of `object` at `offset`, padded with zeros.
 fn get_slice(object: &[u8], offset: usize) -> Cow<'_, [u8]> {
     let rest = object.get(offset..).unwrap_or_default();
-    rest.get(..SLICE_BYTES).map_or_else(|| [rest, &[0; SLICE_BYTES][rest.len()..]].concat().into(), Cow::from)
+    pad_slice(rest[..rest.len().min(SLICE_BYTES)].into())
 }
 
 impl Parity {
     /// Computes the parity of `object`. It blocks.
-    pub fn compute(object: &[u8]) -> Result<Self, reed_solomon_simd::Error> {
-        let fragment_length = compute_fragment_length(object.len());
-        let checksums: Vec<u32> = object.chunks(fragment_length).map(compute_checksum).collect();
+    pub fn compute(object: &Chunks) -> Result<Self, reed_solomon_simd::Error> {
+        let object_length = object.get_length();
+        let fragment_length = compute_fragment_length(object_length);
+        let read = |start: usize, length: usize| object.read_range(start..start + length);
+        let starts = (0..object_length).step_by(fragment_length);
+        let checksums: Vec<u32> = starts.map(|start| compute_checksum(&read(start, fragment_length))).collect();
         let recovery_count = checksums.len().div_ceil(FRAGMENTS_PER_RECOVERY_FRAGMENT).max(MIN_RECOVERY_FRAGMENTS);
         let mut encoder = ReedSolomonEncoder::new(checksums.len(), recovery_count, SLICE_BYTES)?;
         let mut fragments = vec![Vec::new(); recovery_count];
         for offset in (0..fragment_length).step_by(SLICE_BYTES) {
             for index in 0..checksums.len() {
-                encoder.add_original_shard(get_slice(object, index * fragment_length + offset))?;
+                encoder.add_original_shard(pad_slice(read(index * fragment_length + offset, SLICE_BYTES)))?;
             }
             for (fragment, slice) in fragments.iter_mut().zip(encoder.encode()?.recovery_iter()) {
                 fragment.extend_from_slice(slice);
             }
         }
         let recovery_fragments = fragments.into_iter().map(Bytes::from).collect();
-        Ok(Self { object_length: object.len(), checksums, recovery_fragments })
+        Ok(Self { object_length, checksums, recovery_fragments })
     }
 
     /// Returns the original bytes of `object`, or why they cannot be restored. It blocks.
@@ -102,7 +113,9 @@ mod tests {
     fn restores_as_many_fragments_as_it_has_recovery_fragments() {
         for length in [1_usize, 511, 513, 70_001, 1_300_003] {
             let original: Vec<u8> = (0..length).map(|index| compute_checksum(&index.to_le_bytes()) as u8).collect();
-            let parity = Parity::compute(&original).unwrap();
+            let mut chunks = Chunks::default();
+            original.chunks(700).for_each(|chunk| chunks.push(Bytes::copy_from_slice(chunk)));
+            let parity = Parity::compute(&chunks).unwrap();
             let damage_fragments = |count| {
                 let mut object = original.clone();
                 object.chunks_mut(compute_fragment_length(length)).rev().take(count).for_each(|bytes| bytes[0] ^= 1);

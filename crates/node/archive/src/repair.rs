@@ -4,9 +4,8 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use cbb_platform::WorkClass;
-use cbb_storage::cold::ObjectName;
+use cbb_storage::cold::{Chunks, ObjectName};
 use cbb_storage::{DamageKind, DamageReport};
 use tokio::time::Instant;
 
@@ -28,7 +27,7 @@ fn describe_damage(path: &str, reason: impl ToString) -> ArchiveError {
 
 impl Context {
     /// Uploads the parity of the object at `path`, whose content is `bytes`, and returns its length.
-    pub async fn write_parity(&self, path: &str, bytes: Bytes) -> Result<u64, ArchiveError> {
+    pub async fn write_parity(&self, path: &str, bytes: Chunks) -> Result<u64, ArchiveError> {
         let compute = move || Parity::compute(&bytes).map(|parity| encode_envelope(&parity));
         let parity = self.platform.run_blocking(WorkClass::Background, compute).await;
         let parity = parity.map_err(|error| describe_damage(path, error))?;
@@ -85,7 +84,7 @@ impl Context {
         let (is_intact, original) = result.map_err(|reason| describe_damage(&source.path, reason))?;
         let needs_write = !is_intact || source.version.is_some();
         if needs_write {
-            self.objects.write_verified(source.path.clone(), original.into()).await?;
+            self.objects.write_verified(source.path.clone(), original).await?;
         }
         Ok(needs_write)
     }

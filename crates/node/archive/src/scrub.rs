@@ -38,7 +38,7 @@ impl Context {
             return result.map(|_| None);
         };
         let bytes = self.objects.read(&self.objects.resolve_version(object)).await?;
-        self.write_parity(&object.path, bytes).await?;
+        self.write_parity(&object.path, bytes.into()).await?;
         Ok(Some(DamageReport { kind: DamageKind::RepairedArchive, path, reason, ranges: Vec::new() }))
     }
 

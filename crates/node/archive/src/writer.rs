@@ -184,7 +184,7 @@ impl ShardWriter<'_> {
         // Peers refill a damaged private object.
         let parity_length =
             if self.context.is_shared { self.context.write_parity(&path, bytes.clone()).await? } else { 0 };
-        let object_length = bytes.len() as u64;
+        let object_length = bytes.get_length() as u64;
         let name = Arc::new(self.context.objects.write_verified(path, bytes).await?);
         for mut extent in extents {
             extent.object = name.clone();

@@ -2,6 +2,7 @@
 
 use cbb_format::codec::Reader;
 use cbb_format::limits::MAX_HEADER_SECTION_BYTES;
+use cbb_format::system::ANCHOR;
 use cbb_format::{
     BoundingBox, Compression, DecodedSegment, Entry, FormatError, Hash, KeyId, Payload, Seal, SealBody, Segment,
     SegmentBuilder, Signature, StoredRecord, StreamKey, Summary, SummaryFlags, TimeInterval, decode_run,
@@ -58,8 +59,9 @@ fn replace_payload_bytes<'a>(mut entry: Entry<'a>, new_bytes: &'a [u8]) -> Entry
 impl RecordRow {
     fn new(record: &StoredRecord, segment: &Segment, decoded: &DecodedSegment) -> Self {
         let (summary, sequences) = (record.get_summary(), segment.sequences);
-        let entries = decoded.iter_entries();
-        let anchors = entries.filter(|entry| entry.event_type == cbb_format::system::ANCHOR);
+        let has_anchor = decoded.list_types().any(|event_type| event_type == ANCHOR);
+        let entries = has_anchor.then(|| decoded.iter_entries()).into_iter().flatten();
+        let anchors = entries.filter(|entry| entry.event_type == ANCHOR);
         let is_valid = |entry: Entry<'_>| summary.anchors.iter().any(|anchor| anchor.sequence == entry.header.sequence);
         let create_row = |Seal { body, key_id, .. }: &Seal| {
             let hlc = decoded.get_header((body.sequence - sequences.first) as usize).hlc;

@@ -21,7 +21,7 @@ fn encode_block(codec: BlockCodec, records: &[StoredRecord]) -> Bytes {
     let [block] = codec.encode_records(records.to_vec()).try_into().unwrap();
     let mut object = ObjectBuilder::new(1);
     object.push_block(block);
-    object.finish().0
+    object.finish().0.read_range(0..usize::MAX).into_owned().into()
 }
 
 #[test]

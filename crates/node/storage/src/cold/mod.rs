@@ -5,6 +5,7 @@
 //! [`ColdTier`]. An imported extent has a generation above 0, so the blocks that it covers become
 //! garbage. The `cbb-archive` crate encodes the blocks, and decides what is written and when.
 
+mod chunks;
 mod digests;
 mod import;
 mod object;
@@ -16,6 +17,7 @@ use std::sync::{Arc, Weak};
 use async_trait::async_trait;
 use bytes::Bytes;
 use cbb_format::{FormatError, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp};
+pub use chunks::Chunks;
 pub use object::{ColdBlock, Extent, ObjectBuilder, ObjectName};
 
 use crate::index::{Node, Order, Search};

@@ -6,6 +6,7 @@ use bytes::Bytes;
 use cbb_format::{StoredRecord, Summary};
 use serde::{Deserialize, Serialize};
 
+use super::Chunks;
 use super::digests::encode_digests;
 use crate::block::Block;
 use crate::directory::{FileId, Location};
@@ -113,7 +114,7 @@ impl Extent {
 #[derive(Debug)]
 pub struct ObjectBuilder {
     id: FileId,
-    bytes: Vec<u8>,
+    bytes: Chunks,
     /// The blocks of the open extent, and their encoded digests.
     blocks: Vec<(Entry, Option<Vec<u8>>)>,
     extents: Vec<Extent>,
@@ -122,7 +123,7 @@ pub struct ObjectBuilder {
 impl ObjectBuilder {
     /// Starts an object. `id` must be random, because it keys the caches.
     pub fn new(id: u64) -> Self {
-        Self { id: FileId(id), bytes: Vec::new(), blocks: Vec::new(), extents: Vec::new() }
+        Self { id: FileId(id), bytes: Chunks::default(), blocks: Vec::new(), extents: Vec::new() }
     }
 
     /// Returns the id given to [`ObjectBuilder::new`].
@@ -132,13 +133,13 @@ impl ObjectBuilder {
 
     /// Returns the size so far.
     pub fn get_length(&self) -> usize {
-        self.bytes.len()
+        self.bytes.get_length()
     }
 
     /// Adds `block` to the open extent, which it must continue or overlap.
     pub fn push_block(&mut self, ColdBlock { mut entry, bytes, digests }: ColdBlock) {
-        entry.location = Location { file: self.id, offset: self.bytes.len() as u64, length: bytes.len() as u32 };
-        self.bytes.extend_from_slice(&bytes);
+        entry.location = Location { file: self.id, offset: self.get_length() as u64, length: bytes.len() as u32 };
+        self.bytes.push(bytes.into());
         self.blocks.push((entry, digests));
     }
 
@@ -147,27 +148,29 @@ impl ObjectBuilder {
         let Some(start) = self.blocks.first().map(|(block, _)| block.location.offset) else {
             return;
         };
+        let (index_offset, mut index) = (self.get_length(), Vec::new());
         let append_digests = |(entry, digests): (Entry, Option<Vec<u8>>)| {
-            let digest_offset = digests.is_some().then_some(self.bytes.len() as u64);
-            self.bytes.extend(digests.unwrap_or_default());
+            let digest_offset = digests.is_some().then_some((index_offset + index.len()) as u64);
+            index.extend(digests.unwrap_or_default());
             Entry { target: Target::ColdBlock { layer: Layer::default(), digest_offset }, ..entry }
         };
         let blocks = self.blocks.drain(..).map(append_digests).collect();
         let target = Target::ColdPage { layer: Layer::default() };
-        let root = append_tree(self.id, blocks, target, &mut self.bytes);
+        let root = append_tree(self.id, blocks, target, index_offset, &mut index);
+        self.bytes.push(index.into());
         self.extents.push(Extent {
             policy_tag: compute_tag(&root.summary),
             summary: root.summary,
             generation,
             object: Arc::default(),
-            byte_count: self.bytes.len() as u64 - start,
+            byte_count: self.bytes.get_length() as u64 - start,
             times: root.times,
             root: root.location,
         });
     }
 
     /// Returns the object and its finished extents, whose `object` the caller sets after the upload.
-    pub fn finish(self) -> (Bytes, Vec<Extent>) {
-        (self.bytes.into(), self.extents)
+    pub fn finish(self) -> (Chunks, Vec<Extent>) {
+        (self.bytes, self.extents)
     }
 }

@@ -38,21 +38,27 @@ fn strip_checksum(mut bytes: &[u8]) -> Result<&[u8], ReadError> {
     Ok(bytes)
 }
 
-/// Appends a page to `output`, the contents of `file`.
-fn append_page(file: FileId, entries: &[Entry], output: &mut Vec<u8>) -> Location {
+/// Appends a page to `output`, the contents of `file` from `output_offset` on.
+fn append_page(file: FileId, entries: &[Entry], output_offset: usize, output: &mut Vec<u8>) -> Location {
     let offset = output.len();
     append_checksummed(output, |output| {
         *output = postcard::to_extend(entries, std::mem::take(output)).expect("serialization to a Vec cannot fail");
     });
-    Location { file, offset: offset as u64, length: (output.len() - offset) as u32 }
+    Location { file, offset: (output_offset + offset) as u64, length: (output.len() - offset) as u32 }
 }
 
 /// Appends the pages of a tree over `nodes`, which are not empty, and returns its root.
-pub(crate) fn append_tree(file: FileId, mut nodes: Vec<Entry>, page_target: Target, output: &mut Vec<u8>) -> Entry {
+pub(crate) fn append_tree(
+    file: FileId,
+    mut nodes: Vec<Entry>,
+    page_target: Target,
+    output_offset: usize,
+    output: &mut Vec<u8>,
+) -> Entry {
     let page_length = if page_target == Target::Page { MAX_PAGE_ENTRIES } else { MAX_COLD_PAGE_ENTRIES };
     loop {
         let create_parent =
-            |page: &[Entry]| Entry::for_page(page, page_target.clone(), append_page(file, page, output));
+            |page: &[Entry]| Entry::for_page(page, page_target.clone(), append_page(file, page, output_offset, output));
         nodes = nodes.chunks(page_length).map(create_parent).collect();
         if nodes.len() == 1 {
             return nodes.remove(0);
@@ -77,10 +83,10 @@ pub(crate) fn write_index<'a>(
     for group in entries.chunk_by(|left, right| left.summary.stream == right.summary.stream) {
         roots.push(match group {
             [entry] => (*entry).clone(),
-            _ => append_tree(id, group.iter().copied().cloned().collect(), Target::Page, &mut output),
+            _ => append_tree(id, group.iter().copied().cloned().collect(), Target::Page, 0, &mut output),
         });
     }
-    let roots_length = append_page(id, &roots, &mut output).length;
+    let roots_length = append_page(id, &roots, 0, &mut output).length;
     append_checksummed(&mut output, |output| {
         output.put_u32_le(level);
         output.put_u32_le(roots_length);
