@@ -112,8 +112,25 @@ impl Block {
     /// Returns the envelope of the segment that holds `sequence`.
     pub fn parse_segment_at(&self, sequence: u64) -> Option<Segment> {
         let parse = |record: &RecordBytes| Segment::parse_prefix(record.segment.clone()).ok();
-        let is_earlier = |record: &RecordBytes| parse(record).is_some_and(|segment| segment.sequences.last < sequence);
-        parse(self.records.get(self.records.partition_point(is_earlier))?)
+        self.get_records_from(sequence).iter().filter_map(parse).find(|segment| segment.sequences.last >= sequence)
+    }
+
+    /// Returns the records from the one that holds `sequence`, or from an earlier one if some have no digests to count.
+    fn get_records_from(&self, sequence: u64) -> &[RecordBytes] {
+        let mut first = self.summary.range.sequences.last + 1;
+        let start = self.records.iter().rposition(|record| {
+            let row = RecordMetadata::iter_unchecked(&record.metadata).next();
+            first = first.saturating_sub(row.map_or(0, |row| row.token_digests.len() as u64));
+            first <= sequence
+        });
+        &self.records[start.unwrap_or(0)..]
+    }
+
+    /// Returns a copy of the encoded metadata, without most records before `sequence`.
+    pub fn encode_metadata_from(&self, sequence: u64) -> Bytes {
+        let parts: SmallVec<[&[u8]; MAX_BLOCK_RECORDS]> =
+            self.get_records_from(sequence).iter().map(|record| &*record.metadata).collect();
+        parts.concat().into()
     }
 
     /// Returns a copy of the encoded metadata.

@@ -145,9 +145,19 @@ impl Shared {
         Ok(rows)
     }
 
-    async fn read_blocks<T: RecordPart>(self: &Arc<Self>, nodes: &[Node]) -> Vec<Result<Vec<T>, ReadError>> {
+    /// Reads `nodes`. It may omit the records before `first_sequence`.
+    async fn read_blocks<T: RecordPart>(
+        self: &Arc<Self>,
+        nodes: &[Node],
+        first_sequence: u64,
+    ) -> Vec<Result<Vec<T>, ReadError>> {
         if nodes.iter().map(get_read_length::<T>).sum::<usize>() <= MAX_INLINE_BYTES {
-            let decode = |node| Some(decode_block(node, &self.get_cached_bytes::<T>(node)?));
+            let decode = |node: &Node| match node {
+                Node::Memory(block) if T::IS_METADATA => {
+                    Some(T::parse_block(&block.encode_metadata_from(first_sequence), 0).map_err(ReadError::damaged))
+                }
+                _ => Some(decode_block(node, &self.get_cached_bytes::<T>(node)?)),
+            };
             if let Some(results) = nodes.iter().map(decode).collect() {
                 return results;
             }
@@ -256,7 +266,7 @@ impl Shared {
                 continue;
             };
             let mut failures = Vec::<(Entry, ReadError)>::new();
-            for (node, result) in nodes.iter().zip(self.read_blocks::<T>(&nodes).await) {
+            for (node, result) in nodes.iter().zip(self.read_blocks::<T>(&nodes, sequences.first).await) {
                 match (result, node.get_entry()) {
                     (Ok(rows), _) => records.extend(rows),
                     (Err(error), Some(entry)) => failures.push((entry.clone(), error)),

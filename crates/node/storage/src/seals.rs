@@ -5,10 +5,12 @@ use cbb_format::codec::Reader;
 use cbb_format::{RecordMetadata, Seal, Segment, SequenceRange, StreamKey};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::index::Node;
+use crate::index::{Node, Search};
 use crate::{SearchInterrupt, Store, StoreError, StreamIndex};
 
 const MAX_CONCURRENT_BLOCK_READS: usize = 64;
+/// Finding this many seals in memory costs less than handing them to another thread.
+const MAX_INLINE_REQUESTS: usize = 16;
 
 impl StreamIndex<'_> {
     /// Returns the seal at `sequence`, if it is in memory, in the index or in a readable local block.
@@ -51,6 +53,15 @@ impl Store {
     /// Returns the seal at each stream and sequence number of `requests`, if one is stored. A seal
     /// that ends a block or a stay comes from the index; any other costs a small read.
     pub async fn read_seals(&self, requests: Vec<(StreamKey, u64)>) -> Result<Vec<Option<Seal>>, StoreError> {
+        if requests.len() <= MAX_INLINE_REQUESTS {
+            let find_in_memory = |(stream, sequence): &(StreamKey, u64)| {
+                let snapshot = self.shared.state.lock().take_snapshot(stream);
+                StreamIndex(&Search::new(&self.shared, &snapshot, false)).find_seal(*sequence).ok()?.map(Some)
+            };
+            if let Some(seals) = requests.iter().map(find_in_memory).collect() {
+                return Ok(seals);
+            }
+        }
         let mut seals = self.search_streams(requests.clone(), |index, &sequence| index.find_seal(sequence)).await?;
         let requests = &requests;
         let read_from_block = |index: usize| async move {

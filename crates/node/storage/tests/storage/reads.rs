@@ -104,3 +104,19 @@ async fn reads_metadata_and_seals_from_memory_and_from_disk() {
         store.flush().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_the_same_metadata_and_seal_from_any_sequence_before_and_after_a_flush() {
+    let chain = TestChain::generate(1, 40);
+    let (store, records) = (open_store(&MemoryFileSystem::default()).await, chain.build_records(5));
+    store.insert(records.clone(), Priority::Live).await.unwrap();
+    for _ in 0..2 {
+        for sequence in 0..40 {
+            let summaries = store.read_summaries(&chain.stream, SequenceRange::new(sequence, 39)).await.unwrap();
+            assert!(summaries.iter().eq(records[sequence as usize / 5..].iter().map(|record| record.get_summary())));
+            let seal = store.read_seals(vec![(chain.stream, sequence)]).await.unwrap().remove(0);
+            assert_eq!(seal.map(|seal| seal.body.sequence), (sequence % 5 == 4).then_some(sequence));
+        }
+        store.flush().await.unwrap();
+    }
+}
