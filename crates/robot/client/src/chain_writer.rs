@@ -95,6 +95,8 @@ pub(crate) struct ChainWriter {
     /// `None` if the events originate on the robot.
     input_state: Option<InputState>,
     lost_input_count: usize,
+    /// The sequence number of this boot's latest anchor.
+    anchor_sequence: Option<u64>,
     /// The anchor that waits for the next entry of a connected input.
     deferred_anchor: Option<Anchor>,
     /// An earlier boot's anchor, and the monotonic time at which it is recorded unless this boot has its own.
@@ -132,6 +134,7 @@ impl ChainWriter {
             refused_event_count: 0,
             input_state: None,
             lost_input_count: 0,
+            anchor_sequence: None,
             deferred_anchor: None,
             inherited_anchor: None,
             unstated_first_boot: None,
@@ -245,6 +248,7 @@ impl ChainWriter {
             self.append_system_event(&SystemEvent::Clock { first_boot });
         }
         self.append_system_event(&SystemEvent::Anchor(anchor));
+        self.anchor_sequence = Some(self.head.sequence);
         self.time_bounds.set_anchor(anchor);
     }
 
@@ -524,8 +528,14 @@ impl ChainWriter {
         self.has_closed_segment() || !self.open_seals.is_empty()
     }
 
-    pub fn has_unsealed_entry(&self) -> bool {
-        self.builder.get_entry_count() > 0
+    /// Whether more than an anchor is unsealed. An anchor alone is not worth a segment.
+    pub fn has_unsealed_event(&self) -> bool {
+        self.builder.get_entry_count() > usize::from(self.anchor_sequence == Some(self.head.sequence))
+    }
+
+    /// Returns the present reading of the hybrid logical clock.
+    pub fn read_hlc(&self) -> u64 {
+        self.time_bounds.read_hlc(self.clock.get_monotonic_time())
     }
 
     pub fn get_unwritten_bytes(&self) -> u64 {

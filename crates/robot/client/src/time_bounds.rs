@@ -43,15 +43,19 @@ impl TimeBounds {
         Some(TimeInterval { earliest: 0i64.saturating_add_unsigned(earliest), latest })
     }
 
+    /// Returns the highest lower bound on true time at `monotonic_time`. No anchor makes it step back.
+    pub fn read_hlc(&self, monotonic_time: u64) -> u64 {
+        let anchored = self.estimate_time(monotonic_time).map_or(0, |estimate| estimate.earliest as u64);
+        anchored.max(advance_lower_bound(self.hlc, self.hlc_monotonic_time, monotonic_time)).min(i64::MAX as u64)
+    }
+
     /// Returns the `hlc` of the next entry, which is recorded at `monotonic_time` with `citations`.
     ///
     /// Queries order events through omitted entries by `hlc`, so it must exceed every cited token,
     /// also one that seems to lie in the future. It then keeps the rate of the monotonic clock.
     pub fn advance_hlc(&mut self, monotonic_time: u64, citations: &[Citation]) -> u64 {
-        let anchored = self.estimate_time(monotonic_time).map_or(0, |estimate| estimate.earliest as u64);
-        let carried = advance_lower_bound(self.hlc, self.hlc_monotonic_time, monotonic_time);
         let cited = citations.iter().map(|citation| citation.token.hlc).filter(|&hlc| hlc < HLC_MERGE_LIMIT);
-        self.hlc = cited.fold(self.hlc, u64::max).saturating_add(1).max(anchored.max(carried).min(i64::MAX as u64));
+        self.hlc = cited.fold(self.hlc, u64::max).saturating_add(1).max(self.read_hlc(monotonic_time));
         self.hlc_monotonic_time = monotonic_time;
         self.hlc
     }

@@ -19,6 +19,19 @@ const WRITE_RETRY_DELAY: Duration = Duration::from_millis(250);
 /// More than this at once is a burst, which gains nothing from being expedited.
 const MAX_EXPEDITED_BYTES: u64 = 64 << 10;
 
+/// Idle robots send their heartbeats at this many instants per interval. A node then wakes and syncs once
+/// for many of them (`journal/idle-robots.md`).
+const HEARTBEAT_PHASE_COUNT: u64 = 5;
+
+/// Returns the time from `hlc` to the last phase that is at most `interval` later.
+fn compute_heartbeat_delay(hlc: u64, interval: Duration) -> Duration {
+    let interval_ns = interval.as_nanos() as u64;
+    let phase_ns = interval_ns / HEARTBEAT_PHASE_COUNT;
+    // `hlc` is slower than the timer, so a heartbeat can be slightly before its phase.
+    let tolerance_ns = phase_ns / 32;
+    Duration::from_nanos(interval_ns - ((hlc + tolerance_ns) % phase_ns).saturating_sub(tolerance_ns))
+}
+
 /// The deadlines of the writer. An active robot is sealed on a fixed period, so that recording
 /// never has to wake the writer; an idle one sleeps until its next heartbeat.
 struct Schedule {
@@ -47,12 +60,12 @@ impl Schedule {
             self.tail_at = options.get_tail_interval().map(|_| now);
         }
         let is_expedited = chain.is_seal_due() && chain.get_unwritten_bytes() < MAX_EXPEDITED_BYTES;
-        let is_period_over = now >= self.seal_at;
+        let mut is_period_over = now >= self.seal_at;
         if is_period_over && self.is_idle {
             chain.record_idle_heartbeat(recording.spool_bytes);
-            self.seal_at = now + heartbeat_interval;
-        } else if is_period_over && !chain.has_unsealed_entry() {
-            (self.is_idle, recording.is_writer_idle) = (true, true);
+            self.seal_at = now + compute_heartbeat_delay(chain.read_hlc(), heartbeat_interval);
+        } else if is_period_over && !chain.has_unsealed_event() {
+            (self.is_idle, recording.is_writer_idle, is_period_over) = (true, true, false);
             (self.seal_at, self.tail_at) = (now + heartbeat_interval.saturating_sub(seal_interval), None);
         } else if is_period_over {
             self.seal_at = Some(self.seal_at + seal_interval).filter(|&at| at > now).unwrap_or(now + seal_interval);

@@ -23,6 +23,7 @@ const HOLDINGS_INTERVAL: Duration = Duration::from_secs(3);
 /// A time request that is due within this time shares the write of a segment.
 const COALESCING_TIME: Duration = Duration::from_millis(50);
 /// A periodic anchor waits this long for a segment, so that an idle robot's shares the write of a heartbeat.
+/// A ping of the standby is sent this much earlier with a segment, when the nodes are awake anyway.
 const MAX_ANCHOR_DELAY: Duration = Duration::from_secs(1);
 const MIN_HEDGE_DELAY: Duration = Duration::from_millis(75);
 const MAX_HEDGE_DELAY: Duration = Duration::from_secs(3);
@@ -309,7 +310,8 @@ impl LiveLane {
         let ([primary, standby], now) = (&mut self.links, deadline.now);
         if let Some(standby) = standby
             && standby.time_request.is_none()
-            && deadline.is_due(standby.time_requested_at + STANDBY_PING_INTERVAL)
+            && let ping_at = standby.time_requested_at + STANDBY_PING_INTERVAL
+            && ((has_sent_segment && ping_at <= now + MAX_ANCHOR_DELAY) || deadline.is_due(ping_at))
         {
             standby.request_time(&self.shared, now);
         }

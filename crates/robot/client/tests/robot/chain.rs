@@ -72,6 +72,43 @@ async fn seals_heartbeats_while_idle() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn idle_robots_share_heartbeat_phases_and_keep_the_interval() {
+    let (cluster, mut robots) = (FakeCluster::start().await, Vec::new());
+    for seed in 1..=6 {
+        let machine = TestRobot::enroll(&cluster, seed);
+        robots.push((machine.chain, machine.start()));
+        sleep(Duration::from_millis(37)).await;
+    }
+    sleep(60 * SECOND).await;
+    let (store, mut phases_ms) = (cluster.lock_store(), Vec::new());
+    for (chain, _) in &robots {
+        let heartbeats = store.verify_chain(*chain).into_iter().filter(|entry| entry.event_type == "cbb.heartbeat");
+        let times_ms: Vec<_> = heartbeats.map(|entry| entry.header.monotonic_time / 1_000_000).collect();
+        assert!(times_ms.len() <= 61 && times_ms.windows(2).all(|pair| pair[1] - pair[0] <= 1000), "{times_ms:?}");
+        phases_ms.extend(times_ms[5..].iter().map(|time_ms| time_ms % 200));
+    }
+    let is_near_first = |phase_ms: &u64| (phase_ms + 210 - phases_ms[0]) % 200 <= 20;
+    assert!(phases_ms.iter().all(is_near_first), "{phases_ms:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_slow_robot_seals_its_anchors_with_its_events() {
+    let cluster = FakeCluster::start().await;
+    let machine = TestRobot::enroll(&cluster, 1);
+    let robot = machine.start();
+    sleep(5 * SECOND).await;
+    let (initial_count, mut receipts) = (cluster.lock_store().segments.len(), Vec::new());
+    for _ in 0..60 {
+        receipts.push((robot.record(&create_event(b"")).unwrap(), tokio::time::Instant::now()));
+        sleep(SECOND).await;
+    }
+    assert!(*list_latencies(&cluster, &receipts).last().unwrap() < Duration::from_millis(110));
+    let store = cluster.lock_store();
+    assert!(store.segments.len() - initial_count <= 61, "segment_count={}", store.segments.len());
+    assert!(store.verify_chain(machine.chain).iter().filter(|entry| entry.event_type == "cbb.anchor").count() >= 30);
+}
+
+#[tokio::test(start_paused = true)]
 async fn covers_no_span_in_which_a_remote_input_was_silent_or_unobserved() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
