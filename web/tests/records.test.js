@@ -95,6 +95,22 @@ describe("unusual records", () => {
     assert.deepEqual(await listEventTypes(page, "Reacted to"), ["open"]);
   });
 
+  it("folds routine ancestors, filters them by type, and bounds a reaction's delay", async (test) => {
+    createSite("routine", ["gate", "tug"]);
+    const [{ token }] = workspace.recordEvents("gate", [{ type: "open" }]);
+    const routine = Array.from({ length: 150 }, () => ({ type: "odometry" }));
+    workspace.recordEvents("tug", [{ type: "brake" }, ...routine, { type: "collision", citations: [token] }]);
+    const page = await openSite(test, "routine");
+    await clickButton(getRegion(page, "Events"), /^\d collision/);
+    assert.deepEqual((await listEventTypes(page, "What led to it")).sort(), ["brake", "odometry", "open"]);
+    assert.match(await page.getByRole("list", { name: "Reacted to" }).innerText(), /Delay: [\d,]+ to [\d,]+ ms/);
+    await page.getByText("149 more odometry events of tug").click();
+    await waitForText(page, "Select the earliest of these");
+    await page.getByLabel("Only these types").fill("brake");
+    await clickButton(page, "Filter");
+    assert.deepEqual((await listEventTypes(page, "What led to it")).sort(), ["brake", "open"]);
+  });
+
   it("shows both branches of a fork", async (test) => {
     createSite("forked", ["original"]);
     workspace.recordEvents("original", [{ type: "shared" }]);

@@ -40,16 +40,21 @@ pub fn print_json(value: &impl serde::Serialize) -> io::Result<()> {
 
 /// Prints `rows` in aligned columns under `headings`, with control characters escaped.
 pub fn print_table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> io::Result<()> {
-    let escape_row = |row: [String; N]| row.map(|cell| escape_control_characters(&cell).into_owned());
-    let mut lines = vec![headings.map(str::to_owned)];
+    print_rows(headings.map(str::to_owned).into(), rows.into_iter().map(Vec::from))
+}
+
+/// As [`print_table`], for any number of columns.
+pub fn print_rows(headings: Vec<String>, rows: impl IntoIterator<Item = Vec<String>>) -> io::Result<()> {
+    let escape_row = |row: Vec<String>| row.iter().map(|cell| escape_control_characters(cell).into_owned()).collect();
+    let mut lines = vec![headings];
     lines.extend(rows.into_iter().map(escape_row));
-    let widths: [usize; N] = std::array::from_fn(|column| {
+    let widths = Vec::from_iter((0..lines[0].len()).map(|column| {
         let cell_widths = lines.iter().map(|line| line[column].chars().count());
         cell_widths.max().unwrap_or(0).min(usize::from(u8::MAX))
-    });
+    }));
     let mut stdout = io::BufWriter::new(io::stdout().lock());
     for line in &lines {
-        let cells = line.iter().zip(widths).map(|(cell, width)| format!("{cell:width$}"));
+        let cells = line.iter().zip(&widths).map(|(cell, &width)| format!("{cell:width$}"));
         writeln!(stdout, "{}", cells.collect::<Vec<_>>().join("  ").trim_end())?;
     }
     stdout.flush()

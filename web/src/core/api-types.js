@@ -26,7 +26,19 @@
  * @typedef {{robot: string, reason: string, from: string, to: string, last_zone: string | null}} MissingSpan
  * @typedef {{kind: string, robot: string | null, detail: string, blames_robot: boolean}} Finding
  * @typedef {{robot: string, vehicle: string | null, pose: {x: number, y: number, heading: number}}} LastPose
- * @typedef {{robot: string | null, sequence: number, hash: string, status: string}} Citation
+ */
+
+/**
+ * @typedef {object} Citation
+ * @property {string | null} robot
+ * @property {number} sequence
+ * @property {string} hash
+ * @property {string} status
+ * @property {number} [delay_min_ns]
+ * @property {number | null} [delay_max_ns]
+ *
+ * @typedef {{robot: string, type: string, count: number, earliest: string, last_event: string}} Fold
+ * @typedef {{events: EventRow[], folded: Fold[], truncated: boolean}} Ancestors
  */
 
 /**

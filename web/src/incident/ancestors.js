@@ -1,63 +1,70 @@
-// What led to an event: its latest ancestors, with runs of routine events folded away.
+// What led to an event: its causes and notable ancestors, with routine events folded by the server.
 
 import { postJson } from "../core/api.js";
-import { formatReference, labelEvent } from "../core/events.js";
+import { labelEvent } from "../core/events.js";
 import { formatCount } from "../core/format.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { tags } from "../ui/dom.js";
+import { describeDelay } from "./delay.js";
 import { createRowRenderer } from "./event-row.js";
-import { listKeyReferences } from "./state.js";
 
 /**
- * @import { EventRow } from "../core/api-types.js"
+ * @import { Ancestors, Fold } from "../core/api-types.js"
  * @import { Incident } from "./state.js"
  */
 
-const { details, div, h3, li, p, section, summary, ul } = tags;
-const ANCESTOR_LIMIT = 100;
-const MIN_FOLDED_COUNT = 2;
+const { button, details, div, form, h3, input, li, option, p, section, select, summary, ul } = tags;
+const ANCESTOR_LIMIT = 30;
+const UNFOLDED_LIMIT = 100;
+const PERIODS = { "": "Recent", "1s": "Last second", "1min": "Last minute", "10min": "Last 10 min", "1h": "Last hour" };
 
 /**
- * Splits `events` into runs: one notable event, or consecutive routine ones.
- * @param {EventRow[]} events
- * @param {(event: EventRow) => boolean} isNotable
+ * @param {Incident} incident
+ * @param {Fold} fold
+ * @param {AbortSignal} parentSignal
  */
-function splitIntoRuns(events, isNotable) {
-  /** @type {EventRow[][]} */
-  const runs = [];
-  for (const event of events) {
-    const run = runs.at(-1);
-    if (run && !isNotable(run[0]) && !isNotable(event)) run.push(event);
-    else runs.push([event]);
-  }
-  return runs;
+function renderFold(incident, fold, parentSignal) {
+  const region = new AsyncRegion(div(), parentSignal);
+  const renderEvents = async (/** @type {AbortSignal} */ signal) => {
+    const request = { event: fold.last_event, types: [fold.type], since: fold.earliest, no_fold: true };
+    /** @type {Ancestors} */
+    const { events } = await postJson("explain", { ...request, limit: UNFOLDED_LIMIT }, signal);
+    const own = events.filter((event) => event.robot === fold.robot && event.type === fold.type).reverse();
+    const note = own.length < fold.count && p({ class: "hint" }, "Select the earliest of these to go further back.");
+    return [ul(own.map(labelEvent).map(createRowRenderer(incident))), note];
+  };
+  const title = summary(`${formatCount(fold.count, `more ${fold.type} event`)} of ${fold.robot}`);
+  const element = details({ class: "fold" }, title, region.element);
+  element.addEventListener("toggle", () => region.load("Reading events", renderEvents), { once: true });
+  return li(element);
 }
 
 /**
  * @param {Incident} incident
- * @param {string} reference
+ * @param {{event: string, since?: string, types: string[]}} request
  * @param {AbortSignal} signal
  */
-async function renderList(incident, reference, signal) {
-  /** @type {{events: EventRow[], truncated: boolean}} */
-  const { events, truncated } = await postJson("explain", { event: reference, limit: ANCESTOR_LIMIT }, signal);
-  if (events.length === 1) return p({ class: "muted" }, "No earlier event is known to have led to this one.");
-  const citedHashes = new Set(events.flatMap((event) => event.citations.map((citation) => citation.hash)));
-  const [keyReferences, renderRow] = [listKeyReferences(incident.store.state), createRowRenderer(incident)];
-  const isNotable = (/** @type {EventRow} */ event) =>
-    event.urgent ||
-    event.citations.length > 0 ||
-    citedHashes.has(event.hash) ||
-    keyReferences.includes(formatReference(event));
-  const items = splitIntoRuns(events.slice(0, -1).reverse(), isNotable).flatMap((run) => {
-    const rows = run.map(labelEvent).map(renderRow);
-    const noun = run.every((event) => event.type === run[0].type) ? `${run[0].type} event` : "other event";
-    return run.length < MIN_FOLDED_COUNT
-      ? rows
-      : li(details({ class: "fold" }, summary(formatCount(run.length, noun)), ul(rows)));
+async function renderList(incident, request, signal) {
+  /** @type {Ancestors} */
+  const { events, folded, truncated } = await postJson("explain", { ...request, limit: ANCESTOR_LIMIT }, signal);
+  if (events.length === 1) {
+    const noun = request.since || request.types.length > 0 ? "such event" : "earlier event";
+    return p({ class: "muted" }, `No ${noun} is known to have led to this one.`);
+  }
+  const renderRow = createRowRenderer(incident);
+  const rows = events.slice(0, -1).reverse();
+  const items = rows.map((event) => {
+    const delays = event.citations.filter((citation) => citation.delay_min_ns !== undefined);
+    const describe = (/** @type {(typeof delays)[0]} */ citation) =>
+      `${describeDelay(citation)} after ${citation.robot}:${citation.sequence}`;
+    const row = renderRow(labelEvent(event));
+    if (delays.length > 0) row.append(div({ class: "hint" }, delays.map(describe).join(", ")));
+    return row;
   });
-  const note = truncated && p({ class: "hint" }, "Select the earliest of these to go further back.");
-  return [ul({ "aria-label": "What led to it" }, items), note];
+  const folds = folded.map((fold) => renderFold(incident, fold, signal));
+  const note =
+    truncated && p({ class: "hint" }, "There can be more. Choose a period or a type, or select one of these.");
+  return [ul({ "aria-label": "What led to it" }, items, folds), note];
 }
 
 /**
@@ -67,6 +74,19 @@ async function renderList(incident, reference, signal) {
  */
 export function renderAncestors(incident, reference, parentSignal) {
   const region = new AsyncRegion(div(), parentSignal);
-  region.load("Following citations", (signal) => renderList(incident, reference, signal));
-  return section(h3("What led to it, latest first"), region.element);
+  const load = () => {
+    const names = types.value.split(",").map((name) => name.trim());
+    const request = { event: reference, since: period.value || undefined, types: names.filter(Boolean) };
+    region.load("Following citations", (signal) => renderList(incident, request, signal));
+  };
+  const options = Object.entries(PERIODS).map(([value, text]) => option({ value }, text));
+  const period = select({ "aria-label": "How far back", onchange: load }, options);
+  const types = input({ "aria-label": "Only these types", placeholder: "Types, with commas", size: 14 });
+  const onsubmit = (/** @type {Event} */ event) => {
+    event.preventDefault();
+    load();
+  };
+  load();
+  const controls = form({ class: "row", onsubmit }, period, types, button({ type: "submit" }, "Filter"));
+  return section(h3("What led to it, latest first"), controls, region.element);
 }

@@ -10,6 +10,7 @@ import { tags } from "../ui/dom.js";
 import { renderQualifiers } from "../ui/event-label.js";
 import { renderFields } from "../ui/widgets.js";
 import { renderAncestors } from "./ancestors.js";
+import { describeDelay } from "./delay.js";
 import { createRowRenderer } from "./event-row.js";
 import { EdgeKind } from "./model.js";
 
@@ -98,9 +99,14 @@ function renderList(title, rows, footer) {
  */
 function renderCitations(incident, event, targets) {
   const renderRow = createRowRenderer(incident);
-  const rows = event.citations.map(({ robot, sequence, hash, status }) => {
+  const rows = event.citations.map((citation) => {
+    const { robot, sequence, hash, status } = citation;
     const target = status === "resolved" && targets.find((candidate) => candidate.hash === hash);
-    if (target) return renderRow(labelEvent(target));
+    if (target) {
+      const [row, delay] = [renderRow(labelEvent(target)), describeDelay(citation)];
+      if (delay) row.append(div({ class: "hint" }, `Delay: ${delay}`));
+      return row;
+    }
     return li(
       { class: "callout warning" },
       strong(`${robot ?? "Unknown robot"}:${sequence}`),

@@ -6,7 +6,8 @@ use cbb_api::Request;
 use cbb_api::query::{AncestorsResponse, EXPLAIN_PATH, ExplainRequest, RelationResponse};
 use cbb_server::http::explain::convert_question;
 
-use super::query::offline::{self, BundleArguments};
+use super::event_list::EventListReader;
+use super::query::offline::BundleArguments;
 use super::query::table::EventTable;
 use crate::context::Context;
 use crate::destination::Destination;
@@ -17,11 +18,12 @@ use crate::output::{ListFormat, escape_control_characters};
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   cbb explain cart-0412:81723
+  cbb explain cart-0412 --at 14:02:31 --date 2027-01-08 --since 2min --type brake
   cbb explain forklift-07:5521 cart-0412:81723 --format json
   cbb explain forklift-07:5521 cart-0412:81723 --proof path.cbb
   cbb explain cart-0412:81723@3fa9 --bundle incident.cbb --trust-root trust-root.json")]
 pub struct Arguments {
-    /// The event. The hash, or a prefix of it, picks one of several with the same number
+    /// The event. The hash, or a prefix of it, picks one of several with the same number. With --at, a robot
     #[arg(value_name = "ROBOT:SEQUENCE[@HASH]")]
     event: String,
     /// The event to compare it with
@@ -30,9 +32,24 @@ pub struct Arguments {
     /// The output format
     #[arg(long, value_enum, default_value_t)]
     format: ListFormat,
-    /// For one event: list at most this many of its latest ancestors [default: 50]
+    /// For one event: list at most this many ancestors [default: 50]
     #[arg(long, conflicts_with = "other_event")]
     limit: Option<usize>,
+    /// Explain the robot's last event that can be at or before this time
+    #[arg(long, value_name = "TIME", conflicts_with = "other_event")]
+    at: Option<String>,
+    /// For one event: go back to this time, or by a duration such as 30s
+    #[arg(long, value_name = "TIME|DURATION", conflicts_with = "other_event")]
+    since: Option<String>,
+    /// The date of --at and --since when they are times of day
+    #[arg(long, value_name = "YYYY-MM-DD")]
+    date: Option<String>,
+    /// For one event: list only ancestors of this type; may repeat
+    #[arg(long = "type", value_name = "TYPE", conflicts_with = "other_event")]
+    types: Vec<String>,
+    /// For one event: list its latest ancestors, however routine they are
+    #[arg(long, conflicts_with = "other_event")]
+    no_fold: bool,
     /// For two events: also write their hash path as a small bundle, which `cbb verify` checks
     #[arg(long, value_name = "FILE", requires = "other_event", conflicts_with = "bundle")]
     proof: Option<PathBuf>,
@@ -42,25 +59,34 @@ pub struct Arguments {
 
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Arguments { event, other_event, limit, .. } = arguments;
-    let request = ExplainRequest { event, other_event, limit, proof: false };
-    let question = convert_question(&request).map_err(BadInput::new)?;
-    let json = match arguments.bundle.open_answer()? {
+    let Arguments { event, other_event, limit, at, since, date, types, no_fold, format, .. } = arguments;
+    let request = ExplainRequest { event, other_event, limit, at, since, date, types, no_fold, proof: false };
+    let mut reader = match arguments.bundle.open_answer()? {
         Some(answer) => {
+            let question = convert_question(&request, &answer.get_header().site.time_zone).map_err(BadInput::new)?;
             let list = question.answer_from(&answer, false).map_err(BadInput::new)?;
-            offline::encode_event_list(answer, list).await?
+            EventListReader::from_answer(answer, list)
         }
-        None => context.create_client()?.fetch_bytes(&Request::post(EXPLAIN_PATH, &request)).await?,
-    };
-    let output = match (arguments.format, &request.other_event) {
-        (ListFormat::Json, _) => json.to_vec(),
-        (ListFormat::Table, None) => describe_ancestors(&serde_json::from_slice(&json)?)?.into_bytes(),
-        (ListFormat::Table, Some(other)) => {
-            describe_relation(&request.event, other, &serde_json::from_slice(&json)?)?.into_bytes()
+        None => {
+            // Only the node knows the time zone, but bad input is refused without it.
+            convert_question(&request, "UTC").map_err(BadInput::new)?;
+            EventListReader::fetch(context, &Request::post(EXPLAIN_PATH, &request)).await?
         }
     };
+    let header = reader.read_header(|_| ()).await?;
     let mut stdout = Destination::Stdout;
-    stdout.write_bytes(&output)?;
+    if format == ListFormat::Json {
+        reader.copy_json(&header, &mut stdout).await?;
+    } else {
+        let mut table = EventTable::new(&header.get_time_zone()?)?;
+        let rows = reader.read_rows(&table).await?;
+        let events = table.format_rows(rows);
+        let text = match &request.other_event {
+            None => describe_ancestors(&header.parse_fields()?, &table, &events),
+            Some(other) => describe_relation(&request.event, other, &header.parse_fields()?, &events),
+        };
+        stdout.write_bytes(text.as_bytes())?;
+    }
     stdout.commit()?;
     if let Some(path) = &arguments.proof {
         return write_proof(context, ExplainRequest { proof: true, ..request }, path).await;
@@ -79,18 +105,26 @@ async fn write_proof(context: &Context, request: ExplainRequest, path: &Path) ->
     Ok(if super::export::print_log_warning(&response) { ExitStatus::Incomplete } else { ExitStatus::Success })
 }
 
-fn describe_ancestors(response: &AncestorsResponse) -> anyhow::Result<String> {
+fn describe_ancestors(response: &AncestorsResponse, table: &EventTable, events: &str) -> String {
     let event = format!("{}:{}", escape_control_characters(&response.robot), response.sequence);
-    let table = EventTable::new(&response.time_zone)?.format_events(&response.events);
-    let note = match (response.truncated, response.search_complete) {
-        (true, _) => "\nEarlier ancestors are omitted; raise --limit to see more.\n",
-        (false, false) => "\nNot every earlier entry was searched, so there can be further ancestors.\n",
-        (false, true) => "",
-    };
-    Ok(format!("What led to {event}, in causal order:\n\n{table}{note}"))
+    let mut notes = Vec::from_iter(response.folded.iter().map(|fold| {
+        let [from, to] = [&fold.earliest, &fold.latest].map(|time| table.format_time_text(time));
+        format!("folded: {} more {} events of {}, from {from} to {to}", fold.count, fold.event_type, fold.robot)
+    }));
+    for (is_set, note) in [
+        (!response.folded.is_empty(), "--type or --no-fold lists folded events."),
+        (response.truncated, "Other ancestors are omitted; raise --limit or give an earlier --since."),
+        (!response.search_complete, "Not every earlier entry was searched, so there can be further ancestors."),
+        (response.possibly_later, "The event's time bounds extend past --at, so it may have come after that time."),
+    ] {
+        notes.extend(is_set.then(|| note.to_owned()));
+    }
+    let separator = if notes.is_empty() { "" } else { "\n" };
+    let notes: String = notes.iter().map(|note| format!("{}\n", escape_control_characters(note))).collect();
+    format!("What led to {event}, in causal order:\n\n{events}{separator}{notes}")
 }
 
-fn describe_relation(first: &str, second: &str, response: &RelationResponse) -> anyhow::Result<String> {
+fn describe_relation(first: &str, second: &str, response: &RelationResponse, path: &str) -> String {
     let basis = response.time_basis.as_deref().unwrap_or_default().replace('_', " ");
     let path_basis = match response.proven_by_hashes {
         true => "along this hash path",
@@ -108,8 +142,8 @@ fn describe_relation(first: &str, second: &str, response: &RelationResponse) -> 
         ),
     };
     let mut text = format!("{}\n", escape_control_characters(&sentence));
-    if !response.path.is_empty() {
-        text += &format!("\n{}", EventTable::new(&response.time_zone)?.format_events(&response.path));
+    if !path.is_empty() {
+        text += &format!("\n{path}");
     }
     if response.edges.iter().any(|edge| edge == "chain_with_omissions") {
         text += "\nSome entries between two steps of one chain are missing or were not read, and could hide a fork.\n";
@@ -117,5 +151,5 @@ fn describe_relation(first: &str, second: &str, response: &RelationResponse) -> 
     if !response.search_complete {
         text += "A path may exist through entries that were not searched.\n";
     }
-    Ok(text)
+    text
 }

@@ -10,7 +10,9 @@ mod bridge;
 mod cluster;
 mod completions;
 mod demo;
+mod diff;
 mod discover;
+mod event_list;
 mod explain;
 mod export;
 mod findings;
@@ -50,6 +52,7 @@ pub enum Command {
     Agent(agent::Arguments),
     Bridge(bridge::Arguments),
     Verify(verify::Arguments),
+    Diff(diff::Arguments),
     Query(query::Arguments),
     Search(search::Arguments),
     Explain(explain::Arguments),
@@ -119,6 +122,7 @@ async fn dispatch_command(command: Command, context: &Context) -> CommandResult 
         Command::Bridge(arguments) => bridge::run(arguments).await,
         Command::Robot(arguments) => robot::run(arguments, context).await,
         Command::Verify(arguments) => verify::run(arguments, context).await,
+        Command::Diff(arguments) => diff::run(&arguments),
         Command::Query(arguments) => query::run(arguments, context).await,
         Command::Search(arguments) => search::run(arguments, context).await,
         Command::Explain(arguments) => explain::run(arguments, context).await,

@@ -1,29 +1,31 @@
-//! `cbb search`: finds single events by type, robot, zone, text or JSON field.
+//! `cbb search`: finds or counts single events by type, robot, zone, text or JSON field.
 
 use cbb_api::Request;
 use cbb_api::query::{SEARCH_PATH, SearchRequest, SearchResponse, SelectionRequest};
-use cbb_server::http::explain::convert_search;
+use cbb_server::http::search::convert_search;
 use jiff::{SignedDuration, Timestamp};
 
+use super::event_list::EventListReader;
 use super::query::offline::{self, BundleArguments};
-use super::query::table::EventTable;
+use super::query::table::{EventTable, add_note};
 use crate::context::Context;
-use crate::destination::Destination;
+use crate::destination::{Destination, set_progress_template, start_spinner};
 use crate::exit::{BadInput, CommandResult, ExitStatus};
-use crate::output::{ListFormat, escape_control_characters};
+use crate::output::{ListFormat, escape_control_characters, print_rows};
 use crate::selection::{SelectionArguments, warn_of_unknown_types};
 
 /// The range that is searched when `--from` is omitted.
 const DEFAULT_RANGE: SignedDuration = SignedDuration::from_hours(24);
 const MAX_NAMED_ROBOTS: usize = 5;
 
-/// Find events by type, robot, zone, text or JSON field, in a range of any length
+/// Find or count events by type, robot, zone, text or JSON field, in a range of any length
 ///
-/// Without --from and --to, the last 24 hours are searched. Here --zone and --near apply to each
-/// event, not to its robot.
+/// Without --site, every site that you may read is searched, and without --from and --to, the last
+/// 24 hours. Here --zone and --near apply to each event, not to its robot.
 #[derive(clap::Args)]
 #[command(after_help = "Examples:
   cbb search --site plant --urgent --newest-first
+  cbb search --type emergency_stop --from 2026-01-01T00:00:00Z --count-by site,day
   cbb search --site plant --robot cart-0412 --type motor_fault --from 2026-01-01T00:00:00Z
   cbb search --site plant --field 'motor.current>12' --field state=blocked --format json
   cbb search --bundle incident.cbb --trust-root trust-root.json --text obstacle")]
@@ -43,6 +45,16 @@ pub struct Arguments {
     /// Return at most this many events [default: 100]
     #[arg(long)]
     limit: Option<usize>,
+    /// Count all matches instead of listing them
+    #[arg(long, conflicts_with_all = ["limit", "newest_first"])]
+    count: bool,
+    /// Count all matches by these fields, separated by commas
+    #[arg(long, value_name = "FIELD", value_delimiter = ',', conflicts_with_all = ["limit", "newest_first"],
+        value_parser = ["site", "robot", "zone", "type", "day"])]
+    count_by: Vec<String>,
+    /// Return what has been found after this long, and exit 3 [default: 60]
+    #[arg(long = "timeout", value_name = "SECONDS")]
+    timeout_seconds: Option<u64>,
     /// The output format
     #[arg(long, value_enum, default_value_t)]
     format: ListFormat,
@@ -54,38 +66,63 @@ pub struct Arguments {
 
 /// Runs the command.
 pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
-    let Arguments { text, fields, urgent, newest_first, limit, .. } = arguments;
-    let mut request =
-        SearchRequest { selection: SelectionRequest::default(), text, fields, urgent, newest_first, limit };
-    let mut stdout = Destination::Stdout;
-    let progress = crate::destination::start_spinner("searching");
-    let json = match arguments.bundle.open_answer()? {
+    let Arguments { text, fields, urgent, newest_first, limit, count, count_by, timeout_seconds, .. } = arguments;
+    let count_by = (count || !count_by.is_empty()).then_some(count_by);
+    let progress = start_spinner("searching");
+    let mut request = SearchRequest {
+        selection: SelectionRequest::default(),
+        text,
+        fields,
+        urgent,
+        newest_first,
+        limit,
+        count_by,
+        timeout_seconds,
+        progress: !progress.is_hidden(),
+    };
+    let mut reader = match arguments.bundle.open_answer()? {
         Some(answer) => {
             let mut selection = offline::resolve_selection(&answer, &arguments.selection)?;
             // The bundle's own area is no default here, since it would filter single events.
             selection.zones.clone_from(&arguments.selection.zones);
             selection.near = selection.near.filter(|_| arguments.selection.near.is_some());
-            let search = convert_search(&request, selection).map_err(BadInput::new)?;
+            let search = convert_search(&request, vec![selection]).map_err(BadInput::new)?;
             let list = search.answer_from(&answer).map_err(BadInput::new)?;
-            offline::encode_event_list(answer, list).await?
+            EventListReader::from_answer(answer, list)
         }
         None => {
-            request.selection = add_default_range(arguments.selection).to_request()?;
-            context.create_client()?.fetch_bytes(&Request::post(SEARCH_PATH, &request)).await?
+            request.selection = add_defaults(arguments.selection).to_request()?;
+            EventListReader::fetch(context, &Request::post(SEARCH_PATH, &request)).await?
         }
     };
+    let show_progress = |percent: u64| {
+        set_progress_template(&progress, "{spinner} {msg} {wide_bar} {percent}%");
+        progress.set_length(100);
+        progress.set_position(percent);
+    };
+    let header = reader.read_header(show_progress).await?;
     progress.finish_and_clear();
-    let response: SearchResponse = serde_json::from_slice(&json)?;
+    let (response, mut stdout): (SearchResponse, _) = (header.parse_fields()?, Destination::Stdout);
     warn_of_unknown_types(response.unknown_types.clone());
-    match arguments.format {
-        ListFormat::Json => stdout.write_bytes(&json)?,
-        ListFormat::Table => stdout.write_bytes(describe_matches(&response)?.as_bytes())?,
+    if arguments.format == ListFormat::Json {
+        reader.copy_json(&header, &mut stdout).await?;
+    } else {
+        let mut table = EventTable::new(&response.time_zone)?;
+        let mut rows = reader.read_rows(&table).await?;
+        if response.sites.len() > 1 {
+            rows.iter_mut().zip(&response.event_sites).for_each(|(row, site)| add_note(row, &format!("site {site}")));
+        }
+        let has_counts = print_counts(request.count_by.unwrap_or_default(), &response)?;
+        let separator = if has_counts || !rows.is_empty() { "\n" } else { "" };
+        stdout
+            .write_bytes(format!("{}{separator}{}", table.format_rows(rows), describe_matches(&response)).as_bytes())?;
     }
     stdout.commit()?;
     Ok(if response.timed_out { ExitStatus::Incomplete } else { ExitStatus::Success })
 }
 
-fn add_default_range(mut selection: SelectionArguments) -> SelectionArguments {
+fn add_defaults(mut selection: SelectionArguments) -> SelectionArguments {
+    selection.site.get_or_insert_default();
     let now = Timestamp::now();
     if selection.to.is_none() {
         selection.from.get_or_insert_with(|| (now - DEFAULT_RANGE).to_string());
@@ -94,13 +131,35 @@ fn add_default_range(mut selection: SelectionArguments) -> SelectionArguments {
     selection
 }
 
-fn describe_matches(response: &SearchResponse) -> anyhow::Result<String> {
-    let mut text = EventTable::new(&response.time_zone)?.format_events(&response.events);
-    let separator = if text.is_empty() { "" } else { "\n" };
-    let more = if response.truncated { "; there are more, so raise --limit or narrow the range" } else { "" };
-    text += &format!("{separator}matches: {}{more}\n", response.events.len());
+/// Prints the counts by `fields`, and returns whether there were any.
+fn print_counts(mut fields: Vec<String>, response: &SearchResponse) -> std::io::Result<bool> {
+    if fields.is_empty() || response.counts.is_empty() {
+        return Ok(false);
+    }
+    fields.push("count".into());
+    let format_cell = |value: &serde_json::Value| match value {
+        serde_json::Value::Null => "-".into(),
+        serde_json::Value::String(text) => text.clone(),
+        count => count.to_string(),
+    };
+    let rows = response.counts.iter().map(|row| fields.iter().map(|field| format_cell(&row[field])).collect());
+    print_rows(fields.iter().map(|field| field.to_uppercase()).collect(), rows).map(|()| true)
+}
+
+fn describe_matches(response: &SearchResponse) -> String {
+    let count = response.total_count.unwrap_or(response.event_sites.len() as u64);
+    let more =
+        if response.truncated { "; there are more, so raise --limit, narrow the range or use --count" } else { "" };
+    let sites = if response.sites.len() > 1 { format!(" in {} sites", response.sites.len()) } else { String::new() };
+    let mut text = format!("matches: {count}{sites}{more}\n");
+    if let Some(count @ 1..) = response.uncertain_count {
+        text += &format!("{count} of them may be outside the range or in another day, by their time bounds\n");
+    }
+    if response.incomplete && response.total_count.is_some() {
+        text += "INCOMPLETE: there may be matches that are not counted\n";
+    }
     if response.timed_out {
-        text += "INCOMPLETE: the search timed out; narrow the range, or name a robot or a type\n";
+        text += "INCOMPLETE: the search timed out; raise --timeout, narrow the range, or name a robot or a type\n";
     }
     let robots = &response.possibly_incomplete;
     if !robots.is_empty() {
@@ -110,5 +169,5 @@ fn describe_matches(response: &SearchResponse) -> anyhow::Result<String> {
         let names = escape_control_characters(&names.join(", ")).into_owned();
         text += &format!("robots that may have further matches: {}: {names}{ellipsis}\n", robots.len());
     }
-    Ok(text)
+    text
 }

@@ -130,6 +130,10 @@ impl TwoSites {
             json!({"selection": self.selection}),
             json!({"selection": selection}),
             json!({"selection": selection, "urgent": true, "newest_first": true}),
+            json!({"selection": {"from": selection["from"], "to": selection["to"]}}),
+            json!({"selection": {"from": selection["from"], "to": selection["to"]}, "count_by": ["site", "zone", "type"]}),
+            json!({"event": "leaver", "at": selection["to"]}),
+            json!({"event": "comer", "at": selection["to"], "limit": 1, "since": "1h"}),
             json!({"selection": selection, "contents": {}}),
             json!({"name": "lift"}),
             json!({"name": "lift", "reason": "test"}),
@@ -140,6 +144,7 @@ impl TwoSites {
         bodies.extend(["jsonl", "csv", "perfetto"].map(|format| json!({"selection": selection, "format": format})));
         for event in &self.references {
             bodies.push(json!({"event": event}));
+            bodies.push(json!({"event": event, "limit": 1}));
             bodies.push(json!({"event": event, "other_event": self.references[1]}));
             bodies.push(json!({"event": event, "other_event": self.references[1], "proof": true}));
         }

@@ -30,4 +30,4 @@ pub use narrowing::{Narrowed, estimate_summary_times, find_clock_anomalies, list
 pub use order::{CausalOrder, sort_causally};
 pub use presence::{SealClock, find_presence_range, list_boot_ends};
 pub use presence_plan::{Hole, PoseNeighbours, PresencePlan, PresencePlanner};
-pub use relation::{EdgeKind, PathStep, Relation, RelationKind, list_ancestors, relate};
+pub use relation::{EdgeKind, PathStep, Relation, RelationKind, relate, visit_ancestors};

@@ -78,23 +78,15 @@ pub fn relate(lanes: &[Lane<'_>], first: NodeId, second: NodeId) -> Relation {
     Relation { kind: RelationKind::Unknown, path: Vec::new(), time_basis: None }
 }
 
-/// Returns up to `limit` ancestors of `node` for which `is_listed` is true, the latest first.
-pub fn list_ancestors(
-    lanes: &[Lane<'_>],
-    node: NodeId,
-    limit: usize,
-    is_listed: impl Fn(NodeId) -> bool,
-) -> Vec<NodeId> {
+/// Calls `visit` with `node`, then with its ancestors, the latest first. It goes on to the entries
+/// that directly precede one only if `visit` returns true for that one.
+pub fn visit_ancestors(lanes: &[Lane<'_>], node: NodeId, mut visit: impl FnMut(NodeId) -> bool) {
     let get_key = |node: NodeId| (lanes[node.lane as usize].times[node.index as usize].interval, node);
     let mut visited = std::collections::BTreeSet::from([node]);
     let mut frontier = BinaryHeap::from([get_key(node)]);
-    let mut ancestors = Vec::new();
     while let Some((_, current)) = frontier.pop() {
-        if ancestors.len() == limit {
-            break;
-        }
-        if current != node && is_listed(current) {
-            ancestors.push(current);
+        if !visit(current) {
+            continue;
         }
         let predecessor = current.index.checked_sub(1).map(|index| NodeId { index, ..current });
         let dependencies = get_dependencies(&lanes[current.lane as usize], current.index, current.index);
@@ -106,7 +98,6 @@ pub fn list_ancestors(
             }
         }
     }
-    ancestors
 }
 
 /// An entry that the backward search reached through an edge between lanes.

@@ -8,12 +8,13 @@ use base64::prelude::BASE64_STANDARD;
 use cbb_evidence::{Answer, Event, TimeWriter, write_citation_array};
 
 use crate::encoder::decode_text;
+use crate::table::DELAY_COLUMNS;
 use crate::{ExportError, FileEncoder};
 
 /// Without the byte order mark, Excel reads the file in the system's legacy encoding.
 const HEADER: &str = "\u{feff}position,robot,chain,boot,sequence,hash,type,zone,earliest,latest,time_basis,\
 wall_time,saved,context,unsealed,after_revocation,urgent,retained,observed,redacted,source,x,y,heading,\
-subjects,citations,payload,payload_base64\r\n";
+subjects,citations,payload,payload_base64,delay_min_ns,delay_max_ns\r\n";
 /// Excel continues a cell of over 32,767 characters as a new cell, which it may evaluate.
 const MAX_PAYLOAD_TEXT_BYTES: usize = 32_000;
 /// A spreadsheet whose delimiter is not the comma ignores this file's quotes, and starts a cell after these.
@@ -139,6 +140,11 @@ impl Row {
         BASE64_STANDARD.encode_string(payload, &mut base64_text);
         self.push_guarded(&base64_text, needs_apostrophe(&base64_text));
         self.base64_text = base64_text;
+        let delays = Vec::from_iter(event.citations().map(|citation| event.compute_delay(&citation)));
+        for (_, get_bound) in DELAY_COLUMNS {
+            let bounds = Vec::from_iter(delays.iter().map(|delay| delay.and_then(get_bound)));
+            self.push_json(Some(bounds).filter(|bounds| !bounds.is_empty()));
+        }
     }
 
     /// Pushes the JSON in `cell`, in which a semicolon can only be part of a string.

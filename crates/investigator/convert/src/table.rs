@@ -5,14 +5,19 @@ use std::sync::Arc;
 
 use arrow_array::builder::{LargeBinaryBuilder, ListBuilder, StringBuilder};
 use arrow_array::{
-    ArrayRef, BooleanArray, Float64Array, ListArray, RecordBatch, StringArray, StructArray, TimestampNanosecondArray,
-    UInt64Array,
+    ArrayRef, BooleanArray, Float64Array, Int64Array, ListArray, RecordBatch, StringArray, StructArray,
+    TimestampNanosecondArray, UInt64Array,
 };
 use arrow_buffer::OffsetBuffer;
 use arrow_schema::Field;
-use cbb_evidence::{Answer, Event, EvidenceError, Executor};
+use cbb_evidence::{Answer, Delay, Event, EvidenceError, Executor};
 
 const BATCH_ROW_COUNT: usize = 8192;
+
+type DelayBound = fn(Delay) -> Option<i64>;
+/// The last columns. Each is a list with one element per citation.
+pub(crate) const DELAY_COLUMNS: [(&str, DelayBound); 2] =
+    [("delay_min_ns", |delay| Some(delay.min_ns)), ("delay_max_ns", |delay| delay.max_ns)];
 
 /// Converts all listed events of `answer`. There is at least one batch, which carries the schema.
 ///
@@ -64,7 +69,18 @@ pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Res
         ("citations", build_citations(events), false),
         ("payload", build_payloads(answer, events)?, true),
     ];
+    let columns = columns.into_iter().chain(build_delay_columns(events));
     Ok(RecordBatch::try_from_iter_with_nullable(columns).expect("each column has one row per event"))
+}
+
+fn build_delay_columns(events: &[Event<'_>]) -> [(&'static str, ArrayRef, bool); 2] {
+    let delays = Vec::from_iter(events.iter().flat_map(|event| event.citations().map(|it| event.compute_delay(&it))));
+    let offsets = OffsetBuffer::from_lengths(events.iter().map(|event| event.citations().len()));
+    DELAY_COLUMNS.map(|(name, get_bound)| {
+        let bounds: ArrayRef = Arc::new(Int64Array::from_iter(delays.iter().map(|delay| delay.and_then(get_bound))));
+        let field = Field::new_list_field(bounds.data_type().clone(), true);
+        (name, Arc::new(ListArray::new(field.into(), offsets.clone(), bounds, None)) as ArrayRef, false)
+    })
 }
 
 fn build_texts<'a>(texts: impl Iterator<Item = Option<&'a str>>) -> ArrayRef {

@@ -213,11 +213,10 @@ impl Answer {
         cbb_causality::relate(&list_lanes(&self.robots, &self.dependencies), first, second)
     }
 
-    /// Returns up to `limit` loaded ancestors of `id` that `is_included` accepts, the latest first.
-    pub fn list_ancestors(&self, id: EventId, limit: usize, is_included: impl Fn(Event<'_>) -> bool) -> Vec<Event<'_>> {
+    /// As [`cbb_causality::visit_ancestors`], for the loaded entries.
+    pub fn visit_ancestors<'a>(&'a self, id: EventId, mut visit: impl FnMut(Event<'a>) -> bool) {
         let lanes = list_lanes(&self.robots, &self.dependencies);
-        let ancestors = cbb_causality::list_ancestors(&lanes, id, limit, |id| is_included(self.get_event_by_id(id)));
-        ancestors.into_iter().map(|id| self.get_event_by_id(id)).collect()
+        cbb_causality::visit_ancestors(&lanes, id, |id| visit(self.get_event_by_id(id)));
     }
 
     /// Notes that the targets of the citations of `ids` were looked up, so that a missing one is

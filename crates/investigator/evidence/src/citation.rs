@@ -6,7 +6,7 @@ use cbb_format::{ChainId, Token};
 use serde::{Deserialize, Serialize};
 
 use crate::chain::Branch;
-use crate::{DecodedRobot, EventId, EvidenceError, Reason};
+use crate::{DecodedRobot, EventId, EvidenceError, Interval, Reason};
 
 /// What is known of a citation's target.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -56,6 +56,28 @@ pub struct EventCitation<'a> {
     pub status: CitationStatus,
     /// The target, if the citation is resolved and the target is not among the [`OmittedTargets`].
     pub target: Option<EventId>,
+}
+
+/// Bounds on the time from a cited entry to the entry that cites it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Delay {
+    /// The lower bound, which the citation itself keeps from being negative.
+    pub min_ns: i64,
+    /// The upper bound, if the two intervals give one.
+    pub max_ns: Option<i64>,
+}
+
+impl Delay {
+    /// Returns the delay between entries with these intervals, or `None` if they contradict the citation.
+    pub fn new(cited: Interval, citing: Interval) -> Option<Self> {
+        let subtract = |later: i64, earlier: i64| {
+            let is_bounded = [later, earlier].iter().all(|time| ![i64::MIN, i64::MAX].contains(time));
+            later.checked_sub(earlier).filter(|_| is_bounded)
+        };
+        let min_ns = subtract(citing.earliest, cited.latest).unwrap_or(0).max(0);
+        let max_ns = subtract(citing.latest, cited.earliest);
+        max_ns.is_none_or(|max_ns| max_ns >= min_ns).then_some(Self { min_ns, max_ns })
+    }
 }
 
 /// Cited entries that are not in the evidence: their sequences by chain, in ascending order. The
@@ -182,4 +204,23 @@ fn classify_unresolved(robot: &DecodedRobot, token: &Token) -> CitationStatus {
     // In a forked chain, the target can have been on a branch that has expired.
     let can_have_expired = status == CitationStatus::Pending || has_defect(Reason::Fork, 0);
     if can_have_expired && has_defect(Reason::Expired, token.sequence) { CitationStatus::Expired } else { status }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn delay_contains_every_difference_that_the_intervals_allow() {
+        for (citing, expected) in [
+            (Interval::new(150, 170), Some((40, Some(70)))),
+            (Interval::new(90, 120), Some((0, Some(20)))),
+            (Interval::new(150, i64::MAX), Some((40, None))),
+            (Interval::UNBOUNDED, Some((0, None))),
+            (Interval::new(10, 20), None),
+        ] {
+            let delay = Delay::new(Interval::new(100, 110), citing);
+            assert_eq!(delay.map(|delay| (delay.min_ns, delay.max_ns)), expected, "{citing:?}");
+        }
+    }
 }

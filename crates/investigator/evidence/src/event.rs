@@ -5,7 +5,7 @@ use cbb_format::{ChainId, Entry, Hash, Header, Name, Payload, Pose, StreamClass,
 use crate::chain::Branch;
 use crate::listing::Listing;
 use crate::segment::LoadedSegment;
-use crate::{Answer, CitationStatus, DecodedRobot, EventCitation, EventId, Interval, TimeBasis};
+use crate::{Answer, CitationStatus, DecodedRobot, Delay, EventCitation, EventId, Interval, TimeBasis};
 
 /// One entry of an [`Answer`]. Read its payload with a [`PayloadReader`](crate::PayloadReader).
 #[derive(Clone, Copy)]
@@ -204,8 +204,13 @@ impl<'a> Event<'a> {
             || (self.segment.decoded.has_redaction() && matches!(self.get_entry().payload, Payload::Redacted { .. }))
     }
 
+    pub(crate) fn get_class(&self) -> StreamClass {
+        self.branch.class
+    }
+
+    /// Whether the payload is of another site than the caller's.
     #[inline]
-    pub(crate) fn is_withheld(&self) -> bool {
+    pub fn is_withheld(&self) -> bool {
         self.answer.withheld.binary_search(&self.id).is_ok()
     }
 
@@ -237,6 +242,12 @@ impl<'a> Event<'a> {
             }
         };
         Some(Self::new(self.answer, id))
+    }
+
+    /// Returns the time from the target of `citation` to this entry, if that target is loaded and not hidden.
+    pub fn compute_delay(&self, citation: &EventCitation<'_>) -> Option<Delay> {
+        let target = Some(Self::new(self.answer, citation.target?)).filter(|target| !target.is_hidden())?;
+        Delay::new(target.interval(), self.interval())
     }
 
     /// The citations, each with the status of its target.

@@ -45,7 +45,8 @@ impl TimeWriter {
 /// Writes the events of one answer as JSON objects. Use one per thread.
 #[derive(Debug)]
 pub struct EventWriter<'a> {
-    /// If false, no event is marked as context, as suits events that were chosen one by one.
+    /// If false, no event is marked as context and citations have their delays, as suits events
+    /// that were chosen one by one.
     pub marks_context: bool,
     payloads: PayloadReader<'a>,
     interval_writer: TimeWriter,
@@ -117,7 +118,7 @@ impl<'a> EventWriter<'a> {
             output.push(b'"');
         }
         output.extend_from_slice(b",\"citations\":");
-        write_citation_array(event, output);
+        write_citations(event, !self.marks_context, output);
         output.push(b'}');
         Ok(())
     }
@@ -145,12 +146,20 @@ impl Answer {
 
 /// Appends the citations of `event` as a JSON array.
 pub fn write_citation_array(event: &Event<'_>, output: &mut Vec<u8>) {
+    write_citations(event, false, output);
+}
+
+fn write_citations(event: &Event<'_>, has_delays: bool, output: &mut Vec<u8>) {
     output.push(b'[');
     for (index, citation) in event.citations().enumerate() {
         write_string(if index == 0 { b"{\"robot\":" } else { b",{\"robot\":" }, citation.robot, output);
         write_integer(b",\"sequence\":", citation.token.sequence, output);
         write_hash(b",\"hash\":", &citation.token.hash.0, output);
         write_string(b",\"status\":", Some(citation.status.as_str()), output);
+        if has_delays && let Some(delay) = event.compute_delay(&citation) {
+            write_value(b",\"delay_min_ns\":", &delay.min_ns, output);
+            write_value(b",\"delay_max_ns\":", &delay.max_ns, output);
+        }
         output.push(b'}');
     }
     output.push(b']');

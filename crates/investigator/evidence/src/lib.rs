@@ -9,6 +9,7 @@ mod bundle;
 mod chain;
 mod citation;
 mod coverage;
+mod difference;
 mod error;
 mod event;
 mod evidence;
@@ -43,7 +44,8 @@ pub use cbb_causality::{
     Circle, EdgeKind, Interval, NodeId as EventId, PathStep, Polygon, Reason, Relation, RelationKind, TimeBasis,
     Window, ZoneMap,
 };
-pub use citation::{CitationStatus, EventCitation, OmittedTargets};
+pub use citation::{CitationStatus, Delay, EventCitation, OmittedTargets};
+pub use difference::{Change, Difference, EventChange};
 pub use error::{EvidenceError, VerifyError};
 pub use event::Event;
 pub use evidence::{DecodeOptions, Evidence, EvidenceHeader, EvidenceSegment, Receipt, RobotEvidence};

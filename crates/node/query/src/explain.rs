@@ -2,22 +2,22 @@
 
 use std::collections::BTreeSet;
 
-use cbb_evidence::{Answer, EdgeKind, Event, EventId, Reason, RelationKind, Selection, TimeBasis};
+use cbb_control_state::Site;
+use cbb_evidence::{Answer, EdgeKind, Event, Reason, RelationKind, Selection, TimeBasis, format_time};
+use cbb_format::SequenceRange;
 use cbb_format::system::is_system_type;
-use cbb_format::{SequenceRange, Token};
 use serde::Serialize;
 
+use crate::ancestor_loader::load_ancestors;
+use crate::ancestors::{AncestorOptions, Ancestry, Fold};
 use crate::loader::{EntrySet, Loader};
 use crate::path_search::{PathSearch, SearchOutcome};
+use crate::search::{Search, SearchOutput};
 use crate::session::Session;
 use crate::{EventList, QueryError};
 
 /// The most ancestors that one explanation lists.
-pub const MAX_ANCESTOR_COUNT: usize = 1000;
-/// The most rounds of reading the entries that ancestors cite.
-const MAX_ANCESTOR_ROUNDS: usize = 24;
-/// The most entries of one chain that are read to find ancestors among its system entries.
-const MAX_LOOKBACK_ENTRIES: u64 = 1 << 15;
+const MAX_ANCESTOR_COUNT: usize = 1000;
 /// A path with more entries is shown by its steps alone, without the hash links between them.
 const MAX_PATH_ENTRIES: u64 = 500_000;
 /// How often the search for a path starts again because a citation on it does not resolve.
@@ -53,6 +53,12 @@ impl std::str::FromStr for EventReference {
                 "event {text:?} is not of the form ROBOT:SEQUENCE or ROBOT:SEQUENCE@HASH, with {MIN_HASH_DIGITS} to 64 hex digits"
             ))
         })
+    }
+}
+
+impl From<Event<'_>> for EventReference {
+    fn from(event: Event<'_>) -> Self {
+        Self { robot: event.robot().into(), sequence: event.sequence(), hash_prefix: event.hash().to_string() }
     }
 }
 
@@ -93,11 +99,20 @@ impl EventReference {
     }
 }
 
+/// The event whose ancestors are asked for.
+#[derive(Clone, Debug)]
+pub enum Subject {
+    /// A named event.
+    Event(EventReference),
+    /// The last event of the named robot that can be at or before the time.
+    LastEvent(String, i64),
+}
+
 /// What to explain.
 #[derive(Clone, Debug)]
 pub enum Question {
-    /// What led to the event; at most this many of its latest ancestors are listed.
-    Ancestors(EventReference, usize),
+    /// What led to the event.
+    Ancestors(Subject, AncestorOptions),
     /// How the first event relates to the second.
     Relation(EventReference, EventReference),
 }
@@ -107,9 +122,12 @@ struct AncestorFields {
     robot: String,
     sequence: u64,
     time_zone: String,
-    /// Whether there are earlier ancestors.
+    /// Whether there can be ancestors that are neither listed nor folded.
     truncated: bool,
     search_complete: bool,
+    /// Whether the event can be later than the time that chose it.
+    possibly_later: bool,
+    folded: Vec<Fold>,
 }
 
 #[derive(Serialize)]
@@ -127,25 +145,15 @@ struct RelationFields {
 }
 
 impl Question {
-    /// Parses the events of a request.
-    pub fn new(event: &str, other_event: Option<&str>, limit: usize) -> Result<Self, QueryError> {
-        if limit > MAX_ANCESTOR_COUNT {
-            return Err(QueryError::InvalidInput(format!(
-                "limit {limit} is above the maximum of {MAX_ANCESTOR_COUNT}"
-            )));
+    /// Asks what led to `subject`.
+    pub fn from_subject(subject: Subject, options: AncestorOptions) -> Result<Self, QueryError> {
+        if options.limit > MAX_ANCESTOR_COUNT {
+            let message = format!("limit {} is above the maximum of {MAX_ANCESTOR_COUNT}", options.limit);
+            return Err(QueryError::InvalidInput(message));
         }
-        Ok(match other_event {
-            None => Self::Ancestors(event.parse()?, limit),
-            Some(other_event) => Self::Relation(event.parse()?, other_event.parse()?),
-        })
-    }
-
-    /// Returns the events that the question names.
-    pub fn list_references(&self) -> Vec<&EventReference> {
-        match self {
-            Self::Ancestors(event, _) => vec![event],
-            Self::Relation(first, second) => vec![first, second],
-        }
+        let selection = Selection { types: options.types.clone(), ..Selection::default() };
+        selection.validate().map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        Ok(Self::Ancestors(subject, options))
     }
 
     /// Answers from the loaded entries of `answer`. `is_exhaustive` says that they include every
@@ -153,19 +161,12 @@ impl Question {
     pub fn answer_from(&self, answer: &Answer, is_exhaustive: bool) -> Result<EventList, QueryError> {
         let time_zone = answer.get_header().site.time_zone.clone();
         match self {
-            Self::Ancestors(reference, limit) => {
-                let event = reference.resolve(answer)?;
-                let (ancestors, truncated) = list_ancestors(answer, event, *limit);
-                let chosen: BTreeSet<EventId> = ancestors.iter().map(Event::id).collect();
-                let ids = answer.loaded_events().map(|event| event.id()).filter(|id| chosen.contains(id));
-                let fields = AncestorFields {
-                    robot: event.robot().into(),
-                    sequence: event.sequence(),
-                    time_zone,
-                    truncated,
-                    search_complete: is_exhaustive,
+            Self::Ancestors(subject, options) => {
+                let event = match subject {
+                    Subject::Event(reference) => reference.resolve(answer)?,
+                    Subject::LastEvent(robot, time) => find_last_listed_event(answer, robot, *time)?,
                 };
-                Ok(EventList::new(&fields, "events", ids.collect()))
+                Ok(list_ancestors(answer, event, subject, options, is_exhaustive))
             }
             Self::Relation(first, second) => {
                 let mut relation = answer.relate(first.resolve(answer)?.id(), second.resolve(answer)?.id());
@@ -193,102 +194,119 @@ impl Question {
     }
 }
 
-/// Returns `event`, the entries that it cites and its latest `limit` ancestors, and whether it has more.
-fn list_ancestors<'a>(answer: &'a Answer, event: Event<'a>, limit: usize) -> (Vec<Event<'a>>, bool) {
-    let mut events =
-        answer.list_ancestors(event.id(), limit + 1, |it| !is_system_type(it.event_type()) && !it.is_hidden());
-    let is_truncated = events.len() > limit;
-    events.truncate(limit);
-    events.extend(event.citations().filter_map(|citation| citation.target).map(|id| answer.get_event_by_id(id)));
-    events.push(event);
-    (events, is_truncated)
+fn list_ancestors(
+    answer: &Answer,
+    event: Event<'_>,
+    subject: &Subject,
+    options: &AncestorOptions,
+    is_exhaustive: bool,
+) -> EventList {
+    let ancestry = Ancestry::new(answer, event.id(), options);
+    let fields = AncestorFields {
+        robot: event.robot().into(),
+        sequence: event.sequence(),
+        time_zone: answer.get_header().site.time_zone.clone(),
+        truncated: ancestry.is_truncated,
+        search_complete: is_exhaustive,
+        possibly_later: matches!(subject, Subject::LastEvent(_, time) if event.interval().latest > *time),
+        folded: ancestry.list_folds(),
+    };
+    let ids = answer.loaded_events().map(|event| event.id()).filter(|id| ancestry.listed.contains(id));
+    EventList::new(&fields, "events", ids.collect())
+}
+
+/// Returns the last event of `robot` that a bundle's `answer` lists and that can be at or before `time`.
+fn find_last_listed_event<'a>(answer: &'a Answer, robot: &str, time: i64) -> Result<Event<'a>, QueryError> {
+    let selection = &answer.get_header().selection;
+    if !(selection.from..=selection.to).contains(&time) {
+        let [time, from, to] = [time, selection.from, selection.to].map(format_time);
+        return Err(QueryError::InvalidInput(format!("at {time} is outside the bundle's window, {from} to {to}")));
+    }
+    let mut events = answer.events().filter(|it| it.robot() == robot && !it.is_context());
+    let event = events.rfind(|it| it.interval().earliest <= time && !is_system_type(it.event_type()));
+    event.ok_or_else(|| describe_absent_event(robot, time))
+}
+
+fn describe_absent_event(robot: &str, time: i64) -> QueryError {
+    QueryError::NotFound(format!("the evidence has no event of robot {robot:?} at or before {}", format_time(time)))
 }
 
 impl Session {
     pub(crate) async fn explain(&self, question: &Question) -> Result<(Answer, EventList), QueryError> {
-        let references = question.list_references();
-        let find_last_site = |reference: &&EventReference| {
-            let stays = self.find_robot(&reference.robot)?.site_history.iter();
-            let mut sites = stays.filter_map(|stay| self.state.sites.get(stay.site));
-            sites.rfind(|site| self.sites.contains(&site.name)).ok_or(QueryError::OutsideScope)
+        match question {
+            Question::Ancestors(subject, options) => {
+                let (reference, is_certain) = match subject {
+                    Subject::Event(reference) => (reference.clone(), true),
+                    Subject::LastEvent(robot, time) => self.find_last_event(robot, *time).await?,
+                };
+                let (mut loader, answer) = self.load_events(&[&reference]).await?;
+                let token = reference.resolve(&answer)?.token();
+                let find_event = |answer: &Answer| Ok(reference.resolve(answer)?.id());
+                let (answer, is_exhaustive) = load_ancestors(&mut loader, find_event, token, options).await?;
+                let is_exhaustive = is_exhaustive && is_certain && loader.header.is_fork_absence_confirmed;
+                let list = list_ancestors(&answer, reference.resolve(&answer)?, subject, options, is_exhaustive);
+                Ok((answer, list))
+            }
+            Question::Relation(first, second) => {
+                let (mut loader, answer) = self.load_events(&[first, second]).await?;
+                let searches = [
+                    PathSearch::new(first.resolve(&answer)?, second.resolve(&answer)?),
+                    PathSearch::new(second.resolve(&answer)?, first.resolve(&answer)?),
+                ];
+                let (answer, is_exhaustive) = load_path(&mut loader, [first, second], searches).await?;
+                let list = question.answer_from(&answer, is_exhaustive && loader.header.is_fork_absence_confirmed)?;
+                Ok((answer, list))
+            }
+        }
+    }
+
+    /// Returns the sites of `robot` that the caller may read, the latest first.
+    fn list_permitted_sites(&self, robot: &str) -> Result<Vec<&Site>, QueryError> {
+        let sites = self.find_robot(robot)?.site_history.iter().rev().filter_map(|it| self.state.sites.get(it.site));
+        let sites = Vec::from_iter(sites.filter(|site| self.sites.contains(&site.name)).map(|site| &**site));
+        if sites.is_empty() { Err(QueryError::OutsideScope) } else { Ok(sites) }
+    }
+
+    /// Returns the last event of `robot` that can be at or before `time`, and whether no later one can be missing.
+    async fn find_last_event(&self, robot: &str, time: i64) -> Result<(EventReference, bool), QueryError> {
+        let sites = BTreeSet::from_iter(self.list_permitted_sites(robot)?.into_iter().map(|site| &site.name));
+        let create_search = |from: i64| {
+            let select = |site: &&String| Selection { robots: vec![robot.into()], ..Selection::new(*site, from, time) };
+            let output = SearchOutput::Events { limit: 1, is_newest_first: true };
+            Search::new(sites.iter().map(select).collect(), None, &[], false, output)
         };
-        let site = references.iter().map(find_last_site).collect::<Result<Vec<_>, _>>()?[0];
+        let (answer, list) = self.search(&create_search(time.min(0))?).await?;
+        let id = list.get_ids().first().ok_or_else(|| describe_absent_event(robot, time))?;
+        let event = answer.get_event_by_id(*id);
+        let rest = create_search(event.interval().earliest.max(0).min(time))?;
+        let scan = self.scan_sites(&rest, 1, tokio::time::Instant::now() + rest.timeout).await?;
+        Ok((event.into(), scan.reasons.is_empty() && !scan.is_timed_out))
+    }
+
+    /// Loads the events of `references`, and checks that the caller may read them.
+    async fn load_events(&self, references: &[&EventReference]) -> Result<(Loader<'_>, Answer), QueryError> {
+        let sites = references.iter().map(|reference| self.list_permitted_sites(&reference.robot));
+        let site = sites.collect::<Result<Vec<_>, _>>()?[0][0];
         // No robot is in the site at this time, so every entry is loaded as context only.
         let mut loader = Loader::new(self, site, Selection::new(&site.name, i64::MIN, i64::MIN));
         let mut entries = EntrySet::default();
-        for reference in &references {
+        for reference in references {
             for chain in &self.find_robot(&reference.robot)?.chains {
                 entries.insert(chain.id, SequenceRange::new(reference.sequence, reference.sequence), u32::MAX);
             }
         }
         loader.load_entries(entries).await?;
         let answer = loader.take_snapshot().await?;
-        let resolve = |reference: &EventReference| match reference.resolve(&answer) {
-            Err(QueryError::NotFound(cause)) if !loader.header.is_fork_absence_confirmed => {
-                Err(QueryError::Unavailable(format!("too few replicas answered, and {cause}")))
-            }
-            Ok(event) if !self.sites.overlaps(event.robot_record(), event.interval()) => Err(QueryError::OutsideScope),
-            result => result,
-        };
-        let (answer, is_exhaustive) = match question {
-            Question::Ancestors(reference, limit) => {
-                let token = resolve(reference)?.token();
-                load_ancestors(&mut loader, reference, token, *limit).await?
-            }
-            Question::Relation(first, second) => {
-                let searches = [
-                    PathSearch::new(resolve(first)?, resolve(second)?),
-                    PathSearch::new(resolve(second)?, resolve(first)?),
-                ];
-                load_path(&mut loader, [first, second], searches).await?
-            }
-        };
-        let list = question.answer_from(&answer, is_exhaustive && loader.header.is_fork_absence_confirmed)?;
-        Ok((answer, list))
-    }
-}
-
-/// Reads back from `token` and from what its ancestors cite, until the latest `limit` are known.
-/// Returns false with the answer if it stopped at a limit of its own before that.
-async fn load_ancestors(
-    loader: &mut Loader<'_>,
-    reference: &EventReference,
-    token: Token,
-    limit: usize,
-) -> Result<(Answer, bool), QueryError> {
-    let mut lookback = limit as u64 + 16;
-    let (mut reached, mut new_tokens) = (BTreeSet::from([token]), vec![token]);
-    let mut round = 0;
-    loop {
-        round += 1;
-        let mut entries = EntrySet::default();
-        for token in new_tokens.drain(..) {
-            entries.insert(
-                token.chain,
-                SequenceRange::new(token.sequence.saturating_sub(lookback), token.sequence),
-                token.boot,
-            );
+        for reference in references {
+            match reference.resolve(&answer) {
+                Err(QueryError::NotFound(cause)) if !loader.header.is_fork_absence_confirmed => {
+                    Err(QueryError::Unavailable(format!("too few replicas answered, and {cause}")))
+                }
+                Ok(it) if !self.sites.overlaps(it.robot_record(), it.interval()) => Err(QueryError::OutsideScope),
+                result => result,
+            }?;
         }
-        loader.load_entries(entries).await?;
-        let mut answer = loader.take_snapshot().await?;
-        let (events, is_truncated) = list_ancestors(&answer, reference.resolve(&answer)?, limit);
-        // What led to an event of another site is not the caller's to know.
-        let own_events = events.iter().filter(|it| loader.session.sites.overlaps(it.robot_record(), it.interval()));
-        let cited = own_events.clone().flat_map(|event| event.citations()).map(|citation| *citation.token);
-        new_tokens.extend(cited.filter(|token| reached.insert(*token)));
-        // An idle robot records only heartbeats, so its previous event can be far back.
-        let has_earlier_entries = reached.iter().any(|token| token.sequence > lookback);
-        if new_tokens.is_empty() && !is_truncated && has_earlier_entries && lookback < MAX_LOOKBACK_ENTRIES {
-            lookback *= 8;
-            new_tokens.extend(&reached);
-        }
-        if new_tokens.is_empty() {
-            let ids: Vec<EventId> = own_events.map(Event::id).collect();
-            answer.mark_targets_as_looked_up(&ids);
-        }
-        if new_tokens.is_empty() || round == MAX_ANCESTOR_ROUNDS {
-            return Ok((answer, new_tokens.is_empty() && (is_truncated || !has_earlier_entries)));
-        }
+        Ok((loader, answer))
     }
 }
 

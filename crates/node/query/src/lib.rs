@@ -5,8 +5,12 @@
 //! `cbb-evidence`, as the offline verifier does.
 
 mod alignment;
+mod ancestor_loader;
+mod ancestors;
 mod bundle_body;
 mod context;
+mod count;
+mod count_service;
 mod early_proofs;
 mod engine;
 mod error;
@@ -39,6 +43,7 @@ mod seal_proofs;
 mod search;
 mod service;
 mod session;
+mod site_scan;
 mod slices;
 mod survey;
 mod targets;
@@ -48,14 +53,16 @@ mod timing;
 mod views;
 mod window_search;
 
+pub use ancestors::{AncestorOptions, Horizon};
+pub use count::CountField;
 pub use engine::{QueryEngine, QueryOptions, QueryStats, ScopedEngine};
 pub use error::QueryError;
 pub use event_list::EventList;
-pub use explain::{EventReference, Question};
+pub use explain::{EventReference, Question, Subject};
 pub use export::BundleSources;
 pub use file_export::encode_file;
 pub use filter::EventFilter;
 pub use render::{JsonLayout, QueryResult, encode_event_list, encode_json};
 pub use response::Body;
-pub use search::Search;
+pub use search::{Search, SearchOutput};
 pub use slices::SlicedResult;

@@ -4,7 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_causality::{ClockPolicy, Interval, Window, estimate_summary_times, to_signed_time};
-use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary, SummaryFlags};
+use cbb_format::{
+    DecodedSegment, Entry, RobotId, Segment, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary, SummaryFlags,
+};
 use cbb_platform::WorkClass;
 use cbb_storage::StreamStatus;
 use futures::{StreamExt, TryStreamExt};
@@ -13,14 +15,14 @@ use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
 use crate::filter::EventFilter;
-use crate::messages::{QuorumRead, Scope};
+use crate::messages::QuorumRead;
 use crate::revocation::Revocations;
 use crate::service::{Service, ServiceError};
 use crate::window_search::find_proven_range;
 
 /// After this long a replica replies with what it has found and where to continue.
-const SCAN_DURATION: Duration = Duration::from_secs(2);
-const MAX_CONCURRENT_STREAMS: usize = 12;
+pub(crate) const SCAN_DURATION: Duration = Duration::from_secs(2);
+pub(crate) const MAX_CONCURRENT_STREAMS: usize = 12;
 
 /// An entry that matches, with an estimate of its time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -74,9 +76,10 @@ pub(crate) struct ScannedRobot {
 /// Asks for the best matches among some robots.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Scan {
-    pub(crate) scope: Scope,
+    pub(crate) window: Window,
+    pub(crate) clock_error_bound_ns: i64,
     pub(crate) filter: EventFilter,
-    /// The best matches so far, which a new one must improve on.
+    /// The best matches so far, which a new one must improve on. With a limit of 0, nothing is scanned.
     pub(crate) best: BestMatches,
     pub(crate) robots: Vec<ScannedRobot>,
 }
@@ -85,6 +88,8 @@ pub(crate) struct Scan {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct StreamScan {
     pub(crate) stream: StreamKey,
+    /// The entries that the replica holds between the window's proven bounds.
+    pub(crate) held: SequenceSet,
     pub(crate) remainder: Option<SequenceRange>,
     /// Whether no entry between the window's proven bounds is missing.
     pub(crate) is_unbroken: bool,
@@ -92,7 +97,28 @@ pub(crate) struct StreamScan {
     pub(crate) is_sealed_past: bool,
     /// Whether retention has removed something that the search would have read.
     pub(crate) has_expiry: bool,
+    /// Whether the robot has declared dropped events near the window.
+    pub(crate) has_overflow: bool,
     pub(crate) is_forked: bool,
+}
+
+/// What the scan of one stream looks for.
+#[derive(Clone)]
+pub(crate) struct StreamFilter {
+    pub(crate) stream: StreamKey,
+    pub(crate) is_forked: bool,
+    pub(crate) filter: Arc<EventFilter>,
+    pub(crate) window: Window,
+    pub(crate) policy: ClockPolicy,
+}
+
+/// The records of one block whose summaries allow a match.
+pub(crate) struct Candidates {
+    filter: StreamFilter,
+    records: Vec<StoredRecord>,
+    block: Summary,
+    /// The bounds of the block's first and last entry.
+    times: [Interval; 2],
 }
 
 impl QuorumRead for Scan {
@@ -106,7 +132,8 @@ impl QuorumRead for Scan {
 
 /// What the scans of all streams of one request share.
 struct ScanContext {
-    scope: Scope,
+    window: Window,
+    clock_error_bound_ns: i64,
     filter: Arc<EventFilter>,
     best: Mutex<BestMatches>,
     deadline: Instant,
@@ -114,9 +141,10 @@ struct ScanContext {
 
 impl Service {
     pub(crate) async fn scan(&self, request: Scan) -> Result<(Vec<Match>, Vec<StreamScan>), ServiceError> {
-        let Scan { scope, filter, best, robots } = request;
+        let Scan { window, clock_error_bound_ns, filter, best, robots } = request;
         let context = ScanContext {
-            scope,
+            window,
+            clock_error_bound_ns,
             filter: Arc::new(filter),
             best: Mutex::new(best),
             deadline: Instant::now() + SCAN_DURATION,
@@ -136,36 +164,39 @@ impl Service {
         robot: &ScannedRobot,
         status: StreamStatus,
     ) -> Result<StreamScan, ServiceError> {
-        let (stream, policy) = (status.key, context.scope.get_clock_policy(robot.enrolled_at));
-        let proven_range = find_proven_range(&self.store, &status, context.scope.window).await?;
+        let (stream, policy) = (status.key, ClockPolicy::new(context.clock_error_bound_ns, robot.enrolled_at));
+        let proven_range = find_proven_range(&self.store, &status, context.window).await?;
         let earlier_remainder = robot.remainders.iter().find(|(key, _)| *key == stream);
         let mut remainder = earlier_remainder.map_or(proven_range, |(_, remainder)| *remainder);
-        while let Some(sequences) = remainder.filter(|_| Instant::now() < context.deadline) {
-            remainder = self.scan_next_block(context, &status, sequences, &policy).await?;
-            tokio::task::consume_budget().await;
+        let (filter, window) = (context.filter.clone(), context.window);
+        let stream_filter =
+            StreamFilter { stream, is_forked: status.is_forked, filter: filter.clone(), window, policy };
+        let needs_matches = context.best.lock().limit > 0;
+        while let Some(sequences) = remainder.filter(|_| needs_matches && Instant::now() < context.deadline) {
+            remainder = self.scan_next_block(context, &stream_filter, sequences).await?;
         }
         let head = status.ranges.iter().map(|range| range.sequences.last).max().unwrap_or(0);
         let is_held = |needed: SequenceRange| {
             let ends = [needed.first.saturating_sub(1), needed.last.min(head)];
             status.ranges.iter().any(|range| ends.iter().all(|end| range.sequences.contains(*end)))
         };
-        let (filter, window) = (context.filter.clone(), context.scope.window);
         let hides_match = move |summary: &Summary| {
             (summary.flags.intersects(SummaryFlags::EXPIRED) && summary.received_at >= window.from)
                 || (summary.flags.intersects(SummaryFlags::REDACTED)
                     && filter.needs_payload()
                     && filter.can_match_block(summary))
         };
-        let has_expiry = match proven_range {
-            Some(range) => self.store.find_first_block(&stream, range, hides_match).await?.is_some(),
-            None => false,
-        };
+        let (mut has_expiry, mut has_overflow) = (false, false);
+        if let Some(range) = proven_range {
+            has_expiry = self.store.find_first_block(&stream, range, hides_match).await?.is_some();
+            let is_overflow = |summary: &Summary| summary.flags.intersects(SummaryFlags::OVERFLOW);
+            has_overflow = self.store.find_first_block(&stream, range, is_overflow).await?.is_some();
+        }
         let mut is_sealed_past = proven_range.is_some_and(|range| range.last <= head);
         if !is_sealed_past
             && let Some(block) = self.store.find_last_block(&stream, SequenceRange::ALL, |_| true).await?
         {
-            is_sealed_past =
-                self.estimate_block_times(&stream, &block, &policy).await?[1].is_after(context.scope.window);
+            is_sealed_past = self.estimate_block_times(&stream, &block, &policy).await?[1].is_after(context.window);
         }
         if is_sealed_past && let Some(range) = proven_range {
             is_sealed_past = !robot.revocations.has_defect(&self.store, &stream, range).await?;
@@ -174,7 +205,9 @@ impl Service {
             // A robot that sends expired entries again has a second branch, and no fork.
             is_forked: status.is_forked && self.store.find_fork(&stream).await?.is_some(),
             has_expiry,
+            has_overflow,
             stream,
+            held: status.ranges.iter().filter_map(|range| range.sequences.intersect(&proven_range?)).collect(),
             remainder,
             is_unbroken: proven_range.is_none_or(is_held),
             is_sealed_past,
@@ -185,57 +218,75 @@ impl Service {
     async fn scan_next_block(
         &self,
         context: &ScanContext,
-        status: &StreamStatus,
+        filter: &StreamFilter,
         sequences: SequenceRange,
-        policy: &ClockPolicy,
     ) -> Result<Option<SequenceRange>, ServiceError> {
-        let (stream, is_forked) = (&status.key, status.is_forked);
-        let (window, is_newest_first) = {
+        let (narrowed, is_newest_first) = {
             let best = context.best.lock();
-            (best.narrow(context.scope.window), best.is_newest_first)
+            (best.narrow(filter.window), best.is_newest_first)
         };
-        let filter = context.filter.clone();
-        let can_match = move |summary: &Summary| summary.received_at >= window.from && filter.can_match_block(summary);
+        let (candidates, rest) = self.read_next_block(filter, sequences, narrowed, is_newest_first).await?;
+        if let Some(candidates) = candidates {
+            let (stream, window) = (filter.stream, filter.window);
+            let find = move || {
+                let mut matches = Vec::new();
+                candidates.visit_matches(|entry, interval| {
+                    matches.push(Match {
+                        time: find_midpoint(interval, window),
+                        stream,
+                        sequence: entry.header.sequence,
+                    });
+                })?;
+                Ok::<_, ServiceError>(matches)
+            };
+            let matches = self.platform.run_blocking(WorkClass::Query, find).await?;
+            if !matches.is_empty() {
+                context.best.lock().add(matches);
+            }
+        }
+        Ok(rest)
+    }
+
+    /// Finds the next block of `sequences` that can match. Returns its records if it can overlap
+    /// `window`, and what is left after it.
+    pub(crate) async fn read_next_block(
+        &self,
+        filter: &StreamFilter,
+        sequences: SequenceRange,
+        window: Window,
+        is_newest_first: bool,
+    ) -> Result<(Option<Candidates>, Option<SequenceRange>), ServiceError> {
+        tokio::task::consume_budget().await;
+        let (stream, conditions) = (&filter.stream, filter.filter.clone());
+        let can_match =
+            move |summary: &Summary| summary.received_at >= window.from && conditions.can_match_block(summary);
         let block = if is_newest_first {
             self.store.find_last_block(stream, sequences, can_match).await?
         } else {
             self.store.find_first_block(stream, sequences, can_match).await?
         };
         let Some(block) = block else {
-            return Ok(None);
+            return Ok((None, None));
         };
         let SequenceRange { first, last } = block.range.sequences;
-        let [first_time, last_time] = self.estimate_block_times(stream, &block, policy).await?;
+        let times @ [first_time, last_time] = self.estimate_block_times(stream, &block, &filter.policy).await?;
         let is_past_window = if is_newest_first { last_time.is_before(window) } else { first_time.is_after(window) };
         // The sequences of a forked stream are not in order of time, and a read returns every branch.
-        if is_past_window && !is_forked {
-            return Ok(None);
+        if is_past_window && !filter.is_forked {
+            return Ok((None, None));
         }
-        let span = Interval::new(first_time.earliest, last_time.latest);
-        if span.overlaps(window) || is_forked {
-            let records = self.store.read_records(stream, block.range.sequences, usize::MAX).await?.records;
-            let (filter, policy, window) = (context.filter.clone(), *policy, context.scope.window);
-            let estimate_time = move |record: &Summary, boot: u32, monotonic_time: u64| {
-                let (block, last_time, span) = match record.time_estimate.filter(|_| is_forked) {
-                    Some(estimate) => (record, estimate.into(), Interval::new(i64::MIN, record.received_at)),
-                    None => (&block, last_time, span),
-                };
-                let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
-                let carried = policy.carry(last_time, from, to).intersect(span);
-                if boot == block.last.boot && !carried.is_empty() { carried } else { span }
-            };
-            let find = move || find_matches(records, &filter, window, estimate_time);
-            let matches = self.platform.run_blocking(WorkClass::Query, find).await?;
-            if !matches.is_empty() {
-                context.best.lock().add(matches);
-            }
+        let mut candidates = None;
+        if Interval::new(first_time.earliest, last_time.latest).overlaps(window) || filter.is_forked {
+            let mut records = self.store.read_records(stream, block.range.sequences, usize::MAX).await?.records;
+            records.retain(|record| !record.is_tombstone() && filter.filter.can_match_block(record.get_summary()));
+            candidates = Some(Candidates { filter: filter.clone(), records, block, times });
         }
         let rest = if is_newest_first {
             first.checked_sub(1).map(|end| SequenceRange::new(0, end))
         } else {
             Some(SequenceRange::new(last + 1, u64::MAX))
         };
-        Ok(rest.and_then(|rest| rest.intersect(&sequences)))
+        Ok((candidates, rest.and_then(|rest| rest.intersect(&sequences))))
     }
 
     /// Returns the bounds of the first and the last entry of `block`, from the anchors around it.
@@ -259,33 +310,44 @@ impl Service {
     }
 }
 
-fn find_matches(
-    records: Vec<StoredRecord>,
-    filter: &EventFilter,
-    window: Window,
-    estimate_time: impl Fn(&Summary, u32, u64) -> Interval,
-) -> Result<Vec<Match>, ServiceError> {
-    let (mut matches, mut decoded) = (Vec::new(), DecodedSegment::default());
-    for record in
-        records.into_iter().filter(|record| !record.is_tombstone() && filter.can_match_block(record.get_summary()))
-    {
-        let (stream, segment) = (record.get_summary().stream, Segment::parse(record.segment)?);
-        if filter.needs_payload() {
-            decoded.decode_unverified(&segment)?
-        } else {
-            decoded.decode_headers(&segment)?
-        }
-        for entry in decoded.iter_entries() {
-            let header = &entry.header;
-            let interval = estimate_time(&record.metadata.summary, header.boot, header.monotonic_time);
-            if interval.overlaps(window)
-                && filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent)
-                && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default())
-            {
-                let time = interval.earliest.max(window.from).midpoint(interval.latest.min(window.to));
-                matches.push(Match { time, stream, sequence: header.sequence });
+/// Returns the middle of the part of `interval` that is in `window`.
+pub(crate) fn find_midpoint(interval: Interval, window: Window) -> i64 {
+    interval.earliest.max(window.from).midpoint(interval.latest.min(window.to))
+}
+
+impl Candidates {
+    /// Calls `visit` with each match and its bounds, record by record. It decompresses payloads
+    /// only for a condition on them.
+    pub(crate) fn visit_matches(self, mut visit: impl FnMut(&Entry<'_>, Interval)) -> Result<(), ServiceError> {
+        let (StreamFilter { filter, window, .. }, mut decoded) = (&self.filter, DecodedSegment::default());
+        for record in &self.records {
+            let segment = Segment::parse(record.segment.clone())?;
+            if filter.needs_payload() {
+                decoded.decode_unverified(&segment)?
+            } else {
+                decoded.decode_headers(&segment)?
+            }
+            for entry in decoded.iter_entries() {
+                let header = &entry.header;
+                if !filter.matches_header(entry.event_type, entry.zone, header.pose, header.flags.urgent) {
+                    continue;
+                }
+                let interval = self.estimate_time(record.get_summary(), header.boot, header.monotonic_time);
+                if interval.overlaps(*window) && filter.matches_payload(entry.payload.get_bytes().unwrap_or_default()) {
+                    visit(&entry, interval);
+                }
             }
         }
+        Ok(())
     }
-    Ok(matches)
+
+    fn estimate_time(&self, record: &Summary, boot: u32, monotonic_time: u64) -> Interval {
+        let (block, last_time, span) = match record.time_estimate.filter(|_| self.filter.is_forked) {
+            Some(estimate) => (record, estimate.into(), Interval::new(i64::MIN, record.received_at)),
+            None => (&self.block, self.times[1], Interval::new(self.times[0].earliest, self.times[1].latest)),
+        };
+        let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
+        let carried = self.filter.policy.carry(last_time, from, to).intersect(span);
+        if boot == block.last.boot && !carried.is_empty() { carried } else { span }
+    }
 }

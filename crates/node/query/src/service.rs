@@ -12,6 +12,7 @@ use cbb_replica::Replica;
 use cbb_storage::{RecordPage, Store, StoreError};
 use tokio::sync::Semaphore;
 
+use crate::count_service::CountMatches;
 use crate::memory::MemoryBudget;
 use crate::messages::{
     ContainsEntries, FindNames, NameField, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
@@ -45,6 +46,8 @@ pub(crate) enum ServiceError {
     Overloaded,
     #[error("{required_bytes} bytes of query memory were unavailable for {QUEUE_TIMEOUT:?}")]
     OutOfMemory { required_bytes: u64 },
+    #[error("the replica no longer holds the requested entries")]
+    NotHeld,
     #[error("the stream has forked")]
     Forked,
     #[error("the read needs at least {entry_count} entries")]
@@ -90,6 +93,7 @@ impl Service {
         service
             .register_quorum_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
         service.register_read(mesh, |service, read: CheckTargets| async move { service.check_targets(read).await });
+        service.register_read(mesh, |service, read: CountMatches| async move { service.count_matches(read).await });
         service.register_read(mesh, |service, read: ContainsEntries| async move { service.check_entries(read).await });
         service.register_read(mesh, |service, read: ReadPresence| async move { service.read_presence(read).await });
         service

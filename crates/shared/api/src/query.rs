@@ -82,7 +82,8 @@ pub struct Circle {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct SelectionRequest {
-    /// The site's name.
+    /// The site's name. Only a search may omit it, and then covers every site that the caller may read.
+    #[serde(default)]
     pub site: String,
     /// The window's start: RFC 3339, or a time in the site's time zone.
     pub from: String,
@@ -185,10 +186,10 @@ impl ExportRequest {
 }
 
 /// Asks what led to one event, or how two events are ordered.
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct ExplainRequest {
-    /// The event, as `ROBOT:SEQUENCE` or `ROBOT:SEQUENCE@HASH`.
+    /// The event, as `ROBOT:SEQUENCE` or `ROBOT:SEQUENCE@HASH`. With `at`, a robot's name.
     pub event: String,
     /// The event to compare it with.
     #[serde(default)]
@@ -196,6 +197,21 @@ pub struct ExplainRequest {
     /// For one event: the largest number of ancestors to list.
     #[serde(default)]
     pub limit: Option<usize>,
+    /// Explains the robot's last event that can be at or before this time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub at: Option<String>,
+    /// For one event: goes back to this time, or by a duration such as `30s`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub since: Option<String>,
+    /// The date (`YYYY-MM-DD`) of `at` and `since` when they are times of day.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub date: Option<String>,
+    /// For one event: lists only ancestors of these types.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub types: Vec<String>,
+    /// For one event: lists the latest ancestors, however routine they are.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub no_fold: bool,
     /// For two events: returns their hash path as a bundle, in place of JSON.
     #[serde(default)]
     pub proof: bool,
@@ -222,6 +238,16 @@ pub struct SearchRequest {
     /// The largest number of events to return.
     #[serde(default)]
     pub limit: Option<usize>,
+    /// Returns counts in place of events, grouped by any of `site`, `robot`, `zone`, `type` and `day`.
+    /// An empty list gives the total alone.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub count_by: Option<Vec<String>>,
+    /// The time after which the search returns what it has: 60 by default, and at most 3,600.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timeout_seconds: Option<u64>,
+    /// Starts the response with lines `{"progress": PERCENT}`. After those, a failure is a line `{"error": ...}`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub progress: bool,
 }
 
 /// One event of a result. Times are RFC 3339 and hashes are hex.
@@ -283,6 +309,12 @@ pub struct CitationRow {
     pub hash: String,
     /// `resolved`, `pending`, `expired`, `lost_tail` or `mismatch`.
     pub status: String,
+    /// In an explanation: the least time from the cited event to this one, if the cited event was read.
+    #[serde(default)]
+    pub delay_min_ns: Option<i64>,
+    /// The most such time; null if it is unbounded.
+    #[serde(default)]
+    pub delay_max_ns: Option<i64>,
 }
 
 /// One span that is missing from a robot's record.
@@ -344,14 +376,38 @@ pub struct AncestorsResponse {
     pub sequence: u64,
     /// The IANA time zone of the robot's site.
     pub time_zone: String,
-    /// Whether there are earlier ancestors.
+    /// Whether there can be ancestors that are neither listed nor folded.
     pub truncated: bool,
     /// False if ancestors can be missing, because the search reached a limit, too few replicas
     /// answered, or it ran on a bundle.
     #[serde(default)]
     pub search_complete: bool,
-    /// The latest ancestors and the entries that the event cites, in causal order, then the event.
+    /// With `at`: whether the event's bounds extend past that time.
+    #[serde(default)]
+    pub possibly_later: bool,
+    /// The routine ancestors that are not listed, the latest first.
+    #[serde(default)]
+    pub folded: Vec<FoldRow>,
+    /// The listed ancestors and the entries that the event cites, in causal order, then the event.
     pub events: Vec<EventRow>,
+}
+
+/// The ancestors of one robot and type that an explanation counts and does not list.
+#[derive(Clone, Debug, Deserialize, ToSchema)]
+pub struct FoldRow {
+    /// The robot's name.
+    pub robot: String,
+    /// The event type.
+    #[serde(rename = "type")]
+    pub event_type: String,
+    /// The number of events.
+    pub count: u64,
+    /// The lower bound of their times.
+    pub earliest: String,
+    /// The upper bound of their times.
+    pub latest: String,
+    /// The latest of them, as `ROBOT:SEQUENCE@HASH`.
+    pub last_event: String,
 }
 
 /// How a first event relates to a second.
@@ -386,8 +442,25 @@ pub struct UnsearchedRobot {
 /// The response to a [`SearchRequest`].
 #[derive(Clone, Debug, Deserialize, ToSchema)]
 pub struct SearchResponse {
-    /// The site's IANA time zone.
+    /// The IANA time zone of the sites, or UTC if they have several.
     pub time_zone: String,
+    /// The sites that were searched.
+    #[serde(default)]
+    pub sites: Vec<String>,
+    /// Whether the search timed out, a robot is possibly incomplete, or the registry was not confirmed.
+    #[serde(default)]
+    pub incomplete: bool,
+    /// With `count_by`: the number of matches.
+    pub total_count: Option<u64>,
+    /// With `count_by`: the counted events whose bounds extend past the range or, by `day`, past their day.
+    pub uncertain_count: Option<u64>,
+    /// With `count_by`: a row for each combination that has matches, with those fields and `count`.
+    #[serde(default)]
+    #[schema(value_type = Vec<Object>)]
+    pub counts: Vec<serde_json::Value>,
+    /// The site of each element of `events`.
+    #[serde(default)]
+    pub event_sites: Vec<String>,
     /// Whether there are more matches than the limit.
     pub truncated: bool,
     /// Whether the search ended before it had read the whole range.

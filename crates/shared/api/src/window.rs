@@ -47,16 +47,25 @@ const MAX_YEAR: i16 = 2200;
 ///
 /// A time without an offset is read in `time_zone`; a time of day also needs `date`.
 pub fn parse_window(from: &str, to: &str, date: Option<&str>, time_zone: &str) -> Result<(i64, i64), WindowError> {
-    let parse_date = |text: &str| {
-        Date::strptime("%Y-%m-%d", text.trim()).map_err(|_| WindowError::InvalidDate { text: text.into() })
-    };
-    let date = date.map(parse_date).transpose()?;
-    let from_ns = parse_time("from", from.trim(), date, time_zone)?;
-    let to_ns = parse_time("to", to.trim(), date, time_zone)?;
+    let from_ns = parse_instant("from", from, date, time_zone)?;
+    let to_ns = parse_instant("to", to, date, time_zone)?;
     if from_ns > to_ns {
         return Err(WindowError::Reversed { from: format_time(from_ns), to: format_time(to_ns) });
     }
     Ok((from_ns, to_ns))
+}
+
+/// Returns one time as [`parse_window`] reads it. Errors call it `parameter`.
+pub fn parse_instant(
+    parameter: &'static str,
+    text: &str,
+    date: Option<&str>,
+    time_zone: &str,
+) -> Result<i64, WindowError> {
+    let parse_date = |text: &str| {
+        Date::strptime("%Y-%m-%d", text.trim()).map_err(|_| WindowError::InvalidDate { text: text.into() })
+    };
+    parse_time(parameter, text.trim(), date.map(parse_date).transpose()?, time_zone)
 }
 
 /// Formats nanoseconds since the Unix epoch as RFC 3339 with nine fractional digits.

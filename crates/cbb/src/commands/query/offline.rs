@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use cbb_api::query::{QueryFormat, SelectionRequest};
 use cbb_evidence::{Answer, DecodeOptions, Selection};
 use cbb_platform::Platform;
@@ -80,10 +79,4 @@ pub fn encode_answer(answer: Answer, format: QueryFormat) -> EncodedResult {
     let counts = count_result(&answer);
     let chunks = query_encoding::encode_answer(Platform::system(), Arc::new(Box::new(answer)), format, true);
     EncodedResult { counts, chunks: chunks.err_into().boxed() }
-}
-
-/// Encodes the events of an explanation or a search exactly as a node does.
-pub async fn encode_event_list(answer: Answer, list: cbb_query::EventList) -> anyhow::Result<Bytes> {
-    let chunks = cbb_query::encode_event_list(Platform::system(), Arc::new(Box::new(answer)), list);
-    Ok(chunks.try_collect::<Vec<_>>().await?.concat().into())
 }

@@ -2,7 +2,7 @@
 
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
-use cbb_api::query::{EventRow, ResultSummary};
+use cbb_api::query::{CitationRow, EventRow, ResultSummary};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
 
@@ -31,18 +31,13 @@ impl EventTable {
         Ok(Self { time_zone: TimeZone::get(time_zone)?, widths: [0; HEADINGS.len()], has_headings: false })
     }
 
-    /// Returns one line per event, after the headings if these are the first events.
-    pub fn format_events<'a>(&mut self, events: impl IntoIterator<Item = &'a EventRow>) -> String {
-        self.format_rows(events.into_iter().map(|event| self.build_cells(event)).collect())
-    }
-
     /// Returns the rows of the events in `json_lines`. Batches can be built on several threads.
     pub fn build_rows(&self, json_lines: &[u8]) -> anyhow::Result<Vec<Row>> {
         let events = serde_json::Deserializer::from_str(str::from_utf8(json_lines)?).into_iter();
         events.map(|event| Ok(self.build_cells(&event?))).collect()
     }
 
-    /// As [`Self::format_events`], for the result of [`Self::build_rows`].
+    /// Returns one line per row, after the headings if these are the first rows.
     pub fn format_rows(&mut self, mut rows: Vec<Row>) -> String {
         if !rows.is_empty() && !std::mem::replace(&mut self.has_headings, true) {
             rows.insert(0, HEADINGS.map(str::to_owned));
@@ -104,7 +99,8 @@ impl EventTable {
         time.to_zoned(self.time_zone.clone()).strftime("%Y-%m-%dT%H:%M:%S%.3f%:z").to_string()
     }
 
-    fn format_time_text(&self, text: &str) -> String {
+    /// Returns an RFC 3339 time in the table's time zone.
+    pub fn format_time_text(&self, text: &str) -> String {
         text.parse().map_or_else(|_| text.to_owned(), |time| self.format_time(time))
     }
 
@@ -129,6 +125,22 @@ impl EventTable {
     }
 }
 
+/// Puts `note` before the other notes of `row`.
+pub fn add_note([.., notes, _]: &mut Row, note: &str) {
+    let separator = if notes.is_empty() { "" } else { ", " };
+    *notes = format!("{}{separator}{notes}", escape_control_characters(note));
+}
+
+/// Returns the bounds of a citation's delay, rounded outward to milliseconds.
+fn format_delay(citation: &CitationRow) -> String {
+    let [min_ms, max_ms] = [citation.delay_min_ns, citation.delay_max_ns].map(|bound| bound.map(|ns| ns as f64 / 1e6));
+    match (min_ms.map(f64::floor), max_ms.map(f64::ceil)) {
+        (Some(min_ms), Some(max_ms)) => format!(" after {min_ms} to {max_ms} ms"),
+        (Some(min_ms), None) => format!(" after at least {min_ms} ms"),
+        (None, _) => String::new(),
+    }
+}
+
 fn format_radius(seconds: f64) -> String {
     if seconds < 1.0 {
         format!("±{:.0}ms", (seconds * 1e3).ceil())
@@ -149,7 +161,8 @@ fn list_notes(event: &EventRow) -> Vec<String> {
     let mut notes: Vec<String> = flags.into_iter().filter(|flag| flag.0).map(|flag| flag.1.into()).collect();
     for citation in event.citations.iter().take(MAX_LISTED_CITATIONS) {
         let robot = citation.robot.as_deref().unwrap_or("unknown chain");
-        let status = if citation.status == "resolved" { String::new() } else { format!(" ({})", citation.status) };
+        let status =
+            if citation.status == "resolved" { format_delay(citation) } else { format!(" ({})", citation.status) };
         let verb = if event.observed { "matched with" } else { "cites" };
         notes.push(format!("{verb} {robot}:{}{status}", citation.sequence));
     }

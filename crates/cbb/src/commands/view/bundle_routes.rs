@@ -14,10 +14,11 @@ use cbb_api::workbench::{REPORT_PATH, ReportRequest, SITE_MAP_PATH, TIMELINE_PAT
 use cbb_evidence::{Answer, Selection};
 use cbb_platform::Platform;
 use cbb_query::{EventList, encode_event_list};
-use cbb_server::http::explain::{convert_question, convert_search};
+use cbb_server::http::explain::convert_question;
 use cbb_server::http::query::count_result;
 use cbb_server::http::query_encoding::{describe_encoding, encode_answer};
 use cbb_server::http::report::{describe_verification, respond_with_report};
+use cbb_server::http::search::convert_search;
 use cbb_server::http::workbench::{EMPTY_MAP, stream_timeline};
 use cbb_server::http::{HttpError, Json};
 use serde_json::{Value, json};
@@ -72,7 +73,9 @@ async fn explain_events(State(file): FileState, Json(request): Json<ExplainReque
     if request.proof {
         return Err(HttpError::invalid_input("only the cluster can sign the proof of a path"));
     }
-    let list = block_in_place(|| convert_question(&request)?.answer_from(&file.bundle.answer, false))?;
+    let answer = &file.bundle.answer;
+    let question = convert_question(&request, &answer.get_header().site.time_zone)?;
+    let list = block_in_place(|| question.answer_from(answer, false))?;
     Ok(respond_with_events(file, list))
 }
 
@@ -80,7 +83,7 @@ async fn search_events(State(file): FileState, Json(request): Json<SearchRequest
     let (answer, asked) = (&file.bundle.answer, &request.selection);
     let (robots, types) = (asked.robots.clone(), asked.types.clone());
     let selection = Selection { zones: Vec::new(), near: None, robots, types, ..answer.get_header().selection.clone() };
-    let list = block_in_place(|| convert_search(&request, selection)?.answer_from(answer))?;
+    let list = block_in_place(|| convert_search(&request, vec![selection])?.answer_from(answer))?;
     Ok(respond_with_events(file, list))
 }
 

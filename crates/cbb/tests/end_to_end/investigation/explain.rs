@@ -33,7 +33,7 @@ async fn finds_hash_path_through_another_robot() {
         assert_eq!(list_field(&relation["path"], "type"), ["open", "notice", "order", "brake"]);
         assert_eq!(relation["edges"], json!(["start", "citation", "chain", "citation"]));
         assert_eq!(explain(&cluster, &format!("{brake} {open} {source}")).await["relation"], "happened_after");
-        let ancestors = explain(&cluster, &format!("{brake} --limit 3 {source}")).await;
+        let ancestors = explain(&cluster, &format!("{brake} --limit 3 --no-fold {source}")).await;
         assert_eq!(list_field(&ancestors["events"], "type"), ["tick", "tick", "order", "brake"]);
         assert_eq!(ancestors["truncated"], true);
     }
@@ -96,4 +96,98 @@ async fn asks_for_the_hash_when_two_chains_have_the_sequence() {
     assert!(output.stderr.contains(old[5]["hash"].as_str().unwrap()), "{output:?}");
     let ancestors = explain(&cluster, &format!("cart:{sequence}@{}", &new_hash[..8])).await;
     assert_eq!(list_field(&ancestors["events"], "hash").last(), Some(&new_hash));
+}
+
+fn parse_time(time: &Value) -> i128 {
+    time.as_str().unwrap().parse::<Timestamp>().unwrap().as_nanosecond()
+}
+
+#[tokio::test]
+async fn folds_routine_events_and_lists_the_causes_behind_them() {
+    let robots = ["door", "forklift", "cart"];
+    let cluster = start_with_robots("", &robots).await;
+    let start = Timestamp::now();
+    let create_routine =
+        |count: usize| ["odometry", "imu"].into_iter().cycle().take(count).map(|it| json!({"type": it}));
+    let open = record_event(&cluster, "door", json!({"type": "open"})).await;
+    let mut events = vec![json!({"type": "horn"})];
+    events.extend(create_routine(200).chain([json!({"type": "reverse", "citations": [open["token"]]})]));
+    let reverse = record_with(&cluster, "forklift", "", &events).await.pop().unwrap();
+    let mut events = vec![json!({"type": "brake"})];
+    events.extend(create_routine(3000).chain([json!({"type": "collision", "citations": [reverse["token"]]})]));
+    let collision = record_with(&cluster, "cart", "", &events).await.pop().unwrap();
+    let selection = close_window(&cluster, start, &robots).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    let (collision, end) = (format!("cart:{}", collision["sequence"]), selection.rsplit(' ').next().unwrap());
+
+    for source in ["", OFFLINE] {
+        let list_sorted_types = async |arguments: &str| {
+            let mut types = list_types(&explain(&cluster, &format!("{arguments} {source}")).await["events"]);
+            types.sort();
+            types.join(" ")
+        };
+        let all_types = "brake collision horn imu imu odometry odometry open reverse";
+        assert_eq!(list_sorted_types(&format!("{collision} --since 1h")).await, all_types, "{source}");
+        assert_eq!(list_sorted_types(&format!("cart --at {end} --since {start}")).await, all_types, "{source}");
+        assert!(list_sorted_types(&collision).await.starts_with("brake collision"), "{source}");
+        assert_eq!(
+            list_sorted_types(&format!("{collision} --limit 3 --since 1h")).await,
+            "brake collision open reverse"
+        );
+        assert_eq!(list_sorted_types(&format!("{collision} --type horn")).await, "collision horn reverse");
+        assert_eq!(list_sorted_types(&format!("{collision} --since 2100-01-01T00:00:00Z")).await, "collision reverse");
+
+        let ancestors = explain(&cluster, &format!("{collision} --since 1h {source}")).await;
+        let describe_fold =
+            |fold: &Value| format!("{} {} {}", fold["robot"], fold["type"], fold["count"]).replace('"', "");
+        let mut folds = Vec::from_iter(ancestors["folded"].as_array().unwrap().iter().map(describe_fold));
+        folds.sort();
+        assert_eq!(folds, ["cart imu 1499", "cart odometry 1499", "forklift imu 99", "forklift odometry 99"]);
+        assert_eq!(
+            (&ancestors["truncated"], &ancestors["search_complete"]),
+            (&json!(false), &json!(source.is_empty()))
+        );
+        let table = cluster.run(&format!("explain {collision} --since 1h {source}")).await.assert_success().stdout;
+        assert!(table.contains("folded: 1499 more odometry events of cart"), "{table}");
+        cluster.run(&format!("explain {collision} --since soon {source}")).await.assert_error(2, "neither a time");
+        cluster.run(&format!("explain cart --at 2001-01-01T00:00:00Z {source}")).await.assert_error(2, "2001-01-01");
+    }
+}
+
+#[tokio::test]
+async fn gives_each_resolved_citation_the_bounds_of_its_delay() {
+    let cluster = start_with_robots("", &["door", "cart"]).await;
+    let start = Timestamp::now();
+    let open = record_event(&cluster, "door", json!({"type": "open"})).await;
+    let opened = Timestamp::now();
+    let unsent = record_with(&cluster, "door", "--offline", &[json!({"type": "close"})]).await.remove(0);
+    let braking = Timestamp::now();
+    let brake = json!({"type": "brake", "citations": [open["token"], unsent["token"]]});
+    let brake = format!("cart:{}", record_event(&cluster, "cart", brake).await["sequence"]);
+    let (shortest, longest) = (opened.duration_until(braking), start.duration_until(Timestamp::now()));
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    let compute_bounds = |events: &Value| {
+        let get_time = |index: usize, name: &str| parse_time(&events[index][name]);
+        [(get_time(1, "earliest") - get_time(0, "latest")).max(0), get_time(1, "latest") - get_time(0, "earliest")]
+    };
+
+    for source in ["", OFFLINE] {
+        let events = explain(&cluster, &format!("{brake} {source}")).await["events"].take();
+        let ([min_ns, max_ns], citations) = (compute_bounds(&events), events[1]["citations"].as_array().unwrap());
+        assert!(min_ns <= longest.as_nanos() && max_ns >= shortest.as_nanos(), "{events}");
+        let list_bounds = |it: &Value| json!([it["status"], it["delay_min_ns"], it["delay_max_ns"]]);
+        let expected = [json!(["resolved", min_ns, max_ns]), json!(["pending", null, null])];
+        assert_eq!(Vec::from_iter(citations.iter().map(list_bounds)), expected);
+        let table = cluster.run(&format!("explain {brake} {source}")).await.assert_success().stdout;
+        assert!(
+            table.contains(&format!("cites door:{} after {} to ", open["sequence"], min_ns / 1_000_000)),
+            "{table}"
+        );
+    }
+    let [min_ns, max_ns] = compute_bounds(&crate::robot_session::run_query(&cluster, OFFLINE).await["events"]);
+    let csv = cluster.run(&format!("query {OFFLINE} --format csv")).await.assert_success().stdout;
+    let lines = Vec::from_iter(csv.lines());
+    assert!(lines[0].ends_with(",payload_base64,delay_min_ns,delay_max_ns") && lines[1].ends_with(",,"), "{csv}");
+    assert!(lines[2].ends_with(&format!(r#","[{min_ns},null]","[{max_ns},null]""#)), "{csv}");
 }

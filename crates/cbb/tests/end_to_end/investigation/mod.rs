@@ -1,6 +1,7 @@
 //! Queries, exports, explanations, searches and stitching.
 
 mod coverage;
+mod diff;
 mod explain;
 mod limits;
 mod location;

@@ -4,6 +4,7 @@ use jiff::Timestamp;
 use serde_json::json;
 
 use super::*;
+use crate::http::{get_loopback_address, read_administrator_token, send_request};
 
 #[tokio::test]
 async fn finds_events_by_each_condition_online_and_offline() {
@@ -43,6 +44,81 @@ async fn finds_events_by_each_condition_online_and_offline() {
     assert_eq!(list_types(&cluster.run(&format!("search {long_range}")).await.parse_json()["events"]), ["impact"]);
     cluster.run("search --site plant --field =1").await.assert_error(2, "empty key");
     cluster.run("search --site plant --limit 0").await.assert_error(2, "limit 0");
+}
+
+#[tokio::test]
+async fn searches_and_counts_in_every_permitted_site() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    cluster.run("site create depot --time-zone Asia/Tokyo").await.assert_success();
+    cluster.run("robot enroll lift --site depot --robot-dir lift").await.assert_success();
+    cluster.run("token create local --role investigator --site plant --output local.toml").await.assert_success();
+    let start = Timestamp::now() - jiff::SignedDuration::from_hours(1);
+    let mut events = vec![json!({"type": "odometry", "zone": "aisle"}); 12_000];
+    events.push(json!({"type": "stop", "zone": "dock-7", "payload": "obstacle"}));
+    let stop = record_with(&cluster, "cart", "", &events).await.pop().unwrap();
+    record_with(&cluster, "lift", "", &vec![json!({"type": "stop", "citations": [stop["token"]]}); 2]).await;
+    let selection = close_window(&cluster, start, &["cart"]).await;
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    let search = async |arguments: &str| cluster.run(&format!("search {arguments} --format json")).await.parse_json();
+
+    let found = search("--type stop").await;
+    assert_eq!((&found["sites"], &found["time_zone"]), (&json!(["depot", "plant"]), &json!("UTC")));
+    assert_eq!(found["event_sites"], json!(["plant", "depot", "depot"]));
+    assert_eq!(search("--type stop --config local.toml").await["event_sites"], json!(["plant"]));
+    assert_eq!(search("--zone dock-7").await["event_sites"], json!(["plant"]));
+    assert_eq!(search("--robot lift --type stop --type stpo").await["unknown_types"], json!(["stpo"]));
+    let counted = search("--count-by site,type").await;
+    let expected = json!([
+        {"site": "depot", "type": "stop", "count": 2},
+        {"site": "plant", "type": "odometry", "count": 12_000},
+        {"site": "plant", "type": "stop", "count": 1},
+    ]);
+    assert_eq!((&counted["counts"], &counted["total_count"]), (&expected, &json!(12_003)));
+    // No robot is sealed past the present.
+    assert_eq!(counted["incomplete"], true);
+    assert_eq!(search("--count --config local.toml").await["total_count"], 12_001);
+    for source in [selection.as_str(), OFFLINE] {
+        let counted = search(&format!("{source} --count-by robot,zone")).await;
+        let expected = json!([{"robot": "cart", "zone": "aisle", "count": 12_000}, {"robot": "cart", "zone": "dock-7", "count": 1}]);
+        assert_eq!((&counted["counts"], &counted["incomplete"]), (&expected, &json!(false)), "{source}");
+        assert_eq!(search(&format!("{source} --count --text obstacle")).await["total_count"], 1);
+    }
+    let day = &search("--robot lift --count-by day").await["counts"][0]["day"];
+    let tokyo_days = [start, Timestamp::now()].map(|time| json!(time.in_tz("Asia/Tokyo").unwrap().date().to_string()));
+    assert!(tokyo_days.contains(day), "{day}");
+    let table = cluster.run("search --type stop --count-by site").await.assert_success().stdout;
+    assert!(table.starts_with("SITE   COUNT\ndepot  2\nplant  1\n\nmatches: 3 in 2 sites\n"), "{table}");
+    assert!(table.contains("INCOMPLETE"), "{table}");
+    assert!(cluster.run("search --type stop").await.assert_success().stdout.contains("site depot, cites cart:"));
+    for (arguments, expected_message) in [
+        ("--zone nowhere", "unknown zone"),
+        ("--robot lift --config local.toml", "never been in"),
+        ("--near 1,2,3", "near needs a site"),
+        ("--count --timeout 0", "timeout"),
+    ] {
+        cluster.run(&format!("search {arguments}")).await.assert_error(2, expected_message);
+    }
+
+    let request = json!({"selection": {"from": start, "to": Timestamp::now()}, "count_by": [], "progress": true});
+    let (address, token) = (get_loopback_address(&cluster, 0), read_administrator_token(&cluster));
+    let (_, text) = send_request(address, cbb_api::Method::POST, "/v1/search", &token, &request.to_string()).await;
+    let mut parts: Vec<Value> = serde_json::Deserializer::from_str(&text).into_iter().map(Result::unwrap).collect();
+    assert_eq!(parts.pop().unwrap()["total_count"], 12_003);
+    let percentages = Vec::from_iter(parts.iter().map(|line| line["progress"].as_u64().unwrap()));
+    assert!(percentages.is_sorted() && percentages.last() == Some(&100), "{text}");
+}
+
+#[tokio::test]
+async fn counts_each_event_once_whichever_replica_missed_it() {
+    let cluster = start_with_robots("", &["cart"]).await;
+    let count = async || cluster.run("search --site plant --count --format json").await.parse_json();
+    for index in 0..3 {
+        cluster.nodes.kill_node(index).await.unwrap();
+        record_with(&cluster, "cart", "", &vec![json!({"type": "brake"}); 100]).await;
+        cluster.nodes.start_node(index).await.unwrap();
+        assert_eq!(count().await["total_count"], 100 * (index + 1));
+        cluster.nodes.wait_until_ready().await.unwrap();
+    }
 }
 
 #[tokio::test]

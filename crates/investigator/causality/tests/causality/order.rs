@@ -2,7 +2,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::{
     ChainEntry, Dependency, DependencySource, EdgeKind, EntryTime, Interval, Lane, NodeId, RelationKind, TimeBasis,
-    list_ancestors, relate, sort_causally,
+    relate, sort_causally, visit_ancestors,
 };
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -194,7 +194,11 @@ fn relation_and_ancestors_match_the_transitive_closure() {
                     edge == EdgeKind::Chain && is_chain_edge
                 });
             }
-            let ancestors = list_ancestors(&lanes, graph.nodes[&first], usize::MAX, |_| true);
+            let mut ancestors = Vec::new();
+            visit_ancestors(&lanes, graph.nodes[&first], |node| {
+                ancestors.extend(Some(node).filter(|node| *node != graph.nodes[&first]));
+                true
+            });
             assert_eq!(
                 ancestors.into_iter().map(|node| graph.get_time(node)).collect::<BTreeSet<_>>(),
                 events[first].ancestors

@@ -1,25 +1,23 @@
-//! Explanations and searches.
+//! Explanations.
 
 use axum::body::Body;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, Response};
 use cbb_api::access::Permission;
-use cbb_api::query::{
-    AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, DEFAULT_SEARCH_LIMIT, ExplainRequest, RelationResponse, SearchRequest,
-    SearchResponse,
-};
-use cbb_evidence::{ExportInfo, Selection};
-use cbb_query::{QueryError, Question, Search};
+use cbb_api::query::{AncestorsResponse, DEFAULT_ANCESTOR_LIMIT, ExplainRequest, RelationResponse};
+use cbb_api::window::parse_instant;
+use cbb_evidence::ExportInfo;
+use cbb_query::{AncestorOptions, Horizon, QueryError, Question, Subject};
+use jiff::SignedDuration;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
-use super::query::resolve_selection;
 use super::state::repeat_at_sites;
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
-    OpenApiRouter::new().routes(routes!(explain_events)).routes(routes!(search_events))
+    OpenApiRouter::new().routes(routes!(explain_events))
 }
 
 /// The JSON response to an [`ExplainRequest`].
@@ -31,15 +29,50 @@ enum ExplainResponse {
     Relation(RelationResponse),
 }
 
-/// Returns the question that `request` asks.
-pub fn convert_question(request: &ExplainRequest) -> Result<Question, QueryError> {
-    Question::new(&request.event, request.other_event.as_deref(), request.limit.unwrap_or(DEFAULT_ANCESTOR_LIMIT))
+/// Returns the question that `request` asks. Local times are read in `time_zone`.
+pub fn convert_question(request: &ExplainRequest, time_zone: &str) -> Result<Question, QueryError> {
+    let ExplainRequest { event, other_event, limit, at, since, date, types, no_fold, proof: _ } = request;
+    if let Some(other_event) = other_event {
+        if at.is_some() || since.is_some() || !types.is_empty() {
+            return Err(QueryError::InvalidInput("at, since and types apply to one event, not to two".into()));
+        }
+        return Ok(Question::Relation(event.parse()?, other_event.parse()?));
+    }
+    let parse_time = |parameter, text: &str| {
+        parse_instant(parameter, text, date.as_deref(), time_zone)
+            .map_err(|it| QueryError::InvalidInput(it.to_string()))
+    };
+    let parse_horizon = |text: &str| {
+        // A duration may also be written like a time of day.
+        if text.contains(':') {
+            return parse_time("since", text).map(Horizon::Time);
+        }
+        let duration_ns = text.parse::<SignedDuration>().ok().and_then(|it| i64::try_from(it.as_nanos()).ok());
+        duration_ns.filter(|duration_ns| *duration_ns >= 0).map(Horizon::Before).ok_or_else(|| {
+            QueryError::InvalidInput(format!("since {text:?} is neither a time nor a duration such as 30s, 5min or 2h"))
+        })
+    };
+    let subject = match at {
+        Some(at) => Subject::LastEvent(event.clone(), parse_time("at", at)?),
+        None => Subject::Event(event.parse()?),
+    };
+    let options = AncestorOptions {
+        limit: limit.unwrap_or(DEFAULT_ANCESTOR_LIMIT),
+        since: since.as_deref().map(parse_horizon).transpose()?,
+        types: types.clone(),
+        is_folded: !no_fold,
+    };
+    Question::from_subject(subject, options)
 }
 
-/// Returns the search that `request` asks for within `selection`.
-pub fn convert_search(request: &SearchRequest, selection: Selection) -> Result<Search, QueryError> {
-    let limit = request.limit.unwrap_or(DEFAULT_SEARCH_LIMIT);
-    Search::new(selection, request.text.clone(), &request.fields, request.urgent, limit, request.newest_first)
+/// Returns the time zone of the last site that the robot of `request` was in and that the caller may read.
+fn find_time_zone(state: &AppState, principal: &Principal, request: &ExplainRequest) -> String {
+    let reference = request.event.rsplit_once(':').filter(|_| request.at.is_none());
+    let control_state = state.node.control.get_state();
+    let robot = control_state.robots.get_by_name(reference.map_or(&request.event, |(robot, _)| robot));
+    let history = robot.into_iter().flat_map(|robot| &robot.site_history);
+    let mut sites = history.filter_map(|placement| control_state.sites.get(placement.site));
+    sites.rfind(|site| principal.can_access_site(&site.name)).map_or("UTC".into(), |site| site.time_zone.clone())
 }
 
 /// For one event, lists what led to it. For two, says how they are ordered, with the hash path.
@@ -52,7 +85,7 @@ async fn explain_events(
     Json(request): Json<ExplainRequest>,
 ) -> Result<Response, HttpError> {
     principal.authorize_any_site(Permission::Investigate)?;
-    let question = convert_question(&request)?;
+    let question = convert_question(&request, &find_time_zone(&state, &principal, &request))?;
     let queries = principal.open_queries(&state);
     let outcome = queries.explain(question).await;
     // Only the answer tells at which sites its events were recorded.
@@ -80,21 +113,7 @@ async fn explain_events(
     Ok(super::query::respond_with_bundle(result, log, export))
 }
 
-/// Finds the first or last events of a time range that meet every condition.
-#[utoipa::path(post, path = "/v1/search", tag = "investigation", request_body = SearchRequest, responses((status = 200, body = SearchResponse)))]
-async fn search_events(
-    State(state): State<AppState>,
-    principal: Principal,
-    Json(request): Json<SearchRequest>,
-) -> Result<Response, HttpError> {
-    let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
-    let search = convert_search(&request, selection)?;
-    state.record_audit(&principal, "search", Some(&request.selection.site), &request).await?;
-    let (result, list) = principal.open_queries(&state).search(search).await?;
-    Ok(respond_with_events(result, list))
-}
-
-fn respond_with_events(result: cbb_query::QueryResult, list: cbb_query::EventList) -> Response {
+pub(super) fn respond_with_events(result: cbb_query::QueryResult, list: cbb_query::EventList) -> Response {
     let headers = super::query::describe_result(&result);
     ([(CONTENT_TYPE, "application/json")], headers, Body::from_stream(result.into_event_list(list))).into_response()
 }

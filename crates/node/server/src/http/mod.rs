@@ -27,6 +27,7 @@ mod request_metrics;
 mod robots;
 mod salvage;
 pub(crate) mod scope;
+pub mod search;
 mod server;
 mod sites;
 mod state;
@@ -75,6 +76,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         audit::build_routes(),
         enrollment::build_routes(),
         explain::build_routes(),
+        search::build_routes(),
         findings::build_routes(),
         fleet::build_routes(),
         backup::build_routes(),

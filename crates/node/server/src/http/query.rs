@@ -99,6 +99,10 @@ pub(super) async fn resolve_selection(
     permission: Permission,
     request: &SelectionRequest,
 ) -> Result<Selection, HttpError> {
+    principal.authorize_any_site(permission)?;
+    if request.site.is_empty() {
+        return Err(HttpError::invalid_input("the selection has no site"));
+    }
     principal.authorize_site(permission, &request.site)?;
     let mut control_state = state.node.control.get_state();
     if control_state.sites.get_by_name(&request.site).is_none() {

@@ -45,7 +45,7 @@ fn find_unlinked_row(rows: &[EventRow]) -> Option<usize> {
     })
 }
 
-/// Compares the at most `limit` latest ancestors of the acknowledged event `id` with the truth.
+/// Compares the at most `limit` listed ancestors of the acknowledged event `id` with the truth.
 pub fn audit_ancestors(
     context: AuditContext,
     id: EventId,
@@ -62,8 +62,9 @@ pub fn audit_ancestors(
     } else if let Some(index) = find_unlinked_row(rows) {
         report(Check::WrongOrder, format!("{:?} leads to no later row", get_row_position(&rows[index])));
     }
-    if response.truncated && rows.len() <= limit {
-        report(Check::LostEvent, format!("{} rows are truncated, with limit={limit}", rows.len()));
+    let event_count = rows.len() + response.folded.iter().map(|fold| fold.count as usize).sum::<usize>();
+    if response.truncated && event_count <= limit {
+        report(Check::LostEvent, format!("{event_count} listed and folded events are truncated, with limit={limit}"));
     }
     // The limit applies to the previous event, but not to the cited ones.
     let previous = find_event(context, EventId { sequence: id.sequence.saturating_sub(1), ..id })

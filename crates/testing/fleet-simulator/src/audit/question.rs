@@ -40,7 +40,7 @@ impl Question {
         let format_event = |id: EventId| format!("{}:{}", plan.robots[id.robot_index as usize].name, id.sequence);
         let explain = |event, other_event: Option<EventId>, limit| {
             let (event, other_event) = (format_event(event), other_event.map(format_event));
-            Request::post(EXPLAIN_PATH, &ExplainRequest { event, other_event, limit, proof: false })
+            Request::post(EXPLAIN_PATH, &ExplainRequest { event, other_event, limit, ..ExplainRequest::default() })
         };
         match self {
             Self::Export => Request::post(EXPORT_PATH, &ExportRequest::new(selection)),

@@ -1,0 +1,288 @@
+//! The coordinator's side of a search: has the replicas of each shard scan or count its robots.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use cbb_control_state::{Robot, Shard, Site};
+use cbb_evidence::{Reason, RobotRecord, Selection, SiteScope, Window};
+use cbb_format::{ChainId, NodeId, RobotId, SequenceRange, SequenceSet, StreamClass, StreamKey};
+use futures::{StreamExt, TryStreamExt};
+use parking_lot::Mutex;
+use tokio::time::Instant;
+
+use crate::QueryError;
+use crate::count::{CountField, CountTable};
+use crate::count_service::{CountMatches, CountedStream};
+use crate::filter::EventFilter;
+use crate::revocation::Revocations;
+use crate::scan::{BestMatches, Scan, ScannedRobot, StreamScan};
+use crate::search::{Search, SearchOutput};
+use crate::session::Session;
+
+/// The groups that one search scans at once, for each node that holds some of them.
+const CONCURRENT_GROUPS_PER_NODE: usize = 4;
+
+/// What the scans of a search have found.
+pub(crate) struct ScanOutcome {
+    pub(crate) best: BestMatches,
+    pub(crate) counts: CountTable,
+    /// By robot name: why matches may be missing.
+    pub(crate) reasons: BTreeMap<String, Reason>,
+    pub(crate) is_timed_out: bool,
+    /// One element per group: the scanned part, from 0 to 1.
+    fractions: Vec<f64>,
+}
+
+/// The robots of one shard that were in one site during `window`.
+struct Group<'a> {
+    index: usize,
+    site: &'a Site,
+    shard: &'a Shard,
+    window: Window,
+    filter: EventFilter,
+    robots: BTreeMap<RobotId, Arc<Robot>>,
+}
+
+/// What the groups of one search share.
+struct SiteScan<'a> {
+    session: &'a Session,
+    search: &'a Search,
+    deadline: Instant,
+    outcome: Mutex<ScanOutcome>,
+}
+
+/// What each replica that answered said of its streams.
+type Replies = Vec<(NodeId, Vec<StreamScan>)>;
+
+impl Session {
+    /// Scans every selection of `search`, whose names have been checked, for the best `limit` candidates.
+    pub(crate) async fn scan_sites(
+        &self,
+        search: &Search,
+        limit: usize,
+        deadline: Instant,
+    ) -> Result<ScanOutcome, QueryError> {
+        let mut groups = Vec::new();
+        search.selections.iter().try_for_each(|selection| self.add_groups(search, selection, &mut groups))?;
+        let is_newest_first = matches!(search.output, SearchOutput::Events { is_newest_first: true, .. });
+        let outcome = ScanOutcome {
+            best: BestMatches { matches: Vec::new(), limit, is_newest_first },
+            counts: CountTable::default(),
+            reasons: BTreeMap::new(),
+            is_timed_out: false,
+            fractions: vec![0.0; groups.len()],
+        };
+        let scan = SiteScan { session: self, search, deadline, outcome: outcome.into() };
+        search.progress.send_modify(|_| ());
+        let node_count = BTreeSet::from_iter(groups.iter().flat_map(|group| group.shard.list_nodes())).len();
+        let scans = Vec::from_iter(groups.iter().map(|group| scan.run_group(group)));
+        let scans = futures::stream::iter(scans).buffer_unordered(CONCURRENT_GROUPS_PER_NODE * node_count.max(1));
+        scans.try_collect::<()>().await?;
+        Ok(scan.outcome.into_inner())
+    }
+
+    fn add_groups<'a>(
+        &'a self,
+        search: &Search,
+        selection: &Selection,
+        groups: &mut Vec<Group<'a>>,
+    ) -> Result<(), QueryError> {
+        let site = self.find_permitted_site(&selection.site)?;
+        let filter = search.create_filter(selection, &site.list_zone_maps(selection.from, selection.to));
+        let robots = (self.state.robots.iter_site(site.id)).filter(|robot| {
+            robot.can_have_events_in(site.id, selection.from, selection.to) && selection.accepts_robot(&robot.name)
+        });
+        // A robot that moved is scanned only while it was in the site, so that no other match fills the limit.
+        let (site_scope, mut robots_by_window) = (SiteScope::Sites([site.name.clone()].into()), BTreeMap::new());
+        for robot in robots {
+            let record = RobotRecord::from_placements(&self.state, robot);
+            for Window { from, to } in site_scope.list_windows(&record, selection.window()) {
+                robots_by_window.entry((from, to)).or_insert_with(Vec::new).push((robot.clone(), ()));
+            }
+        }
+        for ((from, to), robots) in robots_by_window {
+            for (shard, robots) in self.group_by_shard(robots) {
+                let robots = robots.into_iter().map(|(robot, ())| (robot.id, robot)).collect();
+                let (index, window, filter) = (groups.len(), Window { from, to }, filter.clone());
+                groups.push(Group { index, site, shard, window, filter, robots });
+            }
+        }
+        Ok(())
+    }
+}
+
+impl SiteScan<'_> {
+    async fn run_group(&self, group: &Group<'_>) -> Result<(), QueryError> {
+        let create = |robot: &Arc<Robot>| ScannedRobot {
+            robot: robot.id,
+            enrolled_at: robot.enrolled_at,
+            revocations: Revocations::new(robot),
+            remainders: Vec::new(),
+        };
+        let mut unfinished: Vec<ScannedRobot> = group.robots.values().map(create).collect();
+        while !unfinished.is_empty() && !self.check_timeout() {
+            let replies = self.scan_robots(group, &unfinished).await?;
+            if let SearchOutput::Counts(fields) = &self.search.output {
+                self.count_matches(group, fields, replies).await?;
+                break;
+            }
+            let (views, mut remaining_robots) = (group_by_robot(&replies), 0.0);
+            unfinished.retain_mut(|robot| {
+                let views = views.get(&robot.robot).map_or(&[][..], Vec::as_slice);
+                robot.remainders = merge_remainders(views);
+                let count_remaining =
+                    |view: &&StreamScan| view.held.intersect(&view.remainder.into_iter().collect()).get_count();
+                let held_count: u64 = views.iter().map(|view| view.held.get_count()).sum();
+                remaining_robots += views.iter().map(count_remaining).sum::<u64>() as f64 / held_count.max(1) as f64;
+                robot.remainders.iter().any(|(_, remainder)| remainder.is_some())
+            });
+            self.report_progress(group, 1.0 - remaining_robots / group.robots.len() as f64);
+        }
+        Ok(())
+    }
+
+    /// Returns whether the deadline has passed, and notes that in the outcome.
+    fn check_timeout(&self) -> bool {
+        let is_timed_out = Instant::now() >= self.deadline;
+        self.outcome.lock().is_timed_out |= is_timed_out;
+        is_timed_out
+    }
+
+    fn report_progress(&self, group: &Group<'_>, fraction: f64) {
+        let fractions = &mut self.outcome.lock().fractions;
+        fractions[group.index] = fraction;
+        let percent = (100.0 * fractions.iter().sum::<f64>() / fractions.len() as f64) as u8;
+        self.search.progress.send_if_modified(|sent| std::mem::replace(sent, percent.max(*sent)) < percent);
+    }
+
+    fn add_reason(&self, group: &Group<'_>, robot: RobotId, reason: Reason) {
+        let robot = &group.robots[&robot];
+        // A robot that was not in service need not have recorded anything.
+        if reason != Reason::NotSealed || robot.was_in_site(group.site.id, group.window.from, group.window.to) {
+            self.outcome.lock().reasons.insert(robot.name.clone(), reason);
+        }
+    }
+
+    /// Runs one round on a quorum, and adds its matches and reasons to the outcome.
+    async fn scan_robots(&self, group: &Group<'_>, robots: &[ScannedRobot]) -> Result<Replies, QueryError> {
+        let request = Scan {
+            window: group.window,
+            clock_error_bound_ns: group.site.clock_error_bound_ns,
+            filter: group.filter.clone(),
+            best: self.outcome.lock().best.clone(),
+            robots: robots.to_vec(),
+        };
+        let (quorum, mut replies) = (self.session.read_quorum(group.shard, request).await?, Vec::new());
+        for (node, (matches, streams)) in quorum.replies {
+            self.outcome.lock().best.add(matches);
+            replies.push((node, streams));
+        }
+        let views = group_by_robot(&replies);
+        for ScannedRobot { robot, .. } in robots {
+            let views = views.get(robot).map_or(&[][..], Vec::as_slice);
+            if let Some(reason) = if quorum.is_quorum { find_reason(views) } else { Some(Reason::ReplicasUnavailable) }
+            {
+                self.add_reason(group, *robot, reason);
+            }
+        }
+        Ok(replies)
+    }
+
+    /// Has each entry that any replica holds counted by exactly one of them.
+    async fn count_matches(
+        &self,
+        group: &Group<'_>,
+        fields: &[CountField],
+        replies: Replies,
+    ) -> Result<(), QueryError> {
+        // By chain, because a salvaged entry can also have arrived with its seal.
+        let mut uncounted: BTreeMap<(RobotId, ChainId), SequenceSet> = BTreeMap::new();
+        let get_key = |stream: &StreamKey| (stream.robot, stream.chain);
+        for view in replies.iter().flat_map(|(_, views)| views) {
+            let sequences = uncounted.entry(get_key(&view.stream)).or_default();
+            view.held.get_ranges().iter().for_each(|range| sequences.insert(*range));
+        }
+        let count_entries = |sets: &BTreeMap<_, SequenceSet>| sets.values().map(SequenceSet::get_count).sum::<u64>();
+        let (entry_count, engine) = (count_entries(&uncounted), &self.session.engine);
+        let classes = [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed];
+        for (class, reply_index) in
+            classes.into_iter().flat_map(|it| std::iter::repeat(it).zip(0..replies.len())).collect::<Vec<_>>()
+        {
+            let (node, views) = &replies[reply_index];
+            loop {
+                let streams = views.iter().filter(|view| view.stream.class == class).map(|view| CountedStream {
+                    stream: view.stream,
+                    enrolled_at: group.robots[&view.stream.robot].enrolled_at,
+                    sequences: view.held.intersect(&uncounted[&get_key(&view.stream)]),
+                });
+                let request = CountMatches {
+                    window: group.window,
+                    clock_error_bound_ns: group.site.clock_error_bound_ns,
+                    filter: group.filter.clone(),
+                    fields: fields.to_vec(),
+                    time_zone: group.site.time_zone.clone(),
+                    streams: streams.filter(|stream| !stream.sequences.is_empty()).collect(),
+                };
+                if request.streams.is_empty() {
+                    break;
+                }
+                if self.check_timeout() {
+                    return Ok(());
+                }
+                let Ok(Ok(counts)) = engine.mesh.call(*node, &request, engine.get_call_timeout(*node)).await else {
+                    break;
+                };
+                for (CountedStream { stream, sequences, .. }, (tally, remainder)) in request.streams.iter().zip(counts)
+                {
+                    let robot = &group.robots[&stream.robot].name;
+                    self.outcome.lock().counts.add_tally(fields, &group.site.name, robot, tally)?;
+                    let counted = sequences.subtract(&remainder);
+                    uncounted.entry(get_key(stream)).and_modify(|sequences| *sequences = sequences.subtract(&counted));
+                }
+                self.report_progress(group, 1.0 - count_entries(&uncounted) as f64 / entry_count as f64);
+            }
+        }
+        for ((robot, _), _) in uncounted.iter().filter(|(_, sequences)| !sequences.is_empty()) {
+            self.add_reason(group, *robot, Reason::ReplicasUnavailable);
+        }
+        self.report_progress(group, 1.0);
+        Ok(())
+    }
+}
+
+fn group_by_robot(replies: &Replies) -> BTreeMap<RobotId, Vec<&StreamScan>> {
+    let mut views: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    replies.iter().flat_map(|(_, streams)| streams).for_each(|it| views.entry(it.stream.robot).or_default().push(it));
+    views
+}
+
+/// Returns why some of a robot's entries in the window may not have been searched.
+fn find_reason(views: &[&StreamScan]) -> Option<Reason> {
+    let sealed = || views.iter().filter(|view| view.stream.class == StreamClass::Sealed);
+    if sealed().any(|view| view.is_forked) {
+        return Some(Reason::Fork);
+    }
+    if views.iter().any(|view| view.has_expiry) {
+        return Some(Reason::Expired);
+    }
+    if sealed().any(|view| !sealed().any(|other| other.stream == view.stream && other.is_unbroken)) {
+        return Some(Reason::BacklogPending);
+    }
+    if views.iter().any(|view| view.has_overflow) {
+        return Some(Reason::Overflow);
+    }
+    (!sealed().any(|view| view.is_sealed_past)).then_some(Reason::NotSealed)
+}
+
+/// Returns, for each stream, a range that contains what any replica has left to scan.
+fn merge_remainders(views: &[&StreamScan]) -> Vec<(StreamKey, Option<SequenceRange>)> {
+    let mut remainders: BTreeMap<StreamKey, Option<SequenceRange>> = BTreeMap::new();
+    for view in views {
+        let merged = remainders.entry(view.stream).or_default();
+        let enclose = |left: SequenceRange, right: SequenceRange| {
+            SequenceRange::new(left.first.min(right.first), left.last.max(right.last))
+        };
+        *merged = merged.iter().copied().chain(view.remainder).reduce(enclose);
+    }
+    remainders.into_iter().collect()
+}
