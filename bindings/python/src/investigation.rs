@@ -5,16 +5,16 @@ use std::path::PathBuf;
 use arrow_array::ffi_stream::FFI_ArrowArrayStream;
 use arrow_array::{RecordBatch, RecordBatchIterator};
 use bytes::Bytes;
-use cbb_api::query::{EXPORT_PATH, ExportRequest};
-use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
-use cbb_evidence::{DecodeOptions, Threads, TrustRoot};
+use cbb_api::query::{ExportRequest, SelectionRequest};
+use cbb_api::{ApiError, Client, ClientConfig, ErrorCode};
+use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot};
 use pyo3::prelude::*;
 use pyo3::types::{PyBytes, PyCapsule};
 use tokio::runtime::Runtime;
 
 use crate::{VerificationError, create_error, create_input_error};
 
-/// The events and the summary of a verified bundle.
+/// The events and the summary of a query or a verified bundle.
 #[pyclass(frozen, module = "cbb._native")]
 pub struct Evaluation {
     batches: Vec<RecordBatch>,
@@ -22,14 +22,17 @@ pub struct Evaluation {
 }
 
 impl Evaluation {
-    fn new(bundle: Bytes, trust_root: &[u8]) -> PyResult<Self> {
+    fn from_bundle(bundle: Bytes, trust_root: &[u8]) -> PyResult<Self> {
         let trust_root = TrustRoot::from_json(trust_root)
             .map_err(|error| create_input_error(format!("invalid trust root: {error}")))?;
         let options = DecodeOptions { keep_payloads: true, ..DecodeOptions::default() };
         let bundle = cbb_evidence::verify_bundle(bundle, &trust_root, options, &Threads);
-        let answer = bundle.map_err(|error| VerificationError::new_err(error.to_string()))?.answer;
+        Self::new(&bundle.map_err(|error| VerificationError::new_err(error.to_string()))?.answer)
+    }
+
+    fn new(answer: &Answer) -> PyResult<Self> {
         Ok(Self {
-            batches: cbb_convert::build_event_batches(&answer, &Threads).map_err(create_error)?,
+            batches: cbb_convert::build_event_batches(answer, &Threads).map_err(create_error)?,
             summary_json: serde_json::to_string(answer.get_summary()).map_err(create_error)?,
         })
     }
@@ -57,7 +60,7 @@ impl Evaluation {
 /// Verifies `bundle` offline against the JSON of a trust root.
 #[pyfunction]
 pub fn verify_bundle(python: Python<'_>, bundle: &[u8], trust_root: &[u8]) -> PyResult<Evaluation> {
-    python.detach(|| Evaluation::new(Bytes::copy_from_slice(bundle), trust_root))
+    python.detach(|| Evaluation::from_bundle(Bytes::copy_from_slice(bundle), trust_root))
 }
 
 /// A client of one cluster.
@@ -74,15 +77,8 @@ fn convert_error(error: ApiError) -> PyErr {
     }
 }
 
-fn create_export_request(selection_json: &str) -> PyResult<Request> {
-    let selection = serde_json::from_str(selection_json).map_err(create_input_error)?;
-    Ok(Request::post(EXPORT_PATH, &ExportRequest::new(selection)))
-}
-
-impl Connection {
-    fn fetch_bytes(&self, request: &Request) -> PyResult<Bytes> {
-        self.runtime.block_on(self.client.fetch_bytes(request)).map_err(convert_error)
-    }
+fn parse_selection(json: &str) -> PyResult<SelectionRequest> {
+    serde_json::from_str(json).map_err(create_input_error)
 }
 
 #[pymethods]
@@ -95,16 +91,16 @@ impl Connection {
     }
 
     fn export_bundle<'py>(&self, python: Python<'py>, selection_json: &str) -> PyResult<Bound<'py, PyBytes>> {
-        let request = create_export_request(selection_json)?;
-        Ok(PyBytes::new(python, &python.detach(|| self.fetch_bytes(&request))?))
+        let request = ExportRequest::new(parse_selection(selection_json)?);
+        let bundle = python.detach(|| self.runtime.block_on(cbb_retrieval::fetch_bundle(&self.client, &request)));
+        Ok(PyBytes::new(python, &bundle.map_err(convert_error)?))
     }
 
-    /// A bundle is several times smaller than the JSON of the same events, and is decoded in parallel.
     fn run_query(&self, python: Python<'_>, selection_json: &str) -> PyResult<Evaluation> {
-        let request = create_export_request(selection_json)?;
+        let selection = parse_selection(selection_json)?;
         python.detach(|| {
-            let bundle = self.fetch_bytes(&request)?;
-            Evaluation::new(bundle, &self.fetch_bytes(&Request::get(cbb_api::robots::TRUST_ROOT_PATH))?)
+            let answer = self.runtime.block_on(cbb_retrieval::fetch_answer(&self.client, selection));
+            Evaluation::new(&answer.map_err(convert_error)?)
         })
     }
 }

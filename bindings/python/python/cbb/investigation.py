@@ -90,7 +90,7 @@ class Client:
         self._connection = _native.Connection(config_path)
 
     def run_query(self, selection: Selection) -> QueryResult:
-        """Return the events of `selection`, verified against the cluster's own trust root."""
+        """Return the events of `selection`, with every hash and robot signature checked."""
         return QueryResult(self._connection.run_query(selection.to_json()))
 
     def export_bundle(self, selection: Selection, output_path: str | os.PathLike[str]) -> None:

@@ -2,8 +2,8 @@
 
 use std::path::PathBuf;
 
-use cbb_api::query::{EXPORT_PATH, ExportRequest, LOG_WARNING_HEADER, ResultCounts};
-use cbb_api::{Request, Response};
+use cbb_api::Response;
+use cbb_api::query::{ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, ResultCounts};
 use cbb_evidence::BUNDLE_MAGIC;
 use indicatif::HumanBytes;
 
@@ -45,11 +45,10 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         redacted_types: arguments.redacted_types,
         redacted_robots: arguments.redacted_robots,
     };
-    let request = Request::post(EXPORT_PATH, &request);
     let client = context.create_client()?;
     let mut destination = Destination::open(Some(&arguments.output))?;
     let progress = destination.start_progress("gathering evidence");
-    let mut response = client.send_request(&request).await?;
+    let mut response = cbb_retrieval::start_export(&client, &request).await?;
     let counts = ResultCounts::from_response(&response)?;
     progress.suspend(|| warn_of_unknown_types(read_unknown_type(&response)));
     if read_unknown_type(&response).is_some() && starts_with(&arguments.output, BUNDLE_MAGIC) {
@@ -66,6 +65,13 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     destination.commit()?;
     progress.finish_and_clear();
     eprintln!("wrote {} ({}): {counts}", arguments.output.display(), HumanBytes(progress.position()));
+    let attested_count = response.headers().get(ATTESTED_CAUSES_HEADER).and_then(|value| value.to_str().ok());
+    if let Some(count) = attested_count.filter(|count| *count != "0") {
+        eprintln!(
+            "{count} citations are of causes that the bundle leaves out, so only the recorder attests them; \
+             export with --all-context to include them"
+        );
+    }
     let is_refused = print_log_warning(&response) || (arguments.require_complete && counts.incomplete_count > 0);
     Ok(if is_refused { ExitStatus::Incomplete } else { ExitStatus::Success })
 }

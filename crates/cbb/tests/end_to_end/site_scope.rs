@@ -1,7 +1,10 @@
 //! What a user of the site `plant` learns of the site `depot`, on every route.
 
-use cbb_api::Method;
-use cbb_evidence::{DecodeOptions, Serial, TrustRoot, verify_bundle};
+use cbb_api::parts::{EXPORT_PLAN_PATH, QUERY_PLAN_PATH};
+use cbb_api::query::ExportRequest;
+use cbb_api::{Client, ClientConfig, Method};
+use cbb_evidence::{Answer, DecodeOptions, Serial, TrustRoot, verify_bundle};
+use cbb_retrieval::{fetch_answer, fetch_bundle};
 use jiff::{SignedDuration, Timestamp};
 use serde_json::{Value, json};
 
@@ -104,7 +107,22 @@ impl TwoSites {
         let trust_root = TrustRoot::from_json(&trust_root).unwrap();
         let robots = cbb_evidence::read_bundle(&bundle, &trust_root, &Serial).unwrap().evidence.robots;
         assert!(robots.iter().all(|robot| robot.findings.is_empty()), "{robots:?}");
-        let answer = verify_bundle(bundle, &trust_root, DecodeOptions::default(), &Serial).unwrap().answer;
+        Self::describe_answer(&verify_bundle(bundle, &trust_root, DecodeOptions::default(), &Serial).unwrap().answer)
+    }
+
+    /// Returns everything that the user's client makes of the plan at `path`.
+    async fn describe_plan(&self, path: &str, body: &Value) -> String {
+        let client = Client::new(&ClientConfig::load(&self.cluster.get_path("local.toml")).unwrap()).unwrap();
+        let selection = serde_json::from_value(body["selection"].clone()).unwrap();
+        match path {
+            EXPORT_PLAN_PATH => {
+                self.describe_bundle(fetch_bundle(&client, &ExportRequest::new(selection)).await.unwrap())
+            }
+            _ => Self::describe_answer(&fetch_answer(&client, selection).await.unwrap()),
+        }
+    }
+
+    fn describe_answer(answer: &Answer) -> String {
         let (mut text, mut payloads) = (String::new(), answer.payload_reader());
         for event in answer.loaded_events() {
             text += &String::from_utf8_lossy(payloads.read(&event).unwrap().unwrap_or_default());
@@ -166,6 +184,9 @@ async fn no_route_discloses_another_site() {
                 is_understood |= status != 400;
                 let text = match (path.as_str(), status) {
                     ("/v1/export", 200) => sites.describe_bundle(bytes),
+                    (EXPORT_PLAN_PATH | QUERY_PLAN_PATH, 200) if body["format"].is_null() => {
+                        sites.describe_plan(path, &body).await
+                    }
                     // The archive continues with the bundle of `/v1/export`.
                     ("/v1/report", 200) => String::from_utf8_lossy(&bytes).split_once("</html>").unwrap().0.to_owned(),
                     // The entry of a move names both sites.

@@ -53,10 +53,10 @@ impl<'a> Event<'a> {
         self.id
     }
 
-    /// The mean uncompressed size of the entries of this entry's segment, for sizing buffers.
+    /// About how many bytes the entry has uncompressed, for sizing buffers and dividing files.
     #[inline]
     pub fn estimate_length(&self) -> usize {
-        self.segment.segment.get_uncompressed_length() / self.segment.decoded.get_entry_count()
+        self.segment.decoded.estimate_entry_length(self.row)
     }
 
     /// The robot's name.

@@ -125,6 +125,12 @@ impl Answer {
         Ok(())
     }
 
+    /// Makes the sections hold whole segments, from which a client computes the same times as this
+    /// answer has. It does not apply to what a [`SiteScope`](crate::SiteScope) has reduced.
+    pub fn keep_whole_segments(&self) {
+        self.excerpted_robots.get_or_init(|| self.robots.iter().map(DecodedRobot::has_excerpts).collect());
+    }
+
     /// Returns, for each robot, whether a bundle holds its context entries as excerpts.
     pub(crate) fn choose_excerpted_robots(&self) -> Vec<bool> {
         let is_eligible = |robot: &DecodedRobot| robot.can_be_excerpted(&self.header);

@@ -1,6 +1,6 @@
 //! Decides which loaded entries an answer lists, as results or as context.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_format::system::is_system_type;
 use cbb_format::{Entry, Token};
@@ -111,7 +111,12 @@ impl Listings {
 
     /// Returns the number of citations within the context depth whose target is among `omitted`.
     pub fn count_omitted_targets(&self, omitted: &OmittedTargets) -> usize {
+        let chains = BTreeMap::from_iter(omitted.iter().map(|(chain, it)| (CitedEntry::get_chain_prefix(chain), it)));
+        let is_omitted = |cited: &CitedEntry| {
+            chains.get(&cited.chain_prefix).is_some_and(|sequences| sequences.binary_search(&cited.sequence).is_ok())
+        };
         self.missing_targets.iter().filter(|(token, _)| omitted.contains(token)).count()
+            + self.outlined.missing.iter().filter(|(cited, _)| is_omitted(cited)).count()
     }
 
     #[inline]

@@ -231,7 +231,7 @@ impl QueryEngine {
 
 /// The only source of answers. Each has no more than its [`SiteScope`] permits, in every encoding.
 #[derive(Clone)]
-pub struct ScopedEngine(pub(crate) Arc<Engine>, Arc<SiteScope>);
+pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>);
 
 impl ScopedEngine {
     /// Answers `selection`. Dropping the future or the result cancels the work.

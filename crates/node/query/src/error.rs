@@ -12,6 +12,9 @@ pub enum QueryError {
     /// The answer would disclose what a robot recorded at another site than the caller's.
     #[error("the answer involves an event outside the caller's sites")]
     OutsideScope,
+    /// A ticket or a section's receipt is not valid for this caller now.
+    #[error("{0}")]
+    InvalidTicket(&'static str),
     /// The result does not fit the node's memory limit for queries.
     #[error(
         "the result needs at least {} MiB of memory, and the limit is {} MiB: \

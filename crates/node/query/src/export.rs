@@ -44,21 +44,23 @@ pub struct BundleSources {
     /// Whether the cause of `warning` can be that this node is cut off from the log.
     pub is_degraded: bool,
     /// Whether the cause of `warning` can be a change of the registry or the log during the export.
-    is_retryable: bool,
+    pub(crate) is_retryable: bool,
 }
 
 impl ScopedEngine {
     /// Answers `selection` for a bundle.
     ///
     /// Without witnesses, the bundle has proofs of what is logged already, and nothing waits.
+    /// `has_parts` says that the client will fetch the sections from the replicas.
     pub async fn run_export(
         &self,
         selection: Selection,
+        has_parts: bool,
         log: &Transparency,
     ) -> Result<(QueryResult, BundleSources), QueryError> {
         let selection = &selection;
         let export = self.retry_export(log, |session, log| async move {
-            (export_selection(&session, selection, &log).await, session)
+            (export_selection(&session, selection, has_parts, &log).await, session)
         });
         // In the archive, each step through the log is a request, so they start beside the gathering.
         let prefetch = async {
@@ -130,6 +132,7 @@ impl ScopedEngine {
 async fn export_selection(
     session: &Session,
     selection: &Selection,
+    has_parts: bool,
     log: &ProofSource,
 ) -> Result<(Answer, BundleSources), QueryError> {
     let entry_bytes = if selection.include_all_context { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
@@ -141,8 +144,8 @@ async fn export_selection(
     let early_proofs = EarlyProofs::request(&loader, &plans, log).await;
     early_proofs.align_plans(&mut plans);
     if entry_count > MAX_ENTRIES_FOR_DEEPER_CONTEXT && !selection.include_all_context {
-        loader.outlining =
-            Some(Outlining { leaves: group_leaves(session, &early_proofs.proofs), ..Outlining::default() });
+        let leaves = group_leaves(session, &early_proofs.proofs);
+        loader.outlining = Some(Outlining { leaves, is_spread: has_parts, ..Outlining::default() });
     }
     session.timer.end_phase("proofs");
     let loader = session.load_evidence(loader, plans).await?;

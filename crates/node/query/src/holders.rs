@@ -20,7 +20,7 @@ const HEDGE_DELAY: Duration = Duration::from_millis(200);
 
 /// Sends the large requests of one query.
 pub(crate) struct HolderClient {
-    engine: Arc<Engine>,
+    pub(crate) engine: Arc<Engine>,
     /// When each node last served one.
     reply_times: Mutex<BTreeMap<NodeId, Instant>>,
 }

@@ -6,12 +6,13 @@ use std::collections::BTreeMap;
 
 use bytes::Bytes;
 use cbb_evidence::{DecodedRobot, EvidenceHeader, Outline, Selection};
-use cbb_format::{NodeId, RobotId, StreamClass};
+use cbb_format::{ChainRange, NodeId, RobotId, StreamClass, StreamKey};
 use cbb_merkle::RangeLeaf;
 use futures::{StreamExt, TryStreamExt};
 
 use crate::QueryError;
 use crate::loader::{Loader, estimate_plan_memory};
+use crate::messages::ContainsEntries;
 use crate::outline_service::OutlineRobot;
 use crate::plan::RobotPlan;
 use crate::revocation::Revocations;
@@ -28,6 +29,8 @@ pub(crate) struct Outlining {
     /// The log leaves that each robot's outline is fitted to.
     pub(crate) leaves: BTreeMap<RobotId, Vec<RangeLeaf>>,
     pub(crate) sources: BTreeMap<RobotId, OutlineSource>,
+    /// Whether the robots are divided among all replicas. Otherwise this node is preferred, since it sends every byte.
+    pub(crate) is_spread: bool,
 }
 
 /// Where an outlined robot's entries are.
@@ -98,11 +101,40 @@ impl Loader<'_> {
         let header_json = &Bytes::from(serde_json::to_vec(&header).expect("a header has only string keys"));
         let concurrency =
             (self.session.engine.options.memory_bytes / 3 / largest_bytes.max(1)).clamp(1, MAX_CONCURRENT_OUTLINES);
-        let requests = futures::stream::iter(plans).map(|plan| self.request_outline(plan, header_json.clone()));
+        let mut loads = BTreeMap::new();
+        let requests = futures::stream::iter(plans).map(move |plan| {
+            let replica = self.assign_replica(&plan, &mut loads);
+            self.request_outline(plan, replica, header_json.clone())
+        });
         requests.buffer_unordered(concurrency as usize).try_collect().await
     }
 
-    async fn request_outline(&self, plan: RobotPlan, header_json: Bytes) -> Result<OutlineOutcome, QueryError> {
+    /// Adds `plan` to the live replica that has the fewest entries in `loads`, if robots are spread.
+    fn assign_replica(&self, plan: &RobotPlan, loads: &mut BTreeMap<NodeId, u64>) -> Option<NodeId> {
+        let session = self.session;
+        self.outlining.as_ref().filter(|outlining| outlining.is_spread)?;
+        let shard = session.state.shards.get(plan.robot.shard).filter(|shard| shard.previous.is_empty())?;
+        let live_nodes = shard.replicas.into_iter().filter(|&node| session.engine.control.is_node_live(node));
+        let node = live_nodes.min_by_key(|node| loads.get(node).copied())?;
+        *loads.entry(node).or_default() += plan.count_entries();
+        Some(node)
+    }
+
+    /// Returns whether one of `holders` has the entries of `outline`. A replica that the survey did not
+    /// ask can have another branch.
+    async fn is_held_by(&self, holders: &[NodeId], stream: StreamKey, outline: &Outline) -> bool {
+        let pages = Vec::from_iter(outline.iter_page_ranges());
+        let ends = pages.chunk_by(ChainRange::is_continued_by).filter_map(<[_]>::last);
+        let request = ContainsEntries(ends.map(|page| (stream, page.sequences.last, page.last_hash)).collect());
+        self.session.call_any_node(holders, &request).await.is_some_and(|flags| !flags.contains(&false))
+    }
+
+    async fn request_outline(
+        &self,
+        plan: RobotPlan,
+        replica: Option<NodeId>,
+        header_json: Bytes,
+    ) -> Result<OutlineOutcome, QueryError> {
         let (session, stream) = (self.session, plan.portions[0].0);
         let portions = || plan.portions.iter().map(|(_, portion)| portion);
         let mut holders = plan.portions[0].1.holders.clone();
@@ -122,14 +154,23 @@ impl Loader<'_> {
             leaves: leaves.cloned().unwrap_or_default(),
             required_bytes: estimate_evaluation_bytes(&plan),
         };
-        let mut nodes = session.holders.rank_holders(&stream, &holders);
+        let holders = session.holders.rank_holders(&stream, &holders);
+        let others = holders.iter().copied().filter(|&node| Some(node) != replica);
+        let mut nodes = Vec::from_iter(replica.into_iter().chain(others));
         let accept = |outline: Option<Outline>, _| std::future::ready(Ok(outline));
-        let Some(outline) = session.holders.call(&mut nodes, &request, accept).await.flatten() else {
+        let mut outline = session.holders.call(&mut nodes, &request, accept).await.flatten();
+        if let Some(unconfirmed) = outline.as_ref().filter(|_| !holders.contains(&nodes[0]))
+            && !self.is_held_by(&holders, stream, unconfirmed).await
+        {
+            nodes = holders;
+            outline = session.holders.call(&mut nodes, &request, accept).await.flatten();
+        }
+        let Some(outline) = outline else {
             return Ok(OutlineOutcome::Declined(plan));
         };
         session.reservation.consume((outline.estimate_memory() + request.leaves.len() * LEAF_BYTES) as u64).await?;
         let replicas = session.state.shards.get(plan.robot.shard).into_iter().flat_map(|shard| shard.list_nodes());
-        nodes.extend(replicas.filter(|node| !holders.contains(node)));
+        nodes.extend(Vec::from_iter(replicas.filter(|node| !nodes.contains(node))));
         let robot = DecodedRobot::from_outline(&self.header, evidence, outline)?;
         Ok(OutlineOutcome::Outlined(OutlineSource { plan, nodes }, Box::new(robot)))
     }

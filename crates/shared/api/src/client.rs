@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use reqwest::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, Url};
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
@@ -45,13 +45,14 @@ pub struct Request {
     path: String,
     query: Vec<(String, String)>,
     body: Option<(&'static str, Bytes)>,
+    accepted_encoding: Option<&'static str>,
 }
 
 impl Request {
     /// Creates a request without a body. `path` starts with `/v1/` and holds no
     /// user input; that goes in query parameters or the body.
     pub fn new(method: Method, path: impl Into<String>) -> Self {
-        Self { method, path: path.into(), query: Vec::new(), body: None }
+        Self { method, path: path.into(), query: Vec::new(), body: None, accepted_encoding: None }
     }
 
     /// Creates a `GET` request.
@@ -69,6 +70,11 @@ impl Request {
     pub fn with_body(mut self, content_type: &'static str, body: Bytes) -> Self {
         self.body = Some((content_type, body));
         self
+    }
+
+    /// Permits a response with this content coding, which the caller decodes.
+    pub fn with_accepted_encoding(self, coding: &'static str) -> Self {
+        Self { accepted_encoding: Some(coding), ..self }
     }
 
     /// Adds a query parameter if `value` is present.
@@ -169,6 +175,30 @@ impl Client {
         }
     }
 
+    /// Returns a client that tries the nodes at `urls` first, and then the configured ones.
+    ///
+    /// The node that listed `urls` advertises `own_url`. Unless that is configured, this client reaches the
+    /// cluster through a proxy or a translated address, and tries only those of `urls` that are configured.
+    pub fn with_leading_endpoints(&self, urls: &[String], own_url: &str) -> Self {
+        let is_configured = |url: &Url| self.endpoints.iter().any(|endpoint| *endpoint.base_url == *url);
+        let is_direct = parse_endpoint(own_url).is_ok_and(|url| is_configured(&url));
+        let urls = urls.iter().filter_map(|url| parse_endpoint(url).ok()).filter(|url| is_direct || is_configured(url));
+        let mut endpoints =
+            Vec::from_iter(urls.map(|url| Endpoint { base_url: url.into(), http: self.endpoints[0].http.clone() }));
+        let first_index = self.preferred_index.load(Ordering::Relaxed) % self.endpoints.len();
+        for endpoint in self.endpoints[first_index..].iter().chain(&self.endpoints[..first_index]) {
+            if endpoints.iter().all(|other| other.base_url != endpoint.base_url) {
+                endpoints.push(endpoint.clone());
+            }
+        }
+        Self { endpoints: endpoints.into(), preferred_index: Arc::default(), ..self.clone() }
+    }
+
+    /// Makes the next request start at the node after the one that last answered.
+    pub fn skip_endpoint(&self) {
+        self.preferred_index.fetch_add(1, Ordering::Relaxed);
+    }
+
     /// Sends `GET path` and parses the JSON response.
     pub async fn get_json<T: DeserializeOwned>(&self, path: &str) -> Result<T, ApiError> {
         self.fetch_json(&Request::get(path)).await
@@ -188,13 +218,19 @@ impl Client {
 
     /// Returns the whole response body. If it is interrupted, repeats the request on another node.
     pub async fn fetch_bytes(&self, request: &Request) -> Result<Bytes, ApiError> {
+        self.retry_if_interrupted(|| async { self.send_request(request).await?.read_to_end().await }).await
+    }
+
+    /// Repeats `fetch`, starting at another node, while its response is interrupted.
+    pub async fn retry_if_interrupted<T, F>(&self, fetch: impl Fn() -> F) -> Result<T, ApiError>
+    where
+        F: Future<Output = Result<T, ApiError>>,
+    {
         let mut remaining_attempts = self.endpoints.len();
         loop {
             remaining_attempts -= 1;
-            match self.send_request(request).await?.read_to_end().await {
-                Err(ApiError::Interrupted { .. }) if remaining_attempts > 0 => {
-                    self.preferred_index.fetch_add(1, Ordering::Relaxed);
-                }
+            match fetch().await {
+                Err(ApiError::Interrupted { .. }) if remaining_attempts > 0 => self.skip_endpoint(),
                 result => return result,
             }
         }
@@ -273,6 +309,9 @@ impl Client {
             endpoint.http.request(request.method.clone(), endpoint.build_url(&request.path)).query(&request.query);
         if let Some(authorization) = &self.authorization {
             builder = builder.header(AUTHORIZATION, authorization);
+        }
+        if let Some(coding) = request.accepted_encoding {
+            builder = builder.header(ACCEPT_ENCODING, coding);
         }
         if let Some((content_type, body)) = &request.body {
             builder = builder.header(CONTENT_TYPE, *content_type).body(body.clone());

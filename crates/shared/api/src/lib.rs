@@ -17,6 +17,7 @@ mod jobs;
 pub mod log;
 pub mod nodes;
 pub mod operations;
+pub mod parts;
 pub mod query;
 pub mod robots;
 pub mod salvage;

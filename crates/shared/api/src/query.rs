@@ -63,6 +63,9 @@ impl std::fmt::Display for ResultCounts {
 /// Response header of a query or an export: the first requested type that no stored event has, in base64.
 pub const UNKNOWN_TYPE_HEADER: &str = "cbb-unknown-type";
 
+/// Response header of a bundle: the number of resolved citations whose target it leaves out.
+pub const ATTESTED_CAUSES_HEADER: &str = "cbb-attested-cause-count";
+
 /// Response header of a bundle that will not verify with the present trust root: the reason.
 pub const LOG_WARNING_HEADER: &str = "cbb-log-warning";
 

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::stream::{self, Stream, StreamExt, TryStreamExt};
 use reqwest::header::HeaderMap;
 use tokio::sync::mpsc;
 use tokio::task::JoinSet;
@@ -20,7 +21,9 @@ pub struct Response {
     headers: HeaderMap,
     endpoint: Endpoint,
     /// An empty chunk ends the body.
-    chunks: mpsc::Receiver<reqwest::Result<Bytes>>,
+    chunks: mpsc::Receiver<Result<Bytes, ApiError>>,
+    /// A health check slower than this interrupts the body. `None` if the body has its own checks.
+    health_timeout: Option<Duration>,
     _receiving_task: JoinSet<()>,
 }
 
@@ -42,11 +45,56 @@ async fn receive_chunk(response: &mut reqwest::Response) -> reqwest::Result<Byte
 impl Response {
     /// Starts receiving the body in a task, which the runtime keeps on the connection's thread. A
     /// reader on another thread would cost two wake-ups per 16 KiB, which limits it to 300 MB/s.
-    pub(crate) fn new(mut response: reqwest::Response, endpoint: Endpoint) -> Self {
-        let (headers, (sender, chunks)) = (response.headers().clone(), mpsc::channel(2));
-        let mut task = JoinSet::new();
-        task.spawn(async move { while sender.send(receive_chunk(&mut response).await).await.is_ok() {} });
-        Self { headers, endpoint, chunks, _receiving_task: task }
+    pub(crate) fn new(response: reqwest::Response, endpoint: Endpoint) -> Self {
+        let (headers, base_url) = (response.headers().clone(), endpoint.base_url.clone());
+        let body = stream::try_unfold(response, |mut response| async move {
+            let chunk = receive_chunk(&mut response).await?;
+            Ok((!chunk.is_empty()).then_some((chunk, response)))
+        });
+        let interrupt = move |error: reqwest::Error| ApiError::Interrupted {
+            endpoint: base_url.to_string(),
+            cause: describe_root_cause(&error),
+        };
+        Self::start(headers, endpoint, body.map_err(interrupt)).with_health_timeout(UNRESPONSIVE_TIMEOUT)
+    }
+
+    fn start(
+        headers: HeaderMap,
+        endpoint: Endpoint,
+        body: impl Stream<Item = Result<Bytes, ApiError>> + Send + 'static,
+    ) -> Self {
+        let ((sender, chunks), mut task) = (mpsc::channel(2), JoinSet::new());
+        task.spawn(async move {
+            let body = body.try_filter(|chunk| std::future::ready(!chunk.is_empty()));
+            let mut body = std::pin::pin!(body.chain(stream::repeat_with(|| Ok(Bytes::new()))));
+            while let Some(chunk) = body.next().await {
+                let is_error = chunk.is_err();
+                if sender.send(chunk).await.is_err() || is_error {
+                    return;
+                }
+            }
+        });
+        Self { headers, endpoint, chunks, health_timeout: None, _receiving_task: task }
+    }
+
+    /// Returns a response with the same headers, and the body that `convert` makes of this one.
+    pub fn map_body<S>(self, convert: impl FnOnce(Self) -> S) -> Self
+    where
+        S: Stream<Item = Result<Bytes, ApiError>> + Send + 'static,
+    {
+        Self::start(self.headers.clone(), self.endpoint.clone(), convert(self))
+    }
+
+    /// Interrupts a stalled body as soon as a health check of its node takes longer than `timeout`.
+    pub fn with_health_timeout(self, timeout: Duration) -> Self {
+        Self { health_timeout: Some(timeout), ..self }
+    }
+
+    /// Returns the rest of the body.
+    pub fn into_stream(self) -> impl Stream<Item = Result<Bytes, ApiError>> + Send + 'static {
+        stream::try_unfold(self, |mut response| async move {
+            Ok(response.read_chunk().await?.map(|chunk| (chunk, response)))
+        })
     }
 
     /// Returns the response headers.
@@ -64,14 +112,15 @@ impl Response {
     /// A slow node is awaited for as long as it answers health checks. A
     /// truncated body is an error, never a normal end.
     pub async fn read_chunk(&mut self) -> Result<Option<Bytes>, ApiError> {
+        let timeout = self.health_timeout.unwrap_or_default();
         let cause = tokio::select! {
             biased;
-            Some(chunk) = self.chunks.recv() => match chunk {
-                Ok(chunk) => return Ok(Some(chunk).filter(|chunk| !chunk.is_empty())),
-                Err(error) => describe_root_cause(&error),
+            chunk = self.chunks.recv() => match chunk {
+                Some(chunk) => return Ok(Some(chunk?).filter(|chunk| !chunk.is_empty())),
+                None => "its reader has failed".to_owned(),
             },
-            () = self.endpoint.wait_until_unresponsive(UNRESPONSIVE_TIMEOUT) => {
-                format!("no answer to a health check within {UNRESPONSIVE_TIMEOUT:?}")
+            () = self.endpoint.wait_until_unresponsive(timeout), if self.health_timeout.is_some() => {
+                format!("no answer to a health check within {timeout:?}")
             }
         };
         Err(ApiError::Interrupted { endpoint: self.endpoint().to_owned(), cause })

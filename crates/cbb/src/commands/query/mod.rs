@@ -8,8 +8,8 @@ use std::pin::pin;
 
 use anyhow::Context as _;
 use bytes::Bytes;
-use cbb_api::Request;
-use cbb_api::query::{QUERY_PATH, QueryFormat, QueryRequest, ResultCounts, ResultSummary};
+use cbb_api::query::{QueryFormat, ResultCounts, ResultSummary};
+use cbb_retrieval::QueryReply;
 use futures::stream::BoxStream;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 
@@ -94,15 +94,22 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     }
     let progress = destination.start_progress("gathering evidence");
     let format = arguments.format.get_encoding();
-    let EncodedResult { counts, mut chunks } = match arguments.bundle.open_answer()? {
-        Some(answer) => {
-            let answer = offline::select_answer(answer, &arguments.selection)?;
-            warn_of_unknown_types(answer.get_summary().unknown_types.clone());
-            offline::encode_answer(answer, format)
-        }
+    let reply = match arguments.bundle.open_answer()? {
+        Some(answer) => QueryReply::Evaluated(offline::select_answer(answer, &arguments.selection)?.into()),
         None => {
             let selection = arguments.selection.to_request()?;
-            fetch_result(context, QueryRequest { selection, format, summary_line: true }).await?
+            cbb_retrieval::start_query(&context.create_client()?, selection, format).await?
+        }
+    };
+    let EncodedResult { counts, mut chunks } = match reply {
+        QueryReply::Evaluated(answer) => {
+            warn_of_unknown_types(answer.get_summary().unknown_types.clone());
+            offline::encode_answer(*answer, format)
+        }
+        QueryReply::Rendered(response) => {
+            warn_of_unknown_types(read_unknown_type(&response));
+            let counts = ResultCounts::from_response(&response)?;
+            EncodedResult { counts, chunks: response.into_stream().err_into().boxed() }
         }
     };
     let has_line_per_event = matches!(format, QueryFormat::Json | QueryFormat::Jsonl);
@@ -139,16 +146,6 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
 }
 
 type Chunks<'a> = BoxStream<'a, anyhow::Result<Bytes>>;
-
-async fn fetch_result(context: &Context, request: QueryRequest) -> anyhow::Result<EncodedResult> {
-    let response = context.create_client()?.send_request(&Request::post(QUERY_PATH, &request)).await?;
-    let counts = ResultCounts::from_response(&response)?;
-    warn_of_unknown_types(read_unknown_type(&response));
-    let chunks = stream::try_unfold(response, |mut response| async move {
-        Ok(response.read_chunk().await?.map(|chunk| (chunk, response)))
-    });
-    Ok(EncodedResult { counts, chunks: chunks.boxed() })
-}
 
 async fn copy_chunks(mut chunks: Chunks<'_>, destination: &mut Destination) -> anyhow::Result<()> {
     while let Some(chunk) = chunks.try_next().await? {

@@ -57,8 +57,5 @@ async fn forward_request(
     };
     let headers = response.headers().iter().filter(|(name, _)| is_forwarded(name));
     let headers: HeaderMap = headers.map(|(name, value)| (name.clone(), value.clone())).collect();
-    let chunks = futures::stream::try_unfold(response, |mut response| async move {
-        Ok::<_, ApiError>(response.read_chunk().await?.map(|chunk| (chunk, response)))
-    });
-    Ok((headers, Body::from_stream(chunks)).into_response())
+    Ok((headers, Body::from_stream(response.into_stream())).into_response())
 }

@@ -5,6 +5,7 @@ mod diff;
 mod explain;
 mod limits;
 mod location;
+mod parts;
 mod query;
 mod replicas;
 mod search;

@@ -85,8 +85,11 @@ pub(super) fn pop_body(sections: &mut Vec<Bytes>, kind: SectionKind) -> Result<B
     get_body(&sections.pop().ok_or(FormatError::Truncated { field: "the file" })?, kind)
 }
 
-/// Returns the body of a `section` from [`split_sections`], which must be of the given `kind`.
+/// Returns the body of a `section`, which must be of the given `kind`.
 pub(super) fn get_body(section: &Bytes, kind: SectionKind) -> Result<Bytes, FormatError> {
+    if section.len() < SECTION_PREFIX_BYTES {
+        return Err(FormatError::Truncated { field: "a section" });
+    }
     if section[0] != kind as u8 {
         return Err(FormatError::malformed(
             "the file",

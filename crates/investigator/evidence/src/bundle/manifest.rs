@@ -121,7 +121,8 @@ pub struct Manifest {
 }
 
 impl Manifest {
-    pub(super) fn sign(&self, key: &SigningKey) -> Section {
+    /// Returns the last section of a bundle.
+    pub fn sign(&self, key: &SigningKey) -> Section {
         let json = serde_json::to_vec(self).expect("a manifest has only string keys");
         Section::new(SectionKind::Manifest, json.len() + 96, |output| {
             output.put_slice(&key.get_public_key().0);

@@ -10,6 +10,7 @@ mod rebatch;
 mod report;
 mod robot_section;
 mod roster;
+mod section_evaluator;
 mod verifier;
 mod version;
 mod writer;
@@ -23,9 +24,10 @@ pub use page_section::PageSection;
 pub(crate) use rebatch::list_boot_starts;
 pub use report::{Report, Statement};
 pub use roster::{LoggedMap, Roster, RosterStatus};
+pub use section_evaluator::{DecodedSection, SectionEvaluator};
 pub use verifier::{BundleContents, VerifiedBundle, read_bundle, verify_bundle};
 pub use version::BundleVersion;
 pub use writer::{
-    BundleWriter, encode_proofs_section, encode_registry_section, encode_robot_section, write_bundle,
-    write_unchecked_bundle,
+    BundleWriter, encode_proofs_section, encode_query_registry_section, encode_registry_section, encode_robot_section,
+    write_bundle, write_unchecked_bundle,
 };

@@ -3,12 +3,13 @@
 use base64::Engine;
 use base64::engine::general_purpose::STANDARD;
 use bytes::{BufMut, Bytes};
+use cbb_causality::IndexedAbsence;
 use cbb_format::codec::{Reader, WriteExt};
 use cbb_format::limits::{MAX_SEGMENT_BYTES, MAX_SEGMENT_ENTRIES};
 use cbb_format::{FormatError, Seal, StreamClass};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Deserializer, Serialize};
 
-use super::container::{Section, SectionKind, read_compressed, write_compressed};
+use super::container::{Section, SectionKind, get_body, read_compressed, write_compressed};
 use super::log_junction::get_class_code;
 use crate::{Evidence, EvidenceHeader, EvidenceSegment, FindingRecord, Interval, Receipt, RobotEvidence, RobotRecord};
 
@@ -17,6 +18,8 @@ const EXCERPTS_FIELD: &str = "an excerpts section";
 const REGISTRY_FIELD: &str = "the registry section";
 /// The classes, in the order of their codes.
 const CLASSES: [StreamClass; 3] = [StreamClass::Sealed, StreamClass::AfterRevocation, StreamClass::Unsealed];
+
+type RobotSegments = (usize, Vec<EvidenceSegment>);
 
 /// Encodes the `segments` of the robot at `robot_index` in the registry section.
 pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) -> Section {
@@ -40,10 +43,17 @@ pub(super) fn encode_segments(robot_index: usize, segments: &[EvidenceSegment]) 
     })
 }
 
-/// Adds the segments in the `body` of a segments section to their robot.
-pub(super) fn decode_segments(body: &Bytes, robots: &mut [RobotEvidence]) -> Result<(), FormatError> {
+/// Returns the index of the robot of a `section` of segments or excerpts, and those.
+pub(super) fn decode_robot_section(section: &Bytes, robot_count: usize) -> Result<RobotSegments, FormatError> {
+    match get_body(section, SectionKind::Excerpts) {
+        Ok(body) => decode_excerpts(&body, robot_count),
+        Err(_) => decode_segments(&get_body(section, SectionKind::Segments)?, robot_count),
+    }
+}
+
+fn decode_segments(body: &Bytes, robot_count: usize) -> Result<RobotSegments, FormatError> {
     let mut reader = Reader::new(SEGMENTS_FIELD, body);
-    let robot = read_robot(&mut reader, robots)?;
+    let (robot_index, mut segments) = (read_robot_index(&mut reader, robot_count)?, Vec::new());
     while !reader.get_remaining().is_empty() {
         let code = reader.read_u8()?;
         let class = *CLASSES
@@ -59,16 +69,9 @@ pub(super) fn decode_segments(body: &Bytes, robots: &mut [RobotEvidence]) -> Res
         }
         let length = reader.read_count("segment length in bytes", MAX_SEGMENT_BYTES)?;
         let bytes = body.slice_ref(reader.read_bytes(length)?);
-        robot.segments.push(EvidenceSegment {
-            bytes,
-            received_at,
-            earlier_receipts,
-            class,
-            is_saved,
-            attested_time: None,
-        });
+        segments.push(EvidenceSegment { bytes, received_at, earlier_receipts, class, is_saved, attested_time: None });
     }
-    Ok(())
+    Ok((robot_index, segments))
 }
 
 /// Encodes the `excerpts` of the robot at `robot_index`. They are too small to compress singly.
@@ -86,30 +89,22 @@ pub(super) fn encode_excerpts(robot_index: usize, excerpts: &[EvidenceSegment]) 
     Section::new(SectionKind::Excerpts, 0, |output| write_compressed(&content, output))
 }
 
-/// Adds the excerpts in the `body` of an excerpts section to their robot.
-pub(super) fn decode_excerpts(body: &[u8], robots: &mut [RobotEvidence]) -> Result<(), FormatError> {
+fn decode_excerpts(body: &[u8], robot_count: usize) -> Result<RobotSegments, FormatError> {
     let content = Bytes::from(read_compressed(EXCERPTS_FIELD, body)?);
     let mut reader = Reader::new(EXCERPTS_FIELD, &content);
-    let robot = read_robot(&mut reader, robots)?;
+    let (robot_index, mut segments) = (read_robot_index(&mut reader, robot_count)?, Vec::new());
     while !reader.get_remaining().is_empty() {
         let (is_saved, earliest) = (reader.read_bool()?, reader.read_i64()?);
         let time = Interval::new(earliest, earliest.wrapping_add(reader.read_zigzag()?));
         let length = reader.read_count("excerpt length in bytes", MAX_SEGMENT_BYTES)?;
-        robot.segments.push(EvidenceSegment::new_excerpt(
-            content.slice_ref(reader.read_bytes(length)?),
-            time,
-            is_saved,
-        ));
+        segments.push(EvidenceSegment::new_excerpt(content.slice_ref(reader.read_bytes(length)?), time, is_saved));
     }
-    Ok(())
+    Ok((robot_index, segments))
 }
 
-fn read_robot<'a>(
-    reader: &mut Reader<'_>,
-    robots: &'a mut [RobotEvidence],
-) -> Result<&'a mut RobotEvidence, FormatError> {
+fn read_robot_index(reader: &mut Reader<'_>, robot_count: usize) -> Result<usize, FormatError> {
     let robot_index = reader.read_varint()?;
-    let robot = usize::try_from(robot_index).ok().and_then(|index| robots.get_mut(index));
+    let robot = usize::try_from(robot_index).ok().filter(|&index| index < robot_count);
     robot.ok_or_else(|| FormatError::malformed("a section", format!("robot_index={robot_index} is out of range")))
 }
 
@@ -130,6 +125,13 @@ struct RobotDocument {
     presence_seals: Vec<String>,
     reference_seal: Option<String>,
     findings: Vec<FindingRecord>,
+    /// Only in the evidence of a query.
+    #[serde(default, skip_serializing_if = "Option::is_none", deserialize_with = "deserialize_present")]
+    indexed_absence: Option<IndexedAbsence>,
+}
+
+fn deserialize_present<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Option<IndexedAbsence>, D::Error> {
+    IndexedAbsence::deserialize(deserializer).map(Some)
 }
 
 /// Encodes everything of the evidence except its segments.
@@ -146,6 +148,7 @@ pub(super) fn encode_registry(header: &EvidenceHeader, robots: &[RobotEvidence])
         presence_seals: robot.presence_seals.iter().map(encode_seal).collect(),
         reference_seal: robot.reference_seal.as_ref().map(encode_seal),
         findings: robot.findings.clone(),
+        indexed_absence: robot.indexed_absence,
     });
     let document = RegistryDocument { header: header.clone(), robots: robots.collect() };
     let json = serde_json::to_vec(&document).expect("the document has only string keys");
@@ -158,7 +161,15 @@ pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
     let document: RegistryDocument =
         serde_json::from_slice(&json).map_err(|error| FormatError::malformed(REGISTRY_FIELD, error))?;
     let robots = document.robots.into_iter().map(|robot| {
-        let RobotDocument { record, is_available, is_continuous, presence_seals, reference_seal, findings } = robot;
+        let RobotDocument {
+            record,
+            is_available,
+            is_continuous,
+            presence_seals,
+            reference_seal,
+            findings,
+            indexed_absence,
+        } = robot;
         let chain = record.chains.first().map(|chain| chain.id).unwrap_or_default();
         let decode_seal = |text: &String| {
             let bytes = STANDARD.decode(text).map_err(|error| FormatError::malformed("a presence seal", error))?;
@@ -173,7 +184,7 @@ pub(super) fn decode_registry(body: &[u8]) -> Result<Evidence, FormatError> {
             presence_seals,
             reference_seal: reference_seal.as_ref().map(decode_seal).transpose()?,
             is_continuous,
-            indexed_absence: None,
+            indexed_absence,
             is_available,
             findings,
         })

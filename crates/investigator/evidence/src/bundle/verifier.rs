@@ -5,9 +5,9 @@ use cbb_crypto::sha256;
 use cbb_format::{FormatError, PublicKey};
 use cbb_merkle::{LogPolicy, LogProofs};
 
-use super::container::{SectionKind, get_body, pop_body, read_compressed, split_sections};
+use super::container::{SectionKind, pop_body, read_compressed, split_sections};
 use super::log_junction::check_ranges;
-use super::robot_section::{decode_excerpts, decode_registry, decode_segments};
+use super::robot_section::{decode_registry, decode_robot_section};
 use super::roster::check_rosters;
 use super::{Claims, Manifest, RangeStatus, RosterStatus};
 use crate::{Answer, BundleVersion, DecodeOptions, Evidence, Executor, Reason, TrustRoot, VerifyError, evaluate};
@@ -62,11 +62,12 @@ pub fn read_bundle(
     if evidence.header.fleet != trust_root.fleet {
         return Err(VerifyError::WrongFleet { expected: trust_root.fleet, actual: evidence.header.fleet });
     }
+    if evidence.robots.iter().any(|robot| robot.indexed_absence.is_some()) {
+        return Err(FormatError::malformed("the registry section", "unknown field `indexed_absence`").into());
+    }
     for section in &sections {
-        match get_body(section, SectionKind::Excerpts) {
-            Ok(body) => decode_excerpts(&body, &mut evidence.robots)?,
-            Err(_) => decode_segments(&get_body(section, SectionKind::Segments)?, &mut evidence.robots)?,
-        }
+        let (robot_index, segments) = decode_robot_section(section, evidence.robots.len())?;
+        evidence.robots[robot_index].segments.extend(segments);
     }
     Ok(BundleContents { evidence, log_proofs, manifest, signer })
 }

@@ -38,7 +38,17 @@ fn encode_section(robot_index: usize, segments: &[EvidenceSegment]) -> Option<Se
 
 /// Encodes everything of `answer` except its segments.
 pub fn encode_registry_section(answer: &Answer) -> Section {
+    encode_answer_registry(answer, false)
+}
+
+/// Like [`encode_registry_section`], with what a node's index shows. Only a [`SectionEvaluator`](crate::SectionEvaluator) accepts that.
+pub fn encode_query_registry_section(answer: &Answer) -> Section {
+    encode_answer_registry(answer, true)
+}
+
+fn encode_answer_registry(answer: &Answer, has_index: bool) -> Section {
     let robots = answer.robots.iter().map(|robot| RobotEvidence {
+        indexed_absence: robot.indexed_absence.filter(|_| has_index),
         presence_seals: robot.presence_seals.clone(),
         reference_seal: robot.reference_seal.clone(),
         is_continuous: robot.is_continuous,
@@ -81,7 +91,14 @@ impl BundleWriter {
 
     /// Returns the last bytes of the bundle. `export.redaction` must be the one that the sections
     /// were encoded with.
-    pub fn finish(self, answer: &Answer, mut export: ExportInfo, key: &SigningKey) -> Bytes {
+    pub fn finish(self, answer: &Answer, export: ExportInfo, key: &SigningKey) -> Bytes {
+        Manifest { sections: self.digests, ..Manifest::new(answer, export) }.sign(key).bytes
+    }
+}
+
+impl Manifest {
+    /// Creates the manifest of `answer`, with no sections.
+    pub fn new(answer: &Answer, mut export: ExportInfo) -> Self {
         let withheld = answer.withheld.iter().map(|&id| answer.get_event_by_id(id));
         // A verifier also lists the retained entries that a site scope has hidden.
         for name in withheld.filter(|it| it.is_listed() || it.is_retained()).map(|it| it.robot().to_owned()) {
@@ -95,11 +112,7 @@ impl BundleWriter {
                 export.redaction.types.push(event.event_type().to_owned());
             }
         }
-        self.finish_with_claims(Claims::new(answer.get_summary()), export, key)
-    }
-
-    fn finish_with_claims(self, claims: Claims, export: ExportInfo, key: &SigningKey) -> Bytes {
-        Manifest { export, claims, sections: self.digests }.sign(key).bytes
+        Self { export, claims: Claims::new(answer.get_summary()), sections: Vec::new() }
     }
 }
 
@@ -131,6 +144,6 @@ pub fn write_unchecked_bundle(contents: &BundleContents, key: &SigningKey) -> Ve
         evidence.robots.iter().enumerate().filter_map(|(index, robot)| encode_section(index, &robot.segments));
     let last_sections = [encode_registry(&evidence.header, &evidence.robots), encode_proofs_section(log_proofs)];
     pieces.extend(sections.chain(last_sections).map(|section| writer.add(section)));
-    pieces.push(writer.finish_with_claims(manifest.claims.clone(), manifest.export.clone(), key));
+    pieces.push(Manifest { sections: writer.digests, ..manifest.clone() }.sign(key).bytes);
     pieces.concat()
 }

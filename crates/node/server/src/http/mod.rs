@@ -4,6 +4,7 @@ mod audit;
 mod authentication;
 mod backup;
 mod body_limits;
+mod compression;
 mod enrollment;
 mod error;
 pub mod explain;
@@ -18,6 +19,7 @@ pub mod lookup;
 mod nodes;
 mod oidc;
 mod openapi;
+mod parts;
 mod placement;
 mod principal;
 pub mod query;
@@ -82,6 +84,7 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
         backup::build_routes(),
         history::build_routes(),
         nodes::build_routes(),
+        parts::build_routes(),
         placement::build_routes(),
         log::build_routes(),
         openapi::build_routes(),

@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use axum::body::Body;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::{IntoResponse, IntoResponseParts, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -11,16 +12,18 @@ use cbb_api::ErrorCode;
 use cbb_api::access::Permission;
 use cbb_api::degradation::Degradation;
 use cbb_api::query::{
-    ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts, SelectionRequest, UNKNOWN_TYPE_HEADER,
+    ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts,
+    SelectionRequest, UNKNOWN_TYPE_HEADER,
 };
 use cbb_api::window::WindowError;
 use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Redaction, Selection};
 use cbb_format::limits::MAX_NAME_BYTES;
 use cbb_format::system::is_system_type;
-use cbb_query::{BundleSources, QueryError, QueryResult};
+use cbb_query::{BundleSources, QueryError, QueryResult, ScopedEngine};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::compression::compress_text;
 use super::lookup::find_site;
 use super::query_encoding::{describe_encoding, encode_answer, get_json_layout};
 use super::{AppState, HttpError, Json, Principal};
@@ -34,7 +37,7 @@ impl From<QueryError> for HttpError {
         let code = match error {
             QueryError::InvalidInput(_) => ErrorCode::InvalidInput,
             QueryError::NotFound(_) => ErrorCode::NotFound,
-            QueryError::OutsideScope => ErrorCode::Forbidden,
+            QueryError::OutsideScope | QueryError::InvalidTicket(_) => ErrorCode::Forbidden,
             QueryError::TooLarge { .. } | QueryError::Unsliceable(_) => ErrorCode::TooLarge,
             QueryError::Unavailable(_) | QueryError::Interrupted(_) => ErrorCode::Unavailable,
             QueryError::Evidence(_) => ErrorCode::Internal,
@@ -119,12 +122,25 @@ pub(super) async fn resolve_selection(
 async fn run_query(
     State(state): State<AppState>,
     principal: Principal,
+    headers: HeaderMap,
     Json(request): Json<QueryRequest>,
 ) -> Result<Response, HttpError> {
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = &principal.open_queries(&state);
     let ((), result) = tokio::try_join!(audit, async { Ok(queries.run_query(selection.clone()).await) })?;
+    let format = request.format;
+    let response = render_result(queries, selection, result, request).await?;
+    Ok(compress_text(state.node.platform.clone(), &headers, format, response))
+}
+
+/// Encodes the `result` of `selection` as `request` asks.
+pub(super) async fn render_result(
+    queries: &ScopedEngine,
+    selection: Selection,
+    result: Result<QueryResult, QueryError>,
+    request: QueryRequest,
+) -> Result<Response, HttpError> {
     let QueryRequest { format, summary_line, .. } = request;
     if let (Err(QueryError::TooLarge { .. }), Some(layout)) = (&result, get_json_layout(format))
         && !selection.include_all_context
@@ -149,10 +165,21 @@ async fn export_bundle(
     principal: Principal,
     Json(request): Json<ExportRequest>,
 ) -> Result<Response, HttpError> {
-    let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
-    let audit = state.record_audit(&principal, "export", Some(&request.selection.site), &request);
+    let (result, log, export) = gather_export(&state, &principal, request, false).await?;
+    Ok(respond_with_bundle(result, log, export))
+}
+
+/// Authorizes, audits and answers `request`.
+pub(super) async fn gather_export(
+    state: &AppState,
+    principal: &Principal,
+    request: ExportRequest,
+    has_parts: bool,
+) -> Result<(QueryResult, BundleSources, ExportInfo), HttpError> {
+    let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
+    let audit = state.record_audit(principal, "export", Some(&request.selection.site), &request);
     let ((), (result, log)) = tokio::try_join!(audit, async {
-        Ok(principal.open_queries(&state).run_export(selection, &state.node.transparency).await?)
+        Ok(principal.open_queries(state).run_export(selection, has_parts, &state.node.transparency).await?)
     })?;
     // A misspelled name would disclose the payloads that it was meant to withhold.
     let control_state = state.node.control.get_state();
@@ -161,11 +188,11 @@ async fn export_bundle(
     }
     check_redacted_types(result.get_answer(), &request.redacted_types)?;
     let export = ExportInfo {
-        exported_by: principal.name,
+        exported_by: principal.name.clone(),
         exported_at: state.node.get_wall_time(),
         redaction: Redaction { types: request.redacted_types, robots: request.redacted_robots },
     };
-    Ok(respond_with_bundle(result, log, export))
+    Ok((result, log, export))
 }
 
 /// Refuses a name in `redacted_types` that no entry of `answer` has.
@@ -179,14 +206,20 @@ fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<()
     }
 }
 
-/// Streams the bundle of `result`, with its counts and any warning in the headers.
-pub(super) fn respond_with_bundle(result: QueryResult, log: BundleSources, export: ExportInfo) -> Response {
-    let degradation = log.is_degraded.then(|| describe_degradation(result.get_answer().get_summary()));
-    let headers = (describe_result(&result), degradation);
+/// Returns the response headers of the bundle of `result`: its counts and any warning.
+pub(super) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl IntoResponseParts + use<> {
+    let summary = result.get_answer().get_summary();
     let warning = log
         .warning
         .as_ref()
         .map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
+    let attested_count = [(ATTESTED_CAUSES_HEADER, summary.omitted_context_count.to_string())];
+    (describe_result(result), log.is_degraded.then(|| describe_degradation(summary)), warning, attested_count)
+}
+
+/// Streams the bundle of `result`.
+pub(super) fn respond_with_bundle(result: QueryResult, log: BundleSources, export: ExportInfo) -> Response {
+    let headers = describe_bundle(&result, &log);
     let body = Body::from_stream(result.into_bundle(export, log));
-    ([(CONTENT_TYPE, "application/octet-stream")], headers, warning, body).into_response()
+    ([(CONTENT_TYPE, "application/octet-stream")], headers, body).into_response()
 }

@@ -85,7 +85,7 @@ async fn export_and_verify<T: Send + 'static>(
 ) -> Result<T, HttpError> {
     let node = &state.node;
     let slot = state.verification_slots.clone().acquire_owned().await.map_err(HttpError::internal)?;
-    let (result, log) = principal.open_queries(state).run_export(selection, &node.transparency).await?;
+    let (result, log) = principal.open_queries(state).run_export(selection, false, &node.transparency).await?;
     let scope = principal.get_scope();
     let export = ExportInfo { exported_by: principal.name, exported_at: node.get_wall_time(), ..ExportInfo::default() };
     let reservation = result.reserve_verification_memory(&log).ok_or_else(|| {

@@ -282,6 +282,13 @@ impl DecodedSegment {
         }
     }
 
+    /// Returns about how many bytes the entry at `index` has uncompressed, whatever segment it is in.
+    #[inline]
+    pub fn estimate_entry_length(&self, index: usize) -> usize {
+        let row = &self.rows[index];
+        32 + row.payload.len() + 64 * (row.citations.len() + row.subjects.len())
+    }
+
     /// Returns the header of the entry at `index`.
     #[inline]
     pub fn get_header(&self, index: usize) -> &Header {

@@ -1,11 +1,10 @@
 //! What an investigator asks about a selection: its request, and the audit of its response.
 
 use bytes::Bytes;
-use cbb_api::Request;
 use cbb_api::query::{
-    EXPLAIN_PATH, EXPORT_PATH, ExplainRequest, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SEARCH_PATH,
-    SearchRequest,
+    EXPLAIN_PATH, ExplainRequest, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SEARCH_PATH, SearchRequest,
 };
+use cbb_api::{ApiError, Client, Request, Response};
 use cbb_evidence::{Serial, TrustRoot};
 
 use super::answer::AuditContext;
@@ -23,7 +22,7 @@ use crate::truth::event_log::EventId;
 pub enum Question {
     /// `cbb export`.
     Export,
-    /// `cbb query`, as a table or as JSON Lines.
+    /// `POST /v1/query`, as JSON Lines.
     Query,
     /// `cbb search`, with its limit.
     Search(usize),
@@ -34,16 +33,16 @@ pub enum Question {
 }
 
 impl Question {
-    /// Returns the request that the command line sends.
-    pub fn create_request(self, plan: &Plan, selection: &Selection) -> Request {
+    /// Sends the request through `client`.
+    pub async fn send_request(self, client: &Client, plan: &Plan, selection: &Selection) -> Result<Response, ApiError> {
         let selection = selection.to_request(plan);
         let format_event = |id: EventId| format!("{}:{}", plan.robots[id.robot_index as usize].name, id.sequence);
         let explain = |event, other_event: Option<EventId>, limit| {
             let (event, other_event) = (format_event(event), other_event.map(format_event));
             Request::post(EXPLAIN_PATH, &ExplainRequest { event, other_event, limit, ..ExplainRequest::default() })
         };
-        match self {
-            Self::Export => Request::post(EXPORT_PATH, &ExportRequest::new(selection)),
+        let request = match self {
+            Self::Export => return cbb_retrieval::start_export(client, &ExportRequest::new(selection)).await,
             Self::Query => {
                 Request::post(QUERY_PATH, &QueryRequest { selection, format: QueryFormat::Jsonl, summary_line: true })
             }
@@ -52,7 +51,8 @@ impl Question {
             }
             Self::Ancestors(event, limit) => explain(event, None, Some(limit)),
             Self::Relation([first, second]) => explain(first, Some(second), None),
-        }
+        };
+        client.send_request(&request).await
     }
 
     /// Compares the response's `body` with the truth.

@@ -6,7 +6,9 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use cbb_api::ErrorCode;
+use cbb_api::query::ExportRequest;
 use cbb_evidence::Threads;
+use cbb_retrieval::fetch_bundle;
 use futures::{StreamExt, stream};
 use tokio::sync::RwLock;
 
@@ -14,7 +16,6 @@ use crate::SimError;
 use crate::audit::answer::AuditContext;
 use crate::audit::bundle::audit_bundle;
 use crate::audit::coverage::LIFETIME_MARGIN_NS;
-use crate::audit::question::Question;
 use crate::audit::selection::{SavedSnapshot, Selection};
 use crate::audit::violation::{AuditResult, Check};
 use crate::partition::PartitionGroup;
@@ -113,14 +114,14 @@ async fn audit_selection(
 ) -> AuditResult {
     let saved = SavedSnapshot::new(&world.plan, &world.truth, selection.site_index);
     let client = world.client.with_preferred_endpoint(endpoint_index);
-    let request = Question::Export.create_request(&world.plan, &selection);
+    let request = ExportRequest::new(selection.to_request(&world.plan));
     let concurrent_export = exports.read().await;
-    let mut result = client.fetch_bytes(&request).await;
+    let mut result = fetch_bundle(&client, &request).await;
     drop(concurrent_export);
     // The audit's own exports can exhaust a node's query memory, so a refused one must succeed alone.
     if result.as_ref().is_err_and(|error| error.to_string().contains("of query memory")) {
         let _sole_export = exports.write().await;
-        result = client.fetch_bytes(&request).await;
+        result = fetch_bundle(&client, &request).await;
     }
     match result {
         Ok(bundle) => {

@@ -44,10 +44,9 @@ pub(super) async fn fetch_reply(
     endpoint_index: usize,
     read_mbit_s: Option<f64>,
 ) -> Result<Reply, ApiError> {
-    let request = question.create_request(&world.plan, selection);
     let fetch_once = async |attempt: usize| {
-        let mut response =
-            world.client.with_preferred_endpoint(endpoint_index + attempt).send_request(&request).await?;
+        let client = world.client.with_preferred_endpoint(endpoint_index + attempt);
+        let mut response = question.send_request(&client, &world.plan, selection).await?;
         let (start_ns, mut chunks, mut byte_count) = (world.clock.get_time_ns(), Vec::new(), 0.0);
         while let Some(chunk) = response.read_chunk().await? {
             byte_count += chunk.len() as f64;

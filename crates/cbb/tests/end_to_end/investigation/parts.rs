@@ -1,0 +1,221 @@
+//! Exports and queries whose sections come directly from the replicas.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use axum::body::Body;
+use bytes::Bytes;
+use cbb_api::parts::*;
+use cbb_api::query::{EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest};
+use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
+use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot, verify_bundle};
+use cbb_retrieval::{QueryReply, fetch_answer, fetch_bundle, start_export, start_query};
+use futures::{StreamExt, stream};
+
+use super::*;
+use crate::http::start_mock_server;
+
+const SCENARIO: &str = r#"
+sites = [{ name = "depot", robots = 12, grid.robots_per_zone = 2 }]
+run = { history_s = 40, warm_up_s = 0, duration_s = 2 }
+robots.emission.rate_hz = { uniform = [80, 120] }
+robots.payload.size_bytes = 400
+robots.citations = { share = 0.2, targets = [{ kind = "nearby" }] }
+"#;
+const OPTIONS: &str = "--site depot --from 2020-01-01T00:00:00Z --to 2120-01-01T00:00:00Z";
+
+fn select_all() -> SelectionRequest {
+    let (from, to) = ("2020-01-01T00:00:00Z".into(), "2120-01-01T00:00:00Z".into());
+    SelectionRequest { site: "depot".into(), from, to, ..SelectionRequest::default() }
+}
+
+async fn start_with_history() -> TestCluster {
+    let cluster = TestCluster::start().await;
+    std::fs::write(cluster.get_path("history.toml"), SCENARIO).unwrap();
+    cluster.run("sim history.toml --report report.json").await.assert_success();
+    cluster
+}
+
+/// Verifies `bundle`, and returns the hash and the payload of each event.
+fn list_payloads(cluster: &TestCluster, bundle: Bytes) -> BTreeSet<([u8; 32], Option<Vec<u8>>)> {
+    let trust_root = TrustRoot::from_json(&std::fs::read(cluster.nodes.get_trust_root_path()).unwrap()).unwrap();
+    let answer = verify_bundle(bundle, &trust_root, DecodeOptions::default(), &Threads).unwrap().answer;
+    let mut reader = answer.payload_reader();
+    answer.iter_by_chain().map(|event| (event.hash().0, reader.read(&event).unwrap().map(<[u8]>::to_vec))).collect()
+}
+
+async fn fetch_parts(client: &Client) -> (Vec<ReplicaParts>, FrameReader) {
+    let request = Request::post(EXPORT_PLAN_PATH, &ExportRequest::new(select_all()));
+    let mut reader = FrameReader::new(client.send_request(&request).await.unwrap());
+    let Frame::Parts { replicas, .. } = reader.read_frame().await.unwrap().0 else { panic!("the plan has no parts") };
+    (replicas, reader)
+}
+
+async fn render_json(answer: Box<Answer>) -> Bytes {
+    let chunks =
+        cbb_query::encode_json(cbb_platform::Platform::system(), Arc::new(answer), cbb_query::JsonLayout::Document);
+    chunks.map(Result::unwrap).collect::<Vec<_>>().await.concat().into()
+}
+
+#[tokio::test]
+async fn client_renders_exactly_what_a_node_does() {
+    use QueryFormat::*;
+    let cluster = start_with_history().await;
+    let client = cluster.nodes.client();
+    let fetch_rendered = async |selection: &SelectionRequest, format| {
+        client.fetch_bytes(&Request::post(QUERY_PATH, &QueryRequest::new(selection.clone(), format))).await.unwrap()
+    };
+    for (name, format) in [("json", Json), ("csv", Csv), ("parquet", Parquet), ("mcap", Mcap), ("perfetto", Perfetto)] {
+        cluster.run(&format!("query {OPTIONS} --format {name} --output result")).await.assert_success();
+        assert!(
+            std::fs::read(cluster.get_path("result")).unwrap() == fetch_rendered(&select_all(), format).await,
+            "{name}"
+        );
+    }
+
+    let all: Value = serde_json::from_slice(&fetch_rendered(&select_all(), Json).await).unwrap();
+    let get_text = |value: &Value| value.as_str().unwrap().to_owned();
+    let (robots, events) = (Vec::from_iter(all["selected"].as_array().unwrap().iter().map(get_text)), &all["events"]);
+    let [early, late] = [4000, 40_000].map(|position| get_text(&events[position]["earliest"]));
+    let cases = [
+        (SelectionRequest { from: early.clone(), to: late.clone(), ..select_all() }, Some(true)),
+        (SelectionRequest { robots: robots[..8].to_vec(), from: early.clone(), ..select_all() }, Some(true)),
+        (SelectionRequest { to: early, ..select_all() }, None),
+        (SelectionRequest { zones: vec![get_text(&events[4000]["zone"])], to: late, ..select_all() }, None),
+        (SelectionRequest { types: vec![get_text(&events[0]["type"])], ..select_all() }, Some(false)),
+    ];
+    for (selection, expects_evaluation) in cases {
+        let reply = start_query(client, selection.clone(), Json).await.unwrap();
+        let is_evaluated = matches!(reply, QueryReply::Evaluated(_));
+        assert!(expects_evaluation.is_none_or(|expected| expected == is_evaluated), "{selection:?}");
+        let text = match reply {
+            QueryReply::Evaluated(answer) => render_json(answer).await,
+            QueryReply::Rendered(mut response) => {
+                assert_eq!(response.headers()["content-encoding"], "zstd");
+                response.read_to_end().await.unwrap()
+            }
+        };
+        let expected = fetch_rendered(&selection, Json).await;
+        assert!(text == expected, "{selection:?}");
+        let answer = fetch_answer(client, selection.clone()).await.unwrap();
+        assert!(render_json(answer.into()).await == expected, "{selection:?}");
+    }
+}
+
+/// Serves one address in front of `cluster`. It ends the first responses with parts early, within their second section.
+async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUsize>) -> Client {
+    let client = cluster.nodes.client().clone();
+    let forward = async move |uri: axum::http::Uri, body: Bytes| {
+        let request = Request::new(cbb_api::Method::POST, uri.path()).with_body("application/json", body);
+        let response = client.send_request(&request).await.unwrap();
+        let take_cut = || remaining_cuts.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1));
+        if uri.path() != PART_PATH || take_cut().is_err() {
+            return Body::from_stream(response.into_stream());
+        }
+        let (frame, section) = FrameReader::new(response).read_frame().await.unwrap();
+        let [prefix, section] = frame.encode(section);
+        let chunks = [prefix.clone(), section.clone(), prefix, section.slice(..10)];
+        Body::from_stream(stream::iter(chunks.map(Ok::<_, ApiError>)))
+    };
+    let url = start_mock_server(|_| axum::Router::new().fallback(forward)).await;
+    let config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
+    Client::new(&ClientConfig { endpoints: vec![url], ..config }).unwrap()
+}
+
+#[tokio::test]
+async fn export_resumes_when_a_replica_is_unreachable_paused_or_killed() {
+    let cluster = start_with_history().await;
+    let (client, request) = (cluster.nodes.client().with_preferred_endpoint(0), ExportRequest::new(select_all()));
+    let expected = list_payloads(&cluster, client.fetch_bytes(&Request::post(EXPORT_PATH, &request)).await.unwrap());
+    assert!(expected.len() > 40_000 && expected.iter().all(|(_, payload)| payload.is_some()));
+    let replicas = fetch_parts(&client).await.0;
+    assert_eq!(BTreeSet::from_iter(replicas.iter().map(|replica| &replica.urls[0])).len(), 3);
+
+    let remaining_cuts = Arc::new(AtomicUsize::new(3));
+    let proxy_client = start_cutting_proxy(&cluster, remaining_cuts.clone()).await;
+    assert!(list_payloads(&cluster, fetch_bundle(&proxy_client, &request).await.unwrap()) == expected);
+    assert_eq!(remaining_cuts.load(Ordering::Relaxed), 0);
+
+    let robot = cluster.run("robot list --format json").await.parse_json()["robots"][0]["name"].take();
+    let redacted = ExportRequest { redacted_robots: vec![robot.as_str().unwrap().into()], ..request.clone() };
+    let payloads = list_payloads(&cluster, fetch_bundle(&client, &redacted).await.unwrap());
+    assert!(payloads.len() == expected.len() && (2000..8000).contains(&payloads.difference(&expected).count()));
+
+    for is_killed in [false, true] {
+        let mut response = start_export(&client, &request).await.unwrap();
+        let victim = usize::from(
+            response.endpoint().contains(&cluster.nodes.get_node_config(0).http.listen_address.to_string()),
+        );
+        // The preamble, and a section. The unread ones hold back the replicas.
+        let start = [response.read_chunk().await.unwrap().unwrap(), response.read_chunk().await.unwrap().unwrap()];
+        match is_killed {
+            true => cluster.nodes.kill_node(victim).await.unwrap(),
+            false => cluster.nodes.pause_node(victim).unwrap(),
+        }
+        let bundle = [start.concat().into(), response.read_to_end().await.unwrap()].concat();
+        assert!(list_payloads(&cluster, bundle.into()) == expected);
+        if !is_killed {
+            cluster.nodes.resume_node(victim).unwrap();
+        }
+    }
+}
+
+#[tokio::test]
+async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_once() {
+    let cluster = start_with_history().await;
+    cluster.run("site create yard").await.assert_success();
+    let create_client = async |arguments: &str| {
+        cluster.run(&format!("token create {arguments} --output user.toml")).await.assert_success();
+        Client::new(&ClientConfig::load(&cluster.get_path("user.toml")).unwrap()).unwrap()
+    };
+    let alice = create_client("alice --role investigator --site depot").await;
+    fetch_bundle(&alice, &ExportRequest::new(select_all())).await.unwrap();
+    let entries = cluster.run("audit --user alice --format json").await.parse_json()["entries"].take();
+    assert_eq!(crate::harness::list_field(&entries, "action"), ["export"]);
+
+    let (replicas, mut plan) = fetch_parts(&alice).await;
+    let ticket = &replicas[0].parts[0].ticket;
+    let list_refusals = async |client: &Client, request: &Request| {
+        let mut codes = Vec::new();
+        for index in 0..3 {
+            codes
+                .push(client.with_single_endpoint(index).fetch_bytes(request).await.err().and_then(|it| it.get_code()));
+        }
+        codes
+    };
+    let request_part = |ticket: Bytes| encode_request(PART_PATH, &PartRequest { ticket, skipped_count: 0 });
+    let request = &request_part(ticket.clone());
+    assert_eq!(list_refusals(&alice, request).await, [None; 3]);
+    let forbidden = [Some(ErrorCode::Forbidden); 3];
+    let mut altered = ticket.to_vec();
+    altered[ticket.len() / 2] ^= 1;
+    assert_eq!(list_refusals(&alice, &request_part(altered.into())).await, forbidden);
+    for user in [
+        "bob --role investigator --site depot",
+        "alice --role investigator --site yard",
+        "alice --role auditor --site depot",
+    ] {
+        assert_eq!(list_refusals(&create_client(user).await, request).await, forbidden, "{user}");
+    }
+
+    // No node signs a manifest that lacks the parts.
+    let mut receipts = Vec::new();
+    let ticket = loop {
+        match plan.read_frame().await.unwrap() {
+            (Frame::Registry(receipt) | Frame::Proofs(receipt), _) => receipts.push(receipt),
+            (Frame::ManifestTicket, ticket) => break ticket,
+            _ => {}
+        }
+    };
+    assert_eq!(
+        list_refusals(&alice, &encode_request(MANIFEST_PATH, &ManifestRequest { ticket, receipts })).await,
+        forbidden
+    );
+
+    let tokens = cluster.run("token list --format json").await.parse_json()["tokens"].take();
+    for token in tokens.as_array().unwrap().iter().filter(|token| token["name"] == "alice") {
+        cluster.run(&format!("token revoke {}", token["id"].as_str().unwrap())).await.assert_success();
+    }
+    assert_eq!(list_refusals(&alice, request).await, [Some(ErrorCode::Unauthenticated); 3]);
+}

@@ -1,0 +1,100 @@
+//! Evaluates a query from its sections.
+
+use std::io::Write;
+use std::num::NonZeroUsize;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_api::parts::{FRAMES_MEDIA_TYPE, Frame, QUERY_PLAN_PATH, QueryPlanRequest};
+use cbb_api::query::{QueryFormat, SelectionRequest};
+use cbb_api::{ApiError, Client, Request, Response};
+use cbb_evidence::{Answer, DecodeOptions, SectionEvaluator, Threads};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::frames::{create_error, merge_frames};
+
+/// The outcome of [`start_query`].
+pub enum QueryReply {
+    /// The client has evaluated the evidence.
+    Evaluated(Box<Answer>),
+    /// The response of `POST /v1/query` with `summary_line`. A node renders a result that is
+    /// much smaller than its evidence, or too large for one evaluation.
+    Rendered(Box<Response>),
+}
+
+/// Answers `selection`, for output in `format`. Like a node, it recomputes hashes but checks no seal again.
+pub async fn start_query(
+    client: &Client,
+    selection: SelectionRequest,
+    format: QueryFormat,
+) -> Result<QueryReply, ApiError> {
+    let request = QueryPlanRequest { selection, format: Some(format) };
+    let request = &Request::post(QUERY_PLAN_PATH, &request).with_accepted_encoding("zstd");
+    let fetch = || async {
+        let response = client.send_request(request).await?;
+        let has_header = |name: &str, value: &str| response.headers().get(name).is_some_and(|actual| actual == value);
+        if has_header("content-type", FRAMES_MEDIA_TYPE) {
+            return Ok(QueryReply::Evaluated(evaluate_plan(client, response, false).await?.into()));
+        }
+        let response = if has_header("content-encoding", "zstd") { decompress_body(response) } else { response };
+        Ok(QueryReply::Rendered(response.into()))
+    };
+    client.retry_if_interrupted(fetch).await
+}
+
+/// Evaluates `selection` locally whatever its size, and checks the signature of every seal.
+pub async fn fetch_answer(client: &Client, selection: SelectionRequest) -> Result<Answer, ApiError> {
+    let request = &Request::post(QUERY_PLAN_PATH, &QueryPlanRequest { selection, format: None });
+    client
+        .retry_if_interrupted(|| async { evaluate_plan(client, client.send_request(request).await?, true).await })
+        .await
+}
+
+fn decompress_body(response: Response) -> Response {
+    let endpoint = response.endpoint().to_owned();
+    let mut decoder = zstd::stream::write::Decoder::new(Vec::new()).expect("a decoder has no parameter to reject");
+    response.map_body(|response| {
+        response.into_stream().map(move |chunk| {
+            let result = decoder.write_all(&chunk?).and_then(|()| decoder.flush());
+            result.map_err(|error| create_error(&endpoint, error))?;
+            Ok(Bytes::from(std::mem::take(decoder.get_mut())))
+        })
+    })
+}
+
+async fn run_blocking<T: Send + 'static, E: ToString + Send + 'static>(
+    endpoint: &str,
+    job: impl FnOnce() -> Result<T, E> + Send + 'static,
+) -> Result<T, ApiError> {
+    let result = tokio::task::spawn_blocking(job).await.map_err(|error| create_error(endpoint, error))?;
+    result.map_err(|error| create_error(endpoint, error))
+}
+
+async fn evaluate_plan(client: &Client, plan: Response, verify_seals: bool) -> Result<Answer, ApiError> {
+    let endpoint = &plan.endpoint().to_owned();
+    let (mut frames, mut early_frames) = (merge_frames(client.clone(), plan), Vec::new());
+    let registry = loop {
+        match frames.try_next().await?.ok_or_else(|| create_error(endpoint, "the plan has no registry"))? {
+            (Frame::Registry(_), registry) => break registry,
+            frame => early_frames.push(Ok(frame)),
+        }
+    };
+    let options = DecodeOptions { keep_payloads: true, verify_seals };
+    let evaluator = Arc::new(run_blocking(endpoint, move || SectionEvaluator::new(&registry, options)).await?);
+    let mut claims = Bytes::new();
+    let jobs = stream::iter(early_frames).chain(frames).try_filter_map(|(frame, attachment)| {
+        let Frame::Section(receipt) = frame else {
+            claims = attachment;
+            return std::future::ready(Ok(None));
+        };
+        let evaluator = evaluator.clone();
+        let decode = move || evaluator.decode_section(&attachment).map(|section| (receipt.index, section));
+        std::future::ready(Ok(Some(run_blocking(endpoint, decode))))
+    });
+    let thread_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
+    let mut sections: Vec<_> = jobs.try_buffer_unordered(thread_count).try_collect().await?;
+    sections.sort_unstable_by_key(|(index, _)| *index);
+    let claims = serde_json::from_slice(&claims).map_err(|error| create_error(endpoint, error))?;
+    let sections = sections.into_iter().map(|(_, section)| section);
+    run_blocking(endpoint, move || evaluator.finish(sections, &claims, &Threads)).await
+}
