@@ -45,7 +45,7 @@ impl Replica {
         key: SigningKey,
         options: ReplicaOptions,
     ) -> Self {
-        let (ingest, queues) = Ingest::new(&options);
+        let (ingest, queues) = Ingest::new(&options, platform.executor.count_event_loops());
         let context = Arc::new(Context {
             node_id: mesh.get_node_id(),
             incarnation: platform.generate_random(),

@@ -3,7 +3,6 @@
 
 use bytes::{Bytes, BytesMut};
 use cbb_format::{FormatError, RecordMetadata, Segment, StoredRecord, Summary, SummaryFlags};
-use cbb_platform::prefetch_value;
 use smallvec::{SmallVec, smallvec};
 
 use crate::ranges::Layer;
@@ -78,11 +77,6 @@ impl Block {
     /// Appends `next` if that is possible.
     pub fn try_append(&mut self, next: &mut Self) -> bool {
         self.can_append(next).then(|| self.append(next)).is_some()
-    }
-
-    /// Starts loading the records, which are scattered in memory, into the cache.
-    pub fn prefetch_records(&self) {
-        self.records.iter().flat_map(|record| [&*record.metadata, &*record.segment]).for_each(prefetch_value);
     }
 
     pub fn write_metadata(&self, output: &mut BytesMut) {

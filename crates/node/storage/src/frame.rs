@@ -52,10 +52,8 @@ pub(crate) fn encode_frame<'a>(
     }
     let checksum = compute_checksum(&output[4..]);
     output[..4].copy_from_slice(&checksum.to_le_bytes());
-    let mut next_blocks = blocks.clone().skip(1);
     let locations = blocks
         .map(|block| {
-            next_blocks.next().inspect(|next| next.prefetch_records());
             let offset = offset + output.len() as u64;
             block.write(&mut output);
             Location { file, offset, length: block.length as u32 }

@@ -128,7 +128,6 @@ impl Shared {
         (self.admit(&state, priority)).inspect_err(|_| state.stats.refused_inserts += 1)?;
         let lane = choose_lane(&state.lanes, priority);
         let was_idle = state.lanes[lane].is_empty();
-        state.streams.prefetch_robots(records.iter().map(|record| record.get_summary().stream.robot));
         for (index, record) in records.into_iter().enumerate() {
             let summary = record.get_summary();
             let slot = state.streams.get_or_create_slot(&summary.stream);

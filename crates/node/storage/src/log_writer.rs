@@ -113,11 +113,10 @@ struct LogWriter {
 }
 
 pub(crate) fn start_log_writers(shared: &Arc<Shared>) {
-    for lane in 0..LANE_COUNT {
-        // Bulk lanes use this kind too, because a delayed wake-up would leave the disk idle.
-        let event_loop = shared.platform.executor.select_event_loop(EventLoopKind::LiveWrites);
-        shared.tasks.spawn_on(&event_loop, run_log_writer(shared.clone(), lane));
-    }
+    let event_loop = shared.platform.executor.get_event_loop(EventLoopKind::Live, 0);
+    shared.tasks.spawn_on(&event_loop, run_log_writer(shared.clone(), LIVE_LANE));
+    // On an event loop, a delayed wake-up would leave the disk idle.
+    (LIVE_LANE + 1..LANE_COUNT).for_each(|lane| shared.tasks.spawn(run_log_writer(shared.clone(), lane)));
 }
 
 /// Writes the records of `lane` until the store fails or closes.
@@ -284,7 +283,6 @@ impl Batch {
         let mut guard = shared.state.lock();
         let state = &mut *guard;
         state.version += 1;
-        state.streams.prefetch_latest_blocks(self.ranges.iter().map(|(slot, ..)| *slot));
         for (index, (slot, layer, range)) in self.ranges.iter().enumerate() {
             let stream = &mut state.streams.slots[*slot];
             stream.confirm(layer.branch, range);

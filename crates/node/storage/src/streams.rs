@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use cbb_format::{ChainRange, RobotId, StreamKey, Summary};
-use cbb_platform::prefetch_value;
 use smallvec::SmallVec;
 
 use crate::block::Block;
@@ -131,26 +130,6 @@ impl Streams {
         (self.slots_by_robot.get(&key.robot)?.iter().rev())
             .map(|slot| *slot as usize)
             .find(|slot| self.slots[*slot].key == *key)
-    }
-
-    /// Starts loading the streams of `robots` into the cache.
-    pub fn prefetch_robots(&self, robots: impl Iterator<Item = RobotId>) {
-        robots.flat_map(|robot| self.iter_robot(robot)).for_each(prefetch_value);
-    }
-
-    /// Starts loading what [`Stream::add_live_block`] touches in each of `slots`, one level of
-    /// pointers at a time.
-    pub fn prefetch_latest_blocks(&self, slots: impl Iterator<Item = usize> + Clone) {
-        let streams = slots.map(|slot| &self.slots[slot]);
-        streams.clone().for_each(prefetch_value);
-        let nodes = streams.filter_map(|stream| stream.recent.last());
-        nodes.clone().for_each(prefetch_value);
-        let blocks = nodes.filter_map(|(_, node)| match node {
-            Node::Memory(block) => Some(&**block),
-            Node::Stored(..) => None,
-        });
-        blocks.clone().for_each(prefetch_value);
-        blocks.filter_map(|block| block.records.last()).for_each(prefetch_value);
     }
 
     pub fn get(&self, key: &StreamKey) -> Option<&Stream> {

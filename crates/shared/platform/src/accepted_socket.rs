@@ -7,7 +7,7 @@ use std::task::{Context, Poll};
 use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::net::TcpStream;
 
-use crate::event_loop::is_event_loop_thread;
+use crate::get_event_loop_index;
 
 /// Tokio reports a socket's readiness on the runtime that created it. This socket registers itself
 /// again when an event loop first polls it, so that its frames no longer wake that runtime.
@@ -23,7 +23,7 @@ impl AcceptedSocket {
     }
 
     fn get_stream(&mut self) -> io::Result<Pin<&mut TcpStream>> {
-        if let Some(stream) = self.stream.take_if(|_| !self.is_on_event_loop && is_event_loop_thread()) {
+        if let Some(stream) = self.stream.take_if(|_| !self.is_on_event_loop && get_event_loop_index().is_some()) {
             (self.stream, self.is_on_event_loop) = (Some(TcpStream::from_std(stream.into_std()?)?), true);
         }
         self.stream.as_mut().map(Pin::new).ok_or_else(|| io::ErrorKind::NotConnected.into())

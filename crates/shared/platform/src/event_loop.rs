@@ -15,44 +15,57 @@ use crate::thread::ThreadKind;
 /// The work of a set of event loops.
 #[derive(Debug, Clone, Copy, PartialEq, Eq)]
 pub enum EventLoopKind {
-    /// Robots' live connections.
-    LiveUploads,
+    /// Each loop owns some robots' live connections, and reads, verifies, replicates and acknowledges
+    /// their segments. Their bytes so stay in one core's cache (`journal/live-writes.md`).
+    Live,
     /// Robots' backlog connections.
     BacklogUploads,
-    /// Batching, replicating and committing live segments.
-    LiveWrites,
-    /// The same for backlog.
+    /// Batching and replicating backlog.
     BulkWrites,
 }
 
+const CORES_PER_LOOP: usize = 8;
+
+/// Returns the number of event loops of each kind.
+pub(crate) fn count_event_loops(core_count: usize) -> usize {
+    core_count.div_ceil(CORES_PER_LOOP)
+}
+
 impl EventLoopKind {
-    /// Returns one of this kind's loops, which start at the first call.
-    pub(crate) fn select_event_loop(self, core_count: usize) -> Handle {
-        static EVENT_LOOPS: [OnceLock<(Vec<Handle>, AtomicUsize)>; 4] = [const { OnceLock::new() }; 4];
-        // A loop takes a run of tasks, so that a few connections do not keep every loop awake.
-        let (name, nice_increment, wake_interval_ms, cores_per_loop, run_length) = match self {
-            Self::LiveUploads => ("cbb-live-io", 0, 3, 8, 256),
-            Self::BacklogUploads => ("cbb-backlog-io", 10, 8, 8, 16),
-            Self::LiveWrites => ("cbb-live-write", 0, 0, 16, 1),
-            Self::BulkWrites => ("cbb-bulk-write", 0, 3, 8, 1),
+    /// Returns this kind's loop `index`, modulo their number. It starts at the first call.
+    pub(crate) fn get_event_loop(self, index: usize, core_count: usize) -> Handle {
+        static EVENT_LOOPS: [OnceLock<Vec<OnceLock<Handle>>>; 3] = [const { OnceLock::new() }; 3];
+        let (name, nice_increment, wake_interval_ms) = match self {
+            Self::Live => ("cbb-live-io", 0, 3),
+            Self::BacklogUploads => ("cbb-backlog-io", 10, 8),
+            Self::BulkWrites => ("cbb-bulk-write", 0, 3),
         };
-        let (handles, selection_count) = EVENT_LOOPS[self as usize].get_or_init(|| {
-            let (kind, wake_interval) = (ThreadKind { name, nice_increment }, Duration::from_millis(wake_interval_ms));
-            let start = |_| start_event_loop(kind, wake_interval);
-            ((0..core_count.div_ceil(cores_per_loop)).map(start).collect(), 0.into())
-        });
-        handles[selection_count.fetch_add(1, Ordering::Relaxed) / run_length % handles.len()].clone()
+        let handles = EVENT_LOOPS[self as usize].get_or_init(|| vec![OnceLock::new(); count_event_loops(core_count)]);
+        let (kind, index) = (ThreadKind { name, nice_increment }, index % handles.len());
+        handles[index].get_or_init(|| start_event_loop(kind, index, Duration::from_millis(wake_interval_ms))).clone()
+    }
+
+    /// Returns the index of the loop for the next task. A loop takes a run of tasks, so that a few
+    /// connections do not keep every loop awake.
+    pub(crate) fn select_index(self) -> usize {
+        static SELECTION_COUNTS: [AtomicUsize; 3] = [const { AtomicUsize::new(0) }; 3];
+        let run_length = match self {
+            Self::Live => 1024,
+            Self::BacklogUploads => 16,
+            Self::BulkWrites => 1,
+        };
+        SELECTION_COUNTS[self as usize].fetch_add(1, Ordering::Relaxed) / run_length
     }
 }
 
 thread_local! {
-    static IS_EVENT_LOOP: Cell<bool> = const { Cell::new(false) };
+    static EVENT_LOOP_INDEX: Cell<Option<usize>> = const { Cell::new(None) };
     static LAST_WAKE_TIME: Cell<Instant> = Cell::new(Instant::now());
 }
 
-/// Whether the calling thread was started by [`start_event_loop`].
-pub(crate) fn is_event_loop_thread() -> bool {
-    IS_EVENT_LOOP.get()
+/// Returns the calling thread's index among the loops of its kind, if it is an event loop.
+pub fn get_event_loop_index() -> Option<usize> {
+    EVENT_LOOP_INDEX.get()
 }
 
 /// Returns the builder of a single-threaded runtime that wakes at most once per `wake_interval`,
@@ -67,11 +80,11 @@ pub fn configure_event_loop(wake_interval: Duration) -> Builder {
 }
 
 /// Starts an event loop that runs until the process exits.
-fn start_event_loop(kind: ThreadKind, wake_interval: Duration) -> Handle {
+fn start_event_loop(kind: ThreadKind, index: usize, wake_interval: Duration) -> Handle {
     let runtime = configure_event_loop(wake_interval).build().expect("cannot create an event loop");
     let handle = runtime.handle().clone();
     kind.spawn(move || {
-        IS_EVENT_LOOP.set(true);
+        EVENT_LOOP_INDEX.set(Some(index));
         runtime.block_on(std::future::pending::<()>());
     });
     handle

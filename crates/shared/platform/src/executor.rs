@@ -5,6 +5,7 @@ use std::sync::OnceLock;
 use tokio::runtime::Handle;
 
 use crate::EventLoopKind;
+use crate::event_loop::count_event_loops;
 use crate::thread::ThreadKind;
 use crate::thread_pool::ThreadPool;
 
@@ -17,7 +18,7 @@ pub type Job = Box<dyn FnOnce() + Send>;
 pub enum WorkClass {
     /// Disk reads, writes and syncs that mostly wait.
     Disk,
-    /// Verification of live segments.
+    /// Verification of the live segments for which their event loop has no time.
     Live,
     /// Restoring copies, and backlog that an investigation waits for.
     Repair,
@@ -35,9 +36,19 @@ pub trait Executor: Send + Sync {
     /// Returns the number of CPU-bound jobs of one class that can run at the same time.
     fn get_parallelism(&self) -> usize;
 
-    /// Returns a runtime for one long-lived task of `kind`.
-    fn select_event_loop(&self, _kind: EventLoopKind) -> Handle {
+    /// Returns the number of event loops of each kind.
+    fn count_event_loops(&self) -> usize {
+        1
+    }
+
+    /// Returns the event loop of `kind` with `index`, modulo their number.
+    fn get_event_loop(&self, _kind: EventLoopKind, _index: usize) -> Handle {
         Handle::current()
+    }
+
+    /// Returns an event loop for one long-lived task of `kind`.
+    fn select_event_loop(&self, kind: EventLoopKind) -> Handle {
+        self.get_event_loop(kind, kind.select_index())
     }
 }
 
@@ -76,8 +87,12 @@ impl Executor for ThreadPoolExecutor {
         *PARALLELISM.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
     }
 
-    fn select_event_loop(&self, kind: EventLoopKind) -> Handle {
-        kind.select_event_loop(self.get_parallelism())
+    fn count_event_loops(&self) -> usize {
+        count_event_loops(self.get_parallelism())
+    }
+
+    fn get_event_loop(&self, kind: EventLoopKind, index: usize) -> Handle {
+        kind.get_event_loop(index, self.get_parallelism())
     }
 }
 

@@ -10,7 +10,6 @@ mod executor;
 mod file_system;
 mod memory_file_system;
 mod network;
-mod prefetch;
 mod system_file_system;
 mod task_group;
 mod thread;
@@ -23,12 +22,11 @@ use rand::rngs::StdRng;
 use rand::{Rng, SeedableRng};
 
 pub use clock::{Clock, SystemClock, TokioClock};
-pub use event_loop::{EventLoopKind, configure_event_loop};
+pub use event_loop::{EventLoopKind, configure_event_loop, get_event_loop_index};
 pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};
 pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode, is_media_error};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
 pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
-pub use prefetch::prefetch_value;
 pub use system_file_system::SystemFileSystem;
 pub use task_group::TaskGroup;
 

@@ -26,8 +26,8 @@ pub(crate) struct Ingest {
 }
 
 impl Ingest {
-    pub fn new(options: &ReplicaOptions) -> (Self, pipeline::Queues) {
-        let (pipelines, queues) = pipeline::Pipelines::new();
+    pub fn new(options: &ReplicaOptions, event_loop_count: usize) -> (Self, pipeline::Queues) {
+        let (pipelines, queues) = pipeline::Pipelines::new(event_loop_count);
         let admission = admission::Admission::new(options);
         (Self { sessions: Default::default(), admission, pipelines, registrations: Default::default() }, queues)
     }

@@ -147,7 +147,7 @@ impl Controller {
 }
 
 pub(super) fn start(context: &Arc<Context>) {
-    let event_loop = context.platform.executor.select_event_loop(EventLoopKind::LiveUploads);
+    let event_loop = context.platform.executor.select_event_loop(EventLoopKind::Live);
     context.tasks.spawn_on(&event_loop, run_controller(context.clone()));
 }
 

@@ -6,15 +6,16 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{ChainRange, RobotId, Segment, StoredRecord};
-use cbb_platform::{EventLoopKind, WorkClass};
+use cbb_platform::{EventLoopKind, WorkClass, get_event_loop_index};
 use cbb_protocol::robot::{NodeMessage, Refusal};
 use cbb_storage::Priority;
+use futures::future::Either;
 use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
 use tokio::time::Instant;
 
 use super::admission::get_cost;
 use super::session_table::Session;
-use super::verification::{Candidate, verify_segments};
+use super::verification::{Candidate, Verdict, verify_segments};
 use crate::context::Context;
 use crate::{WriteError, stats};
 
@@ -23,6 +24,10 @@ use crate::{WriteError, stats};
 const LIVE_BATCH_BYTES: usize = 320 << 10;
 const BACKLOG_BATCH_BYTES: usize = 2 << 20;
 const BACKLOG_BATCH_INTERVAL: Duration = Duration::from_millis(25);
+/// An event loop verifies no batch that decompresses to more than this, and spends at most one part in
+/// [`INLINE_TIME_DIVISOR`] of its time on verification. The rest is for its sockets.
+const MAX_INLINE_BYTES: usize = 2 << 20;
+const INLINE_TIME_DIVISOR: u32 = 2;
 /// After its acknowledgement, backlog keeps its share of the budget for at most this long while the
 /// third replica writes it. Outrunning a healthy replica would only turn writes into costlier repairs.
 const THIRD_COPY_TIMEOUT: Duration = Duration::from_secs(1);
@@ -91,24 +96,31 @@ struct Pipeline {
     is_due: Notify,
 }
 
-pub(super) struct Pipelines([Pipeline; 3]);
+/// The pipelines of backlog and of prioritized backlog, and then one for each live event loop.
+pub(super) struct Pipelines(Vec<Pipeline>);
+
+const FIRST_LIVE_PIPELINE: usize = 2;
 
 /// The receiving ends of [`Pipelines`].
 pub(crate) struct Queues(Vec<mpsc::UnboundedReceiver<Upload>>);
 
 impl Pipelines {
-    pub fn new() -> (Self, Queues) {
-        let mut receivers = Vec::new();
-        let pipelines = std::array::from_fn(|_| {
+    pub fn new(event_loop_count: usize) -> (Self, Queues) {
+        let create_pipeline = |_| {
             let (sender, receiver) = mpsc::unbounded_channel();
-            receivers.push(receiver);
-            Pipeline { sender, queued_bytes: 0.into(), is_due: Notify::new() }
-        });
+            (Pipeline { sender, queued_bytes: 0.into(), is_due: Notify::new() }, receiver)
+        };
+        let (pipelines, receivers) = (0..FIRST_LIVE_PIPELINE + event_loop_count).map(create_pipeline).unzip();
         (Self(pipelines), Queues(receivers))
     }
 
+    /// Queues `upload`. A live one stays on the calling thread.
     pub fn submit(&self, class: UploadClass, upload: Upload, is_expedited: bool) {
-        let pipeline = &self.0[class as usize];
+        let pipeline = &self.0[match class {
+            UploadClass::Backlog => 0,
+            UploadClass::Prioritized => 1,
+            UploadClass::Live => FIRST_LIVE_PIPELINE + get_event_loop_index().unwrap_or(0),
+        }];
         let cost = get_cost(upload.bytes.len());
         let queued_bytes = pipeline.queued_bytes.fetch_add(cost, Ordering::Relaxed);
         // The receiver is gone only after shutdown, when no answer is owed.
@@ -121,18 +133,26 @@ impl Pipelines {
 }
 
 pub(super) fn start(context: &Arc<Context>, queues: Queues) {
-    for (class, queue) in [UploadClass::Live, UploadClass::Prioritized, UploadClass::Backlog].into_iter().zip(queues.0)
-    {
-        let kind = if class == UploadClass::Live { EventLoopKind::LiveWrites } else { EventLoopKind::BulkWrites };
-        let event_loop = context.platform.executor.select_event_loop(kind);
-        context.tasks.spawn_on(&event_loop, collect_batches(context.clone(), class, queue));
+    let executor = &context.platform.executor;
+    for (index, queue) in queues.0.into_iter().enumerate() {
+        let (class, event_loop) = match index {
+            0 => (UploadClass::Backlog, executor.select_event_loop(EventLoopKind::BulkWrites)),
+            1 => (UploadClass::Prioritized, executor.select_event_loop(EventLoopKind::BulkWrites)),
+            _ => (UploadClass::Live, executor.get_event_loop(EventLoopKind::Live, index - FIRST_LIVE_PIPELINE)),
+        };
+        context.tasks.spawn_on(&event_loop, collect_batches(context.clone(), class, index, queue));
     }
 }
 
-async fn collect_batches(context: Arc<Context>, class: UploadClass, mut queue: mpsc::UnboundedReceiver<Upload>) {
+async fn collect_batches(
+    context: Arc<Context>,
+    class: UploadClass,
+    index: usize,
+    mut queue: mpsc::UnboundedReceiver<Upload>,
+) {
     let interval =
         if class == UploadClass::Live { context.options.live_batch_interval } else { BACKLOG_BATCH_INTERVAL };
-    let pipeline = &context.ingest.pipelines.0[class as usize];
+    let (pipeline, mut next_inline_time) = (&context.ingest.pipelines.0[index], Instant::now());
     while let Some(first) = queue.recv().await {
         let _ = tokio::time::timeout_at(first.arrived_at + interval, pipeline.is_due.notified()).await;
         let mut next = Some(first);
@@ -144,27 +164,46 @@ async fn collect_batches(context: Arc<Context>, class: UploadClass, mut queue: m
                 next = queue.try_recv().ok();
             }
             pipeline.queued_bytes.fetch_sub(batch_bytes, Ordering::Relaxed);
-            context.tasks.spawn(process_batch(context.clone(), class, batch));
+            let verdicts = start_verification(&context, class, &batch, &mut next_inline_time);
+            context.tasks.spawn(process_batch(context.clone(), class, batch, verdicts));
         }
     }
 }
 
-async fn process_batch(context: Arc<Context>, class: UploadClass, uploads: Vec<Upload>) {
+/// Verifies a small live batch on this thread, where its bytes are in the cache, unless the thread has
+/// used its share of time until `next_inline_time`. Every other batch goes to a pool.
+fn start_verification(
+    context: &Arc<Context>,
+    class: UploadClass,
+    uploads: &[Upload],
+    next_inline_time: &mut Instant,
+) -> impl Future<Output = Vec<Verdict>> + use<> {
+    let candidates: Vec<_> = uploads.iter().map(|upload| Candidate::new(upload.session.robot, &upload.bytes)).collect();
+    let is_small = candidates.iter().map(Candidate::get_uncompressed_length).sum::<usize>() <= MAX_INLINE_BYTES;
+    let (received_at, start) = (context.get_receipt_time(), Instant::now());
     let work_class = match class {
+        UploadClass::Live if start >= *next_inline_time && is_small => {
+            let verdicts = verify_segments(context, candidates, received_at);
+            *next_inline_time = start + start.elapsed() * INLINE_TIME_DIVISOR;
+            return Either::Left(std::future::ready(verdicts));
+        }
         UploadClass::Live => WorkClass::Live,
         UploadClass::Prioritized => WorkClass::Repair,
         UploadClass::Backlog => WorkClass::Backlog,
     };
-    let candidates: Vec<_> = uploads
-        .iter()
-        .map(|upload| Candidate { robot: upload.session.robot, bytes: upload.bytes.clone(), may_be_unsealed: false })
-        .collect();
-    let (job_context, received_at) = (context.clone(), context.get_receipt_time());
-    let verdicts = context
-        .platform
-        .run_blocking(work_class, move || verify_segments(&job_context, &candidates, received_at))
-        .await;
+    let job_context = context.clone();
+    Either::Right(
+        context.platform.run_blocking(work_class, move || verify_segments(&job_context, candidates, received_at)),
+    )
+}
 
+async fn process_batch(
+    context: Arc<Context>,
+    class: UploadClass,
+    uploads: Vec<Upload>,
+    verdicts: impl Future<Output = Vec<Verdict>>,
+) {
+    let verdicts = verdicts.await;
     let (mut accepted, mut records) = (Vec::with_capacity(uploads.len()), Vec::with_capacity(uploads.len()));
     for (upload, verdict) in uploads.into_iter().zip(verdicts) {
         match context.accept_routine_segment(verdict) {
@@ -242,11 +281,11 @@ impl Context {
         submitted_by: &str,
     ) -> Result<ChainRange, SubmitError> {
         let _permit = self.ingest.admission.prioritized.reserve(bytes.len()).await;
-        let candidates = [Candidate { robot, bytes: bytes.clone(), may_be_unsealed: true }];
+        let candidates = vec![Candidate { may_be_unsealed: true, ..Candidate::new(robot, &bytes) }];
         let (context, received_at) = (self.clone(), self.get_receipt_time());
         let verdict = self
             .platform
-            .run_blocking(WorkClass::Repair, move || verify_segments(&context, &candidates, received_at).remove(0))
+            .run_blocking(WorkClass::Repair, move || verify_segments(&context, candidates, received_at).remove(0))
             .await;
         let record =
             self.resolve_verdict(robot, &bytes, verdict, submitted_by).await.map_err(|refusal| match refusal {

@@ -34,7 +34,7 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
         Ok(identity) => identity,
         Err(error) => return close_connection(writer, &error, &remote_address).await,
     };
-    let kind = if lane == Lane::Live { EventLoopKind::LiveUploads } else { EventLoopKind::BacklogUploads };
+    let kind = if lane == Lane::Live { EventLoopKind::Live } else { EventLoopKind::BacklogUploads };
     let session = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
     let connection = Connection::new(context.clone(), session);
     context.tasks.spawn_on(&context.platform.executor.select_event_loop(kind), async move {

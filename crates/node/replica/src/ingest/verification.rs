@@ -10,7 +10,6 @@ use cbb_format::{
     DecodedSegment, FormatError, KeyId, PublicKey, RobotId, Segment, SiteId, StoredRecord, StreamClass, StreamKey,
     Summary, Timestamp, decode_batch,
 };
-use cbb_platform::prefetch_value;
 
 use crate::context::Context;
 
@@ -22,9 +21,21 @@ const MAX_RETAINED_BUFFER_BYTES: usize = 1 << 20;
 pub(super) struct Candidate {
     /// The robot that the connection or the submitting user names.
     pub robot: RobotId,
-    pub bytes: Bytes,
+    pub segment: Result<Segment, FormatError>,
     /// Whether a segment without any seal is accepted, as the tail of a salvaged spool.
     pub may_be_unsealed: bool,
+}
+
+impl Candidate {
+    /// Parses the envelope of a segment that must end with a seal.
+    pub fn new(robot: RobotId, bytes: &Bytes) -> Self {
+        Self { robot, segment: Segment::parse(bytes.clone()), may_be_unsealed: false }
+    }
+
+    /// Returns the declared size, beyond which nothing is decompressed.
+    pub fn get_uncompressed_length(&self) -> usize {
+        self.segment.as_ref().map_or(0, Segment::get_uncompressed_length)
+    }
 }
 
 pub(super) struct VerifiedSegment {
@@ -63,15 +74,14 @@ struct SealCheck {
 }
 
 /// Returns the verdict on each candidate. `received_at` bounds the time of their arrival.
-pub(super) fn verify_segments(context: &Context, candidates: &[Candidate], received_at: Timestamp) -> Vec<Verdict> {
+pub(super) fn verify_segments(context: &Context, candidates: Vec<Candidate>, received_at: Timestamp) -> Vec<Verdict> {
     thread_local!(static BUFFERS: RefCell<Vec<DecodedSegment>> = const { RefCell::new(Vec::new()) });
-    candidates.iter().for_each(|candidate| prefetch_value(&*candidate.bytes));
     let state = context.control.get_state();
     let mut verifier =
         Verifier { context, state: &state, received_at, seal_checks: Vec::with_capacity(candidates.len()) };
     let mut verdicts: Vec<Option<Verdict>> = Vec::with_capacity(candidates.len());
     let mut parsed = Vec::with_capacity(candidates.len());
-    for (index, candidate) in candidates.iter().enumerate() {
+    for (index, candidate) in candidates.into_iter().enumerate() {
         let result = verifier.parse_candidate(candidate).map(|(robot, segment)| parsed.push((index, robot, segment)));
         verdicts.push(result.err().map(Err));
     }
@@ -129,10 +139,10 @@ struct Verifier<'a> {
 }
 
 impl<'a> Verifier<'a> {
-    fn parse_candidate(&self, candidate: &Candidate) -> Result<(&'a Robot, Segment), Defect> {
+    fn parse_candidate(&self, candidate: Candidate) -> Result<(&'a Robot, Segment), Defect> {
         let robot =
             self.state.robots.get(candidate.robot).ok_or_else(|| Defect::invalid("the robot is not enrolled"))?;
-        let segment = Segment::parse(candidate.bytes.clone()).map_err(Defect::invalid)?;
+        let segment = candidate.segment.map_err(Defect::invalid)?;
         if segment.get_final_seal().is_none() && !(candidate.may_be_unsealed && segment.seals.is_empty()) {
             return Err(Defect::invalid("the last entry of the segment has no seal"));
         }

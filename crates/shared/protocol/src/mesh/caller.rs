@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use super::{MAX_FRAME_BYTES, MeshLane, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared};
+use super::{Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared};
 use crate::{FrameReader, FrameWriter};
 
 /// Unsent bytes above which new calls fail.
@@ -65,15 +65,15 @@ impl Drop for PendingCall {
 pub(super) fn start_call(
     shared: &Arc<Shared>,
     node: NodeId,
-    lane: MeshLane,
+    channel: Channel,
     method: &'static str,
     body: Bytes,
     attachment: Vec<Bytes>,
     timeout: Duration,
 ) -> BoxFuture<'static, Reply> {
-    let link = Arc::clone(shared.links.lock().entry((node, lane)).or_insert_with(|| {
+    let link = Arc::clone(shared.links.lock().entry((node, channel)).or_insert_with(|| {
         let link = Arc::<Link>::default();
-        shared.spawn_connection(lane, run_link(shared.clone(), node, lane, link.clone()));
+        shared.spawn_connection(channel, run_link(shared.clone(), node, channel, link.clone()));
         link
     }));
     let (sender, receiver) = oneshot::channel();
@@ -105,30 +105,30 @@ pub(super) fn start_call(
     })
 }
 
-async fn run_link(shared: Arc<Shared>, node: NodeId, lane: MeshLane, link: Arc<Link>) {
+async fn run_link(shared: Arc<Shared>, node: NodeId, channel: Channel, link: Arc<Link>) {
     let peer = shared.peers.read().get(&node).cloned();
     let error = match peer {
         None => RpcError::UnknownPeer(node),
         Some(peer) => {
-            let Err(error) = exchange_frames(&shared, &peer, lane, &link).await;
+            let Err(error) = exchange_frames(&shared, &peer, channel, &link).await;
             RpcError::Unreachable { node, cause: error.to_string() }
         }
     };
-    tracing::debug!(%error, ?lane, "connection to a peer ended");
+    tracing::debug!(%error, ?channel, "connection to a peer ended");
     let failed_state = LinkState { failure: Some(error.clone()), ..LinkState::default() };
     let pending = std::mem::replace(&mut *link.state.lock(), failed_state).pending;
     pending.into_values().for_each(|sender| drop(sender.send(Err(error.clone()))));
     tokio::time::sleep(RECONNECT_DELAY).await;
     let mut links = shared.links.lock();
-    if links.get(&(node, lane)).is_some_and(|current| Arc::ptr_eq(current, &link)) {
-        links.remove(&(node, lane));
+    if links.get(&(node, channel)).is_some_and(|current| Arc::ptr_eq(current, &link)) {
+        links.remove(&(node, channel));
     }
 }
 
 async fn exchange_frames(
     shared: &Shared,
     peer: &super::Peer,
-    lane: MeshLane,
+    channel: Channel,
     link: &Link,
 ) -> io::Result<std::convert::Infallible> {
     let connecting = async {
@@ -138,7 +138,7 @@ async fn exchange_frames(
     let (input, output) = tokio::io::split(tokio::time::timeout(CONNECT_TIMEOUT, connecting).await??);
     let sending = async {
         let mut writer = FrameWriter::new(output);
-        writer.queue_frame(&lane, None);
+        writer.queue_frame(&channel, None);
         loop {
             link.has_calls.notified().await;
             let (calls, byte_count) = {

@@ -66,9 +66,9 @@ async fn route_connection(
     let caller = peer.ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
     let (input, output) = tokio::io::split(stream);
     let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
-    let lane = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
+    let channel = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
     let serving = serve_calls(shared.clone(), caller, public_key, reader, FrameWriter::new(output));
-    shared.spawn_connection(lane, async move {
+    shared.spawn_connection(channel, async move {
         let Err(error) = serving.await;
         tracing::debug!(%error, %caller, "connection from a peer ended");
     });

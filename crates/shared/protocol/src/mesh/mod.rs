@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{NodeId, PublicKey, SigningKey};
-use cbb_platform::{EventLoopKind, Platform, TaskGroup};
+use cbb_platform::{EventLoopKind, Platform, TaskGroup, get_event_loop_index};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use parking_lot::{Mutex, RwLock};
@@ -25,15 +25,14 @@ use crate::TlsStream;
 use crate::tls::KeyRing;
 
 /// The ALPN name of this protocol version.
-const PROTOCOL: &[u8] = b"cbb-node/1";
+const PROTOCOL: &[u8] = b"cbb-node/2";
 /// The limit on one request or response, attachment included.
 const MAX_FRAME_BYTES: usize = 512 << 20;
 
 /// Another node.
 pub type Peer = crate::robot::NodeContact;
 
-/// Selects a connection, so that large transfers do not delay small, urgent ones. It is the
-/// first frame of that connection.
+/// Selects a connection, so that large transfers do not delay small, urgent ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum MeshLane {
     Control,
@@ -44,6 +43,21 @@ pub enum MeshLane {
     /// The records and bundle sections of queries, behind which their small calls must not wait.
     QueryData,
     Background,
+}
+
+/// Names one of the connections to a peer, and is its first frame.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct Channel {
+    lane: MeshLane,
+    /// Each live event loop has its own connections, so that its segments change threads on neither node.
+    event_loop_index: usize,
+}
+
+impl Channel {
+    /// Returns the calling thread's channel for `lane`.
+    fn new(lane: MeshLane) -> Self {
+        Self { lane, event_loop_index: get_event_loop_index().filter(|_| lane == MeshLane::Live).unwrap_or(0) }
+    }
 }
 
 /// A request type.
@@ -104,17 +118,17 @@ struct Shared {
     peers: RwLock<BTreeMap<NodeId, Peer>>,
     handlers: RwLock<BTreeMap<&'static str, Handler>>,
     robot_handler: RwLock<Option<RobotHandler>>,
-    links: Mutex<BTreeMap<(NodeId, MeshLane), Arc<Link>>>,
+    links: Mutex<BTreeMap<(NodeId, Channel), Arc<Link>>>,
     tasks: TaskGroup,
     /// The runtime that started the mesh.
     runtime: Handle,
 }
 
 impl Shared {
-    /// Starts the task of a connection that carries `lane`. The handlers of its calls run beside it.
-    fn spawn_connection(&self, lane: MeshLane, task: impl Future<Output = ()> + Send + 'static) {
-        let runtime = match lane {
-            MeshLane::Live => self.platform.executor.select_event_loop(EventLoopKind::LiveWrites),
+    /// Starts the task of the connection of `channel`. The handlers of its calls run beside it.
+    fn spawn_connection(&self, channel: Channel, task: impl Future<Output = ()> + Send + 'static) {
+        let runtime = match channel.lane {
+            MeshLane::Live => self.platform.executor.get_event_loop(EventLoopKind::Live, channel.event_loop_index),
             MeshLane::Backlog => self.platform.executor.select_event_loop(EventLoopKind::BulkWrites),
             _ => self.runtime.clone(),
         };
@@ -250,7 +264,7 @@ impl Mesh {
         let reply = if node == self.0.node_id {
             self.call_locally(R::METHOD, &body, attachment, timeout)
         } else {
-            caller::start_call(&self.0, node, R::LANE, R::METHOD, body, attachment, timeout)
+            caller::start_call(&self.0, node, Channel::new(R::LANE), R::METHOD, body, attachment, timeout)
         };
         async move {
             let (body, attachment) = reply.await?;
