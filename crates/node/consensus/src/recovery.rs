@@ -134,6 +134,8 @@ impl Member {
 
     /// Probes the voters until the gate is open and the log has reached the floor.
     pub async fn recover(self: Arc<Self>) {
+        // A sole voter sends no vote request for the gate to refuse, and an old snapshot can name this node as one.
+        self.raft.runtime_config().elect(false);
         let mut interval = MIN_PROBE_INTERVAL;
         // The seeds know the present voters if all the voters on this node's disk have left.
         let mut peers: BTreeSet<NodeId> = self.seeds.iter().copied().chain(self.list_other_voters()).collect();
@@ -151,7 +153,7 @@ impl Member {
         let rank = self.get_membership().voter_ids().position(|id| id == self.id);
         if let Some(rank) = rank {
             tokio::time::sleep(ELECTION_STAGGER * (rank as u32 + 1)).await;
-            if self.get_leader().is_none() {
+            if self.get_leader().is_none() && self.log.lock().get_last_id() >= floor.last_log_id {
                 let _ = self.raft.trigger().elect(true).await;
             }
         }
@@ -168,6 +170,7 @@ impl Member {
             }
         }
         *self.gate.floor.lock() = Some(Floor { last_log_id: None, ..floor });
+        self.raft.runtime_config().elect(true);
         self.discard_contact_hints().await;
     }
 
