@@ -37,7 +37,13 @@ node. The prefetches and one kind of event loop are gone.
 | 3 nodes, for half of its time | 167, 174 | 192, 160 |
 | 12 nodes, for a third | 76, 84, 75 | 89, 93, 90 |
 
-With a third, a third of the batches still went to the pool.
+With a third, a third of the batches still went to the pool. Those runs are too noisy for three nodes, so both binaries then
+ran at the same time on one machine, at scale 0.2, where the host's noise is common to both:
+
+| Pair | Runs |
+|---|---|
+| Before, after | 165 and 177; 157 and 170; 152 and 168: a gain of 7 to 10% |
+| After, and after with each loop pinned to a core | 167 and 175; 160 and 162; 165 and 171. Not kept: 3% does not pay for a node that cannot leave a busy core |
 
 ## What did not help
 
