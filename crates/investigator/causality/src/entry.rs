@@ -39,7 +39,7 @@ pub struct ChainEntry {
     /// The role of the entry in coverage.
     pub kind: EntryKind,
     /// Whether this entry's hash covers the preceding entry of the list, with nothing missing
-    /// between the two.
+    /// between the two but entries that a query has skipped.
     pub is_linked: bool,
 }
 

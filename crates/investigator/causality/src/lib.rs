@@ -26,7 +26,9 @@ pub use geometry::{Circle, Point, Polygon};
 pub use graph::{Dependency, DependencySource, Lane, NodeId};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
 pub use location::{Absence, FIRST_LOCATION_LEAD_NS, IndexedAbsence, LocationReport, Presence, Tracker};
-pub use narrowing::{Narrowed, estimate_summary_times, find_clock_anomalies, list_undated_entries, narrow_window};
+pub use narrowing::{
+    Narrowed, estimate_end_times, estimate_summary_times, find_clock_anomalies, list_undated_entries, narrow_window,
+};
 pub use order::{CausalOrder, sort_causally};
 pub use presence::{SealClock, find_presence_range, list_boot_ends};
 pub use presence_plan::{Hole, PoseNeighbours, PresencePlan, PresencePlanner};

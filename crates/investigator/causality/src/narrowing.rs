@@ -168,7 +168,11 @@ pub fn estimate_summary_times<'a>(
     estimate_end_times(summaries, policy).into_iter().map(|ends| ends.map(|time| time.interval)).collect()
 }
 
-fn estimate_end_times<'a>(summaries: impl Iterator<Item = &'a Summary>, policy: &ClockPolicy) -> Vec<[EntryTime; 2]> {
+/// Like [`estimate_summary_times`], with the basis of each bound.
+pub fn estimate_end_times<'a>(
+    summaries: impl Iterator<Item = &'a Summary>,
+    policy: &ClockPolicy,
+) -> Vec<[EntryTime; 2]> {
     let (entries, anchors, ends) = list_clock_readings(summaries);
     let times = estimate_times(&entries, &anchors, policy).times;
     ends.into_iter().map(|indexes| indexes.map(|index| times[index])).collect()

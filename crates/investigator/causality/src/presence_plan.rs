@@ -150,7 +150,8 @@ impl PresencePlanner<'_> {
         {
             return None;
         }
-        let absence = self.find_absence(run).filter(PresencePlan::is_outside)?;
+        // Of the summary before the bracket only the seal counts. It can start with a boot's entries without a zone.
+        let absence = self.find_absence(&self.summaries[bracketed.clone()]).filter(PresencePlan::is_outside)?;
         let after = self.find_seal_after();
         // One reference seal dates only one boot.
         let get_reference = |index: Option<usize>| self.date_seal(index?)?.1;

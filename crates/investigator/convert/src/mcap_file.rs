@@ -16,9 +16,11 @@ use crate::{ExportError, FileEncoder};
 const CHUNK_BYTES: u64 = 1 << 20;
 
 /// Writes indexed MCAP. A metadata record has the coverage.
+#[derive(Default)]
 pub struct McapEncoder {
     /// One element per listed event.
     log_times: Vec<u64>,
+    next_log_time: u64,
     /// The schema entries by chain, described event type and sequence number.
     schemas: HashMap<ChainId, HashMap<String, BTreeMap<u64, Option<ChannelSchema>>>>,
     has_several_robots: bool,
@@ -63,16 +65,16 @@ impl FileEncoder for McapEncoder {
 
     fn start_file(answer: &Answer) -> Result<(Self, McapWriter), ExportError> {
         let mut robots = answer.events().map(|event| event.robot());
-        let has_several_robots = robots.next().is_some_and(|first| robots.any(|robot| robot != first));
-        let mut encoder = Self {
-            log_times: assign_causal_times(answer, 1),
-            schemas: HashMap::new(),
-            has_several_robots,
-            is_ros2: false,
-        };
-        encoder.load_schemas(answer)?;
+        let has_several_robots = robots.next().is_some_and(|first| robots.any(|robot| robot != first))
+            || (answer.is_slice() && answer.get_summary().selected.len() > 1);
+        let mut encoder = Self { has_several_robots, ..Self::default() }.continue_file(answer)?;
         let is_ros2_message = |event| encoder.find_schema(&event).is_some_and(|(_, schema)| is_ros2_channel(schema));
-        encoder.is_ros2 = !encoder.schemas.is_empty() && answer.events().any(is_ros2_message);
+        // Later slices can have the events of any schema that is in force.
+        let mut schemas = encoder.schemas.values().flat_map(HashMap::values).flat_map(BTreeMap::values).flatten();
+        encoder.is_ros2 = match answer.is_slice() {
+            true => schemas.any(is_ros2_channel),
+            false => !encoder.schemas.is_empty() && answer.events().any(is_ros2_message),
+        };
 
         let output = SharedBuffer::default();
         let mut file = mcap::WriteOptions::new()
@@ -87,6 +89,14 @@ impl FileEncoder for McapEncoder {
         file.write_metadata(&Metadata { name: COVERAGE_KEY.into(), metadata })?;
         let topic_names = encoder.is_ros2.then(TopicNames::default);
         Ok((encoder, McapWriter { file, output, topic_names, redacted_count: 0 }))
+    }
+
+    fn continue_file(&self, answer: &Answer) -> Result<Self, ExportError> {
+        let mut next_log_time = self.next_log_time;
+        let log_times = assign_causal_times(answer, 1, &mut next_log_time);
+        let mut encoder = Self { log_times, next_log_time, schemas: self.schemas.clone(), ..*self };
+        encoder.load_schemas(answer)?;
+        Ok(encoder)
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<McapPart, ExportError> {

@@ -20,11 +20,19 @@ const EVENT_PROCESS_ID: u32 = 2;
 const WINDOW_THREAD_ID: usize = 3;
 
 /// Writes a trace for Perfetto. The coverage is in its metadata, and is also drawn as tracks.
+#[derive(Default)]
 pub struct PerfettoEncoder {
     /// The Unix time of the trace's zero. Viewers lose precision on absolute times.
     origin_us: u64,
     /// One Unix time per listed event.
     times_us: Vec<u64>,
+    next_time_us: u64,
+    /// The number of events in the file before those of the answer, or `None` for the first answer.
+    offset: Option<usize>,
+    /// The track of each robot.
+    thread_ids: HashMap<String, usize>,
+    /// The tracks that no earlier answer has named.
+    new_thread_ids: Range<usize>,
     /// The position of each cited entry, if the answer lists it.
     target_positions: HashMap<EventId, Option<usize>>,
 }
@@ -76,8 +84,23 @@ impl FileEncoder for PerfettoEncoder {
     const PART_BYTES: usize = 2 << 20;
 
     fn start_file(answer: &Answer) -> Result<(Self, ()), ExportError> {
-        let times_us = assign_causal_times(answer, NANOSECONDS_PER_MICROSECOND);
-        let origin_us = convert_to_microseconds(answer.get_summary().from).min(*times_us.first().unwrap_or(&u64::MAX));
+        let first_thread_id = WINDOW_THREAD_ID + 1 + answer.get_summary().incomplete.len();
+        let encoder = Self { new_thread_ids: 0..first_thread_id, ..Self::default() }.continue_file(answer)?;
+        let first_time_us = *encoder.times_us.first().unwrap_or(&u64::MAX);
+        let origin_us = convert_to_microseconds(answer.get_summary().from).min(first_time_us);
+        Ok((Self { origin_us, next_time_us: encoder.next_time_us.max(origin_us), offset: None, ..encoder }, ()))
+    }
+
+    fn continue_file(&self, answer: &Answer) -> Result<Self, ExportError> {
+        let (mut next_time_us, mut thread_ids) = (self.next_time_us, self.thread_ids.clone());
+        let times_us = assign_causal_times(answer, NANOSECONDS_PER_MICROSECOND, &mut next_time_us);
+        let mut new_thread_ids = self.new_thread_ids.end..self.new_thread_ids.end;
+        for robot in answer.get_robots().iter().filter(|robot| robot.get_entry_count() > 0) {
+            thread_ids.entry(robot.get_record().name.clone()).or_insert_with(|| {
+                new_thread_ids.end += 1;
+                new_thread_ids.end - 1
+            });
+        }
         let targets = answer.events().flat_map(|event| event.citations()).filter_map(|citation| citation.target);
         let mut target_positions: HashMap<_, _> = targets.map(|target| (target, None)).collect();
         for (position, event) in answer.events().enumerate() {
@@ -85,11 +108,18 @@ impl FileEncoder for PerfettoEncoder {
                 *target_position = Some(position);
             }
         }
-        Ok((Self { origin_us, times_us, target_positions }, ()))
+        let (origin_us, offset) = (self.origin_us, Some(self.offset.unwrap_or(0) + self.times_us.len()));
+        Ok(Self { origin_us, times_us, next_time_us, offset, thread_ids, new_thread_ids, target_positions })
     }
 
     fn encode_part(&self, answer: &Answer, positions: Range<usize>) -> Result<Vec<u8>, ExportError> {
-        let mut output = if positions.start == 0 { self.encode_header(answer) } else { Vec::new() };
+        let starts_file = self.offset.is_none() && positions.start == 0;
+        let mut output = if starts_file { self.encode_header(answer) } else { Vec::new() };
+        for name in answer.get_robots().iter().filter(|_| positions.start == 0).map(|robot| &robot.get_record().name) {
+            if let Some(&tid) = self.thread_ids.get(name).filter(|tid| self.new_thread_ids.contains(tid)) {
+                write_record(&name_track("thread_name", EVENT_PROCESS_ID, tid, name), &mut output);
+            }
+        }
         let mut payloads = answer.payload_reader();
         for position in positions {
             let payload = payloads.read(&answer.get_event(position))?;
@@ -108,10 +138,9 @@ impl FileEncoder for PerfettoEncoder {
 }
 
 impl PerfettoEncoder {
-    /// Encodes the metadata, the names of the tracks and the coverage.
+    /// Encodes the metadata and the coverage.
     fn encode_header(&self, answer: &Answer) -> Vec<u8> {
         let summary = answer.get_summary();
-        let name_track = |kind: &str, pid: u32, tid: usize, name: &str| json!({"ph": "M", "name": kind, "pid": pid, "tid": tid, "args": {"name": name}});
         let draw_span = |tid: usize, name: &str, [from, to]: [i64; 2], args: serde_json::Value| {
             let [from, to] = [from, to].map(|time| convert_to_microseconds(time).saturating_sub(self.origin_us));
             json!({"ph": "X", "cat": "coverage", "name": name, "pid": COVERAGE_PROCESS_ID, "tid": tid,
@@ -121,10 +150,6 @@ impl PerfettoEncoder {
         let metadata = json!({"cbb.origin": origin, COVERAGE_KEY: summary});
         let site_name = name_track("process_name", EVENT_PROCESS_ID, 0, &summary.site);
         let mut output = format!("{{\"metadata\":{metadata},\"traceEvents\":[\n{site_name}").into_bytes();
-        for robot in answer.get_robots().iter().filter(|robot| robot.get_entry_count() > 0) {
-            let name = &robot.get_record().name;
-            write_record(&name_track("thread_name", EVENT_PROCESS_ID, get_thread_id(answer, name), name), &mut output);
-        }
 
         let status = if summary.incomplete.is_empty() { "complete" } else { "INCOMPLETE" };
         write_record(&name_track("process_name", COVERAGE_PROCESS_ID, 0, &format!("Coverage: {status}")), &mut output);
@@ -133,7 +158,7 @@ impl PerfettoEncoder {
         let args = json!({"covered_count": summary.covered.len(), "finding_count": summary.findings.len()});
         write_record(&draw_span(WINDOW_THREAD_ID, &name, [summary.from, summary.to], args), &mut output);
         // Each span has its own track, because the slices of one track must not overlap.
-        for (tid, span) in (WINDOW_THREAD_ID + 1 + answer.get_robots().len()..).zip(&summary.incomplete) {
+        for (tid, span) in (WINDOW_THREAD_ID + 1..).zip(&summary.incomplete) {
             let name = format!("{} incomplete: {}", span.robot, span.reason.as_str());
             write_record(&name_track("thread_name", COVERAGE_PROCESS_ID, tid, &span.robot), &mut output);
             let bounds = [span.from.max(summary.from), span.to.min(summary.to)];
@@ -165,14 +190,14 @@ impl PerfettoEncoder {
             citations_without_flow,
         };
         let locate_event = |position: usize| {
-            (get_thread_id(answer, answer.get_event(position).robot()), self.times_us[position] - self.origin_us)
+            (self.thread_ids[answer.get_event(position).robot()], self.times_us[position] - self.origin_us)
         };
         let (pid, (tid, ts)) = (EVENT_PROCESS_ID, locate_event(position));
         write_record(&Slice { ph: "X", cat: "event", name: event.event_type(), pid, tid, ts, dur: 0, args }, output);
 
         let name = if event.get_vehicle().is_some() { "matched by a bridge" } else { "citation" };
         for (index, target_position) in target_positions.into_iter().enumerate() {
-            let id = position * cbb_format::limits::MAX_CITATIONS + index;
+            let id = (self.offset.unwrap_or(0) + position) * cbb_format::limits::MAX_CITATIONS + index;
             for (ph, (tid, ts)) in [("s", locate_event(target_position)), ("f", (tid, ts))] {
                 write_record(&FlowEnd { ph, cat: "citation", name, id, pid, tid, ts, bp: "e" }, output);
             }
@@ -180,8 +205,8 @@ impl PerfettoEncoder {
     }
 }
 
-fn get_thread_id(answer: &Answer, robot: &str) -> usize {
-    WINDOW_THREAD_ID + 1 + answer.get_robots().partition_point(|other| other.get_record().name.as_str() < robot)
+fn name_track(kind: &str, pid: u32, tid: usize, name: &str) -> serde_json::Value {
+    json!({"ph": "M", "name": kind, "pid": pid, "tid": tid, "args": {"name": name}})
 }
 
 fn convert_to_microseconds(time_ns: i64) -> u64 {

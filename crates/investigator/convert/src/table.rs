@@ -24,13 +24,18 @@ pub(crate) const DELAY_COLUMNS: [(&str, DelayBound); 2] =
 /// The answer should keep its payloads: otherwise each batch decompresses its segments again.
 pub fn build_event_batches(answer: &Answer, executor: &impl Executor) -> Result<Vec<RecordBatch>, EvidenceError> {
     let starts = (0..answer.len().max(1)).step_by(BATCH_ROW_COUNT).collect();
-    executor.try_map(starts, |start| build_event_batch(answer, start..answer.len().min(start + BATCH_ROW_COUNT)))
+    executor.try_map(starts, |start| build_event_batch(answer, start..answer.len().min(start + BATCH_ROW_COUNT), 0))
 }
 
-/// Converts the listed events at `positions`.
-pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Result<RecordBatch, EvidenceError> {
+/// Converts the listed events at `positions`, and adds `offset` to their `position` column.
+pub(crate) fn build_event_batch(
+    answer: &Answer,
+    positions: Range<usize>,
+    offset: usize,
+) -> Result<RecordBatch, EvidenceError> {
     let events: Vec<_> = positions.clone().map(|position| answer.get_event(position)).collect();
     let events = &events[..];
+    let [subjects, payloads] = build_subjects_and_payloads(answer, events)?;
     let build_flags = |get: fn(&Event<'_>) -> bool| -> ArrayRef {
         Arc::new(BooleanArray::from(events.iter().map(get).collect::<Vec<_>>()))
     };
@@ -41,7 +46,7 @@ pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Res
         Arc::new(events.iter().map(|event| Some(get(event.pose()?.to_metres()))).collect::<Float64Array>())
     };
     let columns: [(&str, ArrayRef, bool); 27] = [
-        ("position", build_integers(positions.map(|position| position as u64)), false),
+        ("position", build_integers(positions.map(|position| (offset + position) as u64)), false),
         ("robot", build_texts(events.iter().map(|event| Some(event.robot()))), false),
         ("chain", build_hashes(events.iter().map(|event| event.chain().0)), false),
         ("boot", build_integers(events.iter().map(|event| event.boot().into())), false),
@@ -65,9 +70,9 @@ pub(crate) fn build_event_batch(answer: &Answer, positions: Range<usize>) -> Res
         ("x", build_pose_part(|(x, _, _)| x), true),
         ("y", build_pose_part(|(_, y, _)| y), true),
         ("heading", build_pose_part(|(_, _, heading)| heading), true),
-        ("subjects", build_subjects(events), false),
+        ("subjects", subjects, false),
         ("citations", build_citations(events), false),
-        ("payload", build_payloads(answer, events)?, true),
+        ("payload", payloads, true),
     ];
     let columns = columns.into_iter().chain(build_delay_columns(events));
     Ok(RecordBatch::try_from_iter_with_nullable(columns).expect("each column has one row per event"))
@@ -101,12 +106,6 @@ fn build_hashes(hashes: impl ExactSizeIterator<Item = [u8; 32]>) -> ArrayRef {
     Arc::new(StringArray::new(offsets, text.into(), None))
 }
 
-fn build_subjects(events: &[Event<'_>]) -> ArrayRef {
-    let mut builder = ListBuilder::new(StringBuilder::new());
-    events.iter().for_each(|event| builder.append_value(event.subjects().iter().map(Some)));
-    Arc::new(builder.finish())
-}
-
 fn build_citations(events: &[Event<'_>]) -> ArrayRef {
     let citations: Vec<_> = events.iter().flat_map(Event::citations).collect();
     let columns = [
@@ -121,12 +120,15 @@ fn build_citations(events: &[Event<'_>]) -> ArrayRef {
     Arc::new(ListArray::new(Field::new_list_field(values.data_type().clone(), false).into(), offsets, values, None))
 }
 
-/// The offsets have 64 bits, because one batch of large payloads can exceed 2 GiB.
-fn build_payloads<'a>(answer: &'a Answer, events: &[Event<'a>]) -> Result<ArrayRef, EvidenceError> {
-    let mut builder = LargeBinaryBuilder::with_capacity(events.len(), events.iter().map(Event::estimate_length).sum());
+/// The payloads' offsets have 64 bits, because one batch of large payloads can exceed 2 GiB.
+fn build_subjects_and_payloads<'a>(answer: &'a Answer, events: &[Event<'a>]) -> Result<[ArrayRef; 2], EvidenceError> {
+    let mut subjects = ListBuilder::new(StringBuilder::new());
+    let mut payloads = LargeBinaryBuilder::with_capacity(events.len(), events.iter().map(Event::estimate_length).sum());
     let mut reader = answer.payload_reader();
     for event in events {
-        builder.append_option(reader.read(event)?);
+        let entry = reader.read_entry(event)?;
+        subjects.append_value(entry.subjects.iter().map(Some));
+        payloads.append_option(entry.payload.get_bytes());
     }
-    Ok(Arc::new(builder.finish()))
+    Ok([Arc::new(subjects.finish()), Arc::new(payloads.finish())])
 }

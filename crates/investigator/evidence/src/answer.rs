@@ -35,6 +35,7 @@ pub struct Answer {
     pub(crate) withheld: Vec<EventId>,
     /// The entries whose header is outside it too, sorted.
     pub(crate) hidden: Vec<EventId>,
+    is_slice: bool,
 }
 
 /// Authenticates `evidence` and answers its selection.
@@ -87,6 +88,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
         payloads,
         withheld: Vec::new(),
         hidden: Vec::new(),
+        is_slice: false,
     };
     for step in answer.check_path()? {
         answer.listings.set(step, Listing::Result);
@@ -121,7 +123,9 @@ fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> V
     // The entries that a selected robot omits are those outside the window. The same time bounds
     // that put them there also decide what can precede them.
     let trusts_wall_clock = robot.is_selected();
-    for (index, entry) in (0..).zip(&branch.entries).filter(|(_, entry)| !entry.is_linked && entry.sequence > 0) {
+    let entries = (0..).zip(&branch.entries);
+    for (index, entry) in entries.filter(|&(index, it)| !branch.follows_predecessor(index as usize) && it.sequence > 0)
+    {
         dependencies.push(Dependency {
             index,
             source: DependencySource::Omitted { hlc: entry.hlc.saturating_sub(1), trusts_wall_clock },
@@ -149,6 +153,16 @@ impl Answer {
         let listed_count = self.listed.len();
         self.listed.retain(|&id| self.listings.get(id) != Listing::Omitted);
         self.summary.context_count -= listed_count - self.listed.len();
+    }
+
+    /// Makes this answer one slice of the result that `summary` describes. It then lists only `ids`.
+    pub fn reduce_to_slice(&mut self, ids: Vec<EventId>, summary: AnswerSummary) {
+        (self.listed, self.summary, self.is_slice) = (ids, summary, true);
+    }
+
+    /// Returns whether other answers list further events of the summary's result.
+    pub fn is_slice(&self) -> bool {
+        self.is_slice
     }
 
     /// Returns the number of listed events, context included.

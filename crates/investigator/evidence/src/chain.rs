@@ -2,7 +2,7 @@
 
 use cbb_causality::{ChainEntry, EntryKind, Timeline};
 use cbb_format::system::SystemEvent;
-use cbb_format::{ChainId, Hash, Header, StreamClass};
+use cbb_format::{ChainId, Hash, Header, SequenceRange, SequenceSet, StreamClass};
 
 use crate::segment::LoadedSegment;
 use crate::{BundleVersion, Reason, RobotRecord};
@@ -64,6 +64,21 @@ impl Branch {
     pub fn get_hash(&self, index: usize, segments: &[LoadedSegment]) -> Hash {
         let location = self.locations[index];
         segments[location.segment as usize].decoded.get_hashes()[location.row as usize]
+    }
+
+    /// Returns whether the predecessor of the entry at `index` is loaded.
+    #[inline]
+    pub fn follows_predecessor(&self, index: usize) -> bool {
+        let entry = &self.entries[index];
+        entry.is_linked && (index == 0 || self.entries[index - 1].sequence + 1 == entry.sequence)
+    }
+
+    /// Marks each entry as linked that only `skipped` entries separate from the one before it.
+    pub fn link_across(&mut self, skipped: &SequenceSet) {
+        for &(sequence, index) in self.run_starts.iter().skip(1) {
+            let hole = SequenceRange::new(self.entries[index - 1].sequence + 1, sequence - 1);
+            self.entries[index].is_linked |= hole.first <= hole.last && skipped.covers(hole);
+        }
     }
 
     fn get_last_sequence(&self) -> u64 {

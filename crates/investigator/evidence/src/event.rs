@@ -120,9 +120,9 @@ impl<'a> Event<'a> {
         self.header().pose
     }
 
-    /// The robots that the entry concerns.
-    pub fn subjects(&self) -> &'a [Name] {
-        self.get_entry().subjects
+    /// The first robot that the entry concerns. A [`PayloadReader`](crate::PayloadReader) reads all of them.
+    pub fn first_subject(&self) -> Option<&'a str> {
+        self.get_entry().subjects.first().map(Name::as_str)
     }
 
     /// The hybrid logical clock.
@@ -231,7 +231,7 @@ impl<'a> Event<'a> {
 
     /// The preceding entry of the chain, if it is loaded.
     pub fn predecessor(&self) -> Option<Self> {
-        if !self.branch.entries[self.id.index as usize].is_linked {
+        if !self.branch.follows_predecessor(self.id.index as usize) {
             return None;
         }
         let id = match self.id.index.checked_sub(1) {

@@ -29,6 +29,7 @@ mod robot;
 mod scope;
 mod segment;
 mod selection;
+mod skipped;
 mod summary;
 mod timeline;
 mod trust_root;
@@ -61,5 +62,6 @@ pub use records::{ChainRecord, DefectRecord, FindingRecord, Placement, RobotReco
 pub use robot::{DecodedRobot, SegmentBatch, decode_robot};
 pub use scope::{Assembler, SiteScope};
 pub use selection::{Selection, SelectionError};
+pub use skipped::SkippedEntries;
 pub use summary::{AnswerSummary, Incomplete};
 pub use trust_root::{TrustRoot, TrustRootError};

@@ -154,10 +154,15 @@ impl<'a> Builder<'a> {
                     if is_matching && is_selected { Listing::Result } else { Listing::Omitted }
                 };
                 let mut lane: Vec<Listing> = index.is_matching.iter().map(get_listing).collect();
-                for &entry_index in &index.with_subjects {
-                    let subjects = robot.get_entry(branch.locations[entry_index as usize]).subjects;
-                    if subjects.iter().any(|subject| selected.contains(subject.as_str())) {
-                        lane[entry_index as usize] = Listing::Result;
+                let locate = |entry_index: u32| branch.locations[entry_index as usize];
+                let runs = index.with_subjects.chunk_by(|&left, &right| locate(left).segment == locate(right).segment);
+                for run in runs.filter(|_| !is_selected) {
+                    let headers = robot.segments[locate(run[0]).segment as usize].read_headers();
+                    for &entry_index in run {
+                        let subjects = headers.get_entry(locate(entry_index).row as usize).subjects;
+                        if subjects.iter().any(|subject| selected.contains(subject.as_str())) {
+                            lane[entry_index as usize] = Listing::Result;
+                        }
                     }
                 }
                 self.listings.lanes.push(lane);

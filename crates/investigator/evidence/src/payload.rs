@@ -59,7 +59,7 @@ impl<'a> PayloadReader<'a> {
         Ok(self.read_entry(event)?.payload.get_bytes())
     }
 
-    /// Returns all fields of `event`, with its payload.
+    /// Returns all fields of `event`, with its payload and all its subjects.
     #[inline]
     pub fn read_entry(&mut self, event: &Event<'a>) -> Result<Entry<'_>, EvidenceError> {
         let mut entry = self.decode_entry(event)?;
@@ -94,9 +94,8 @@ impl<'a> PayloadReader<'a> {
 impl Answer {
     /// Returns about how much memory the payload readers of this answer share.
     pub fn estimate_payload_cache_bytes(&self) -> usize {
-        let get_largest_length = |robot: &crate::DecodedRobot| {
-            robot.segments.iter().map(|loaded| loaded.segment.get_uncompressed_length()).max()
-        };
+        let get_largest_length =
+            |robot: &crate::DecodedRobot| robot.segments.iter().map(|loaded| loaded.estimate_decoded_bytes()).max();
         self.robots.iter().filter_map(get_largest_length).sum()
     }
 }

@@ -11,7 +11,7 @@ use crate::segment::{LoadedSegment, SegmentDecoder};
 use crate::timeline::estimate_branch_times;
 use crate::{
     BundleVersion, DecodeOptions, EvidenceError, EvidenceHeader, EvidenceSegment, Executor, FindingRecord, Outline,
-    RobotEvidence, RobotRecord, Serial,
+    RobotEvidence, RobotRecord, Serial, SkippedEntries,
 };
 
 /// One robot's entries, authenticated, linked and bounded in time.
@@ -32,6 +32,8 @@ pub struct DecodedRobot {
     pub(crate) coverage: Option<Coverage>,
     /// Stands for the robot's entries in an export. The robot then has no segments.
     pub(crate) outline: Option<Box<Outline>>,
+    /// The argument of each [`Self::add_skipped_entries`].
+    skipped: Vec<(ChainId, SkippedEntries)>,
     options: DecodeOptions,
     clock_error_bound_ns: i64,
 }
@@ -128,6 +130,7 @@ impl DecodedRobot {
             indexes,
             coverage,
             outline: None,
+            skipped: Vec::new(),
             options,
             clock_error_bound_ns: 0,
         };
@@ -157,6 +160,16 @@ impl DecodedRobot {
         defects.retain(|defect| !self.record.defects.contains(defect));
         self.record.defects.extend(&defects);
         !defects.is_empty()
+    }
+
+    /// Adds the `skipped` entries of each chain. The next [`Self::add_batches`] evaluates them.
+    pub fn add_skipped_entries(&mut self, skipped: Vec<(ChainId, SkippedEntries)>) {
+        self.skipped.extend(skipped);
+    }
+
+    /// Returns the skipped entries of each chain, even if some were loaded later.
+    pub fn get_skipped_entries(&self) -> &[(ChainId, SkippedEntries)] {
+        &self.skipped
     }
 
     /// Returns the presence seals and their reference seal.
@@ -237,11 +250,18 @@ impl DecodedRobot {
         self.branches = link_segments(&self.segments, &self.record, header.version).ok_or_else(|| {
             EvidenceError::LimitExceeded { robot: self.record.name.clone(), field: "branches", limit: MAX_BRANCHES }
         })?;
+        for (chain, skipped) in &self.skipped {
+            let is_sealed = |branch: &&mut Branch| (branch.chain, branch.class) == (*chain, StreamClass::Sealed);
+            if let [trunk] = &mut Vec::from_iter(self.branches.iter_mut().filter(is_sealed))[..] {
+                trunk.link_across(&skipped.sequences);
+            }
+        }
         self.clock_error_bound_ns = header.site.clock_error_bound_ns;
         if self.has_excerpts() {
             self.apply_attested_times()?;
         } else {
-            estimate_branch_times(&mut self.branches, &self.segments, &self.record.get_clock_policy(header));
+            let policy = self.record.get_clock_policy(header);
+            estimate_branch_times(&mut self.branches, &self.segments, &self.skipped, &policy);
         }
         self.apply_selection(header)
     }

@@ -1,5 +1,6 @@
 //! Decodes and authenticates the segments of one robot.
 
+use std::borrow::Cow;
 use std::cell::RefCell;
 
 use cbb_crypto::{SignedMessage, verify_batch};
@@ -47,6 +48,22 @@ impl LoadedSegment {
             is_saved,
             attested_time,
         }
+    }
+
+    /// Returns about how much memory the segment takes with its payloads and subjects.
+    #[inline]
+    pub fn estimate_decoded_bytes(&self) -> usize {
+        self.segment.get_uncompressed_length() + self.decoded.estimate_subject_bytes()
+    }
+
+    /// Returns the headers with all their subjects.
+    pub fn read_headers(&self) -> Cow<'_, DecodedSegment> {
+        if !self.decoded.lacks_subjects() {
+            return Cow::Borrowed(&self.decoded);
+        }
+        let mut decoded = DecodedSegment::default();
+        decoded.decode_headers(&self.segment).expect("these bytes were decoded before");
+        Cow::Owned(decoded)
     }
 
     /// Returns the hash of the entry before the one at `row`.
@@ -176,7 +193,7 @@ impl SegmentDecoder<'_> {
                     continue;
                 }
                 loaded.decoded = decoded.clone_without_payloads();
-                if loaded.segment.get_uncompressed_length() > MAX_SCRATCH_BYTES / (index + 1) {
+                if loaded.estimate_decoded_bytes() > MAX_SCRATCH_BYTES / (index + 1) {
                     *decoded = DecodedSegment::default();
                 }
             }

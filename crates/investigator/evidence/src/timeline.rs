@@ -1,15 +1,21 @@
 //! Collects the time anchors of each branch and derives the bounds of its entries.
 
 use cbb_causality::{Anchor, ClockPolicy, Timeline, estimate_times};
-use cbb_format::StreamClass;
 use cbb_format::system::SystemEvent;
+use cbb_format::{ChainId, StreamClass};
 
+use crate::SkippedEntries;
 use crate::chain::{Branch, Position, find_entry};
 use crate::segment::LoadedSegment;
 
 /// Sets the timeline of each of `branches`.
-pub(crate) fn estimate_branch_times(branches: &mut [Branch], segments: &[LoadedSegment], policy: &ClockPolicy) {
-    let anchors = collect_anchors(branches, segments);
+pub(crate) fn estimate_branch_times(
+    branches: &mut [Branch],
+    segments: &[LoadedSegment],
+    skipped: &[(ChainId, SkippedEntries)],
+    policy: &ClockPolicy,
+) {
+    let anchors = collect_anchors(branches, segments, skipped);
     for branch_index in 0..branches.len() {
         let branch = &branches[branch_index];
         branches[branch_index].timeline = match branch.parent {
@@ -20,7 +26,11 @@ pub(crate) fn estimate_branch_times(branches: &mut [Branch], segments: &[LoadedS
 }
 
 /// Returns the anchors of each branch, sorted by index.
-fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<Anchor>> {
+fn collect_anchors(
+    branches: &[Branch],
+    segments: &[LoadedSegment],
+    skipped: &[(ChainId, SkippedEntries)],
+) -> Vec<Vec<Anchor>> {
     let mut anchors = vec![Vec::new(); branches.len()];
     let without_final_seal = Vec::from_iter(segments.iter().filter(|loaded| loaded.segment.get_final_seal().is_none()));
     for loaded in segments {
@@ -62,7 +72,10 @@ fn collect_anchors(branches: &[Branch], segments: &[LoadedSegment]) -> Vec<Vec<A
             }
         }
     }
-    for anchors in &mut anchors {
+    for (branch, anchors) in branches.iter().zip(&mut anchors) {
+        for (_, skipped) in skipped.iter().filter(|(chain, _)| *chain == branch.chain) {
+            skipped.add_anchors(branch, anchors);
+        }
         anchors.sort_by_key(|anchor| (anchor.index, anchor.monotonic_time, anchor.interval));
     }
     anchors

@@ -24,7 +24,7 @@ enum Evaluator {
 impl ScopedEngine {
     /// Answers `selection` for [`Self::start_query_plan`].
     ///
-    /// With `can_render`, returns no sources and the result of [`Self::run_query`] if the events are a small
+    /// With `can_render`, returns no sources and the result of [`Self::list_events`] if the events are a small
     /// share of the evidence, or if the caller's sites do not permit all of the evidence.
     pub async fn run_client_query(
         &self,
@@ -41,7 +41,7 @@ impl ScopedEngine {
                 (_, Evaluator::NodeAfterDecoding) => {}
             }
         }
-        Ok((self.run_query(selection).await?, None))
+        Ok((self.list_events(selection).await?, None))
     }
 }
 

@@ -72,7 +72,10 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         let is_affordable = |tokens: &[CitedEntry]| {
             estimate_read_entries(tokens.iter().map(|token| (token.chain_prefix, token.sequence))) <= budget
         };
+        // A target in the window is context whether or not its record was skipped.
         let mut tokens = required;
+        tokens.extend(cited.extract_if(.., |token| is_skipped(loader, token)));
+        tokens.sort();
         if is_affordable(&cited) {
             tokens.append(&mut cited);
         } else {
@@ -102,6 +105,14 @@ pub(crate) async fn load_context(loader: &mut Loader<'_>) -> Result<(), QueryErr
         Arc::make_mut(&mut loader.header).context_depth += 1;
     }
     if loader.header.selection.include_all_context { load_omitted_targets(loader).await } else { Ok(()) }
+}
+
+fn is_skipped(loader: &Loader<'_>, token: &CitedEntry) -> bool {
+    let cited = (!loader.scope.types.is_empty()).then(|| loader.session.find_cited_chain(token)).flatten();
+    cited.is_some_and(|(chain, robot)| {
+        let mut skipped = loader.robots.get(&robot.id).into_iter().flat_map(|robot| robot.get_skipped_entries());
+        skipped.any(|(other, skipped)| *other == chain && skipped.sequences.contains(token.sequence))
+    })
 }
 
 /// Returns how many entries may be read as the context of `entry_count` entries.

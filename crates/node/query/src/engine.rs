@@ -236,8 +236,18 @@ pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>);
 impl ScopedEngine {
     /// Answers `selection`. Dropping the future or the result cancels the work.
     pub async fn run_query(&self, selection: Selection) -> Result<QueryResult, QueryError> {
-        let selection = &selection;
+        self.answer_selection(&selection, false).await
+    }
+
+    /// Like [`Self::run_query`], for a caller that needs only the listed events and the summary. With a type
+    /// filter, the answer may lack the entries between those, so it relates fewer events.
+    pub async fn list_events(&self, selection: Selection) -> Result<QueryResult, QueryError> {
+        self.answer_selection(&selection, true).await
+    }
+
+    async fn answer_selection(&self, selection: &Selection, is_listing: bool) -> Result<QueryResult, QueryError> {
         let gather = |session: Session| async move {
+            let session = Session { is_listing, ..session };
             (session.gather_answer(selection).await.map(|answer| (answer, ())), session)
         };
         Ok(self.run_attempts(gather).await?.0)
@@ -361,6 +371,7 @@ impl ScopedEngine {
             state: engine.control.get_state(),
             reservation: Arc::new(reservation),
             is_last_attempt,
+            is_listing: false,
             engine,
         }
     }

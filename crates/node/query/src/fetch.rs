@@ -7,7 +7,6 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_evidence::{DefectRecord, EvidenceSegment};
 use cbb_format::{CitationDigest, NodeId, SequenceRange, SequenceSet, StoredRecord, StreamKey};
-use cbb_platform::WorkClass;
 
 use crate::QueryError;
 use crate::expiry::has_expiry;
@@ -15,6 +14,7 @@ use crate::messages::ReadRecords;
 use crate::plan::RobotPlan;
 use crate::reconcile::Portion;
 use crate::revocation::Revocations;
+use crate::service::process_page;
 use crate::session::Session;
 
 /// How long a quorum write of one page is awaited. Past it, the entries are reported as not saved.
@@ -130,8 +130,7 @@ impl Session {
     ) -> Result<Page, String> {
         let next_sequence = next_sequence.unwrap_or(u64::MAX);
         self.engine.stats.read_bytes.fetch_add(bytes.len() as u64, Ordering::Relaxed);
-        // On the query pool, this short job and the next read would wait for the decoding of other pages.
-        let parse = self.engine.platform.run_blocking(WorkClass::Disk, move || StoredRecord::parse_all(&bytes));
+        let parse = process_page(&self.engine.platform, bytes.len(), move || StoredRecord::parse_all(&bytes));
         let records = parse.await.map_err(|error| error.to_string())?;
 
         // A replica that lost the range after the survey must not make it look absent.

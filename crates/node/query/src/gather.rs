@@ -145,7 +145,7 @@ impl Session {
         // Summaries show only some clock readings, and the replica that was read can have later receipts
         // than the one that was surveyed. So decoding can widen the intervals past the chosen brackets.
         let widened = loader.robots.iter().filter(|(id, robot)| {
-            (robot.has_clock_anomaly() && !robot.is_covered())
+            (robot.has_clock_anomaly() && !(robot.is_covered() && robot.get_skipped_entries().is_empty()))
                 || (robot.is_incomplete() && spanning_robots.contains(id))
         });
         let widened = widened.filter_map(|(id, _)| Some((self.state.robots.get(*id)?.clone(), Need::ProvenWindow)));

@@ -53,6 +53,7 @@ mod targets;
 mod testing;
 mod tickets;
 mod timing;
+mod type_filter;
 mod views;
 mod window_search;
 

@@ -89,6 +89,11 @@ impl<'a> Loader<'a> {
             maps: if selection.has_area() { site.list_zone_maps(selection.from, selection.to) } else { Vec::new() },
             needs_proofs: false,
             subjects: selection.robots.iter().map(|name| NameHash::new(name)).collect(),
+            // Any entry can decide where a robot was.
+            types: match session.is_listing && !selection.has_area() {
+                true => selection.types.iter().map(|name| NameHash::new(name)).collect(),
+                false => Vec::new(),
+            },
             clock_error_bound_ns: site.clock_error_bound_ns,
             max_entry_count: session.engine.options.memory_bytes / DECODED_ENTRY_BYTES,
             min_attested_entries: MIN_ATTESTED_ENTRIES,
@@ -257,22 +262,31 @@ impl<'a> Loader<'a> {
             if let Some(proof) = plan.presence {
                 proof.add_to(&mut evidence);
             }
-            inputs.push((plan.robot.id, evidence, Vec::new(), loaded, has_new_defect));
+            inputs.push((plan.robot.id, evidence, (Vec::new(), Vec::new()), loaded, has_new_defect, plan.skipped));
         }
         drop(citations);
-        for ((_, evidence, batches, ..), segments) in inputs.iter_mut().zip(fetched_segments) {
-            *batches = self.decode_segments(segments, evidence).await?;
+        for ((_, evidence, (batches, undecoded), ..), segments) in inputs.iter_mut().zip(fetched_segments) {
+            // A single batch is decoded in the job that links it.
+            match segments.iter().map(|segment| segment.bytes.len()).sum::<usize>() < BATCH_BYTES {
+                true => *undecoded = segments,
+                false => *batches = self.decode_segments(segments, evidence).await?,
+            }
         }
         let header = self.header.clone();
-        let link = move |(id, evidence, batches, loaded, has_new_defect): (
+        let link = move |(id, evidence, (mut batches, undecoded), loaded, has_new_defect, skipped): (
             _,
             RobotEvidence,
-            Vec<_>,
+            (Vec<_>, Vec<_>),
             Option<DecodedRobot>,
             bool,
+            _,
         )| {
             let is_available = evidence.is_available;
+            if !undecoded.is_empty() {
+                batches.push(SegmentBatch::decode(&header, &evidence.record, undecoded, DECODE_OPTIONS)?);
+            }
             let mut robot = loaded.map_or_else(|| decode_robot(&header, evidence, DECODE_OPTIONS), Ok)?;
+            robot.add_skipped_entries(skipped);
             if has_new_defect || !batches.is_empty() {
                 robot.add_batches(&header, batches)?;
             }
@@ -318,10 +332,16 @@ impl<'a> Loader<'a> {
         evidence
     }
 
-    /// Returns the number of decoded and outlined entries.
+    /// Returns the number of decoded, outlined and skipped entries.
     pub(crate) fn count_entries(&self) -> u64 {
         let count_outlined = |robot: &DecodedRobot| robot.get_outline().map_or(0, |it| it.get_sequences().get_count());
-        self.robots.values().map(|robot| robot.get_entry_count() as u64 + count_outlined(robot)).sum()
+        let count_skipped = |robot: &DecodedRobot| {
+            robot.get_skipped_entries().iter().map(|(_, it)| it.sequences.get_count()).sum::<u64>()
+        };
+        self.robots
+            .values()
+            .map(|robot| robot.get_entry_count() as u64 + count_outlined(robot) + count_skipped(robot))
+            .sum()
     }
 
     /// Runs `inspect` over all loaded robots on the query pool.

@@ -3,7 +3,8 @@
 use std::sync::Arc;
 
 use cbb_causality::{Area, Circle, ClockPolicy, PresencePlan, Window, ZoneMap};
-use cbb_format::{ChainId, ChainRange, Hash, NameHash, RobotId, SequenceSet, ShardId, StreamKey};
+use cbb_evidence::SkippedEntries;
+use cbb_format::{ChainId, ChainRange, Hash, NameHash, NodeId, RobotId, SequenceSet, ShardId, StreamKey};
 use cbb_protocol::{MeshLane, Rpc};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -60,6 +61,8 @@ pub(crate) struct Scope {
     pub(crate) needs_proofs: bool,
     /// The robots that the selection names; empty if it names none.
     pub(crate) subjects: Vec<NameHash>,
+    /// The selected types, if records without them may be skipped; otherwise empty.
+    pub(crate) types: Vec<NameHash>,
     pub(crate) clock_error_bound_ns: i64,
     /// The number of entries that fill the coordinator's query memory.
     pub(crate) max_entry_count: u64,
@@ -112,6 +115,8 @@ pub(crate) struct RobotNeed {
     /// When it last came from another site before the window, or `i64::MIN`.
     pub(crate) moved_at: i64,
     pub(crate) need: Need,
+    /// If set, every other replica states only its ranges, unless it knows of a fork or a loss.
+    pub(crate) surveyor: Option<NodeId>,
 }
 
 /// Asks what a replica holds of some robots, and which of it a query needs.
@@ -133,8 +138,12 @@ pub(crate) struct StreamSurvey {
     pub(crate) undated: SequenceSet,
     /// The last entry of the records that were left out of `needed` for the limit on retained entries.
     pub(crate) last_omitted_retained: Option<u64>,
+    /// The part of `needed` that an answer can do without, because of [`Scope::types`].
+    pub(crate) skippable: SkippedEntries,
     /// The uncompressed size of the payloads of `needed`, as far as the index tells.
     pub(crate) payload_bytes: u64,
+    /// Whether an entry declares a loss that can be in the window.
+    pub(crate) has_loss: bool,
     /// Whether an entry of the window has subjects.
     pub(crate) has_subjects: bool,
     /// The seals that can replace `needed`, because the robot contributes no event to the result.

@@ -4,18 +4,19 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{ReplicaSet, Robot, Shard};
-use cbb_evidence::{DefectRecord, FindingRecord, Interval, Reason, RobotEvidence, RobotRecord};
-use cbb_format::{ChainId, FindingKind, NodeId, SequenceSet, StreamKey};
+use cbb_control_state::{QUORUM_SIZE, ReplicaSet, Robot, Shard};
+use cbb_evidence::{DefectRecord, FindingRecord, Interval, Reason, RobotEvidence, RobotRecord, SkippedEntries};
+use cbb_format::{ChainId, FindingKind, NodeId, SequenceSet, StreamClass, StreamKey};
 use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 
 use crate::QueryError;
-use crate::messages::{ContainsEntries, Need, ReadPresence, RobotNeed, Scope, ShardResponse, Survey};
+use crate::messages::{ContainsEntries, Need, ReadPresence, RobotNeed, Scope, ShardResponse, StreamSurvey, Survey};
 use crate::presence::PresenceProof;
 use crate::reconcile::{Portion, list_branch_checks};
 use crate::revocation::Revocations;
-use crate::session::{Session, list_replica_sets};
+use crate::session::{QuorumReplies, Session, list_replica_sets};
+use crate::type_filter::skip_records;
 use crate::views::{StreamViews, group_by_stream};
 
 /// The timeout of a comparison of branches. Past it, both replicas are read.
@@ -23,6 +24,8 @@ const BRANCH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 /// The timeout of the survey of a third replica. Past it, the query saves what only one replica was seen to hold.
 const SPARE_SURVEY_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_CONCURRENT_REPAIRS: usize = 32;
+/// With this many robots in a shard, dividing an area's survey between two replicas saves more than its second round costs.
+const MIN_DIVIDED_ROBOTS: usize = 32;
 
 type Streams = BTreeMap<StreamKey, StreamViews>;
 
@@ -40,6 +43,8 @@ pub(crate) struct RobotPlan {
     /// Whether a replica holds one unbroken run from before the window to after it.
     pub(crate) spans_window: bool,
     pub(crate) omissions: Omissions,
+    /// The saved entries of each chain that a type filter makes unnecessary.
+    pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
 }
 
 /// What the surveys of one robot left out because of a limit.
@@ -102,6 +107,7 @@ impl RobotPlan {
             common_sequences: Vec::new(),
             spans_window: false,
             omissions: Omissions::default(),
+            skipped: Vec::new(),
         }
     }
 
@@ -117,6 +123,22 @@ impl RobotPlan {
     pub(crate) fn count_entries(&self) -> u64 {
         self.portions.iter().map(|(_, portion)| portion.sequences.get_count()).sum()
     }
+}
+
+fn create_survey(scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> Survey {
+    let describe = |(robot, need): &(Arc<Robot>, Need)| {
+        let mut moves = robot.site_history.iter().skip(1).map(|stay| stay.since);
+        let moved_at = moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN);
+        RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, moved_at, need: need.clone(), surveyor: None }
+    };
+    let needs_maps = needs.iter().any(|(_, need)| matches!(need, Need::Window { .. }));
+    let maps = if needs_maps { scope.maps.clone() } else { Vec::new() };
+    Survey { scope: Scope { maps, ..scope.clone() }, robots: needs.iter().map(describe).collect() }
+}
+
+fn retain_by_flags<T>(items: &mut Vec<T>, flags: &[bool]) {
+    let mut flags = flags.iter();
+    items.retain(|_| flags.next() == Some(&true));
 }
 
 impl Session {
@@ -151,6 +173,7 @@ impl Session {
         };
         let moved = try_join_all(Vec::from_iter(moved.into_iter().map(plan_moved)));
         let (mut plans, moved_plans) = futures::try_join!(self.plan_shards(scope, needs), moved)?;
+        skip_records(&self.state, &mut plans);
         plans.extend(moved_plans);
         Ok(plans)
     }
@@ -170,18 +193,64 @@ impl Session {
         shard: &Shard,
         needs: Vec<(Arc<Robot>, Need)>,
     ) -> Result<Vec<RobotPlan>, QueryError> {
-        let (robots, needs): (Vec<_>, Vec<_>) = (needs.into_iter())
-            .map(|(robot, need)| {
-                let mut moves = robot.site_history.iter().skip(1).map(|stay| stay.since);
-                let moved_at = moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN);
-                let need = RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, moved_at, need };
-                (robot, need)
-            })
-            .unzip();
-        let needs_maps = needs.iter().any(|robot| matches!(robot.need, Need::Window { .. }));
-        let maps = if needs_maps { scope.maps.clone() } else { Vec::new() };
-        let survey = Survey { scope: Scope { maps, ..scope.clone() }, robots: needs };
+        let is_divided = |need: &Need| matches!(need, Need::Window { accepts_seals: true });
+        let mut nodes = shard.replicas;
+        self.engine.sort_by_preference(&mut nodes);
+        if scope.get_area().is_unrestricted() || needs.len() < MIN_DIVIDED_ROBOTS || !shard.previous.is_empty() {
+            return self.plan_robots(scope, shard, needs).await;
+        }
+        // Most robots were elsewhere, which one replica's index and the ranges of a quorum show.
+        let (divided, mut others): (Vec<_>, Vec<_>) = needs.into_iter().partition(|(_, need)| is_divided(need));
+        let mut survey = create_survey(scope, &divided);
+        for (need, &node) in survey.robots.iter_mut().zip(nodes[..QUORUM_SIZE].iter().cycle()) {
+            need.surveyor = Some(node);
+        }
+        let mut quorum = self.read_quorum(shard, survey.clone()).await?;
+        let has_presence = Vec::from_iter((0..divided.len()).map(|index| {
+            quorum.replies.iter().flat_map(|(_, robots)| &robots[index]).any(|view| view.presence.is_some())
+        }));
+        let mut robots = Vec::new();
+        for ((robot, need), &has_presence) in divided.into_iter().zip(&has_presence) {
+            if has_presence { robots.push(robot) } else { others.push((robot, need)) }
+        }
+        retain_by_flags(&mut survey.robots, &has_presence);
+        quorum.replies.iter_mut().for_each(|(_, robots)| retain_by_flags(robots, &has_presence));
+        let absent = async {
+            let mut plans = self.reconcile_surveys(shard, survey, quorum, robots).await;
+            let unproven = plans.extract_if(.., |plan| plan.presence.is_none());
+            let needs = unproven.map(|plan| (plan.robot, Need::Window { accepts_seals: true })).collect();
+            plans.extend(self.plan_robots(scope, shard, needs).await?);
+            Ok(plans)
+        };
+        let (mut plans, other_plans) = futures::try_join!(absent, self.plan_robots(scope, shard, others))?;
+        plans.extend(other_plans);
+        Ok(plans)
+    }
+
+    /// Plans `needs` from a full survey by each replica of a quorum.
+    async fn plan_robots(
+        &self,
+        scope: &Scope,
+        shard: &Shard,
+        needs: Vec<(Arc<Robot>, Need)>,
+    ) -> Result<Vec<RobotPlan>, QueryError> {
+        if needs.is_empty() {
+            return Ok(Vec::new());
+        }
+        let survey = create_survey(scope, &needs);
         let quorum = self.read_quorum(shard, survey.clone()).await?;
+        Ok(self.reconcile_surveys(shard, survey, quorum, needs.into_iter().map(|(robot, _)| robot).collect()).await)
+    }
+
+    /// Turns the replies of `quorum` to `survey` into a plan for each of its `robots`.
+    async fn reconcile_surveys(
+        &self,
+        shard: &Shard,
+        survey: Survey,
+        quorum: QuorumReplies<Vec<Vec<StreamSurvey>>>,
+        robots: Vec<Arc<Robot>>,
+    ) -> Vec<RobotPlan> {
+        let scope = &survey.scope.clone();
         let is_spare = |node: &NodeId| {
             quorum.replies.iter().all(|(sender, _)| sender != node) && self.engine.control.is_node_live(*node)
         };
@@ -200,6 +269,12 @@ impl Session {
             if plan.presence.is_none() {
                 let portions = views.split(&views.get_needed_sequences(), &replica_sets);
                 plan.portions.extend(portions.into_iter().map(|portion| (*stream, portion)));
+                // An unsealed copy of a skipped entry would be taken for another entry.
+                let has_one_class =
+                    || streams.range(stream..).nth(1).is_none_or(|(next, _)| next.chain != stream.chain);
+                let skippable =
+                    views.choose_skippable().filter(|_| stream.class == StreamClass::Sealed && has_one_class());
+                plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped.clone())));
                 plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
                 plan.spans_window |= views.iter_surveys().any(|view| view.spans_window);
                 plan.omissions.add_survey(stream.chain, views);
@@ -207,7 +282,7 @@ impl Session {
                 plan.payload_bytes += views.iter_surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
             }
         }
-        Ok(plans)
+        plans
     }
 
     /// Sets `is_same_branch` of the streams on which all replicas agree.

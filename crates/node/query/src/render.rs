@@ -126,6 +126,12 @@ impl QueryResult {
         (*self.charged).as_ref()
     }
 
+    /// Returns the answer, which no body shares yet.
+    pub(crate) fn get_answer_mut(&mut self) -> &mut Answer {
+        let charged = Arc::get_mut(&mut self.charged).expect("only a body shares the answer");
+        &mut charged.contents.as_mut().expect("the answer has not been dropped").0
+    }
+
     /// Starts streaming what `encode` produces from the answer.
     pub fn into_body(self, encode: impl FnOnce(Platform, Arc<ChargedAnswer>) -> Body) -> Body {
         let source = encode(self.engine.platform.clone(), self.charged);

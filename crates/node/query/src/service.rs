@@ -35,6 +35,18 @@ pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The page cache takes up to one part in this many of the query memory, in addition to it.
 const PAGE_CACHE_SHARE: u64 = 8;
 
+/// A smaller page is copied or checked in less time than a change of thread takes.
+const MAX_INLINE_PAGE_BYTES: usize = 128 << 10;
+
+/// Runs `job` on a page of `length` bytes. On the query pool, it and the next read would wait for the decoding of other pages.
+pub(crate) async fn process_page<T: Send + 'static>(
+    platform: &Platform,
+    length: usize,
+    job: impl FnOnce() -> T + Send + 'static,
+) -> T {
+    if length <= MAX_INLINE_PAGE_BYTES { job() } else { platform.run_blocking(WorkClass::Disk, job).await }
+}
+
 /// Why a replica did not serve a read.
 #[derive(Debug, thiserror::Error)]
 pub(crate) enum ServiceError {
@@ -58,7 +70,7 @@ pub(crate) enum ServiceError {
 pub(crate) struct Service {
     pub(crate) platform: Platform,
     pub(crate) store: Store,
-    node: NodeId,
+    pub(crate) node: NodeId,
     pub(crate) control: Control,
     pub(crate) budget: Arc<MemoryBudget>,
     pub(crate) page_cache: PageCache,
@@ -234,11 +246,12 @@ impl Service {
     async fn read_page(&self, request: ReadRecords) -> Result<(Option<u64>, Bytes), ServiceError> {
         let RecordPage { records, next_sequence } =
             self.read_records(&request.stream, &request.sequences, PAGE_BYTES).await?;
+        let length = records.iter().map(StoredRecord::get_length).sum();
         let concatenate = move || {
-            let mut page = Vec::with_capacity(records.iter().map(StoredRecord::get_length).sum());
+            let mut page = Vec::with_capacity(length);
             records.iter().flat_map(StoredRecord::get_parts).for_each(|part| page.extend_from_slice(part));
             Bytes::from(page)
         };
-        Ok((next_sequence, self.platform.run_blocking(WorkClass::Disk, concatenate).await))
+        Ok((next_sequence, process_page(&self.platform, length, concatenate).await))
     }
 }

@@ -37,6 +37,8 @@ pub(crate) struct Session {
     pub(crate) reservation: Arc<Reservation>,
     /// On the last attempt, a failed read makes its robot incomplete and does not interrupt the query.
     pub(crate) is_last_attempt: bool,
+    /// Whether the caller needs only the listed events and the summary, so that a type filter can skip records.
+    pub(crate) is_listing: bool,
     pub(crate) timer: Arc<PhaseTimer>,
     pub(crate) holders: Arc<HolderClient>,
 }

@@ -9,15 +9,18 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::sync::Arc;
 
+use cbb_convert::FileEncoder;
 use cbb_evidence::{Answer, AnswerSummary, CitationStatus, Event, Reason, Selection, Window, format_time};
 use cbb_format::{ChainId, NANOSECONDS_PER_SECOND, SequenceRange};
-use cbb_platform::WorkClass;
+use cbb_platform::{Platform, WorkClass};
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::OwnedSemaphorePermit;
 
+use crate::file_export::FileStream;
 use crate::loader::{Loader, estimate_plan_memory};
-use crate::render::encode_events;
+use crate::render::{ChargedAnswer, encode_events};
 use crate::session::Session;
 use crate::{Body, JsonLayout, QueryError, QueryResult, ScopedEngine};
 
@@ -46,12 +49,13 @@ pub struct SlicedResult {
     /// Names robots in place of any area.
     selection: Selection,
     summary: AnswerSummary,
+    /// At least one, because a file starts from an answer.
     slices: Vec<Slice>,
-    slot: OwnedSemaphorePermit,
+    _slot: OwnedSemaphorePermit,
 }
 
 impl ScopedEngine {
-    /// Answers a `selection` that [`ScopedEngine::run_query`] has refused as too large. The result has
+    /// Answers a `selection` that [`ScopedEngine::list_events`] has refused as too large. The result has
     /// no cited context.
     pub async fn run_sliced_query(&self, mut selection: Selection) -> Result<SlicedResult, QueryError> {
         let slot = self.acquire_open_slot()?;
@@ -59,10 +63,10 @@ impl ScopedEngine {
         if selection.has_area() {
             // A robot that enters the area in the last slice is selected in all of them.
             let summary = self.evaluate_slices(&selection).await?.summary.expect("there is a slice");
-            selection = Selection { zones: Vec::new(), near: None, robots: summary.selected.clone(), ..selection };
             if summary.selected.is_empty() {
-                return Ok(SlicedResult { engine: self.clone(), selection, summary, slices: Vec::new(), slot });
+                return Ok(SlicedResult::new(self.clone(), selection, summary, Vec::new(), slot));
             }
+            selection = Selection { zones: Vec::new(), near: None, robots: summary.selected.clone(), ..selection };
             area_summary =
                 Some(AnswerSummary { event_count: 0, context_count: 0, omitted_context_count: 0, ..summary });
         }
@@ -71,7 +75,7 @@ impl ScopedEngine {
             summary.unlocated.clone_from(&area_summary.unlocated);
         }
         let summary = area_summary.into_iter().chain(summary).reduce(AnswerSummary::merge).expect("there is a slice");
-        Ok(SlicedResult { engine: self.clone(), selection, summary, slices, slot })
+        Ok(SlicedResult::new(self.clone(), selection, summary, slices, slot))
     }
 
     async fn evaluate_slices(&self, selection: &Selection) -> Result<Slicer, QueryError> {
@@ -85,7 +89,7 @@ impl ScopedEngine {
             let rest = Selection { from, ..selection.clone() };
             duration = self.start_survey_session().await.find_slice_duration(&rest, duration, target_bytes).await?;
             let to = from.saturating_add(duration).min(selection.to);
-            let result = match self.run_query(Selection { to, ..rest }).await {
+            let result = match self.list_events(Selection { to, ..rest }).await {
                 // The estimate knows neither the citations nor the compression ratio.
                 Err(QueryError::TooLarge { .. }) if duration > MIN_SLICE_NS => {
                     target_bytes -= target_bytes / 4;
@@ -105,7 +109,7 @@ impl Session {
     /// Returns about how much memory the answer to `selection` takes, unless it has too many entries.
     async fn estimate_memory(&self, selection: &Selection) -> Result<Option<u64>, QueryError> {
         let site = self.resolve_selection(selection).await?;
-        let mut scope = Loader::new(self, site, selection.clone()).scope;
+        let mut scope = Loader::new(&Session { is_listing: true, ..self.clone() }, site, selection.clone()).scope;
         scope.max_entry_count = MAX_SLICED_ENTRIES;
         match self.plan_reads(&scope, self.list_window_needs(site, selection)).await {
             Ok(plans) if plans.iter().map(|plan| plan.count_entries()).sum::<u64>() <= MAX_SLICED_ENTRIES => {
@@ -245,44 +249,72 @@ impl Slicer {
 }
 
 impl SlicedResult {
+    fn new(
+        engine: ScopedEngine,
+        selection: Selection,
+        summary: AnswerSummary,
+        mut slices: Vec<Slice>,
+        slot: OwnedSemaphorePermit,
+    ) -> Self {
+        if slices.is_empty() {
+            slices.push(Slice { window: Window { from: selection.from, to: selection.from }, ranges: BTreeMap::new() });
+        }
+        Self { engine, selection, summary, slices, _slot: slot }
+    }
+
     /// Returns the coverage, the findings and the counts.
     pub fn get_summary(&self) -> &AnswerSummary {
         &self.summary
     }
 
-    /// Starts streaming the result as JSON. One slice at a time is in memory.
+    /// Starts streaming the result as JSON.
     pub fn into_json(self, layout: JsonLayout) -> Body {
-        let Self { engine, selection, summary, slices, slot } = self;
-        let prefix = layout.encode_prefix(&summary);
-        let source = (engine, selection, summary, slot);
-        let bodies =
-            stream::try_unfold((source, slices.into_iter(), true), move |(source, mut slices, is_first)| async move {
-                let Some(Slice { window, ranges }) = slices.next() else {
-                    return Ok(None);
-                };
-                let (engine, selection, summary, _) = &source;
-                let result =
-                    engine.run_query(Selection { from: window.from, to: window.to, ..selection.clone() }).await?;
-                check_coverage(&result, summary)?;
-                let list_ids = move || {
-                    let mut lanes = BTreeMap::new();
-                    let is_listed = |event: &Event<'_>| {
-                        let range =
-                            lanes.entry(event.id().lane).or_insert_with(|| ranges.get(&get_lane_key(event)).copied());
-                        range.is_some_and(|range| range.contains(event.sequence()))
-                    };
-                    (
-                        Vec::from_iter(list_candidates(result.get_answer()).filter(is_listed).map(|event| event.id())),
-                        result,
-                    )
-                };
-                let (ids, result) = engine.0.platform.run_blocking(WorkClass::Query, list_ids).await;
-                let is_next_first = is_first && ids.is_empty();
-                let separators = [if is_first { b"\n" } else { layout.get_separator() }, layout.get_separator()];
-                let body = result.into_body(|platform, answer| encode_events(platform, answer, ids, true, separators));
-                Ok::<_, QueryError>(Some((body, (source, slices, is_next_first))))
-            });
-        layout.enclose_events(prefix, bodies.map_err(io::Error::other).try_flatten().boxed())
+        let (prefix, mut is_first) = (layout.encode_prefix(&self.summary), true);
+        let events = self.into_body(move |platform, answer, _| {
+            let ids = (*answer).as_ref().get_event_ids().to_vec();
+            let separators = [if is_first { b"\n" } else { layout.get_separator() }, layout.get_separator()];
+            is_first &= ids.is_empty();
+            encode_events(platform, answer, ids, true, separators)
+        });
+        layout.enclose_events(prefix, events)
+    }
+
+    /// Starts streaming the result as the file that `E` encodes.
+    pub fn into_file<E: FileEncoder>(self) -> Body {
+        let file = FileStream::<E>::default();
+        self.into_body(move |platform, answer, is_last| file.append_answer(platform, answer, is_last))
+    }
+
+    /// Streams what `encode` produces from each slice, given whether that is the last. One at a time is in memory.
+    fn into_body(self, mut encode: impl FnMut(Platform, Arc<ChargedAnswer>, bool) -> Body + Send + 'static) -> Body {
+        let (slice_count, source) = (self.slices.len(), Arc::new(self));
+        let results = stream::iter(0..slice_count).then(move |index| source.clone().read_slice(index)).enumerate();
+        let bodies = results.map(move |(index, result)| {
+            Ok::<_, QueryError>(
+                result?.into_body(|platform, answer| encode(platform, answer, index + 1 == slice_count)),
+            )
+        });
+        bodies.map_err(io::Error::other).try_flatten().boxed()
+    }
+
+    async fn read_slice(self: Arc<Self>, index: usize) -> Result<QueryResult, QueryError> {
+        let Window { from, to } = self.slices[index].window;
+        let mut result = self.engine.list_events(Selection { from, to, ..self.selection.clone() }).await?;
+        if !self.slices[index].ranges.is_empty() {
+            check_coverage(&result, &self.summary)?;
+        }
+        let platform = self.engine.0.platform.clone();
+        let reduce = move || {
+            let (ranges, mut lanes) = (&self.slices[index].ranges, BTreeMap::new());
+            let is_listed = |event: &Event<'_>| {
+                let range = lanes.entry(event.id().lane).or_insert_with(|| ranges.get(&get_lane_key(event)).copied());
+                range.is_some_and(|range| range.contains(event.sequence()))
+            };
+            let ids = list_candidates(result.get_answer()).filter(is_listed).map(|event| event.id()).collect();
+            result.get_answer_mut().reduce_to_slice(ids, self.summary.clone());
+            result
+        };
+        Ok(platform.run_blocking(WorkClass::Query, reduce).await)
     }
 }
 

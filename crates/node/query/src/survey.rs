@@ -4,12 +4,14 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use cbb_causality::{ClockPolicy, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
+use cbb_evidence::SkippedEntries;
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, Summary, SummaryFlags};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
 use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
 use crate::pose_search::PoseSearch;
 use crate::service::{Service, ServiceError};
+use crate::type_filter::TypeFilter;
 use crate::window_search::{Block, find_losses, find_proven_range, list_summaries, locate_window, narrow_to_records};
 
 /// For a longer window, the size of each stream's part is checked before its blocks are listed.
@@ -23,6 +25,8 @@ struct Subject {
     enrolled_at: i64,
     moved_at: i64,
     need: Need,
+    /// Whether another replica searches the window.
+    is_delegated: bool,
     status: StreamStatus,
 }
 
@@ -53,7 +57,8 @@ impl Service {
                     check_entry_count(self.count_entries(&status, scope.window).await?, &scope)?;
                 }
                 let (enrolled_at, moved_at, need) = (robot.enrolled_at, robot.moved_at, robot.need.clone());
-                subjects.push((status.key, Subject { robot_index, enrolled_at, moved_at, need, status }));
+                let is_delegated = robot.surveyor.is_some_and(|node| node != self.node) && !status.is_forked;
+                subjects.push((status.key, Subject { robot_index, enrolled_at, moved_at, need, is_delegated, status }));
             }
         }
 
@@ -78,7 +83,11 @@ impl Service {
             if is_forked {
                 self.add_fork(&mut survey).await?;
             }
-            entry_count += if survey.presence.is_none() { survey.needed.get_count() } else { 0 };
+            entry_count += if survey.presence.is_none() {
+                survey.needed.get_count() - survey.skippable.sequences.get_count()
+            } else {
+                0
+            };
             reply[robot_index].push(survey);
         }
         check_entry_count(entry_count, &scope)?;
@@ -148,17 +157,24 @@ fn survey_entries(
         extra_ranges.extend(head.map(|head| SequenceRange::new(head.range.sequences.last, head.range.sequences.last)));
     }
     extra_ranges.into_iter().for_each(|range| needed.insert(range));
-    Ok(StreamSurvey {
+    Ok(StreamSurvey { needed, ..survey_ranges(status) })
+}
+
+/// Returns a survey that needs nothing.
+fn survey_ranges(status: &StreamStatus) -> StreamSurvey {
+    StreamSurvey {
         stream: status.key,
         ranges: status.ranges.clone(),
-        needed,
+        needed: SequenceSet::default(),
+        has_loss: false,
         undated: SequenceSet::default(),
         last_omitted_retained: None,
+        skippable: SkippedEntries::default(),
         payload_bytes: 0,
         has_subjects: false,
         presence: None,
         spans_window: false,
-    })
+    }
 }
 
 fn check_entry_count(entry_count: u64, scope: &Scope) -> Result<(), ServiceError> {
@@ -188,6 +204,15 @@ fn survey_window(
     scope: &Scope,
     subject: &Subject,
 ) -> Result<Option<WindowSurvey>, SearchInterrupt> {
+    if subject.is_delegated && index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_none() {
+        let survey = survey_ranges(&subject.status);
+        return Ok(Some(WindowSurvey {
+            robot_index: subject.robot_index,
+            survey,
+            retained_end: None,
+            is_forked: false,
+        }));
+    }
     let concerns_result = |summary: &Summary| {
         summary.flags.intersects(SummaryFlags::UNMERGED)
             || (!summary.subjects.is_empty()
@@ -253,12 +278,21 @@ fn survey_window(
         undated = Some(undated).filter(|it| it.get_count() > scope.max_undated_entries).unwrap_or_default();
         needed = needed.subtract(&undated);
     }
+    let mut skippable = SkippedEntries::default();
+    if !scope.types.is_empty() && is_read && losses.is_empty() && undated.is_empty() && !status.is_forked {
+        let filter = TypeFilter { types: &scope.types, window: scope.window, policy: &policy };
+        skippable = match refined {
+            Some(_) => filter.find_skippable(&parts, narrowest),
+            None => filter.find_skippable_in_blocks(index, &blocks, &narrowed),
+        };
+    }
     let is_outside = presence.as_ref().is_some_and(|plan| plan.is_outside());
     let (pose_ranges, pose_entries) = poses.list_ranges(&parts, narrowest.bracketed.clone(), is_read, is_outside);
     pose_ranges
         .into_iter()
         .chain(index.find_anchors(pose_entries.get_ranges())?)
         .for_each(|range| needed.insert(range));
+    let has_loss = !losses.is_empty();
     losses.into_iter().for_each(|range| needed.insert(range));
     crate::expiry::shrink_tombstones(&mut needed, &summaries);
     let estimate_payload_bytes = |summary: &&Summary| {
@@ -271,12 +305,14 @@ fn survey_window(
         stream: status.key,
         ranges: status.ranges.clone(),
         payload_bytes,
+        has_loss,
         has_subjects: summaries[narrowed.overlapping.clone()].iter().any(|summary| !summary.subjects.is_empty()),
         presence,
         needed,
         spans_window: narrowed.is_regular && undated.is_empty(),
         undated,
         last_omitted_retained: None,
+        skippable,
     };
     let has_retained = |summary: &Summary| !summary.retained_types.is_empty();
     // A robot that was elsewhere is not selected, so its retained entries are not listed.

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use cbb_causality::PresencePlan;
 use cbb_control_state::ReplicaSet;
+use cbb_evidence::SkippedEntries;
 use cbb_format::{NodeId, SequenceRange, SequenceSet, StreamKey};
 
 use crate::messages::StreamSurvey;
@@ -77,6 +78,17 @@ impl StreamViews {
         held.reduce(|left, right| left.intersect(&right))
     }
 
+    /// Whether one replica's verdict holds for all. One that lags can lack the entry that declares a loss.
+    fn can_use_one_view(&self) -> bool {
+        self.is_same_branch && !self.iter_surveys().any(|view| view.has_loss)
+    }
+
+    /// Returns the most entries that one replica can skip. Each replica's choice depends on the entries that it keeps.
+    pub(crate) fn choose_skippable(&self) -> Option<&SkippedEntries> {
+        let sets = self.iter_surveys().filter(|_| self.can_use_one_view()).map(|view| &view.skippable);
+        sets.filter(|set| !set.sequences.is_empty()).max_by_key(|set| set.sequences.get_count())
+    }
+
     /// Whether a replica of the quorum lacks an entry that another found to be needed.
     pub(crate) fn has_needed_difference(&self) -> bool {
         let lacks_needed =
@@ -92,7 +104,8 @@ impl StreamViews {
     /// Returns the plan with the fewest unsaved entries, of those that report nothing as missing which
     /// the quorum holds. Replicas choose different seals when their blocks differ, and each choice is a proof.
     pub(crate) fn choose_presence(&self, replica_sets: &[ReplicaSet]) -> Option<PresenceChoice<'_>> {
-        let choices = self.views.iter().filter(|_| self.is_same_branch).filter_map(|(_, view)| {
+        let is_usable = self.can_use_one_view();
+        let choices = self.views.iter().filter(|_| is_usable).filter_map(|(_, view)| {
             let plan = view.presence.as_ref()?;
             let mut held = self.iter_surveys().flat_map(|other| &other.ranges);
             if held.any(|range| plan.missing.overlaps(range.sequences)) {
@@ -126,6 +139,7 @@ mod tests {
         StreamSurvey {
             undated: SequenceSet::default(),
             last_omitted_retained: None,
+            skippable: SkippedEntries::default(),
             stream: chain.stream,
             ranges: vec![chain.get_range(0, head)],
             needed: SequenceSet::from_iter([SequenceRange::new(10, last)]),
@@ -137,6 +151,7 @@ mod tests {
             }),
             spans_window: missing.is_none(),
             payload_bytes: 0,
+            has_loss: false,
             has_subjects: false,
         }
     }
@@ -151,6 +166,15 @@ mod tests {
         let choice = views.choose_presence(&[[1, 2, 3].map(NodeId)]).unwrap();
         let unsaved_count = choice.unsaved_portions.iter().map(|portion| portion.sequences.get_count()).sum();
         (choice.plan.sequences[0], choice.holders.iter().map(|node| node.0).collect(), unsaved_count)
+    }
+
+    #[test]
+    fn uses_no_seals_of_a_replica_that_lacks_a_declared_loss() {
+        let ahead = StreamSurvey { has_loss: true, presence: None, ..create_survey(70) };
+        let replies = vec![(NodeId(1), vec![vec![create_survey(60)]]), (NodeId(2), vec![vec![ahead]])];
+        let mut views = group_by_stream(replies).pop_first().unwrap().1;
+        views.is_same_branch = true;
+        assert!(views.choose_presence(&[[1, 2, 3].map(NodeId)]).is_none());
     }
 
     #[test]

@@ -23,11 +23,17 @@ pub(crate) enum Block {
 }
 
 impl Block {
-    fn get_summary(&self) -> &Summary {
+    pub(crate) fn get_summary(&self) -> &Summary {
         match self {
             Self::Stored(block) => block,
             Self::Merged(summary) => summary,
         }
+    }
+
+    /// Returns the summaries of the block's records, or its own if those are not readable.
+    pub(crate) fn split(&self, index: &StreamIndex<'_>) -> Vec<Summary> {
+        let records = if let Self::Stored(block) = self { index.split_block(block) } else { None };
+        records.unwrap_or_else(|| vec![self.get_summary().clone()])
     }
 }
 
@@ -130,11 +136,7 @@ pub(crate) fn narrow_to_records(
     }
     let is_needed =
         |block: &&Block| narrowed.sequences.iter().any(|it| it.contains(&block.get_summary().range.sequences.first));
-    let split = |block: &Block| match block {
-        Block::Stored(stored) => index.split_block(stored).unwrap_or_else(|| vec![Summary::clone(stored)]),
-        Block::Merged(summary) => vec![Summary::clone(summary)],
-    };
-    let records: Vec<Summary> = blocks.iter().filter(is_needed).flat_map(split).collect();
+    let records: Vec<Summary> = blocks.iter().filter(is_needed).flat_map(|block| block.split(index)).collect();
     let refined = narrow_window(&Vec::from_iter(&records), window, policy);
     refined.is_regular.then_some((records, refined))
 }

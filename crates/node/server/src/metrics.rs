@@ -167,6 +167,7 @@ fn add_storage_and_query_metrics(metrics: &mut Snapshot, node: &Node) {
     metrics.add_counter("cbb_damaged_blocks", "Reads that failed their checksum.", store.damage_count);
     metrics.add_gauge("cbb_query_memory_bytes", "Memory that queries hold.", node.queries.get_reserved_bytes() as f64);
     metrics.add_gauge("cbb_query_spill_bytes", "Responses spilled for slow readers.", node.queries.get_spilled_bytes() as f64);
+    metrics.add_counter("cbb_query_read_bytes", "Bytes that queries read from replicas.", queries.read_bytes.load(Relaxed));
     metrics.add_counter("cbb_query_repaired_records", "Records that queries wrote to a quorum.", queries.repaired_record_count.load(Relaxed));
     metrics.add_family("cbb_queries", "Queries, exports, explanations and searches.", "outcome", [
         ("answered", read_counter(&queries.answered_count)),

@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use cbb_api::Request;
 use cbb_api::query::{QUERY_PATH, QueryFormat, QueryRequest, QueryResponse, SelectionRequest};
 use jiff::Timestamp;
+use parquet::record::RowAccessor;
 use serde_json::json;
 
 use super::stitching::change_hash;
 use super::*;
+use crate::http::{get_loopback_address, read_administrator_token, send_request};
 use crate::ingest::raw_robot::{FIRST_EVENT, RawRobot};
 use crate::robot_session::{RunningAgent, list_events, run_query, select_since};
 
@@ -82,6 +84,38 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
     }
     assert_eq!(crate::harness::list_field(&answer["incomplete"], "reason"), ["not_sealed"; 8]);
 
+    let read_file = async |format: &str| {
+        cluster.run(&format!("query {selection} --format {format} --output events.{format}")).await.assert_success();
+        std::fs::read(cluster.get_path(&format!("events.{format}"))).unwrap()
+    };
+    let sequences = Vec::from_iter(events.iter().map(|event| event["sequence"].as_u64().unwrap()));
+    let assert_has_all_events = |mut actual: Vec<u64>| {
+        let mut expected = sequences.clone();
+        actual.sort();
+        expected.sort();
+        assert!(actual == expected);
+    };
+    let rows =
+        csv::Reader::from_reader(&read_file("csv").await[..]).into_records().map(Result::unwrap).collect::<Vec<_>>();
+    assert!(rows.iter().enumerate().all(|(position, row)| row[0] == position.to_string()));
+    assert_has_all_events(rows.iter().map(|row| row[4].parse().unwrap()).collect());
+    let file = read_file("mcap").await;
+    let messages = Vec::from_iter(mcap::MessageStream::new(&file).unwrap().map(Result::unwrap));
+    assert!(messages.is_sorted_by(|left, right| left.log_time < right.log_time));
+    assert_has_all_events(messages.iter().map(|message| message.sequence.into()).collect());
+    let trace: Value = serde_json::from_slice(&read_file("perfetto").await).unwrap();
+    let spans = Vec::from_iter(trace["traceEvents"].as_array().unwrap().iter().filter(|row| row["cat"] == "event"));
+    assert!(spans.is_sorted_by(|left, right| left["ts"].as_u64() < right["ts"].as_u64()));
+    assert_eq!(std::collections::BTreeSet::from_iter(spans.iter().map(|span| span["tid"].as_u64())).len(), 8);
+    assert_has_all_events(spans.iter().map(|span| span["args"]["sequence"].as_u64().unwrap()).collect());
+    read_file("parquet").await;
+    let file = parquet::file::reader::SerializedFileReader::try_from(cluster.get_path("events.parquet").as_path());
+    let rows = Vec::from_iter(
+        file.unwrap().into_iter().map(|row| [0, 4].map(|it| row.as_ref().unwrap().get_ulong(it).unwrap())),
+    );
+    assert!(rows.iter().map(|row| row[0]).eq(0..events.len() as u64));
+    assert_has_all_events(rows.iter().map(|row| row[1]).collect());
+
     // The bundle is streamed too, also while one replica is down.
     for killed_node in [None, Some(0)] {
         if let Some(index) = killed_node {
@@ -103,6 +137,88 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
     let mut keys = Vec::from_iter(list_events(&zone_answer).into_iter().map(get_key));
     keys.sort();
     assert!(keys.iter().eq(positions.keys().filter(|(robot, _)| visitors.contains_key(robot))));
+}
+
+const RARE_TYPE_SCENARIO: &str = r#"
+sites = [{ name = "depot", robots = 8, grid.robots_per_zone = 2 }]
+run = { warm_up_s = 0, duration_s = 10 }
+robots.emission = { rate_hz = 500, types = [{ name = "odometry", weight = 999 }, { name = "near_miss", weight = 1 }] }
+robots.payload.size_bytes = 100
+robots.citations = { share = 0.3, targets = [{ kind = "nearby" }] }
+"#;
+
+#[tokio::test]
+async fn answers_a_rare_type_like_the_whole_window_without_reading_most_records() {
+    let cluster = TestCluster::start().await;
+    std::fs::write(cluster.get_path("rare.toml"), RARE_TYPE_SCENARIO).unwrap();
+    cluster.run("sim rare.toml --report report.json").await.assert_success();
+    let count_read_bytes = async || {
+        let (token, mut byte_count) = (read_administrator_token(&cluster), 0.0);
+        for address in (0..3).map(|index| get_loopback_address(&cluster, index)) {
+            let (_, text) = send_request(address, cbb_api::Method::GET, "/metrics", &token, "").await;
+            let value = text.lines().find_map(|line| line.strip_prefix("cbb_query_read_bytes_total "));
+            byte_count += value.unwrap().parse::<f64>().unwrap();
+        }
+        byte_count
+    };
+    let whole = run_query(&cluster, "--site depot --from 2020-01-01T00:00:00Z --to 2120-01-01T00:00:00Z").await;
+    let from = list_events(&whole)[5000]["earliest"].as_str().unwrap();
+    let selection = format!("--site depot --from {from} --to 2120-01-01T00:00:00Z");
+    let start_bytes = count_read_bytes().await;
+    let whole = run_query(&cluster, &selection).await;
+    let middle_bytes = count_read_bytes().await;
+    let filtered = run_query(&cluster, &format!("{selection} --type near_miss")).await;
+    assert!(count_read_bytes().await - middle_bytes < (middle_bytes - start_bytes) * 0.5);
+
+    for field in ["covered", "incomplete", "last_poses", "findings", "order_confirmed"] {
+        assert_eq!(filtered[field], whole[field], "{field}");
+    }
+    let index_by_hash = |answer: &'_ Value| -> BTreeMap<String, (usize, Value)> {
+        let events = answer["events"].as_array().unwrap().iter().cloned().enumerate();
+        events.map(|(position, event)| (event["hash"].to_string(), (position, event))).collect()
+    };
+    let (listed, all) = (index_by_hash(&filtered), index_by_hash(&whole));
+    let matches = Vec::from_iter(list_events(&whole).into_iter().filter(|event| event["type"] == "near_miss"));
+    assert!(matches.len() > 5 && filtered["event_count"] == matches.len());
+    for expected in matches {
+        let (position, event) = &listed[&expected["hash"].to_string()];
+        // A block that is skipped whole can hide a receipt, which only widens an interval.
+        assert!(event["earliest"] == expected["earliest"] && event["latest"].as_str() >= expected["latest"].as_str());
+        for citation in event["citations"].as_array().unwrap() {
+            assert!(citation["status"] == "resolved" && listed[&citation["hash"].to_string()].0 < *position);
+        }
+    }
+    // In the whole answer's order, each robot's last listed ancestor is known before its descendants.
+    let mut last_ancestors: BTreeMap<String, Option<usize>> = BTreeMap::new();
+    for event in whole["events"].as_array().unwrap() {
+        let (robot, hash) = (event["robot"].to_string(), event["hash"].to_string());
+        let cited = event["citations"].as_array().unwrap().iter().map(|citation| citation["hash"].to_string());
+        let ancestor = cited.chain([robot.clone()]).filter_map(|key| *last_ancestors.get(&key)?).max();
+        let position = listed.get(&hash).map(|(position, _)| *position);
+        assert!(position.is_none() || ancestor < position, "{}", all[&hash].1);
+        last_ancestors.extend([robot, hash].map(|key| (key, position.max(ancestor))));
+    }
+}
+
+#[tokio::test]
+async fn lists_long_subject_lists_that_do_not_fit_in_memory_together() {
+    let cluster = start_with_robots("[query]\nmemory_mib = 32", &["cart", "controller"]).await;
+    let start = Timestamp::now();
+    let list_subjects = |index: usize| {
+        let last = if index.is_multiple_of(100) { "cart".to_owned() } else { "tug".to_owned() };
+        Vec::from_iter((index..index + 999).map(|number| format!("cart-{number}")).chain([last]))
+    };
+    let events = Vec::from_iter((0..2000).map(|index| json!({"type": "order", "subjects": list_subjects(index)})));
+    record_with(&cluster, "controller", "", &events).await;
+    let selection = close_window(&cluster, start, &["cart", "controller"]).await + " --robot cart";
+    cluster.run(&format!("export {selection} --output incident.cbb")).await.assert_success();
+    for options in [&selection, OFFLINE] {
+        let answer = run_query(&cluster, options).await;
+        let subjects = list_events(&answer).into_iter().map(|event| event["subjects"].clone());
+        assert!(subjects.eq((0..2000).step_by(100).map(|index| json!(list_subjects(index)))));
+    }
+    let table = cluster.run(&format!("query {selection} --format csv")).await;
+    assert_eq!(table.assert_success().stdout.matches(r#",""cart""]"#).count(), 20);
 }
 
 #[tokio::test]

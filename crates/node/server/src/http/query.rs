@@ -25,7 +25,7 @@ use utoipa_axum::routes;
 
 use super::compression::compress_text;
 use super::lookup::find_site;
-use super::query_encoding::{describe_encoding, encode_answer, get_json_layout};
+use super::query_encoding::{describe_encoding, encode_answer, encode_slices};
 use super::{AppState, HttpError, Json, Principal};
 
 pub(super) fn build_routes() -> OpenApiRouter<AppState> {
@@ -128,7 +128,7 @@ async fn run_query(
     let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
     let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
     let queries = &principal.open_queries(&state);
-    let ((), result) = tokio::try_join!(audit, async { Ok(queries.run_query(selection.clone()).await) })?;
+    let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection.clone()).await) })?;
     let format = request.format;
     let response = render_result(queries, selection, result, request).await?;
     Ok(compress_text(state.node.platform.clone(), &headers, format, response))
@@ -142,13 +142,11 @@ pub(super) async fn render_result(
     request: QueryRequest,
 ) -> Result<Response, HttpError> {
     let QueryRequest { format, summary_line, .. } = request;
-    if let (Err(QueryError::TooLarge { .. }), Some(layout)) = (&result, get_json_layout(format))
-        && !selection.include_all_context
-    {
+    if matches!(result, Err(QueryError::TooLarge { .. })) && !selection.include_all_context {
         let result = queries.run_sliced_query(selection).await?;
         let headers =
             (describe_encoding(result.get_summary(), format, summary_line), describe_summary(result.get_summary()));
-        let body = result.into_json(layout);
+        let body = encode_slices(result, format, summary_line);
         return Ok((headers, Body::from_stream(body)).into_response());
     }
     let result = result?;

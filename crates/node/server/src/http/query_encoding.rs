@@ -8,7 +8,7 @@ use cbb_api::query::QueryFormat;
 use cbb_convert::{CsvEncoder, McapEncoder, ParquetEncoder, PerfettoEncoder};
 use cbb_evidence::{Answer, AnswerSummary};
 use cbb_platform::Platform;
-use cbb_query::{Body, JsonLayout, encode_file, encode_json};
+use cbb_query::{Body, JsonLayout, SlicedResult, encode_file, encode_json};
 use futures::{StreamExt, stream};
 
 /// Encodes `answer` as the response to a request with `format` and `summary_line`.
@@ -24,8 +24,25 @@ where
         QueryFormat::Mcap => encode_file::<McapEncoder, A>,
         QueryFormat::Perfetto => encode_file::<PerfettoEncoder, A>,
     };
-    let line = summary_line.then(|| serde_json::json!({"summary": (*answer).as_ref().get_summary()}));
-    stream::iter(line.map(|line| Ok(format!("{line}\n").into()))).chain(encode(platform, answer)).boxed()
+    encode_summary_line((*answer).as_ref().get_summary(), summary_line).chain(encode(platform, answer)).boxed()
+}
+
+/// Like [`encode_answer`], for a result that does not fit in memory.
+pub(super) fn encode_slices(result: SlicedResult, format: QueryFormat, summary_line: bool) -> Body {
+    let encode = match format {
+        QueryFormat::Json => return result.into_json(JsonLayout::Document),
+        QueryFormat::Jsonl => return result.into_json(JsonLayout::Lines),
+        QueryFormat::Csv => SlicedResult::into_file::<CsvEncoder>,
+        QueryFormat::Parquet => SlicedResult::into_file::<ParquetEncoder>,
+        QueryFormat::Mcap => SlicedResult::into_file::<McapEncoder>,
+        QueryFormat::Perfetto => SlicedResult::into_file::<PerfettoEncoder>,
+    };
+    encode_summary_line(result.get_summary(), summary_line).chain(encode(result)).boxed()
+}
+
+fn encode_summary_line(summary: &AnswerSummary, is_requested: bool) -> Body {
+    let line = is_requested.then(|| serde_json::json!({"summary": summary}));
+    stream::iter(line.map(|line| Ok(format!("{line}\n").into()))).boxed()
 }
 
 /// Returns the media type and the file name of the body that [`encode_answer`] produces.
@@ -46,13 +63,4 @@ pub fn describe_encoding(
     let suffix = if summary.incomplete.is_empty() { "" } else { "-incomplete" };
     let disposition = format!("attachment; filename=\"events{suffix}.{extension}\"");
     [(CONTENT_TYPE, media_type.to_owned()), (CONTENT_DISPOSITION, disposition)]
-}
-
-/// Returns the layout of `format`, if it is JSON.
-pub(super) fn get_json_layout(format: QueryFormat) -> Option<JsonLayout> {
-    match format {
-        QueryFormat::Json => Some(JsonLayout::Document),
-        QueryFormat::Jsonl => Some(JsonLayout::Lines),
-        _ => None,
-    }
 }
