@@ -57,6 +57,8 @@ def test_table_agrees_with_the_command_line(fleet: Fleet) -> None:
         assert [row[name] for row in rows] == [row[name] for row in expected_rows]
     assert (rows[0]["hash"], rows[0]["payload"]) == (first.hash, b"\0\xff")
     assert (rows[0]["x"], rows[0]["y"], rows[0]["subjects"]) == (1.5, -2, ["door-3"])
+    assert (rows[0]["delay_min_ns"], rows[0]["delay_max_ns"]) == ([], [])
+    assert all(0 <= row["delay_min_ns"][0] <= row["delay_max_ns"][0] for row in rows[1:])
     assert sorted(int(row["payload"]) for row in rows[1:]) == list(range(9000))
 
 

@@ -11,7 +11,7 @@ use serde::Serialize;
 const DEFAULT_SPAN_NS: i64 = 10 * NANOSECONDS_PER_SECOND;
 /// Before that span, it examines ancestors up to this total, among this many entries of each chain.
 pub(crate) const MIN_EXAMINED_COUNT: usize = 1000;
-/// A robot's events of one kind are routine if there are more than this many.
+/// A robot's events of one type are routine if there are more than this many.
 const MAX_RARE_COUNT: usize = 3;
 /// The most entries of one chain that are read to find `limit` ancestors among its other entries.
 const MAX_LOOKBACK_ENTRIES: u64 = 1 << 15;
@@ -49,6 +49,16 @@ pub(crate) struct Fold {
     latest: String,
     /// The latest of them, as `ROBOT:SEQUENCE@HASH`.
     last_event: String,
+}
+
+/// Why an ancestor is listed, in descending order of priority.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Rank {
+    Urgent,
+    /// Its type is rare, or it is the latest of its type.
+    State,
+    /// It is a robot's latest citation of some chain.
+    Receipt,
 }
 
 /// An examined entry whose predecessor is not loaded.
@@ -162,7 +172,7 @@ impl<'a> Ancestry<'a> {
         true
     }
 
-    /// Lists the chain of citations that ends in the event, urgent events, rare ones, and the latest of each routine kind.
+    /// Lists the chain of citations that ends in the event, urgent events, rare ones, and the latest of each routine type.
     fn choose_notable_events(&mut self) {
         let (mut causes, mut seen) = (Vec::new(), BTreeSet::new());
         let mut queue = VecDeque::from([self.event]);
@@ -173,17 +183,26 @@ impl<'a> Ancestry<'a> {
             }
         }
         let mut kinds: BTreeMap<_, Vec<usize>> = BTreeMap::new();
+        let mut latest_receipts = BTreeMap::new();
         for (index, event) in self.examined.iter().enumerate() {
-            let cited_chain = event.citations().next().map(|citation| citation.token.chain);
-            kinds.entry((event.robot(), event.event_type(), event.is_urgent(), cited_chain)).or_default().push(index);
+            kinds.entry((event.robot(), event.event_type(), event.is_urgent())).or_default().push(index);
+            for citation in event.citations() {
+                latest_receipts.entry((event.robot(), citation.token.chain)).or_insert(index);
+            }
         }
+        let get_distance = |robot: &str| self.distances.get(robot).copied().unwrap_or(usize::MAX);
         let mut notable = Vec::new();
-        for ((robot, _, is_urgent, _), indexes) in kinds {
+        for ((robot, _, is_urgent), indexes) in kinds {
             let is_routine = indexes.len() > MAX_RARE_COUNT;
-            let distance = self.distances.get(robot).copied().unwrap_or(usize::MAX);
-            let count = if is_routine && !is_urgent { 1 } else { MAX_RARE_COUNT };
-            notable.extend(indexes.into_iter().take(count).map(|index| (!is_urgent, distance, is_routine, index)));
+            let (rank, count) = match (is_urgent, is_routine) {
+                (true, _) => (Rank::Urgent, MAX_RARE_COUNT),
+                (false, false) => (Rank::State, MAX_RARE_COUNT),
+                (false, true) => (Rank::State, 1),
+            };
+            notable.extend(indexes.into_iter().take(count).map(|index| (rank, get_distance(robot), is_routine, index)));
         }
+        let receipts = latest_receipts.into_iter();
+        notable.extend(receipts.map(|((robot, _), index)| (Rank::Receipt, get_distance(robot), true, index)));
         notable.sort_unstable();
         let mut candidates = Vec::new();
         for (.., index) in notable {

@@ -191,3 +191,19 @@ async fn gives_each_resolved_citation_the_bounds_of_its_delay() {
     assert!(lines[0].ends_with(",payload_base64,delay_min_ns,delay_max_ns") && lines[1].ends_with(",,"), "{csv}");
     assert!(lines[2].ends_with(&format!(r#","[{min_ns},null]","[{max_ns},null]""#)), "{csv}");
 }
+
+#[tokio::test]
+async fn routine_events_with_citations_do_not_hide_a_rare_one() {
+    let cluster = start_with_robots("", &["door", "gate", "cart"]).await;
+    let mut events = vec![json!({"type": "brake"})];
+    events.extend(vec![json!({"type": "odometry"}); 100]);
+    for robot in ["door", "gate"] {
+        let status = record_event(&cluster, robot, json!({"type": "status"})).await;
+        events.push(json!({"type": "odometry", "citations": [status["token"]]}));
+    }
+    events.push(json!({"type": "collision"}));
+    let collision = record_with(&cluster, "cart", "", &events).await.pop().unwrap();
+    let ancestors = explain(&cluster, &format!("cart:{} --limit 2 --since 1h", collision["sequence"])).await;
+    assert_eq!(list_types(&ancestors["events"]), ["brake", "odometry", "collision"]);
+    assert_eq!((&ancestors["truncated"], &ancestors["folded"][0]["count"]), (&json!(true), &json!(101)));
+}
