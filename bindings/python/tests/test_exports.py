@@ -12,7 +12,7 @@ from typing import Any
 
 import duckdb
 import pytest
-from conftest import Fleet, run_command
+from conftest import Fleet, run_command, wait_until
 from mcap.reader import make_reader
 from mcap.records import Channel, Message, Schema
 from rosbags.highlevel import AnyReader
@@ -72,9 +72,15 @@ def answer(fleet: Fleet) -> dict[str, Any]:
             warning = forklift.record("reversing", os.urandom(4000))
             assert warning is not None
             cart.record("brake", json.dumps({"number": number}), citations=[warning.token])
-        time.sleep(0.3)
         fleet.end = datetime.now(UTC)
-        time.sleep(0.3)
+
+        def is_covered() -> bool:
+            forklift.flush()
+            cart.flush()
+            covered = json.loads(fleet.run_cli_query("--format=json", "--type=none"))["covered"]
+            return set(fleet.robots[1:]) <= set(covered)
+
+        wait_until("both robots are sealed past the window", is_covered)
     result: dict[str, Any] = json.loads(fleet.run_cli_query("--format=json"))
     assert len(result["events"]) == 3001 + len(TEXTS)
     assert fleet.robots[0] in [span["robot"] for span in result["incomplete"]]

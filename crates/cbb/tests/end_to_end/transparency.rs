@@ -146,7 +146,7 @@ async fn log_stays_one_witnessed_tree_while_leaders_die_and_lose_their_disks() {
     assert!(list_field(&document["unwitnessed"], "code").iter().all(|code| code.starts_with("late_")), "{document}");
     // A later export still shows when the early events were first witnessed. Witness times are whole seconds.
     let export_time = Timestamp::now() + jiff::SignedDuration::from_secs(1);
-    tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+    wait_until("the witness's clock passes export_time", async || (Timestamp::now() > export_time).then_some(())).await;
     let size = get_log_status(&cluster).await["size"].as_u64();
     enroll_robot(&cluster, "forklift").await;
     let is_witnessed = async || (get_log_status(&cluster).await["witnessed_size"].as_u64() > size).then_some(());

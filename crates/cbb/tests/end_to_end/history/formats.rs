@@ -65,7 +65,7 @@ async fn write_fixture() {
     // Tombstones, records without their expired payloads, and whole cold blocks.
     for (event_type, class) in [("deleted", "--other-types"), ("redacted", "--type redacted")] {
         Incident::record(&cluster, &[create_event(event_type, 0)]).await;
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 2).await;
         for command in [format!("set {class} --max-age 1s"), "apply".into(), format!("remove {class}")] {
             cluster.run(&format!("retention {command}")).await.assert_success();
         }

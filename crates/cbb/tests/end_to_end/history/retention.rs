@@ -83,7 +83,7 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
         archive_everything(&cluster).await;
         record_with(&cluster, "cart", "", &[]).await;
         archive_everything(&cluster).await;
-        tokio::time::sleep(std::time::Duration::from_secs(6)).await;
+        crate::investigation::wait_for_event_age(&cluster, "--robot cart --include-system", 6).await;
     };
     // The map's leaf of the transparency log goes on into later segments, which expire.
     let mut agent = crate::robot_session::RunningAgent::start(&cluster, "cart", "");

@@ -268,7 +268,7 @@ async fn names_the_missing_span_of_a_robot_elsewhere_without_exporting_its_entri
     for _ in 0..40 {
         agent.save_event(json!({"type": "move", "urgent": true})).await;
     }
-    tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    super::wait_for_event_age(&cluster, "--robot cart --type move", 2).await;
     let start = Timestamp::now();
     record_event(&cluster, "door", json!({"type": "open", "zone": "dock"})).await;
     for _ in 0..2000 {

@@ -55,6 +55,18 @@ pub async fn close_window(cluster: &TestCluster, start: Timestamp, robots: &[&st
     selection
 }
 
+/// Waits until the time interval of every event that `filter` selects ended more than `age_s` ago.
+pub async fn wait_for_event_age(cluster: &TestCluster, filter: &str, age_s: i64) {
+    let probe = async || {
+        let now = Timestamp::now();
+        let selection =
+            format!("--site plant --from {} --to {now} {filter}", now - jiff::SignedDuration::from_secs(age_s));
+        let answer = crate::robot_session::run_query(cluster, &selection).await;
+        crate::robot_session::list_events(&answer).is_empty().then_some(())
+    };
+    crate::harness::wait_until("the events are old enough", probe).await;
+}
+
 /// Returns the type of each event, with a `*` after those that are context.
 pub fn list_types(events: &Value) -> Vec<String> {
     let describe = |event: &Value| {
