@@ -69,7 +69,8 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
     if let Some(operation) = arguments.operation {
         return super::node_operations::run(operation, context).await;
     }
-    let config = load_config(context)?;
+    let mut config = load_config(context)?;
+    config.memory_mib = config.memory_mib.or_else(cbb_server::config::read_machine_memory_mib);
     let identity = NodeIdentity::load(&config.identity_file)?;
     if arguments.check {
         println!("The configuration is valid.");

@@ -98,7 +98,7 @@ impl Node {
         }
 
         let data_directory = &config.data_directory;
-        let store = Store::open(platform.clone(), config.storage.to_options(data_directory)).await?;
+        let store = Store::open(platform.clone(), config.storage.to_options(data_directory, config.memory_mib)).await?;
         let history = History::start(&platform, &config, &control, &store)
             .map_err(|error| NodeConfigError::for_key("archive", error))?;
         let replica = Replica::start(
@@ -131,7 +131,7 @@ impl Node {
             control.clone(),
             store.clone(),
             replica.clone(),
-            config.query.to_options(data_directory),
+            config.query.to_options(data_directory, config.memory_mib),
         );
 
         let identity = Arc::new(IdentityFile::new(platform.clone(), config.identity_file.clone(), identity));

@@ -7,7 +7,7 @@ use cbb_api::access::{CreateJoinToken, CreatedTokens, JOIN_TOKENS_PATH};
 use cbb_api::nodes::NodeDescription;
 use cbb_api::{Client, ClientConfig};
 use cbb_server::bootstrap::{self, NewNode};
-use cbb_server::config::NodeConfig;
+use cbb_server::config::{NodeConfig, REFERENCE_MEMORY_MIB, read_machine_memory_mib};
 
 use crate::cluster::{CLIENT_CONFIG_FILE_NAME, ClusterOptions};
 use crate::error::{ClusterError, attach_path};
@@ -68,12 +68,15 @@ fn build_node_settings(directory: &Path, node_count: usize) -> Result<toml::Tabl
     let [address, api_address, loopback_address] = reserve_addresses(directory)?.map(|address| address.to_string());
     let core_count = std::thread::available_parallelism().map_or(1, NonZeroUsize::get);
     let worker_threads = (core_count / node_count).max(MINIMUM_WORKER_THREADS) as i64;
+    // The nodes share the machine with each other and with their clients.
+    let memory_mib = read_machine_memory_mib().unwrap_or(REFERENCE_MEMORY_MIB).min(REFERENCE_MEMORY_MIB).get();
     Ok(toml::toml! {
         identity_file = "identity.json"
         data_directory = "data"
         pid_file = PID_FILE_NAME
         listen_address = address
         worker_threads = worker_threads
+        memory_mib = memory_mib
 
         [http]
         listen_address = api_address

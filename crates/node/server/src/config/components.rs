@@ -9,6 +9,8 @@ use cbb_replica::ReplicaOptions;
 use cbb_storage::StoreConfig;
 use serde::Deserialize;
 
+use super::memory::scale_default;
+
 fn override_with<T, U>(target: &mut U, value: Option<T>, convert: impl FnOnce(T) -> U) {
     if let Some(value) = value {
         *target = convert(value);
@@ -69,8 +71,15 @@ pub struct StorageConfig {
 }
 
 impl StorageConfig {
-    pub(crate) fn to_options(&self, data_directory: &Path) -> StoreConfig {
+    pub(crate) fn to_options(&self, data_directory: &Path, memory_mib: Option<NonZeroU32>) -> StoreConfig {
         let mut options = StoreConfig::new(data_directory.join("store"));
+        // A larger memtable would lengthen every restart.
+        options.memtable_bytes = scale_default(options.memtable_bytes, memory_mib).min(options.memtable_bytes);
+        for cache_bytes in
+            [&mut options.metadata_cache_bytes, &mut options.index_cache_bytes, &mut options.cold_cache_bytes]
+        {
+            *cache_bytes = scale_default(*cache_bytes as u64, memory_mib) as usize;
+        }
         override_with(&mut options.memtable_bytes, self.memtable_mib, convert_mib);
         override_with(&mut options.metadata_cache_bytes, self.metadata_cache_mib, convert_mib_to_usize);
         override_with(&mut options.index_cache_bytes, self.index_cache_mib, convert_mib_to_usize);
@@ -96,8 +105,9 @@ pub struct QueryConfig {
 }
 
 impl QueryConfig {
-    pub(crate) fn to_options(&self, data_directory: &Path) -> QueryOptions {
+    pub(crate) fn to_options(&self, data_directory: &Path, memory_mib: Option<NonZeroU32>) -> QueryOptions {
         let mut options = QueryOptions::new(data_directory.join("spill"));
+        options.memory_bytes = scale_default(options.memory_bytes, memory_mib);
         override_with(&mut options.memory_bytes, self.memory_mib, convert_mib);
         override_with(&mut options.spill_bytes, self.spill_mib, convert_mib);
         override_with(&mut options.max_running_queries, self.max_running_queries, NonZeroUsize::get);

@@ -2,6 +2,7 @@
 
 mod archive;
 mod components;
+mod memory;
 
 use std::collections::BTreeSet;
 use std::net::SocketAddr;
@@ -15,6 +16,7 @@ use serde::Deserialize;
 
 pub use archive::ArchiveConfig;
 pub use components::*;
+pub use memory::{REFERENCE_MEMORY_MIB, read_machine_memory_mib};
 
 /// The contents of `node.toml`. Relative paths start at the file's directory.
 #[derive(Clone, Debug, Deserialize)]
@@ -30,6 +32,9 @@ pub struct NodeConfig {
     pub pid_file: Option<PathBuf>,
     /// Threads of the asynchronous runtime; by default one per core.
     pub worker_threads: Option<NonZeroUsize>,
+    /// The memory from which the default sizes of caches and queries are derived. `cbb node` replaces
+    /// `None` with the machine's; a simulated node keeps it, and has [`REFERENCE_MEMORY_MIB`].
+    pub memory_mib: Option<NonZeroU32>,
     /// For tests only: a file through which `cbb bench` injects disk, network and clock faults.
     pub fault_injection_file: Option<PathBuf>,
     /// The HTTP API.
@@ -342,6 +347,32 @@ mod tests {
         let [minimal, complete] =
             [text, &complete_text].map(|text| NodeConfig::parse(text, Path::new("/etc/cbb")).unwrap());
         assert!(minimal.oidc.is_none() && complete.oidc.is_some());
+    }
+
+    #[test]
+    fn default_sizes_follow_memory_mib_and_configured_sizes_do_not() {
+        let list_sizes_mib = |settings: &str| {
+            let config = NodeConfig::parse(&format!("{settings}\n{VALID}"), Path::new("/etc/cbb")).unwrap();
+            let store = config.storage.to_options(&config.data_directory, config.memory_mib);
+            let query = config.query.to_options(&config.data_directory, config.memory_mib);
+            [store.memtable_bytes, store.index_cache_bytes as u64, query.memory_bytes].map(|bytes| bytes >> 20)
+        };
+        assert_eq!(list_sizes_mib(""), [192, 96, 1024]);
+        assert_eq!(list_sizes_mib("memory_mib = 1"), [24, 12, 128]);
+        assert_eq!(list_sizes_mib("memory_mib = 2048"), [48, 24, 256]);
+        assert_eq!(list_sizes_mib("memory_mib = 1000000"), [192, 768, 8192]);
+        assert_eq!(
+            list_sizes_mib("memory_mib = 2048\nstorage.index_cache_mib = 7\nquery.memory_mib = 900"),
+            [48, 7, 900]
+        );
+    }
+
+    #[test]
+    fn machine_memory_is_between_the_resident_size_and_the_physical_memory() {
+        let memory_info = std::fs::read_to_string("/proc/meminfo").unwrap();
+        let physical_kib: u64 = memory_info.split_whitespace().nth(1).unwrap().parse().unwrap();
+        let memory_bytes = u64::from(read_machine_memory_mib().unwrap().get()) << 20;
+        assert!((crate::process::read_memory_bytes("VmRSS")..=physical_kib << 10).contains(&memory_bytes));
     }
 
     #[test]
