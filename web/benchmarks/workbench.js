@@ -12,6 +12,14 @@ const RUN_COUNT = 3;
 const FRAME_COUNT = 240;
 /** The first window starts this long before the simulation does, inside its history. */
 const HISTORY_MS = 275_000;
+/** 100 Mbit/s with a round trip of 40 ms. */
+const REMOTE_LINK = { offline: false, latency: 40, downloadThroughput: 12_500_000, uploadThroughput: 12_500_000 };
+/** Each window's length, and the link that Chromium emulates for it. */
+const CASES = [
+  { durationMs: 25_000, link: null },
+  { durationMs: 25_000, link: REMOTE_LINK },
+  { durationMs: 250_000, link: null },
+];
 
 /** @param {number[]} values */
 function summarizeValues(values) {
@@ -56,11 +64,17 @@ async function measureFrames(page) {
  * Loads `url` in a new profile, so that nothing is cached.
  * @param {Browser} browser
  * @param {string} url
+ * @param {typeof REMOTE_LINK | null} link
  * @returns {Promise<Record<string, number[]>>}
  */
-async function measureRun(browser, url) {
+async function measureRun(browser, url, link) {
   const page = await browser.newPage({ viewport: VIEWPORT });
   await page.addInitScript(markFirstPicture);
+  if (link) {
+    const session = await page.context().newCDPSession(page);
+    await session.send("Network.enable");
+    await session.send("Network.emulateNetworkConditions", link);
+  }
   await page.goto(url);
   await waitForText(page, /Proof (verified|not checked)/).catch(async () => {
     throw new Error(`no proof: ${(await page.locator("main").innerText()).slice(0, 500)}`);
@@ -79,11 +93,12 @@ async function measureRun(browser, url) {
   await page.locator(".relation").waitFor();
   const timings = await page.evaluate(() => {
     const resources = /** @type {PerformanceResourceTiming[]} */ (performance.getEntriesByType("resource"));
-    const listRequests = (/** @type {string} */ route) => resources.filter(({ name }) => name.endsWith(`/v1/${route}`));
+    const listRequests = (/** @type {string} */ route) => resources.filter(({ name }) => name.includes(`/v1/${route}`));
     const [verification] = listRequests("verify");
     const [details, ancestors, relation] = listRequests("explain");
     return {
       "first picture (ms)": [performance.getEntriesByName("first-picture")[0].startTime],
+      "timeline request starts (ms)": [listRequests("timeline")[0].startTime],
       "timeline request (ms)": [listRequests("timeline")[0].duration],
       "timeline size (MB)": [listRequests("timeline")[0].encodedBodySize / 1e6],
       [verification.responseStatus === 200 ? "proof check (ms)" : "proof check refused (ms)"]: [verification.duration],
@@ -101,16 +116,20 @@ try {
   const pageUrl = workspace.startCluster();
   const [token, startTime] = [workspace.createToken("investigator"), Date.now() - HISTORY_MS];
   workspace.runCommand(["sim", SCENARIO_PATH, "--report", "report.json"]);
-  for (const durationMs of [25_000, 250_000]) {
+  for (const { durationMs, link } of CASES) {
     /** @type {Record<string, number[]>[]} */
     const runs = [];
     for (let runIndex = 0; runIndex < RUN_COUNT; runIndex++) {
       const [from, to] = [0, durationMs].map((offset) => new Date(startTime + 5000 * runIndex + offset).toISOString());
       runs.push(
-        await measureRun(browser, `${pageUrl}#/incident?${new URLSearchParams({ site: "plant", from, to, token })}`),
+        await measureRun(
+          browser,
+          `${pageUrl}#/incident?${new URLSearchParams({ site: "plant", from, to, token })}`,
+          link,
+        ),
       );
     }
-    console.log(`Window of ${durationMs / 1000} s`);
+    console.log(`Window of ${durationMs / 1000} s, ${link ? "100 Mbit/s and 40 ms" : "loopback"}`);
     for (const name of Object.keys(runs[0]))
       console.log(`  ${name}: ${summarizeValues(runs.flatMap((run) => run[name]))}`);
     /** @type {{nodes: {details: {peak_rss_bytes: number}}[]}} */

@@ -1,13 +1,14 @@
 // Signs the user in, and shows the page that the URL fragment names.
 
 import { renderAskPage } from "./ask/page.js";
-import { ApiError, getJson } from "./core/api.js";
+import { ApiError, getJson, listenForRefusal } from "./core/api.js";
 import { formatRoute, parseSelection, readRoute } from "./core/route.js";
 import { getToken, listenForSignOut, restoreToken, setToken } from "./core/session.js";
 import { renderFleetPage } from "./fleet/page.js";
+import { fetchAnswer } from "./incident/loading.js";
 import { renderIncidentPage } from "./incident/page.js";
 import { renderSignInPage } from "./sign-in.js";
-import { AsyncRegion } from "./ui/async-region.js";
+import { AsyncRegion, renderError } from "./ui/async-region.js";
 import { tags } from "./ui/dom.js";
 import { notificationElement } from "./ui/notification.js";
 
@@ -23,14 +24,16 @@ function renderBanner(caller) {
   const isFleet = readRoute().path === "/fleet";
   banner.replaceChildren(a({ class: "brand", href: "#/" }, img({ src: "web/icon.svg", alt: "" }), "cbb"));
   if (caller?.bundle) {
-    banner.append(div({ class: "muted" }, "Bundle ", span({ class: "badge" }, caller.name), " opened offline"));
+    banner.append(
+      div({ class: "muted identity" }, "Bundle ", span({ class: "badge" }, caller.name), " opened offline"),
+    );
   } else if (caller) {
     banner.append(
       nav(
-        a({ href: "#/", "aria-current": !isFleet && "page" }, "Investigate"),
+        caller.can_investigate && a({ href: "#/", "aria-current": !isFleet && "page" }, "Investigate"),
         a({ href: "#/fleet", "aria-current": isFleet && "page" }, "Fleet"),
       ),
-      span({ class: "muted push-right" }, span(caller.name), ` · ${caller.role}`),
+      span({ class: "muted identity push-right" }, span(caller.name), ` · ${caller.role}`),
       button({ class: "quiet", onclick: () => signIn(null) }, "Sign out"),
     );
   }
@@ -42,16 +45,34 @@ function signIn(token) {
   showRoute();
 }
 
+/** @param {Caller} caller */
+function renderMissingPermission({ role }) {
+  const message = `The role ${role} may not read recorded events. Ask an administrator for the role investigator.`;
+  return renderError(new ApiError("forbidden", message), a({ class: "button", href: "#/fleet" }, "Open the fleet"));
+}
+
 /** @param {AbortSignal} signal */
 async function renderRoute(signal) {
+  await restoreToken();
   const { path, parameters } = readRoute();
+  const question = parseSelection(parameters);
+  // The answer takes longest, so it does not wait for the caller's role. The incident page shows its error.
+  const earlyAnswer = path === "/incident" && question.site && getToken() ? fetchAnswer(question, signal) : null;
+  earlyAnswer?.catch(() => {});
   /** @type {Caller} */
   const caller = await getJson("caller", {}, signal);
+  const showsFleet = !caller.bundle && (path === "/fleet" || (!caller.can_investigate && path !== "/incident"));
+  if (showsFleet) history.replaceState(null, "", formatRoute("/fleet", parameters));
   renderBanner(caller);
-  if (caller.bundle || path === "/incident") {
-    return renderIncidentPage(caller, caller.bundle?.selection ?? parseSelection(parameters), parameters, signal);
+  if (showsFleet) return renderFleetPage(caller, parameters, signal);
+  if (!caller.can_investigate) return renderMissingPermission(caller);
+  if (caller.bundle) {
+    const { selection } = caller.bundle;
+    return renderIncidentPage(caller, selection, fetchAnswer(selection, signal), parameters, signal);
   }
-  return path === "/fleet" ? renderFleetPage(parameters, signal) : renderAskPage(parseSelection(parameters), signal);
+  return path === "/incident"
+    ? renderIncidentPage(caller, question, earlyAnswer ?? fetchAnswer(question, signal), parameters, signal)
+    : renderAskPage(question, signal);
 }
 
 function showRoute() {
@@ -62,20 +83,15 @@ function showRoute() {
     parameters.delete("token");
     history.replaceState(null, "", formatRoute(path, parameters));
   }
-  region.load(path === "/incident" ? "Gathering evidence from the replicas" : "Loading", async (signal) => {
-    try {
-      await restoreToken();
-      return await renderRoute(signal);
-    } catch (error) {
-      if (!(error instanceof ApiError && error.code === "unauthenticated")) throw error;
-      renderBanner(null);
-      return renderSignInPage(getToken() ? error.message : null, signIn);
-    }
-  });
+  region.load(path === "/incident" ? "Gathering evidence from the replicas" : "Loading", renderRoute);
 }
 
 renderBanner(null);
 document.body.replaceChildren(banner, region.element, notificationElement);
 addEventListener("hashchange", showRoute);
 listenForSignOut(showRoute);
+listenForRefusal((refusal) => {
+  renderBanner(null);
+  region.show(renderSignInPage(refusal, signIn));
+});
 showRoute();

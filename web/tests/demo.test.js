@@ -195,6 +195,8 @@ describe("the demo's collision", () => {
     await selectKeyEvent(page, "brake", "Shift");
     await page.getByLabel("Robot clocks").check();
     await clickButton(page, "Zoom in");
+    const map = getRegion(page, "Map replay");
+    for (const key of ["+", "+", "ArrowLeft"]) await map.locator("canvas").press(key);
     await clickButton(page, "Copy link");
     await waitForText(page, "Copied the link");
     const link = await page.evaluate(() => navigator.clipboard.readText());
@@ -204,6 +206,10 @@ describe("the demo's collision", () => {
     await secondTab.goto(link);
     await waitForText(secondTab, "brake of cart-0412 happened before collision of cart-0412");
     await assertCanvasDraws(getRegion(secondTab, "Timeline"), expectedTexts);
+    const readCartPosition = async (/** @type {Page} */ tab) =>
+      (await readCanvasTexts(getRegion(tab, "Map replay")))["cart-0412"];
+    const [expected, actual] = [await readCartPosition(page), await readCartPosition(secondTab)];
+    assert.ok(Math.hypot(actual.x - expected.x, actual.y - expected.y) < 1, JSON.stringify([actual, expected]));
     await waitForText(await openPage(test, browser, link), "API token");
   });
 

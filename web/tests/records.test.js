@@ -3,10 +3,8 @@
 import assert from "node:assert/strict";
 import { cpSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { join } from "node:path";
-import { after, before, describe, it } from "node:test";
+import { describe, it } from "node:test";
 import { setImmediate } from "node:timers/promises";
-
-import { strFromU8, unzipSync } from "fflate";
 
 import { EdgeKind, Timeline } from "../src/incident/model.js";
 import {
@@ -15,60 +13,16 @@ import {
   clickButton,
   downloadFile,
   getRegion,
-  launchBrowser,
   listEventTypes,
-  openPage,
   readCanvasTexts,
   waitForText,
 } from "./support/browser.js";
-import { Workspace } from "./support/workspace.js";
-
-/**
- * @import { TestContext } from "node:test"
- * @import { Browser, Page } from "playwright-core"
- */
+import { setUpCluster } from "./support/cluster.js";
 
 const TEST_DATA = process.env.CBB_TEST_DATA ?? "";
 
 describe("unusual records", () => {
-  const workspace = new Workspace();
-  const startTime = new Date(Date.now() - 5000).toISOString();
-  /** @type {Browser} */
-  let browser;
-  let [pageUrl, token] = ["", ""];
-  before(async () => {
-    browser = await launchBrowser();
-    pageUrl = workspace.startCluster();
-    token = workspace.createToken("investigator");
-  });
-  after(() => Promise.all([browser.close(), workspace.cleanUp()]));
-
-  /**
-   * @param {string} site
-   * @param {string[]} robots Each gets a directory of its name.
-   */
-  function createSite(site, robots) {
-    workspace.runCommand(["site", "create", site, "--time-zone", "Europe/Berlin"]);
-    for (const robot of robots) workspace.runCommand(["robot", "enroll", robot, "--site", site, "--robot-dir", robot]);
-  }
-
-  /**
-   * Opens everything that `site` has recorded until now.
-   * @param {TestContext} test
-   * @param {string} site
-   * @param {Record<string, string>} [view]
-   */
-  function openSite(test, site, view = {}) {
-    const parameters = new URLSearchParams({ site, from: startTime, to: new Date().toISOString(), token, ...view });
-    return openPage(test, browser, `${pageUrl}#/incident?${parameters}`);
-  }
-
-  /** @param {Page} page */
-  async function downloadReport(page) {
-    await clickButton(page, "Export…");
-    await downloadFile(page, "Download report", workspace.getPath("report.zip"));
-    return strFromU8(unzipSync(readFileSync(workspace.getPath("report.zip")))["report.html"]);
-  }
+  const { workspace, cluster, startTime, createSite, openUrl, openSite, downloadReport } = setUpCluster();
 
   it("names a late robot in every view and export, and updates when it arrives", async (test) => {
     createSite("late", ["door", "cart"]);
@@ -92,6 +46,7 @@ describe("unusual records", () => {
     assert.match(workspace.runCommand(["audit", "--action", "backlog.prioritize", "--format", "json"]), /"door"/);
     for (const robot of ["door", "cart"]) workspace.recordEvents(robot, []);
     await waitForText(page, "Complete: 2 robots covered");
+    await page.getByText("which has not arrived").waitFor({ state: "detached" });
     assert.deepEqual(await listEventTypes(page, "Reacted to"), ["open"]);
   });
 
@@ -117,9 +72,9 @@ describe("unusual records", () => {
     cpSync(workspace.getPath("original"), workspace.getPath("clone"), { recursive: true });
     for (const type of ["original", "clone"]) workspace.recordEvents(type, [{ type, payload: `from the ${type}` }]);
     const page = await openSite(test, "forked");
-    const response = await fetch(`${pageUrl}v1/timeline`, {
+    const response = await fetch(`${cluster.pageUrl}v1/timeline`, {
       method: "POST",
-      headers: { authorization: `Bearer ${token}`, "content-type": "application/json" },
+      headers: { authorization: `Bearer ${cluster.token}`, "content-type": "application/json" },
       body: JSON.stringify({ selection: { site: "forked", from: startTime, to: new Date().toISOString() } }),
     });
     const timeline = new Timeline(await response.arrayBuffer());
@@ -138,7 +93,7 @@ describe("unusual records", () => {
     const filtered = await openSite(test, "forked", { type: "clone" });
     await waitForText(getRegion(filtered, "Events"), "on a branch of a fork");
     assert.match(Object.keys(await readCanvasTexts(getRegion(filtered, "Timeline"))).join("|"), /branch [12] of 2/);
-    await page.goto(`${pageUrl}#/fleet?site=forked`);
+    await page.goto(`${cluster.pageUrl}#/fleet?site=forked`);
     await page.getByRole("row", { name: /^original fork .* Yes, by its own signature/ }).waitFor();
     await page.getByRole("row", { name: /^original .*offline/ }).waitFor();
   });
@@ -198,7 +153,7 @@ describe("unusual records", () => {
   it("shows the bounds of an uncertain clock error", async (test) => {
     createSite("clocks", ["punctual"]);
     workspace.recordEvents("punctual", []);
-    const page = await openPage(test, browser, `${pageUrl}#/fleet?site=clocks&token=${token}`);
+    const page = await openUrl(test, `${cluster.pageUrl}#/fleet?site=clocks&token=${cluster.token}`);
     await page.getByRole("row", { name: /^punctual .* within / }).waitFor();
     await page.route("**/v1/robots/status?*", async (route) => {
       const json = await (await route.fetch()).json();
@@ -217,10 +172,10 @@ describe("unusual records", () => {
     await waitForText(page, "badge-read");
     const [shown, departed] = [await page.context().newPage(), await page.context().newPage()];
     for (const tab of [shown, departed]) {
-      await tab.goto(page.url().replace("#/incident?", `#/incident?token=${token}&`));
+      await tab.goto(page.url().replace("#/incident?", `#/incident?token=${cluster.token}&`));
       await waitForText(tab, "badge-read");
     }
-    await departed.goto(`${pageUrl}health`);
+    await departed.goto(`${cluster.pageUrl}health`);
     await clickButton(page, "Sign out");
     await waitForText(shown, "API token");
     await departed.goBack();
@@ -276,7 +231,7 @@ describe("unusual records", () => {
     const report = await downloadReport(page);
     assert.match(report, /observed by bridge mqtt, not signed by the vehicle.*Matched by the bridge to event 1/);
     assert.doesNotMatch(report, /Cites event|Citations that prove/);
-    await page.goto(`${pageUrl}#/?site=bridged`);
+    await page.goto(`${cluster.pageUrl}#/?site=bridged`);
     await waitForText(getRegion(page, "Recent urgent events"), "observed by bridge mqtt");
   });
 
@@ -294,7 +249,10 @@ describe("unusual records", () => {
     workspace.recordEvents("markup", [
       { type: markup, zone: markup, payload: markup, urgent: true, pose: { x: 1, y: 1, heading: 0 } },
     ]);
-    const page = await openPage(test, browser, `${pageUrl}#/?${new URLSearchParams({ site: markup, token })}`);
+    const page = await openUrl(
+      test,
+      `${cluster.pageUrl}#/?${new URLSearchParams({ site: markup, token: cluster.token })}`,
+    );
     await getRegion(page, "Recent urgent events").getByRole("link").click();
     assert.equal(await page.getByLabel("Payload contents").textContent(), expectedText);
     assert.deepEqual(await listEventTypes(page, "Key events"), [expectedText]);
@@ -334,11 +292,7 @@ describe("unusual records", () => {
 
   it("applies the API's access control", async (test) => {
     createSite("restricted", []);
-    const page = await openPage(
-      test,
-      browser,
-      `${pageUrl}#/incident?site=restricted&from=${startTime}&to=${startTime}`,
-    );
+    const page = await openUrl(test, `${cluster.pageUrl}#/incident?site=restricted&from=${startTime}&to=${startTime}`);
     await page.getByLabel("API token").fill("mistyped");
     await clickButton(page, "Sign in");
     await waitForText(page, "The token was refused");
@@ -356,19 +310,23 @@ describe("unusual records", () => {
     };
     const body = JSON.stringify({ selection: { site: "restricted", from: startTime, to: startTime } });
     for (const route of ["timeline", "coverage", "verify", "report", "backlog/prioritize"]) {
-      assert.equal((await fetch(`${pageUrl}v1/${route}`, { method: "POST", headers, body })).status, 403, route);
+      assert.equal(
+        (await fetch(`${cluster.pageUrl}v1/${route}`, { method: "POST", headers, body })).status,
+        403,
+        route,
+      );
     }
     for (const route of ["sites/map", "robots/status"]) {
-      assert.equal((await fetch(`${pageUrl}v1/${route}?site=restricted`, { headers })).status, 403, route);
+      assert.equal((await fetch(`${cluster.pageUrl}v1/${route}?site=restricted`, { headers })).status, 403, route);
     }
-    assert.match(String((await fetch(pageUrl)).headers.get("content-security-policy")), /^default-src 'none'/);
+    assert.match(String((await fetch(cluster.pageUrl)).headers.get("content-security-policy")), /^default-src 'none'/);
   });
 
   it("reaches the cluster through `cbb view`, for the page's routes only", async (test) => {
     createSite("proxied", ["lift"]);
     workspace.recordEvents("lift", [{ type: "overload", urgent: true }]);
     const link = await workspace.startServer(["view"]);
-    const page = await openPage(test, browser, `${link}&site=proxied`);
+    const page = await openUrl(test, `${link}&site=proxied`);
     await page.getByRole("link", { name: /overload/ }).click();
     assert.deepEqual(await listEventTypes(page, "Key events"), ["overload"]);
     const headers = { authorization: `Bearer ${link.split("token=")[1]}` };

@@ -27,26 +27,31 @@ const AREA_KINDS = [
  * @param {Site} site
  * @param {Zone[]} zones
  * @param {Selection} initial
+ * @param {() => void} onChange Is called after a change that fires no `input` event.
  * @param {AbortSignal} signal
  */
-export function createAreaPicker(site, zones, initial, signal) {
+export function createAreaPicker(site, zones, initial, onChange, signal) {
   /** @type {Store<{kind: AreaKind, zoneNames: string[]}>} */
   const store = new Store({
     kind: /** @type {AreaKind} */ (initial.near ? "circle" : initial.zones.length > 0 ? "zones" : "site"),
     zoneNames: initial.zones,
   });
-  const kindSwitch = createSwitch("Area", AREA_KINDS, store.state.kind, (kind) => store.update({ kind }));
+  const kindSwitch = createSwitch("Area", AREA_KINDS, store.state.kind, (kind) => {
+    store.update({ kind });
+    onChange();
+  });
 
   /** @param {string} name */
   function toggleZone(name) {
     const others = store.state.zoneNames.filter((other) => other !== name);
     const wasSelected = store.state.kind === "zones" && others.length < store.state.zoneNames.length;
     store.update({ kind: "zones", zoneNames: wasSelected ? others : [...others, name] });
+    onChange();
   }
   function addTypedZone() {
     const name = zoneInput.value.trim();
     zoneInput.value = "";
-    if (name && !store.state.zoneNames.includes(name)) toggleZone(name);
+    if (name && store.state.kind === "zones" && !store.state.zoneNames.includes(name)) toggleZone(name);
   }
   const zoneInput = input({
     list: "zone-names",
@@ -74,6 +79,7 @@ export function createAreaPicker(site, zones, initial, signal) {
     if (store.state.kind === "circle") {
       [x.value, y.value] = position.map((value) => value.toFixed(1));
       map.surface.requestPaint();
+      onChange();
     } else {
       const name = findZoneName(zones, position);
       if (name) toggleZone(name);
@@ -123,9 +129,7 @@ export function createAreaPicker(site, zones, initial, signal) {
       div({ class: "row" }, kindSwitch.element, zoneFields, circleFields, hint),
       zones.length > 0 ? map.element : div({ class: "map" }, noMap),
     ],
-    readArea() {
-      if (store.state.kind === "zones") addTypedZone();
-      return { zones: store.state.kind === "zones" ? store.state.zoneNames : [], near: readCircle() };
-    },
+    addTypedZone,
+    readArea: () => ({ zones: store.state.kind === "zones" ? store.state.zoneNames : [], near: readCircle() }),
   };
 }

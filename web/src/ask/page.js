@@ -4,7 +4,7 @@ import { getJson } from "../core/api.js";
 import { formatSelectionLink } from "../core/route.js";
 import { fetchZones } from "../map/zones.js";
 import { tags } from "../ui/dom.js";
-import { renderNoSites, renderSiteField } from "../ui/site-field.js";
+import { findSite, renderMissingSite, renderSiteField } from "../ui/site-field.js";
 import { createAreaPicker } from "./area-picker.js";
 import { renderUrgentEvents } from "./urgent-events.js";
 import { createWindowFields } from "./window-fields.js";
@@ -29,17 +29,31 @@ export async function renderAskPage(initial, signal) {
   document.title = "Investigate · cbb";
   /** @type {{sites: Site[]}} */
   const { sites } = await getJson("sites", {}, signal);
-  const site = sites.find(({ name }) => name === initial.site) ?? sites.at(0);
-  if (!site) return renderNoSites();
+  const site = findSite(sites, initial.site);
+  if (!site) return renderMissingSite(sites, initial.site, (site) => formatSelectionLink("/", { ...initial, site }));
 
   const timeWindow = createWindowFields(site.time_zone, initial);
-  const area = createAreaPicker(site, await fetchZones({ site: site.name }, signal), initial, signal);
+  const area = createAreaPicker(site, await fetchZones({ site: site.name }, signal), initial, saveDraft, signal);
   const [robots, types] = [initial.robots, initial.types].map((names) =>
     Object.assign(textarea({ rows: 2, placeholder: "One per line" }), { value: names.join("\n") }),
   );
+  const readQuestion = () => ({
+    site: site.name,
+    ...timeWindow.readWindow(),
+    ...area.readArea(),
+    robots: readLines(robots),
+    types: readLines(types),
+  });
+  /** @param {string} siteName */
+  const formatDraftLink = (siteName) => formatSelectionLink("/", { ...readQuestion(), site: siteName });
+  /** Keeps what is typed in this history entry, for Back and for a reload. */
+  function saveDraft() {
+    history.replaceState(null, "", formatSelectionLink("/", readQuestion()));
+  }
   const openIncident = () => {
-    const filters = { ...area.readArea(), robots: readLines(robots), types: readLines(types) };
-    location.hash = formatSelectionLink("/incident", { site: site.name, ...timeWindow.readWindow(), ...filters });
+    area.addTypedZone();
+    saveDraft();
+    location.hash = formatSelectionLink("/incident", readQuestion());
   };
   return div(
     { class: "page ask" },
@@ -49,8 +63,8 @@ export async function renderAskPage(initial, signal) {
       p({ class: "muted" }, "Choose a location and a time. You get every robot that was there, and what is missing."),
     ),
     form(
-      { class: "card question-form", "aria-label": "Question", onsubmit: openIncident },
-      div({ class: "form-row" }, renderSiteField("/", sites, site), timeWindow.elements),
+      { class: "card question-form", "aria-label": "Question", onsubmit: openIncident, oninput: saveDraft },
+      div({ class: "form-row" }, renderSiteField(sites, site, formatDraftLink), timeWindow.elements),
       area.elements,
       details(
         { open: initial.robots.length + initial.types.length > 0 },

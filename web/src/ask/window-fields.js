@@ -1,9 +1,10 @@
-// The date and the two times of a question, in the site's time zone. The server parses them.
+// The date and the two times of a question, in the site's time zone.
 
 import { HOUR_MS, parseTime, SiteClock } from "../core/time.js";
-import { tags } from "../ui/dom.js";
+import { resolveWindow, WindowError } from "../core/window.js";
+import { setChildren, tags } from "../ui/dom.js";
 
-/** @typedef {Pick<import("../core/api-types.js").Selection, "date" | "from" | "to">} TimeWindow */
+/** @import { TimeWindow } from "../core/window.js" */
 
 const { input, label, p } = tags;
 const DEFAULT_START_AGE_MS = 35_000;
@@ -34,18 +35,34 @@ export function createWindowFields(timeZone, initial) {
   const [recentFrom, recentTo] = [DEFAULT_START_AGE_MS, DEFAULT_END_AGE_MS].map((age) =>
     new Date(now - age).toISOString(),
   );
-  const given = initial.from ? initial : { date: null, from: recentFrom, to: recentTo };
+  const given = initial.date || initial.from || initial.to ? initial : { date: null, from: recentFrom, to: recentTo };
   const values = convertToLocalTime(given, new SiteClock(timeZone));
   const date = input({ type: "date", value: values.date });
   const [from, to] = [values.from, values.to].map((value) => input({ value, required: true, placeholder: "14:02:10" }));
+  const [fields, hint] = [{ date, from, to }, p({ class: "hint" })];
+  /** @returns {TimeWindow} */
+  const readWindow = () => ({ date: date.value || null, from: from.value.trim(), to: to.value.trim() });
+  function validateWindow() {
+    Object.values(fields).forEach((field) => field.setCustomValidity(""));
+    try {
+      const endDate = resolveWindow(readWindow()).to.slice(0, 10);
+      const endsLater = date.value && endDate > date.value && ` The window ends on ${endDate}.`;
+      setChildren(hint, `Times are in the site's time zone, ${timeZone}.`, endsLater);
+    } catch (error) {
+      if (!(error instanceof WindowError)) throw error;
+      fields[error.field].setCustomValidity(error.message);
+      setChildren(hint, error.message);
+    }
+  }
+  Object.values(fields).forEach((field) => field.addEventListener("input", validateWindow));
+  validateWindow();
   return {
     elements: [
       label({ class: "field" }, "Date", date),
       label({ class: "field" }, "From", from),
       label({ class: "field" }, "To", to),
-      p({ class: "hint" }, `Times are in the site's time zone, ${timeZone}.`),
+      hint,
     ],
-    /** @returns {TimeWindow} */
-    readWindow: () => ({ date: date.value || null, from: from.value.trim(), to: to.value.trim() }),
+    readWindow,
   };
 }

@@ -18,6 +18,8 @@
  * @typedef {object} Caller
  * @property {string} name
  * @property {string} role
+ * @property {boolean} can_investigate
+ * @property {boolean} [can_read_findings]
  * @property {{selection: Selection, is_path: boolean}} [bundle] Present if `cbb view` serves a file.
  */
 
@@ -94,6 +96,7 @@
  * @property {EventRow[]} events
  * @property {boolean} truncated
  * @property {boolean} timed_out
+ * @property {string[]} unknown_types
  * @property {{robot: string}[]} possibly_incomplete
  */
 

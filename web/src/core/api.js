@@ -2,6 +2,16 @@
 
 import { getToken } from "./session.js";
 
+/** How long a server may stay silent. A `POST` gets longer than a search, which a node ends after 60 s. */
+const SILENCE_TIMEOUTS_MS = { GET: 30_000, POST: 90_000 };
+/** The end of a refusal that is written for the command line. */
+const COMMAND_HINT = /; `cbb \w+ list` shows the \w+$/;
+
+/** @typedef {{message: string, realm: string | null}} CredentialRefusal */
+
+/** @type {(refusal: CredentialRefusal) => void} */
+let refusalListener = () => {};
+
 /** A refusal or a failed connection. */
 export class ApiError extends Error {
   /**
@@ -14,20 +24,67 @@ export class ApiError extends Error {
   }
 }
 
+/** @param {typeof refusalListener} listener Is called when any request finds that the credential is not valid. */
+export function listenForRefusal(listener) {
+  refusalListener = listener;
+}
+
+/**
+ * Returns the response with its whole body, or throws once the server has sent nothing for `timeoutMs`.
+ * @param {string} url
+ * @param {RequestInit} options
+ * @param {number} timeoutMs
+ */
+async function fetchWithTimeout(url, options, timeoutMs) {
+  const timeout = new AbortController();
+  let timer = 0;
+  const restartTimer = () => {
+    clearTimeout(timer);
+    timer = window.setTimeout(() => timeout.abort(), timeoutMs);
+  };
+  try {
+    restartTimer();
+    const signal = AbortSignal.any([timeout.signal, options.signal ?? timeout.signal]);
+    const response = await fetch(url, { ...options, signal });
+    const reader = response.body?.getReader();
+    /** @type {Uint8Array[]} */
+    const chunks = [];
+    for (let chunk = await reader?.read(); chunk?.value; chunk = await reader?.read()) {
+      chunks.push(chunk.value);
+      restartTimer();
+    }
+    // Unlike a `Blob`, a stream does not copy the chunks to another process.
+    const body = new ReadableStream({
+      start(controller) {
+        chunks.forEach((chunk) => controller.enqueue(chunk));
+        controller.close();
+      },
+    });
+    return new Response(chunks.length > 0 ? body : null, response);
+  } catch {
+    throw timeout.signal.aborted
+      ? new ApiError("timeout", `The server sent nothing for ${timeoutMs / 1000} s. Try again, or use another node.`)
+      : new ApiError("unreachable", "The server did not answer. Check your connection and that it is running.");
+  } finally {
+    clearTimeout(timer);
+  }
+}
+
 /**
  * @param {string} route The path below `/v1/`.
- * @param {RequestInit} options
+ * @param {RequestInit & {method: "GET" | "POST"}} options
  */
 async function sendRequest(route, options) {
-  const headers = { authorization: `Bearer ${getToken() ?? ""}`, "content-type": "application/json" };
-  const response = await fetch(`v1/${route}`, { ...options, headers }).catch(() => {
-    throw new ApiError("unreachable", "The server did not answer. Check your connection and that it is running.");
-  });
-  if (!response.ok) {
-    const refusal = await response.json().catch(() => ({ code: "internal", message: `HTTP ${response.status}` }));
-    throw new ApiError(refusal.code, refusal.message);
+  const token = getToken();
+  const headers = { authorization: `Bearer ${token ?? ""}`, "content-type": "application/json" };
+  const response = await fetchWithTimeout(`v1/${route}`, { ...options, headers }, SILENCE_TIMEOUTS_MS[options.method]);
+  if (response.ok) return response;
+  const { code = "internal", message = `HTTP ${response.status}` } = await response.json().catch(() => ({}));
+  if (response.status === 401 && token === getToken()) {
+    const realm = /realm="(.*?)"/.exec(response.headers.get("www-authenticate") ?? "")?.[1] ?? null;
+    refusalListener({ message, realm });
   }
-  return response;
+  throw new ApiError(code, message.replace(COMMAND_HINT, ""));
 }
 
 /**
@@ -58,5 +115,5 @@ export async function postJson(route, body, signal) {
  * @returns {Promise<T>}
  */
 export async function getJson(route, parameters, signal) {
-  return (await sendRequest(`${route}?${new URLSearchParams(parameters)}`, { signal })).json();
+  return (await sendRequest(`${route}?${new URLSearchParams(parameters)}`, { method: "GET", signal })).json();
 }

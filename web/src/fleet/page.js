@@ -2,16 +2,17 @@
 
 import { getJson } from "../core/api.js";
 import { formatBytes } from "../core/format.js";
+import { formatSelectionLink } from "../core/route.js";
 import { parseTime, SiteClock, sleep } from "../core/time.js";
 import { AsyncRegion } from "../ui/async-region.js";
 import { setChildren, tags } from "../ui/dom.js";
 import { renderFindings } from "../ui/findings.js";
-import { renderNoSites, renderSiteField } from "../ui/site-field.js";
+import { findSite, renderMissingSite, renderSiteField } from "../ui/site-field.js";
 import { renderState } from "../ui/widgets.js";
 import { createRobotTable } from "./robot-table.js";
 
 /**
- * @import { Finding, Site } from "../core/api-types.js"
+ * @import { Caller, Finding, Site } from "../core/api-types.js"
  * @import { RobotStatus, RobotStatusList } from "./robot-table.js"
  */
 
@@ -26,6 +27,7 @@ function renderTotals(robots) {
   const totals = {
     Robots: robots.length,
     "Not connected": sumValues((robot) => robot.connection !== "online"),
+    Revoked: sumValues((robot) => robot.revoked),
     "Declared backlog": formatBytes(sumValues((robot) => robot.backlog_bytes)),
     "Clocks off by over 1 s": sumValues((robot) => Math.abs(robot.clock_error_ms ?? 0) > 1000),
     "Robots with findings": sumValues((robot) => robot.finding_count > 0),
@@ -45,19 +47,21 @@ async function renderLatestFindings(site, signal) {
 }
 
 /**
+ * @param {Caller} caller
  * @param {URLSearchParams} parameters
  * @param {AbortSignal} signal
  */
-export async function renderFleetPage(parameters, signal) {
+export async function renderFleetPage(caller, parameters, signal) {
   document.title = "Fleet · cbb";
   /** @type {{sites: Site[]}} */
   const { sites } = await getJson("sites", {}, signal);
-  const site = sites.find(({ name }) => name === parameters.get("site")) ?? sites.at(0);
-  if (!site) return renderNoSites();
+  const site = findSite(sites, parameters.get("site"));
+  const formatLink = (/** @type {string} */ site) => formatSelectionLink("/fleet", { site });
+  if (!site) return renderMissingSite(sites, parameters.get("site"), formatLink);
 
   const clock = new SiteClock(site.time_zone);
   const [totals, updateTime] = [div({ class: "totals" }), p({ class: "muted" })];
-  const table = createRobotTable(site.name, clock, parameters);
+  const table = createRobotTable({ site: site.name, clock, hasLinks: caller.can_investigate }, parameters);
   const findings = new AsyncRegion(div(), signal);
   let shownFindingCount = -1;
   const refreshStatus = async () => {
@@ -67,7 +71,8 @@ export async function renderFleetPage(parameters, signal) {
     setChildren(updateTime, `As of ${clock.formatTime(parseTime(list.time), 0)}, ${site.time_zone}`);
     table.showRobots(list);
     const findingCount = list.robots.reduce((total, robot) => total + robot.finding_count, 0);
-    if (findingCount !== shownFindingCount) findings.load("Loading", (signal) => renderLatestFindings(site, signal));
+    if (caller.can_read_findings && findingCount !== shownFindingCount)
+      findings.load("Loading", (signal) => renderLatestFindings(site, signal));
     shownFindingCount = findingCount;
   };
   const keepRefreshing = async () => {
@@ -82,9 +87,10 @@ export async function renderFleetPage(parameters, signal) {
   keepRefreshing();
   return div(
     { class: "page fleet" },
-    div({ class: "page-heading row" }, div(h1("Fleet"), updateTime), renderSiteField("/fleet", sites, site)),
+    div({ class: "page-heading row" }, div(h1("Fleet"), updateTime), renderSiteField(sites, site, formatLink)),
     totals,
     table.element,
-    section({ class: "card panel" }, div({ class: "panel-heading" }, h2("Latest findings")), findings.element),
+    caller.can_read_findings &&
+      section({ class: "card panel" }, div({ class: "panel-heading" }, h2("Latest findings")), findings.element),
   );
 }

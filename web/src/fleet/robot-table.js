@@ -13,6 +13,8 @@ import { renderState } from "../ui/widgets.js";
  * @typedef {object} RobotStatus
  * @property {string} name
  * @property {"online" | "offline" | "unknown"} connection
+ * @property {string[]} unavailable_replicas
+ * @property {boolean} revoked
  * @property {string | null} last_seal
  * @property {number | null} backlog_events
  * @property {number | null} backlog_bytes
@@ -22,6 +24,7 @@ import { renderState } from "../ui/widgets.js";
  */
 
 /** @typedef {{time: string, robots: RobotStatus[]}} RobotStatusList */
+/** @typedef {{site: string, clock: SiteClock, hasLinks: boolean}} TableOptions */
 
 const { a, button, div, h2, input, section, span, table, tbody, td, th, thead, tr } = tags;
 const PAGE_ROW_COUNT = 100;
@@ -34,18 +37,34 @@ const CONNECTION_SYMBOLS = { online: "●", offline: "○", unknown: "?" };
  */
 const SORT_KEYS = {
   Robot: () => 0,
-  Connection: (robot) => Number(robot.connection === "online"),
+  Connection: (robot) => (robot.revoked ? -1 : Number(robot.connection === "online")),
   "Last seal": (robot) => (robot.last_seal ? Date.parse(robot.last_seal) : 0),
   Backlog: (robot) => -(robot.backlog_bytes ?? 0),
   "Clock error": (robot) => -Math.abs(robot.clock_error_ms ?? 0),
   Findings: (robot) => -robot.finding_count,
 };
 
+/** @param {RobotStatus} robot */
+function renderConnection({ connection, revoked, unavailable_replicas: replicas }) {
+  const badge = revoked
+    ? span({ class: "badge danger" }, "× revoked")
+    : span(
+        { class: `badge ${connection === "online" ? "success" : "warning"}` },
+        `${CONNECTION_SYMBOLS[connection]} ${connection}`,
+      );
+  const explanations = {
+    online: revoked && "Still connected, with a revoked key",
+    offline: null,
+    unknown: `Offline, or connected to ${replicas.join(" or ")}, which did not answer`,
+  };
+  return [badge, explanations[connection] && div({ class: "hint" }, explanations[connection])];
+}
+
 /**
  * @param {RobotStatus} robot
- * @param {{site: string, clock: SiteClock, now: number}} context
+ * @param {TableOptions & {now: number}} context
  */
-function renderRow(robot, { site, clock, now }) {
+function renderRow(robot, { site, clock, hasLinks, now }) {
   const sealTime = robot.last_seal === null ? null : parseTime(robot.last_seal);
   const renderMuted = (/** @type {string} */ text) => span({ class: "muted" }, text);
   const renderLink = (/** @type {number} */ time) => {
@@ -58,13 +77,8 @@ function renderRow(robot, { site, clock, now }) {
   };
   const { backlog_events: eventCount, backlog_bytes: byteCount, clock_error_bounds_ms: clockError, connection } = robot;
   return tr(
-    td({ class: "name" }, sealTime === null ? robot.name : renderLink(sealTime)),
-    td(
-      span(
-        { class: `badge ${connection === "online" ? "success" : "warning"}` },
-        `${CONNECTION_SYMBOLS[connection]} ${connection}`,
-      ),
-    ),
+    td({ class: "name" }, sealTime === null || !hasLinks ? robot.name : renderLink(sealTime)),
+    td(renderConnection(robot)),
     sealTime === null
       ? td(renderMuted(connection === "unknown" ? "unknown" : "never"))
       : td(clock.formatNear(sealTime, now, 0), renderMuted(` · ${formatDuration(Math.max(1, now - sealTime))} ago`)),
@@ -79,11 +93,10 @@ function renderRow(robot, { site, clock, now }) {
 }
 
 /**
- * @param {string} site
- * @param {SiteClock} clock
+ * @param {TableOptions} options
  * @param {URLSearchParams} parameters
  */
-export function createRobotTable(site, clock, parameters) {
+export function createRobotTable(options, parameters) {
   const store = new Store({
     list: /** @type {RobotStatusList} */ ({ time: "", robots: [] }),
     filter: parameters.get("filter") ?? "",
@@ -94,7 +107,7 @@ export function createRobotTable(site, clock, parameters) {
   function changeView(change) {
     store.update(change);
     const { filter, sort } = store.state;
-    history.replaceState(null, "", formatRoute("/fleet", createParameters({ site, filter, sort })));
+    history.replaceState(null, "", formatRoute("/fleet", createParameters({ site: options.site, filter, sort })));
   }
   const filterInput = input({
     type: "search",
@@ -111,7 +124,7 @@ export function createRobotTable(site, clock, parameters) {
     const robots = list.robots.filter((robot) => robot.name.toLowerCase().includes(filter.trim().toLowerCase()));
     robots.sort((left, right) => getKey(left) - getKey(right) || (left.name < right.name ? -1 : 1));
     headings.forEach((heading) => (heading.ariaSort = heading.textContent === sort ? "other" : null));
-    const context = { site, clock, now: parseTime(list.time) };
+    const context = { ...options, now: parseTime(list.time) };
     setChildren(
       body,
       robots.slice(0, rowLimit).map((robot) => renderRow(robot, context)),

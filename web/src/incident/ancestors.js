@@ -67,12 +67,19 @@ async function renderList(incident, request, signal) {
   return [ul({ "aria-label": "What led to it" }, items, folds), note];
 }
 
+/** @type {WeakMap<AbortSignal, {element: HTMLElement, region: AsyncRegion}>} */
+const shownSections = new WeakMap();
+
 /**
+ * A further call with the same `parentSignal` refreshes the section, and returns it again.
  * @param {Incident} incident
  * @param {string} reference
  * @param {AbortSignal} parentSignal
  */
 export function renderAncestors(incident, reference, parentSignal) {
+  const shown = shownSections.get(parentSignal);
+  shown?.region.refresh();
+  if (shown) return shown.element;
   const region = new AsyncRegion(div(), parentSignal);
   const load = () => {
     const names = types.value.split(",").map((name) => name.trim());
@@ -88,5 +95,7 @@ export function renderAncestors(incident, reference, parentSignal) {
   };
   load();
   const controls = form({ class: "row", onsubmit }, period, types, button({ type: "submit" }, "Filter"));
-  return section(h3("What led to it, latest first"), controls, region.element);
+  const element = section(h3("What led to it, latest first"), controls, region.element);
+  shownSections.set(parentSignal, { element, region });
+  return element;
 }

@@ -3,6 +3,7 @@
 import { postRequest } from "../core/api.js";
 import { formatCount, formatDuration } from "../core/format.js";
 import { MISSING_REASONS } from "../core/terms.js";
+import { parseTime } from "../core/time.js";
 import { tags } from "../ui/dom.js";
 import { showNotification } from "../ui/notification.js";
 import { renderActionButton } from "../ui/widgets.js";
@@ -16,9 +17,19 @@ import { listRobots } from "./loading.js";
 
 const { details, div, p, span, strong, table, tbody, td, th, thead, tr } = tags;
 
+/** The browser's clock can be behind by this much. */
+const CLOCK_MARGIN_MS = 600_000;
+
+/** @param {Summary} summary */
+function hasNoRobots({ covered, incomplete }) {
+  return covered.length + incomplete.length === 0;
+}
+
 /** @param {Summary} summary */
 function listCaveats(summary) {
   return [
+    hasNoRobots(summary) && "No robot of this question was enrolled at this site during the window. Check the date.",
+    parseTime(summary.from) > Date.now() + CLOCK_MARGIN_MS && "The window is in the future. Check the date.",
     !summary.registry_confirmed && "The recorder could not confirm that its list of robots is current.",
     !summary.fork_absence_confirmed && "Too few replicas answered to rule out an unknown fork.",
     !summary.order_confirmed && "A logical clock is out of range, so order through omitted events is not guaranteed.",
@@ -82,8 +93,8 @@ export function describeCoverage(incident) {
   const present = summary.covered.filter((robot) => !elsewhere.has(robot));
   const covered = `${formatCount(summary.covered.length, "robot")} covered`;
   const isComplete = incomplete.length === 0 && caveats.length === 0;
-  const problem =
-    incomplete.length > 0 ? `${formatCount(incomplete.length, "robot")} incomplete` : "Coverage has caveats";
+  const caveatTitle = hasNoRobots(summary) ? "No robots in this window" : "Coverage has caveats";
+  const problem = incomplete.length > 0 ? `${formatCount(incomplete.length, "robot")} incomplete` : caveatTitle;
   const counts = [
     !isComplete && covered,
     `${summary.selected.length} selected`,

@@ -46,8 +46,8 @@ function describeFindings(findings) {
 
 /** @param {Incident} incident */
 export function renderCoverage(incident) {
-  const isIncomplete = incident.store.state.timeline.missingSpans.length > 0;
-  const disclosure = new Store({ openName: isIncomplete ? "Coverage" : "" });
+  const isComplete = incident.isPath || describeCoverage(incident).tone === "success";
+  const disclosure = new Store({ openName: isComplete ? "" : "Coverage" });
   const [coverage, findings, proof] = ["Coverage", "Findings", "Proof"].map((name) => {
     const toggle = button({
       onclick: () => disclosure.update({ openName: disclosure.state.openName === name ? "" : name }),

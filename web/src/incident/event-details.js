@@ -13,6 +13,7 @@ import { renderAncestors } from "./ancestors.js";
 import { describeDelay } from "./delay.js";
 import { createRowRenderer } from "./event-row.js";
 import { EdgeKind } from "./model.js";
+import { findSchema } from "./schemas.js";
 
 /**
  * @import { EventRow } from "../core/api-types.js"
@@ -40,7 +41,7 @@ export async function fetchEvent(reference, signal) {
  */
 function renderSummary({ store, clock }, event) {
   const { timeline } = store.state;
-  const [earliest, latest, wallTime] = [event.earliest, event.latest, event.wall_time].map(parseTime);
+  const [{ earliest, latest, basis }, wallTime] = [timeline.getTimeBounds(event), parseTime(event.wall_time)];
   const formatTime = (/** @type {number} */ time) => clock.formatNear(time, timeline.origin);
   const isClockWrong = (wallTime < earliest || wallTime > latest) && [earliest, latest].every(isBounded);
   const clockError = describeClockError([wallTime - latest, wallTime - earliest]);
@@ -68,10 +69,7 @@ function renderSummary({ store, clock }, event) {
         "A bridge observed this message and signed it. The vehicle signed nothing, and the times are the bridge's.",
       ),
     renderFields([
-      [
-        "True time",
-        [`${formatTime(earliest)} – ${formatTime(latest)}`, div({ class: "hint" }, TIME_BASES[event.time_basis])],
-      ],
+      ["True time", [`${formatTime(earliest)} – ${formatTime(latest)}`, div({ class: "hint" }, TIME_BASES[basis])]],
       [
         isBridged(event) ? "Bridge's clock" : "Robot's clock",
         [formatTime(wallTime), " ", isClockWrong && span({ class: "badge" }, clockError)],
@@ -108,7 +106,7 @@ function renderCitations(incident, event, targets) {
       return row;
     }
     return li(
-      { class: "callout warning" },
+      { class: "callout warning", "data-pending": status === "pending" },
       strong(`${robot ?? "Unknown robot"}:${sequence}`),
       `, which ${CITATION_PROBLEMS[status]}`,
     );
@@ -137,12 +135,13 @@ function renderEffects(incident, title, effects) {
  */
 export async function renderEventDetails(incident, reference, signal) {
   const { event, targets } = await fetchEvent(reference, signal);
+  const schema = await findSchema(incident, event, signal);
   const { timeline } = incident.store.state;
   const index = timeline.findEvent(reference);
   const listEffects = (/** @type {number} */ kind) => (index === null ? [] : timeline.listEffects(index, kind));
   return [
     renderSummary(incident, event),
-    renderPayload(event, timeline.findSchema(event)),
+    renderPayload(event, schema),
     renderCitations(incident, event, targets),
     renderEffects(incident, "Reactions in this answer", listEffects(EdgeKind.CITED)),
     renderEffects(incident, "Matched to it by the bridge", listEffects(EdgeKind.MATCHED_BY_BRIDGE)),

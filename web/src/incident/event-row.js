@@ -13,20 +13,23 @@ import { listKeyReferences, selectEvent } from "./state.js";
 const { button, li, span } = tags;
 
 /**
- * Returns a function that renders rows, with the numbers that key events have on the timeline.
+ * Returns a function that renders rows, with the times and the numbers that events have on the timeline.
  * @param {Incident} incident
  */
 export function createRowRenderer({ store, clock }) {
   const keyReferences = listKeyReferences(store.state);
   /** @param {EventLabel} label */
   return (label) => {
+    const { timeline } = store.state;
+    const index = timeline.findEvent(label.reference);
+    const { time } = index === null ? label : timeline.getLabel(index);
     const number = keyReferences.indexOf(label.reference) + 1;
     const onclick = (/** @type {MouseEvent} */ click) => selectEvent(store, label.reference, click.shiftKey);
     return li(
       button(
         { class: "event-row", "data-key": label.reference, onclick },
         span({ class: label.flags & Flag.URGENT ? "number urgent" : "number" }, number > 0 && number),
-        renderEventLabel(label, clock.formatNear(label.time, store.state.timeline.origin)),
+        renderEventLabel(label, clock.formatNear(time, timeline.origin)),
       ),
     );
   };

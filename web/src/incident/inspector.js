@@ -47,7 +47,10 @@ export function renderInspector(incident) {
     );
     prompt.hidden = !isComparing || other !== null;
   });
-  store.subscribe(["event", "other", "timeline"], ({ event, other }) => {
+  store.subscribe(["timeline"], () => region.refresh());
+  // The timeline does not look up the citations of an event outside the selection.
+  store.subscribe(["pollCount"], () => region.element.querySelector("[data-pending]") && region.refresh());
+  store.subscribe(["event", "other"], ({ event, other }) => {
     store.update({ path: [] });
     if (!event) {
       const explanation = "Select one to see its payload and what led to it. Select two to learn which came first.";

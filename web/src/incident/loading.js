@@ -1,10 +1,13 @@
-// Loads the timeline, and loads it again when an incomplete robot's data arrives.
+// Loads the timeline, and loads it again when data arrives that it was missing.
 
 import { postJson, postRequest } from "../core/api.js";
+import { Flag } from "../core/events.js";
 import { formatCount } from "../core/format.js";
 import { sleep } from "../core/time.js";
+import { resolveWindow } from "../core/window.js";
+import { fetchZones } from "../map/zones.js";
 import { showNotification } from "../ui/notification.js";
-import { Timeline } from "./model.js";
+import { EdgeKind, Timeline } from "./model.js";
 
 /**
  * @import { Selection, Summary } from "../core/api-types.js"
@@ -24,8 +27,21 @@ const FINAL_REASONS = ["fork", "overflow", "unclean_restart", "expired"];
  * @param {AbortSignal} signal
  */
 export async function fetchTimeline(selection, signal) {
-  const response = await postRequest("timeline", { selection }, signal);
+  const response = await postRequest("timeline?byte_delta=true", { selection }, signal);
   return new Timeline(await response.arrayBuffer());
+}
+
+/**
+ * Returns the timeline, and the map that was in force at its start.
+ * @param {Selection} question
+ * @param {AbortSignal} signal
+ */
+export async function fetchAnswer(question, signal) {
+  const selection = { ...question, ...resolveWindow(question) };
+  const zones = fetchZones({ site: selection.site, time: selection.from }, signal);
+  // If both fail, the timeline's error says more.
+  zones.catch(() => {});
+  return { timeline: await fetchTimeline(selection, signal), zones: await zones };
 }
 
 /** @param {{robot: string}[]} spans */
@@ -34,39 +50,71 @@ export function listRobots(spans) {
 }
 
 /**
- * Reloads the timeline if the coverage of `robots` has changed, and returns whether it has.
- * @param {Incident} incident
- * @param {string[]} robots
+ * Returns counts of what a later answer can settle, apart from missing spans.
+ * @param {Timeline} timeline
  */
-async function reloadIfChanged({ store, selection, signal }, robots) {
-  const previous = store.state.timeline.summary;
-  /** @type {Summary} */
-  const current = await postJson("coverage", { selection: { ...selection, robots } }, signal);
-  const [before, after] = [previous, current].map(({ incomplete }) =>
-    JSON.stringify(incomplete.filter((span) => robots.includes(span.robot))),
-  );
-  if (before === after) return false;
-  const timeline = await fetchTimeline(selection, signal);
-  store.update({ timeline });
-  const arrived = robots.filter((robot) => timeline.summary.covered.includes(robot));
+function countOpenItems({ summary, edgeKinds, flags }) {
+  return [
+    ...[summary.registry_confirmed, summary.fork_absence_confirmed, summary.order_confirmed].map((it) => Number(!it)),
+    edgeKinds.reduce((count, kind) => count + Number(kind === EdgeKind.PENDING), 0),
+    flags.reduce((count, bits) => count + Number((bits & Flag.UNSAVED) !== 0), 0),
+  ];
+}
+
+/**
+ * Returns the current timeline if it settles something that `previous` left open, or else `null`.
+ * @param {Incident} incident
+ * @param {Timeline} previous
+ * @param {string[]} robots The incomplete robots whose data can still arrive.
+ */
+async function fetchChangedTimeline({ selection, signal }, previous, robots) {
+  const robotSet = new Set(robots);
+  const hasNewCoverage = (/** @type {Summary} */ current) => {
+    const [before, after] = [previous.summary, current].map(({ incomplete }) =>
+      JSON.stringify(incomplete.filter((span) => robotSet.has(span.robot))),
+    );
+    return before !== after;
+  };
+  const openCounts = countOpenItems(previous);
+  if (openCounts.some(Boolean)) {
+    const timeline = await fetchTimeline(selection, signal);
+    return hasNewCoverage(timeline.summary) || String(countOpenItems(timeline)) !== String(openCounts)
+      ? timeline
+      : null;
+  }
+  if (robots.length === 0) return null;
+  // The coverage of a few robots costs much less than the timeline.
+  const isChanged = hasNewCoverage(await postJson("coverage", { selection: { ...selection, robots } }, signal));
+  return isChanged ? fetchTimeline(selection, signal) : null;
+}
+
+/**
+ * Reloads the timeline if it has changed, and returns whether it has.
+ * @param {Incident} incident
+ */
+async function reloadIfChanged(incident) {
+  const { store } = incident;
+  const previous = store.state.timeline;
+  const robots = listRobots(previous.summary.incomplete.filter((span) => !FINAL_REASONS.includes(span.reason)));
+  const timeline = await fetchChangedTimeline(incident, previous, robots);
+  store.update({ timeline: timeline ?? previous, pollCount: store.state.pollCount + 1 });
+  const arrived = robots.filter((robot) => timeline?.summary.covered.includes(robot));
   const subject = arrived.length === 1 ? `${arrived[0]} is` : `${formatCount(arrived.length, "robot")} are`;
   if (arrived.length > 0) showNotification(`${subject} now covered. The timeline is up to date.`);
-  return true;
+  return timeline !== null;
 }
 
 /** @param {Incident} incident */
-export async function watchLateRobots(incident) {
+export async function watchForChanges(incident) {
   let intervalMs = MIN_POLL_INTERVAL_MS;
   while (await sleep(intervalMs, incident.signal)) {
-    const { incomplete } = incident.store.state.timeline.summary;
-    const robots = listRobots(incomplete.filter((span) => !FINAL_REASONS.includes(span.reason)));
-    if (robots.length === 0) return;
     if (document.hidden) continue;
     const startTime = performance.now();
-    const hasChanged = await reloadIfChanged(incident, robots).catch((error) => {
-      if (!incident.signal.aborted) showNotification(`Could not check for late robots: ${error.message}`);
+    const hasChanged = await reloadIfChanged(incident).catch((error) => {
+      if (!incident.signal.aborted) showNotification(`Could not check for late data: ${error.message}`);
     });
     const nextMs = hasChanged ? MIN_POLL_INTERVAL_MS : Math.min(POLL_BACKOFF_FACTOR * intervalMs, MAX_POLL_INTERVAL_MS);
-    intervalMs = Math.max(nextMs, IDLE_TO_BUSY_RATIO * (performance.now() - startTime));
+    const busyMs = Math.min(performance.now() - startTime, MAX_POLL_INTERVAL_MS);
+    intervalMs = Math.max(nextMs, IDLE_TO_BUSY_RATIO * busyMs);
   }
 }

@@ -3,7 +3,7 @@
 
 import { Flag, formatReference, HASH_PREFIX_LENGTH } from "../core/events.js";
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
-import { parseTime } from "../core/time.js";
+import { isBounded, parseTime } from "../core/time.js";
 
 /**
  * @import { EventRow, Summary } from "../core/api-types.js"
@@ -29,10 +29,12 @@ import { parseTime } from "../core/time.js";
  * @property {Summary} summary
  * @property {string} origin
  * @property {string[]} types
+ * @property {string[]} time_bases
  * @property {LaneHeader[]} lanes
  * @property {number[]} key_events
  * @property {string[]} schemas
  * @property {{chain: string, sequence: number, type: string, schema: number}[]} schema_entries
+ * @property {boolean} byte_delta
  * @property {[name: string, byteLength: number][]} columns
  */
 
@@ -49,6 +51,21 @@ export const EdgeKind = {
 export const NO_EVENT = 0xffff_ffff;
 const COLUMN_ALIGNMENT = 8;
 const MAX_EMPTY_WINDOW_MS = 120_000;
+
+/**
+ * Returns the elements of a column that is stored as differences, grouped by byte position.
+ * @param {Uint8Array} filtered
+ * @param {number} width Of an element, in bytes.
+ */
+function reverseByteDelta(filtered, width) {
+  const bytes = new Uint8Array(filtered.length);
+  for (let byteIndex = 0, source = 0, value = 0; byteIndex < width; byteIndex++) {
+    for (let target = byteIndex; target < bytes.length; target += width) {
+      bytes[target] = value = (value + filtered[source++]) & 0xff;
+    }
+  }
+  return bytes.buffer;
+}
 
 /** @param {ArrayBuffer} buffer */
 function openColumns(buffer) {
@@ -68,7 +85,9 @@ function openColumns(buffer) {
    */
   const readColumn = (name, ArrayType) => {
     const [offset, byteLength] = Object.fromEntries(spans)[name];
-    return new ArrayType(buffer, offset, byteLength / ArrayType.BYTES_PER_ELEMENT);
+    const width = ArrayType.BYTES_PER_ELEMENT;
+    if (!header.byte_delta) return new ArrayType(buffer, offset, byteLength / width);
+    return new ArrayType(reverseByteDelta(new Uint8Array(buffer, offset, byteLength), width), 0, byteLength / width);
   };
   return { header, readColumn };
 }
@@ -83,6 +102,7 @@ export class Timeline {
     this.times = { causal: readColumn("time", Float64Array), robot: readColumn("wall_time", Float64Array) };
     this.earliestOffsets = readColumn("earliest_offset", Float32Array);
     this.latestOffsets = readColumn("latest_offset", Float32Array);
+    this.timeBasisIndexes = readColumn("time_basis", Uint8Array);
     this.sequences = readColumn("sequence", BigUint64Array);
     this.hashPrefixes = readColumn("hash_prefix", Uint32Array);
     this.typeIndexes = readColumn("type_index", Uint32Array);
@@ -170,6 +190,22 @@ export class Timeline {
       time,
       flags: this.flags[index],
     };
+  }
+
+  /**
+   * Returns the bounds of the true time of `event`. Each answer derives its own from the time anchors that it
+   * loads, so those of the timeline apply to every event that it has.
+   * @param {EventRow} event
+   */
+  getTimeBounds(event) {
+    const index = this.findEvent(formatReference(event));
+    if (index === null) {
+      return { earliest: parseTime(event.earliest), latest: parseTime(event.latest), basis: event.time_basis };
+    }
+    const [earliest, latest] = [this.earliestOffsets[index], this.latestOffsets[index]].map((offset) =>
+      isBounded(offset) ? this.origin + this.times.causal[index] + offset : offset * Infinity,
+    );
+    return { earliest, latest, basis: this.header.time_bases[this.timeBasisIndexes[index]] };
   }
 
   /**

@@ -3,14 +3,13 @@
 import { Store } from "../core/store.js";
 import { SiteClock } from "../core/time.js";
 import { renderReplay } from "../map/replay.js";
-import { fetchZones } from "../map/zones.js";
 import { renderTimelinePanel } from "../timeline/panel.js";
 import { tags } from "../ui/dom.js";
 import { renderCoverage } from "./coverage.js";
 import { renderEventBrowser } from "./event-browser.js";
 import { renderHeading, renderQuestionError } from "./heading.js";
 import { renderInspector } from "./inspector.js";
-import { fetchTimeline, watchLateRobots } from "./loading.js";
+import { watchForChanges } from "./loading.js";
 import { listenForShortcuts } from "./shortcuts.js";
 import { parseViewState, synchronizeViewLink } from "./view-link.js";
 
@@ -24,17 +23,18 @@ const { div } = tags;
 /**
  * @param {Caller} caller
  * @param {Selection} question
+ * @param {ReturnType<typeof import("./loading.js").fetchAnswer>} answer
  * @param {URLSearchParams} parameters
  * @param {AbortSignal} signal
  */
-export async function renderIncidentPage(caller, question, parameters, signal) {
-  let timeline;
+export async function renderIncidentPage(caller, question, answer, parameters, signal) {
+  let timeline, zones;
   try {
-    timeline = await fetchTimeline(question, signal);
+    ({ timeline, zones } = await answer);
   } catch (error) {
     return renderQuestionError(error, question);
   }
-  const { site, from, to, time_zone: timeZone } = timeline.summary;
+  const { from, to, time_zone: timeZone } = timeline.summary;
   const trimFraction = (/** @type {string} */ time) => time.replace(/\.?0*Z$/, "Z");
   /** @type {Incident} */
   const incident = {
@@ -43,12 +43,12 @@ export async function renderIncidentPage(caller, question, parameters, signal) {
     clock: new SiteClock(timeZone),
     bundleName: caller.bundle ? caller.name : null,
     isPath: caller.bundle?.is_path ?? false,
+    schemas: new Map(),
     signal,
   };
-  const zones = await fetchZones({ site, time: from }, signal);
   synchronizeViewLink(incident);
   listenForShortcuts(incident);
-  if (!caller.bundle) watchLateRobots(incident);
+  if (!caller.bundle) watchForChanges(incident);
   return div(
     { class: "incident" },
     renderHeading(incident),

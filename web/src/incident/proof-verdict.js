@@ -1,6 +1,7 @@
 // Whether the selection's bundle verifies, and what it proves.
 
 import { postJson } from "../core/api.js";
+import { sleep } from "../core/time.js";
 import { tags } from "../ui/dom.js";
 
 /**
@@ -11,6 +12,8 @@ import { tags } from "../ui/dom.js";
 /** @typedef {{error: string | null, proven: string[], attested: string[], unwitnessed: string[], missing: string[]}} Verification */
 
 const { button, code, div, h2, li, p, ul } = tags;
+/** The waits before each further check of a proof that witnesses have not seen yet. */
+const RECHECK_DELAYS_MS = [10_000, 30_000, 120_000];
 
 /**
  * @param {Verification} verification
@@ -62,7 +65,11 @@ export function watchProof({ store, selection, bundleName, signal: pageSignal },
       details: p("Verifying…"),
     });
     try {
-      showVerdict(describeVerification(await postJson("verify", { selection }, signal), bundleName !== null));
+      for (const delayMs of [...(bundleName ? [] : RECHECK_DELAYS_MS), null]) {
+        const verdict = describeVerification(await postJson("verify", { selection }, signal), bundleName !== null);
+        showVerdict(verdict);
+        if (verdict.tone !== "warning" || delayMs === null || !(await sleep(delayMs, signal))) break;
+      }
     } catch (error) {
       const { message } = /** @type {Error} */ (error);
       const details = div({ class: "row" }, message, button({ onclick: verifySelection }, "Try again"));

@@ -29,17 +29,15 @@ const PERIODS = {
  * @param {Incident} incident
  * @param {SearchTerms} terms
  */
-function buildRequest({ selection, bundleName }, { text, field, type, robot, period }) {
+function buildRequest({ selection }, { text, field, type, robot, period }) {
   const marginMs = PERIODS[period]?.marginMs;
-  // A bundle holds nothing outside its own filters.
-  const defaults = bundleName ? selection : { robots: [], types: [] };
   return {
     selection: {
       site: selection.site,
       from: marginMs ? formatRfc3339(parseTime(selection.from) - marginMs) : selection.from,
       to: marginMs ? formatRfc3339(parseTime(selection.to) + marginMs) : selection.to,
-      robots: robot ? [robot] : defaults.robots,
-      types: type ? [type] : defaults.types,
+      robots: robot ? [robot] : [],
+      types: type ? [type] : [],
     },
     text: text || null,
     fields: field ? [field] : [],
@@ -48,14 +46,29 @@ function buildRequest({ selection, bundleName }, { text, field, type, robot, per
 }
 
 /**
+ * Returns those of the searched robot and type of which a bundle has only context.
  * @param {Incident} incident
+ * @param {SearchTerms} terms
+ */
+function listUnselectedTerms({ bundleName, selection, store }, { robot, type }) {
+  const isRobotSelected = store.state.timeline.summary.selected.includes(robot);
+  const isTypeSelected = selection.types.length === 0 || selection.types.includes(type);
+  return bundleName ? [!isRobotSelected && robot, !isTypeSelected && type].filter(Boolean) : [];
+}
+
+/**
+ * @param {Incident} incident
+ * @param {SearchTerms} terms
  * @param {SearchResult} result
  */
-function renderMatches(incident, { events, truncated, timed_out: isTimedOut, possibly_incomplete: incomplete }) {
+function renderMatches(incident, terms, result) {
+  const { events, truncated, timed_out: isTimedOut, possibly_incomplete: incomplete } = result;
+  const unselectedTerms = listUnselectedTerms(incident, terms);
   const [{ timeline }, renderRow] = [incident.store.state, createRowRenderer(incident)];
   const rows = events.map((event) => {
     const label = labelEvent(event);
-    if (timeline.findEvent(label.reference) !== null) return renderRow(label);
+    const index = timeline.findEvent(label.reference);
+    if (index !== null) return renderRow(timeline.getLabel(index));
     const contents = renderEventLabel(
       label,
       incident.clock.formatNear(label.time, timeline.origin),
@@ -82,7 +95,17 @@ function renderMatches(incident, { events, truncated, timed_out: isTimedOut, pos
     isTimedOut &&
       p({ class: "callout warning" }, "The search timed out. Shorten the period, or name a robot or a type."),
     incomplete.length > 0 &&
-      p({ class: "callout warning" }, `There may be further matches in data that is missing for ${names}.`),
+      p(
+        { class: "callout warning", "data-pending": true },
+        `There may be further matches in data that is missing for ${names}.`,
+      ),
+    unselectedTerms.length > 0 &&
+      p(
+        { class: "callout warning" },
+        `This bundle does not select ${unselectedTerms.join(" or ")}, so only its context was searched.`,
+      ),
+    result.unknown_types.length > 0 &&
+      p({ class: "callout warning" }, `No stored event has this type: ${result.unknown_types.join(", ")}.`),
     ul({ "aria-label": "Matches" }, rows),
   ];
 }
@@ -126,6 +149,7 @@ export function renderSearch(incident) {
 
   const results = new AsyncRegion(div({ class: "search-results" }), incident.signal);
   store.subscribe(["timeline"], ({ timeline }) => {
+    if (results.element.querySelector("[data-pending]")) results.refresh();
     setChildren(
       typeNames,
       timeline.header.types.map((value) => option({ value })),
@@ -138,7 +162,7 @@ export function renderSearch(incident) {
   store.subscribe(["search"], ({ search }) => {
     if (!search) return;
     results.load("Searching", async (signal) =>
-      renderMatches(incident, await postJson("search", buildRequest(incident, search), signal)),
+      renderMatches(incident, search, await postJson("search", buildRequest(incident, search), signal)),
     );
   });
   const submitButton = button({ type: "submit" }, "Find events");

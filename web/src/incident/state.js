@@ -7,6 +7,7 @@ import { DAY_MS } from "../core/time.js";
  * @import { Selection } from "../core/api-types.js"
  * @import { Store } from "../core/store.js"
  * @import { SiteClock } from "../core/time.js"
+ * @import { MapViewport } from "../map/map-view.js"
  * @import { Timeline, TimeRange } from "./model.js"
  */
 
@@ -27,7 +28,9 @@ import { DAY_MS } from "../core/time.js";
  * @property {TimeAxis} axis
  * @property {TimeRange} range What the timeline shows.
  * @property {number} cursor The instant that the map shows.
+ * @property {MapViewport | null} mapViewport Set once the user has moved the map.
  * @property {SearchTerms | null} search
+ * @property {number} pollCount How often the page has checked for late data.
  */
 
 /**
@@ -37,6 +40,7 @@ import { DAY_MS } from "../core/time.js";
  * @property {SiteClock} clock
  * @property {string | null} bundleName The file, if there is no cluster.
  * @property {boolean} isPath Whether that file proves only one hash path.
+ * @property {Map<string, string>} schemas The schemas that were looked up, by the hash of their event.
  * @property {AbortSignal} signal Aborts when the page is left.
  */
 

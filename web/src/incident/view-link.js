@@ -10,18 +10,18 @@ import { getFocusRange, listKeyEvents, revealTime } from "./state.js";
 
 /** Browsers limit the rate of `history.replaceState`. */
 const UPDATE_DELAY_MS = 150;
-const MAX_OFFSET_MS = 1e13;
+const MAX_MAGNITUDE = 1e13;
 /** @type {(keyof SearchTerms)[]} */
 const SEARCH_KEYS = ["text", "field", "type", "robot", "period"];
 
 /** @param {string | null} text */
-function parseTimes(text) {
-  return (text?.split(",") ?? []).map(Number).filter((time) => Math.abs(time) < MAX_OFFSET_MS);
+function parseNumbers(text) {
+  return (text?.split(",") ?? []).map(Number).filter((value) => Math.abs(value) < MAX_MAGNITUDE);
 }
 
-/** @param {number[]} times */
-function formatTimes(times) {
-  return times.map((time) => Number(time.toFixed(3))).join(",");
+/** @param {number[]} values */
+function formatNumbers(values) {
+  return values.map((value) => Number(value.toFixed(3))).join(",");
 }
 
 /**
@@ -35,7 +35,8 @@ export function parseViewState(timeline, parameters) {
   const event = parameters.get("event");
   const focusedIndex = timeline.findEvent(event) ?? listKeyEvents({ timeline, pins }).at(0);
   const focusedTime = focusedIndex === undefined ? timeline.extent[1] : timeline.times.causal[focusedIndex];
-  const [start, end] = parseTimes(parameters.get("view"));
+  const [start, end] = parseNumbers(parameters.get("view"));
+  const [mapX, mapY, mapSpan] = parseNumbers(parameters.get("map"));
   const terms = Object.fromEntries(SEARCH_KEYS.map((key) => [key, parameters.get(`search_${key}`) ?? ""]));
   return {
     timeline,
@@ -47,20 +48,24 @@ export function parseViewState(timeline, parameters) {
     hiddenTypes: parameters.getAll("hide"),
     axis,
     range: start < end ? [start, end] : revealTime(getFocusRange({ timeline, pins, axis }), focusedTime),
-    cursor: parseTimes(parameters.get("at")).at(0) ?? focusedTime,
+    cursor: parseNumbers(parameters.get("at")).at(0) ?? focusedTime,
+    mapViewport: mapSpan > 0 ? [mapX, mapY, mapSpan] : null,
+    pollCount: 0,
     search: terms.period ? /** @type {SearchTerms} */ (terms) : null,
   };
 }
 
 /** @param {Incident} incident */
 export function writeViewLink({ store, selection, bundleName }) {
-  const { event, other, axis, range, cursor, pins, hiddenTypes, search } = store.state;
+  const { event, other, axis, range, cursor, mapViewport, pins, hiddenTypes, search } = store.state;
   const link = formatSelectionLink("/incident", bundleName ? {} : selection, {
     event,
     other,
     clock: axis === "robot" && axis,
-    view: formatTimes(range),
-    at: formatTimes([cursor]),
+    view: formatNumbers(range),
+    // A rounded time can precede the selected event, and the map would show the pose before it.
+    at: String(cursor),
+    map: mapViewport && formatNumbers(mapViewport),
     // One empty value tells "no key events" from "the suggested ones".
     pin: pins?.length === 0 ? [""] : pins,
     hide: hiddenTypes,
@@ -72,10 +77,13 @@ export function writeViewLink({ store, selection, bundleName }) {
 /** @param {Incident} incident */
 export function synchronizeViewLink(incident) {
   let timer = 0;
-  incident.store.subscribe(["event", "other", "axis", "range", "cursor", "pins", "hiddenTypes", "search"], () => {
-    clearTimeout(timer);
-    const { hash } = location;
-    const isStillShown = () => !incident.signal.aborted && location.hash === hash;
-    timer = window.setTimeout(() => isStillShown() && writeViewLink(incident), UPDATE_DELAY_MS);
-  });
+  incident.store.subscribe(
+    ["event", "other", "axis", "range", "cursor", "mapViewport", "pins", "hiddenTypes", "search"],
+    () => {
+      clearTimeout(timer);
+      const { hash } = location;
+      const isStillShown = () => !incident.signal.aborted && location.hash === hash;
+      timer = window.setTimeout(() => isStillShown() && writeViewLink(incident), UPDATE_DELAY_MS);
+    },
+  );
 }

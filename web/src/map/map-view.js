@@ -10,6 +10,8 @@ import { renderIconButton } from "../ui/widgets.js";
  * @import { Bounds, Zone } from "./zones.js"
  */
 
+/** @typedef {[x: number, y: number, spanM: number]} MapViewport The centre, and the length of the shorter side. */
+
 /**
  * @typedef {object} MapOptions
  * @property {string} description For screen readers.
@@ -18,10 +20,13 @@ import { renderIconButton } from "../ui/widgets.js";
  * @property {(zoneName: string) => boolean} isSelected
  * @property {(map: MapView) => void} paintOverlay
  * @property {(position: Point, event: PointerEvent) => void} onClick
+ * @property {MapViewport | null} [initialViewport]
+ * @property {(viewport: MapViewport | null) => void} [onViewportChange] `null` fits the bounds again.
  */
 
 const { button, canvas, div } = tags;
 const ZOOM_FACTOR = 1.5;
+const PIXELS_PER_METRE_RANGE = /** @type {const} */ ([0.001, 2000]);
 const KEYBOARD_PAN_PX = 40;
 const MIN_GRID_STEP_PX = 40;
 const MIN_LABELLED_ZONE_PX = 44;
@@ -29,7 +34,8 @@ const MIN_LABELLED_ZONE_PX = 44;
 export class MapView {
   /** @type {Point} */
   #center = [0, 0];
-  #isFitted = true;
+  /** @type {MapViewport | null} */
+  #viewport;
   #options;
   pixelsPerMetre = 1;
 
@@ -39,6 +45,7 @@ export class MapView {
    */
   constructor(options, signal) {
     this.#options = options;
+    this.#viewport = options.initialViewport ?? null;
     const description = `${options.description} Arrow keys pan; plus and minus zoom.`;
     const element = canvas({ tabindex: 0, role: "application", "aria-label": description });
     this.surface = new CanvasSurface(element, () => this.#paint(), signal);
@@ -55,7 +62,7 @@ export class MapView {
       { class: "map-controls row" },
       renderIconButton("−", "Zoom the map out", () => this.#zoomBy(1 / ZOOM_FACTOR)),
       renderIconButton("+", "Zoom the map in", () => this.#zoomBy(ZOOM_FACTOR)),
-      button({ onclick: () => this.#resetView() }, "Reset"),
+      button({ onclick: () => this.#setViewport(null) }, "Reset"),
     );
     this.element = div({ class: "map" }, element, controls);
   }
@@ -79,16 +86,17 @@ export class MapView {
     return [this.#center[0] + (x - width / 2) / scale, this.#center[1] - (y - height / 2) / scale];
   }
 
-  #resetView() {
-    this.#isFitted = true;
+  /** @param {MapViewport | null} viewport */
+  #setViewport(viewport) {
+    this.#viewport = viewport;
+    this.#options.onViewportChange?.(viewport);
     this.surface.requestPaint();
   }
 
   /** @param {Point} delta */
   #panBy([deltaX, deltaY]) {
     this.#center = this.#unproject([this.surface.width / 2 - deltaX, this.surface.height / 2 - deltaY]);
-    this.#isFitted = false;
-    this.surface.requestPaint();
+    this.#setViewport([...this.#center, Math.min(this.surface.width, this.surface.height) / this.pixelsPerMetre]);
   }
 
   /**
@@ -97,7 +105,7 @@ export class MapView {
    */
   #zoomBy(factor, fixedPoint = this.project(this.#center)) {
     const position = this.#unproject(fixedPoint);
-    this.pixelsPerMetre = clamp(this.pixelsPerMetre * factor, 0.001, 2000);
+    this.pixelsPerMetre = clamp(this.pixelsPerMetre * factor, ...PIXELS_PER_METRE_RANGE);
     const [x, y] = this.project(position);
     this.#panBy([fixedPoint[0] - x, fixedPoint[1] - y]);
   }
@@ -122,7 +130,11 @@ export class MapView {
 
   #paint() {
     const { surface } = this;
-    if (this.#isFitted) {
+    if (this.#viewport) {
+      const [x, y, spanM] = this.#viewport;
+      this.#center = [x, y];
+      this.pixelsPerMetre = clamp(Math.min(surface.width, surface.height) / spanM, ...PIXELS_PER_METRE_RANGE);
+    } else {
       const { minX, minY, maxX, maxY } = this.#options.getBounds();
       this.#center = [(minX + maxX) / 2, (minY + maxY) / 2];
       this.pixelsPerMetre = 0.94 * Math.min(surface.width / (maxX - minX), surface.height / (maxY - minY));

@@ -63,6 +63,8 @@ export function renderReplay({ store, selection, signal }, zones) {
       isSelected: (name) => selection.zones.includes(name),
       paintOverlay,
       onClick: selectRobotAt,
+      initialViewport: store.state.mapViewport,
+      onViewportChange: (mapViewport) => store.update({ mapViewport }),
     },
     signal,
   );

@@ -9,6 +9,8 @@ import { decodeBase64, decodeText, formatHex, formatMessage, indentJson } from "
 
 /** @import { ChannelSchema, EventRow } from "../core/api-types.js" */
 
+/** @typedef {{json: string | undefined, caveat?: string}} PayloadSchema The payload of a schema entry. */
+
 const { button, div, h3, p, pre, section } = tags;
 const MAX_SHOWN_CHARACTERS = 100_000;
 
@@ -33,9 +35,9 @@ function decodeWithSchema(bytes, schemaJson) {
 
 /**
  * @param {EventRow} event
- * @param {string | undefined} schemaJson
+ * @param {PayloadSchema} schema
  */
-export function renderPayload(event, schemaJson) {
+export function renderPayload(event, { json: schemaJson, caveat }) {
   if (!event.payload_base64) {
     const text = event.payload_base64 === null ? "Withheld or expired. Its digest is still in the chain." : "Empty.";
     return section(h3("Payload"), p({ class: "muted" }, text));
@@ -80,6 +82,7 @@ export function renderPayload(event, schemaJson) {
         showFormat,
       ).element,
     ),
+    caveat && p({ class: "callout warning" }, caveat),
     schemaProblem,
     output,
   );

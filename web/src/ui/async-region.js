@@ -1,7 +1,7 @@
 // An element whose contents come from a request, with its loading and error states.
 
 import { ApiError } from "../core/api.js";
-import { setChildren, tags } from "./dom.js";
+import { setChildren, tags, updateChildren } from "./dom.js";
 import { renderState } from "./widgets.js";
 
 /** @import { Child } from "./dom.js" */
@@ -16,6 +16,7 @@ const ERROR_TITLES = {
   not_found: "Not found",
   too_large: "The answer is too large",
   unavailable: "The cluster cannot answer now",
+  timeout: "No answer",
   unreachable: "No connection",
 };
 
@@ -31,7 +32,11 @@ export function renderError(error, ...actions) {
   return element;
 }
 
+/** @typedef {{render: (signal: AbortSignal) => Promise<Child>, signal: AbortSignal, isRunning: boolean, isStale: boolean}} Load */
+
 export class AsyncRegion {
+  /** @type {Load | null} */
+  #load = null;
   #controller = new AbortController();
 
   /**
@@ -56,17 +61,34 @@ export class AsyncRegion {
   /**
    * Shows `message`, and then the result or the error of `render`.
    * @param {string} message
-   * @param {(signal: AbortSignal) => Promise<Child>} render `signal` aborts when the contents are replaced.
+   * @param {Load["render"]} render `signal` aborts when the contents are replaced.
    */
   async load(message, render) {
     this.show(div({ class: "state loading", role: "status" }, span({ class: "spinner" }), `${message}…`));
-    const { signal } = this.#controller;
-    const contents = await render(signal).catch((error) => {
-      if (error instanceof ApiError && error.code === "unauthenticated") {
-        return renderError(error, button({ onclick: () => location.reload() }, "Sign in again"));
-      }
-      return renderError(error, button({ onclick: () => this.load(message, render) }, "Try again"));
-    });
-    if (!signal.aborted) setChildren(this.element, contents);
+    const load = (this.#load = { render, signal: this.#controller.signal, isRunning: false, isStale: false });
+    await this.#render(load, (error) =>
+      renderError(error, button({ onclick: () => this.load(message, render) }, "Try again")),
+    );
+  }
+
+  /** Renders the last load again, and replaces only the children that differ. After an error they stay. */
+  refresh() {
+    const load = this.#load;
+    if (!load || load.signal.aborted) return;
+    load.isStale = load.isRunning;
+    if (!load.isRunning) this.#render(load, () => [...this.element.childNodes]);
+  }
+
+  /**
+   * @param {Load} load
+   * @param {(error: unknown) => Child} renderFailure
+   */
+  async #render(load, renderFailure) {
+    load.isRunning = true;
+    const contents = await load.render(load.signal).catch(renderFailure);
+    load.isRunning = false;
+    if (load.signal.aborted) return;
+    updateChildren(this.element, contents);
+    if (load.isStale) this.refresh();
   }
 }

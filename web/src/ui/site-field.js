@@ -1,6 +1,7 @@
 // The choice of a site.
 
-import { formatSelectionLink } from "../core/route.js";
+import { ApiError } from "../core/api.js";
+import { renderError } from "./async-region.js";
 import { tags } from "./dom.js";
 import { renderState } from "./widgets.js";
 
@@ -9,18 +10,37 @@ import { renderState } from "./widgets.js";
 const { code, label, option, select } = tags;
 
 /**
- * A change reloads the page at `path` for the chosen site.
- * @param {string} path
+ * Returns the site called `name`, or the first one if no name is given.
  * @param {Site[]} sites
- * @param {Site} currentSite
+ * @param {string | null} name
  */
-export function renderSiteField(path, sites, currentSite) {
+export function findSite(sites, name) {
+  return name ? sites.find((site) => site.name === name) : sites.at(0);
+}
+
+/**
+ * @param {Site[]} sites
+ * @param {Site | null} currentSite
+ * @param {(siteName: string) => string} formatLink Returns where a change leads.
+ */
+export function renderSiteField(sites, currentSite, formatLink) {
   const options = sites.map((site) => option({ value: site.name, selected: site === currentSite }, site.name));
-  const element = select({ "data-key": "site" }, options);
-  element.addEventListener("change", () => (location.hash = formatSelectionLink(path, { site: element.value })));
+  const placeholder = !currentSite && option({ selected: true, disabled: true }, "Choose a site");
+  const element = select({ "data-key": "site" }, placeholder, options);
+  element.addEventListener("change", () => (location.hash = formatLink(element.value)));
   return label({ class: "field" }, "Site", element);
 }
 
-export function renderNoSites() {
-  return renderState("No sites yet", ["Register one with ", code("cbb site create"), ", or ask for access to one."]);
+/**
+ * What a page shows if `findSite` finds none.
+ * @param {Site[]} sites
+ * @param {string | null} name
+ * @param {(siteName: string) => string} formatLink
+ */
+export function renderMissingSite(sites, name, formatLink) {
+  if (sites.length === 0) {
+    return renderState("No sites yet", ["Register one with ", code("cbb site create"), ", or ask for access to one."]);
+  }
+  const error = new ApiError("not_found", `There is no site "${name}", or you have no access to it.`);
+  return renderError(error, renderSiteField(sites, null, formatLink));
 }

@@ -2,7 +2,7 @@
 
 import { execFileSync, spawn } from "node:child_process";
 import { once } from "node:events";
-import { mkdtempSync, rmSync } from "node:fs";
+import { mkdtempSync, readFileSync, rmSync, writeFileSync } from "node:fs";
 import { tmpdir } from "node:os";
 import { join } from "node:path";
 import { createInterface } from "node:readline";
@@ -35,27 +35,37 @@ export class Workspace {
     });
   }
 
+  /** @param {string[]} commandArguments */
+  #startProcess(commandArguments) {
+    const child = spawn("cbb", commandArguments, { ...this.#options, stdio: ["pipe", "pipe", "inherit"] });
+    const exit = once(child, "exit");
+    this.#cleanups.push(() => child.kill() && exit);
+    return { child, exit };
+  }
+
   /**
    * Starts a command that serves the page, and returns the link that it prints.
    * @param {string[]} commandArguments
    * @returns {Promise<string>}
    */
   startServer(commandArguments) {
-    const child = spawn("cbb", commandArguments, { ...this.#options, stdio: ["ignore", "pipe", "inherit"] });
-    const exit = once(child, "exit");
-    this.#cleanups.push(() => child.kill() && exit);
+    const { child, exit } = this.#startProcess(commandArguments);
     return new Promise((resolve, reject) => {
       createInterface(child.stdout).on("line", (line) => /^\s*http:\S+token=/.test(line) && resolve(line.trim()));
       exit.then(([status]) => reject(new Error(`cbb ${commandArguments[0]} exited with status ${status}`)), reject);
     });
   }
 
+  /** @returns {{name: string, pid: number, loopback_address: string}[]} */
+  listNodes() {
+    return JSON.parse(this.runCommand(["cluster", "status", "--data-dir", "cluster", "--format", "json"])).nodes;
+  }
+
   /** Starts three nodes, and returns the address of the first one's page. */
   startCluster() {
     this.#cleanups.push(() => this.runCommand(["cluster", "stop", "--data-dir", "cluster"]));
     this.runCommand(["cluster", "start", "--data-dir", "cluster"]);
-    const { nodes } = JSON.parse(this.runCommand(["cluster", "status", "--data-dir", "cluster", "--format", "json"]));
-    return `http://${nodes[0].loopback_address}/`;
+    return `http://${this.listNodes()[0].loopback_address}/`;
   }
 
   /**
@@ -80,6 +90,27 @@ export class Workspace {
       .split("\n")
       .filter((line) => line.includes('"token"'))
       .map((line) => JSON.parse(line));
+  }
+
+  /**
+   * Keeps a robot connected until the clean-up.
+   * @param {string} robotDirectory
+   */
+  startAgent(robotDirectory) {
+    this.#startProcess(["agent", "--robot-dir", robotDirectory, "--stdio"]);
+  }
+
+  /**
+   * Writes a `client.toml` with `token`, and returns its path.
+   * @param {string} token
+   */
+  createClientConfig(token) {
+    const [text, path] = [
+      readFileSync(this.getPath("cluster/client.toml"), "utf8"),
+      this.getPath("cluster/other.toml"),
+    ];
+    writeFileSync(path, text.replace(/^token = .*$/m, `token = "${token}"`), { mode: 0o600 });
+    return path;
   }
 
   async cleanUp() {

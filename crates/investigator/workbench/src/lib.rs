@@ -3,12 +3,15 @@
 //! `cbb view` serve the same bytes.
 
 mod assets;
+mod compression;
 mod graph;
 mod key_events;
 mod lanes;
+mod linker;
 mod report;
 mod timeline;
 
 pub use assets::build_page_routes;
+pub use compression::accepts_zstd;
 pub use report::{IncidentReport, MAX_REPORT_EVENTS};
 pub use timeline::encode_timeline;

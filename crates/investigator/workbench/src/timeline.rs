@@ -1,11 +1,12 @@
 //! An answer without payloads, as columns that a browser uses without parsing them.
 //! `docs/api.md` specifies the layout.
 
-use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, format_time};
+use cbb_evidence::{Answer, AnswerSummary, Event, EventId, EvidenceError, TimeBasis, format_time};
 use cbb_format::{ChainId, ChannelSchema};
 use indexmap::IndexSet;
 use serde::Serialize;
 
+use crate::compression::apply_byte_delta;
 use crate::graph::{EdgeKind, EntryTable, Graph};
 use crate::key_events::suggest_key_events;
 use crate::lanes::group_by_lane;
@@ -21,10 +22,13 @@ struct Header<'a> {
     /// The instant from which the `time` column counts.
     origin: String,
     types: IndexSet<&'a str>,
+    time_bases: Vec<TimeBasis>,
     lanes: Vec<Lane<'a>>,
     key_events: Vec<u32>,
     #[serde(flatten)]
     schemas: Schemas<'a>,
+    /// Whether [`apply_byte_delta`] was applied to the columns.
+    byte_delta: bool,
     /// The name and byte length of each column, in their order.
     columns: Vec<(&'static str, usize)>,
 }
@@ -72,6 +76,7 @@ struct Columns {
     edge_cause: Vec<u8>,
     edge_effect: Vec<u8>,
     edge_kind: Vec<u8>,
+    time_basis: Vec<u8>,
 }
 
 fn subtract_to_ms(time: i64, origin: i64) -> f64 {
@@ -111,27 +116,29 @@ impl Columns {
         self.edge_kind.push(kind as u8);
     }
 
-    fn into_named(self) -> [(&'static str, Vec<u8>); 13] {
+    /// Returns each column's name, the width of its elements in bytes, and its bytes.
+    fn into_named(self) -> [(&'static str, usize, Vec<u8>); 14] {
         [
-            ("time", self.time),
-            ("earliest_offset", self.earliest_offset),
-            ("latest_offset", self.latest_offset),
-            ("wall_time", self.wall_time),
-            ("sequence", self.sequence),
-            ("hash_prefix", self.hash_prefix),
-            ("type_index", self.type_index),
-            ("flags", self.flags),
-            ("pose_event", self.pose_event),
-            ("pose", self.pose),
-            ("edge_cause", self.edge_cause),
-            ("edge_effect", self.edge_effect),
-            ("edge_kind", self.edge_kind),
+            ("time", 8, self.time),
+            ("earliest_offset", 4, self.earliest_offset),
+            ("latest_offset", 4, self.latest_offset),
+            ("wall_time", 8, self.wall_time),
+            ("sequence", 8, self.sequence),
+            ("hash_prefix", 4, self.hash_prefix),
+            ("type_index", 4, self.type_index),
+            ("flags", 1, self.flags),
+            ("pose_event", 4, self.pose_event),
+            ("pose", 8, self.pose),
+            ("edge_cause", 4, self.edge_cause),
+            ("edge_effect", 4, self.edge_effect),
+            ("edge_kind", 1, self.edge_kind),
+            ("time_basis", 1, self.time_basis),
         ]
     }
 }
 
 /// Encodes the listed events of `answer`, lane by lane, and returns the consecutive parts of the response.
-pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
+pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Vec<u8>>, EvidenceError> {
     let graph = Graph::new(answer);
     let (lanes, mut indexes) = (group_by_lane(&graph), graph.create_table(NO_EVENT));
     (0..).zip(lanes.values().flatten()).for_each(|(index, &id)| indexes[id] = index);
@@ -139,7 +146,7 @@ pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
     let first_step = answer.events().next().filter(|_| !answer.get_header().path.is_empty());
     let origin = first_step.map_or(answer.get_summary().from, |event| graph.get_time(event.id()));
 
-    let (mut columns, mut types) = (Columns::default(), IndexSet::new());
+    let (mut columns, mut types, mut time_bases) = (Columns::default(), IndexSet::new(), Vec::new());
     for ids in lanes.values() {
         if let Some(cause) = find_branch_point(&graph, &indexes, ids[0]) {
             columns.push_edge(cause, indexes[ids[0]], EdgeKind::Branch);
@@ -147,6 +154,9 @@ pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
         for &id in ids {
             let event = answer.get_event_by_id(id);
             columns.push_event(&event, types.insert_full(event.event_type()).0, graph.get_time(id), origin);
+            let basis = event.time_basis();
+            time_bases.extend((!time_bases.contains(&basis)).then_some(basis));
+            columns.time_basis.extend(time_bases.iter().position(|other| *other == basis).map(|index| index as u8));
             for edge in graph.get_edges(id).iter().filter(|edge| edge.kind != EdgeKind::Branch) {
                 columns.push_edge(edge.cause.map_or(NO_EVENT, |cause| indexes[cause]), indexes[id], edge.kind);
             }
@@ -168,15 +178,17 @@ pub fn encode_timeline(answer: &Answer) -> Result<Vec<Vec<u8>>, EvidenceError> {
         summary: answer.get_summary(),
         origin: format_time(origin),
         types,
+        time_bases,
         lanes: lanes.collect(),
         key_events: suggest_key_events(&graph).iter().map(|event| indexes[event.id()]).collect(),
         schemas: collect_schemas(&graph)?,
-        columns: columns.iter().map(|(name, bytes)| (*name, bytes.len())).collect(),
+        byte_delta: is_byte_delta,
+        columns: columns.iter().map(|(name, _, bytes)| (*name, bytes.len())).collect(),
     };
 
     let header = serde_json::to_vec(&header).expect("all keys are strings");
     let mut parts = vec![[&(header.len() as u32).to_le_bytes()[..], &header].concat()];
-    parts.extend(columns.map(|(_, bytes)| bytes));
+    parts.extend(columns.map(|(_, width, bytes)| if is_byte_delta { apply_byte_delta(&bytes, width) } else { bytes }));
     parts.iter_mut().for_each(|part| part.resize(part.len().next_multiple_of(ALIGNMENT), 0));
     Ok(parts)
 }

@@ -148,10 +148,15 @@ impl Search {
 
     /// Searches the listed events of a bundle's `answer`.
     pub fn answer_from(&self, answer: &Answer) -> Result<EventList, QueryError> {
-        let (header, selection) = (answer.get_header(), &self.selections[0]);
         // The bundle's area selected its robots; this search's area filters their events.
-        let outer = Selection { zones: Vec::new(), near: None, ..header.selection.clone() };
-        selection.check_inside(&outer).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        let outer = Selection { zones: Vec::new(), near: None, ..answer.get_header().selection.clone() };
+        self.selections[0].check_inside(&outer).map_err(|error| QueryError::InvalidInput(error.to_string()))?;
+        self.search_listed_events(answer)
+    }
+
+    /// Like [`Self::answer_from`], also for a selection of which the bundle has only context.
+    pub fn search_listed_events(&self, answer: &Answer) -> Result<EventList, QueryError> {
+        let (header, selection) = (answer.get_header(), &self.selections[0]);
         let spans = answer.get_summary().incomplete.iter().filter(|span| selection.accepts_robot(&span.robot));
         let reasons = spans.map(|span| (span.robot.clone(), span.reason)).collect();
         let mut fields = SearchFields::new(&header.site.time_zone, reasons, false, answer);

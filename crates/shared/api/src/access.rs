@@ -32,6 +32,12 @@ pub struct CallerInfo {
     pub role: Role,
     /// The sites that the role applies to; empty means all.
     pub sites: BTreeSet<String>,
+    /// Whether the role may read recorded events.
+    #[serde(default)]
+    pub can_investigate: bool,
+    /// Whether the role may list findings.
+    #[serde(default)]
+    pub can_read_findings: bool,
 }
 
 /// Creates an API token.

@@ -77,6 +77,15 @@ pub struct MapFilter {
     pub time: Option<String>,
 }
 
+/// How a timeline is encoded.
+#[derive(Clone, Debug, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct TimelineOptions {
+    /// Filters the columns so that they compress better.
+    #[serde(default)]
+    pub byte_delta: bool,
+}
+
 /// Names a site.
 #[derive(Clone, Debug, Deserialize, IntoParams)]
 #[serde(deny_unknown_fields)]
@@ -93,6 +102,12 @@ pub struct RobotStatus {
     pub name: String,
     /// `online`, `offline`, or `unknown` if it is not connected and a replica did not answer.
     pub connection: String,
+    /// The names of its replicas that did not answer.
+    #[serde(default)]
+    pub unavailable_replicas: Vec<String>,
+    /// Whether all its keys are revoked. It can still connect, and what it sends is marked.
+    #[serde(default)]
+    pub revoked: bool,
     /// When its latest stored seal was made or, if the robot did not know the time, received.
     pub last_seal: Option<String>,
     /// The backlog that it declares; `null` unless it is online.

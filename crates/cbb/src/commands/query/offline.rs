@@ -56,13 +56,20 @@ pub fn resolve_selection(answer: &Answer, arguments: &SelectionArguments) -> Res
     let own = &header.selection;
     let defaults = describe_selection(own);
     let request = arguments.to_request_with_defaults(Some(&defaults))?;
-    let is_known = |name: &&String| {
-        own.robots.contains(name) || answer.get_robots().iter().any(|robot| robot.get_record().name == **name)
-    };
-    if let Some(name) = request.robots.iter().find(|name| !is_known(name)) {
-        return Err(BadInput::new(format!("unknown robot {name:?}: the bundle does not list it")));
-    }
+    check_robot_names(answer, &request.robots).map_err(BadInput::new)?;
     convert_selection(&request, &header.site.time_zone).map_err(BadInput::new)
+}
+
+/// Checks that a bundle's `answer` knows each of `names`.
+pub fn check_robot_names(answer: &Answer, names: &[String]) -> Result<(), String> {
+    let is_known = |name: &&String| {
+        answer.get_header().selection.robots.contains(name)
+            || answer.get_robots().iter().any(|robot| robot.get_record().name == **name)
+    };
+    match names.iter().find(|name| !is_known(name)) {
+        Some(name) => Err(format!("unknown robot {name:?}: the bundle does not list it")),
+        None => Ok(()),
+    }
 }
 
 /// Narrows a bundle's answer to the selection that `arguments` give.

@@ -24,7 +24,7 @@ use cbb_server::http::{HttpError, Json};
 use serde_json::{Value, json};
 use tokio::task::block_in_place;
 
-use crate::commands::query::offline::describe_selection;
+use crate::commands::query::offline::{check_robot_names, describe_selection};
 use crate::commands::report::BundleFile;
 
 type FileState = State<Arc<BundleFile>>;
@@ -54,7 +54,9 @@ pub fn build_routes(file: BundleFile) -> Router {
 async fn get_caller(State(file): FileState) -> Json<Value> {
     let header = file.bundle.answer.get_header();
     let (selection, is_path) = (describe_selection(&header.selection), !header.path.is_empty());
-    Json(json!({"name": file.name, "role": Role::Investigator, "bundle": {"selection": selection, "is_path": is_path}}))
+    Json(
+        json!({"name": file.name, "role": Role::Investigator, "can_investigate": true, "bundle": {"selection": selection, "is_path": is_path}}),
+    )
 }
 
 async fn get_map(State(file): FileState) -> String {
@@ -62,7 +64,7 @@ async fn get_map(State(file): FileState) -> String {
 }
 
 async fn get_timeline(State(file): FileState) -> Body {
-    Body::from_stream(stream_timeline(Platform::system(), file))
+    Body::from_stream(stream_timeline(Platform::system(), file, false))
 }
 
 async fn get_verification(State(file): FileState) -> Json<Verification> {
@@ -82,8 +84,11 @@ async fn explain_events(State(file): FileState, Json(request): Json<ExplainReque
 async fn search_events(State(file): FileState, Json(request): Json<SearchRequest>) -> Result<Response, HttpError> {
     let (answer, asked) = (&file.bundle.answer, &request.selection);
     let (robots, types) = (asked.robots.clone(), asked.types.clone());
-    let selection = Selection { zones: Vec::new(), near: None, robots, types, ..answer.get_header().selection.clone() };
-    let list = block_in_place(|| convert_search(&request, vec![selection])?.answer_from(answer))?;
+    check_robot_names(answer, &robots).map_err(HttpError::not_found)?;
+    // The page shows the context too, which can be of any time, robot and type.
+    let selection = Selection { robots, types, ..Selection::new(&answer.get_summary().site, i64::MIN, i64::MAX) };
+    let selection = Selection { include_system: answer.get_header().selection.include_system, ..selection };
+    let list = block_in_place(|| convert_search(&request, vec![selection])?.search_listed_events(answer))?;
     Ok(respond_with_events(file, list))
 }
 

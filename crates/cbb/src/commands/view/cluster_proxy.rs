@@ -17,6 +17,7 @@ use cbb_api::workbench::{
 };
 use cbb_api::{ApiError, Client, Request};
 use cbb_server::http::{HttpError, Query};
+use cbb_workbench::accepts_zstd;
 
 const GET_PATHS: [&str; 6] = [CALLER_PATH, SITES_PATH, SITE_MAP_PATH, ROBOT_STATUS_PATH, FINDINGS_PATH, HOLDS_PATH];
 const POST_PATHS: [&str; 10] = [
@@ -43,17 +44,20 @@ async fn forward_request(
     State(client): State<Client>,
     method: Method,
     uri: Uri,
+    request_headers: HeaderMap,
     Query(parameters): Query<Vec<(String, String)>>,
     body: Bytes,
 ) -> Result<Response, HttpError> {
     let request = Request::new(method, uri.path()).with_body("application/json", body);
+    let request = if accepts_zstd(&request_headers) { request.with_accepted_encoding("zstd") } else { request };
     let request = parameters.iter().fold(request, |request, (name, value)| request.with_parameter(name, Some(value)));
     let response = client.send_request(&request).await.map_err(|error| match error {
         ApiError::Refused(body) => HttpError(body),
         error => HttpError::unavailable(error),
     })?;
     let is_forwarded = |name: &HeaderName| {
-        [header::CONTENT_TYPE, header::CONTENT_DISPOSITION].contains(name) || name.as_str().starts_with("cbb-")
+        [header::CONTENT_TYPE, header::CONTENT_DISPOSITION, header::CONTENT_ENCODING].contains(name)
+            || name.as_str().starts_with("cbb-")
     };
     let headers = response.headers().iter().filter(|(name, _)| is_forwarded(name));
     let headers: HeaderMap = headers.map(|(name, value)| (name.clone(), value.clone())).collect();

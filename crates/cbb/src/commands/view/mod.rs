@@ -8,9 +8,9 @@ use std::net::Ipv4Addr;
 use anyhow::Context as _;
 use axum::Router;
 use axum::extract::Request;
-use axum::http::header;
+use axum::http::{StatusCode, header};
 use axum::middleware::{self, Next};
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use cbb_api::ErrorCode;
@@ -72,8 +72,19 @@ fn require_token(routes: Router, token: &str) -> Router {
     routes.layer(middleware::from_fn(move |request: Request, next: Next| async move {
         let credential = request.headers().get(header::AUTHORIZATION);
         if credential.map(|value| sha256(&[value.as_bytes()])) != Some(expected_digest) {
-            return Err(HttpError::new(ErrorCode::Unauthenticated, "open the link that `cbb view` printed"));
+            let refusal = HttpError::new(ErrorCode::Unauthenticated, "open the link that `cbb view` printed");
+            return name_realm(refusal.into_response(), "view-link");
         }
-        Ok(next.run(request).await)
+        name_realm(next.run(request).await, "view-cluster")
     }))
+}
+
+/// Tells the page which credential a 401 `response` refuses: the link's, or the one that the proxy sends to the cluster.
+fn name_realm(response: Response, realm: &str) -> Response {
+    match response.status() {
+        StatusCode::UNAUTHORIZED => {
+            ([(header::WWW_AUTHENTICATE, format!("Bearer realm=\"{realm}\""))], response).into_response()
+        }
+        _ => response,
+    }
 }

@@ -1,5 +1,6 @@
 //! The printable report of a verified bundle: one HTML file without scripts or outside resources.
 
+mod coverage;
 mod map_figure;
 mod order_figure;
 mod sections;
@@ -67,7 +68,7 @@ impl IncidentReport<'_> {
                     h1 { (title) }
                     @if answer.get_header().path.is_empty() {
                         (sections::render_question(answer, &clock))
-                        (sections::render_coverage(summary, &clock))
+                        (coverage::render_coverage(summary, &clock))
                     } @else {
                         p.verdict { "This bundle proves one hash path. It says nothing about coverage." }
                     }
@@ -98,6 +99,7 @@ impl IncidentReport<'_> {
                     (map_figure::render_figure(&graph, &events, self.map))
                     (sections::render_conclusions(self.bundle))
                     (sections::render_instructions(self, &events, &clock))
+                    @if answer.get_header().path.is_empty() { (coverage::render_appendix(answer, &clock)) }
                 }
             }
         };

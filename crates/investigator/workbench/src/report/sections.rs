@@ -1,11 +1,10 @@
 //! The report's text and tables.
 
-use std::collections::BTreeSet;
-
-use cbb_evidence::{Answer, AnswerSummary, CitationStatus, Event, EvidenceError, VerifiedBundle};
+use cbb_evidence::{Answer, CitationStatus, Event, EvidenceError, VerifiedBundle};
 use maud::{Markup, html};
 
 use super::IncidentReport;
+use super::coverage::abbreviate_names;
 use super::text::{SiteClock, Untrusted, name_actor, quote_argument};
 
 const MAX_PAYLOAD_CHARACTERS: usize = 300;
@@ -19,10 +18,10 @@ pub fn render_question(answer: &Answer, clock: &SiteClock) -> Markup {
         ("Site", selection.site.clone()),
         ("Window", format!("{from} to {to}")),
         ("Time zone", clock.get_zone_name().to_owned()),
-        ("Robots in", selection.zones.join(", ")),
+        ("Robots in", abbreviate_names(&selection.zones)),
         ("Robots within", near.unwrap_or_default()),
-        ("Only robots", selection.robots.join(", ")),
-        ("Only types", selection.types.join(", ")),
+        ("Only robots", abbreviate_names(&selection.robots)),
+        ("Only types", abbreviate_names(&selection.types)),
         ("Events", format!("{}, and {} as context", summary.event_count, summary.context_count)),
     ];
     html! {
@@ -38,47 +37,6 @@ fn render_fields(fields: &[(&str, String)]) -> Markup {
                 dt { (label) }
                 dd { (Untrusted(value)) }
             }
-        }
-    }
-}
-
-pub fn render_coverage(summary: &AnswerSummary, clock: &SiteClock) -> Markup {
-    let incomplete_count = BTreeSet::from_iter(summary.incomplete.iter().map(|span| &span.robot)).len();
-    let is_confirmed = summary.is_registry_confirmed && summary.is_fork_absence_confirmed;
-    html! {
-        h2 { "Coverage" }
-        p.verdict.warning[incomplete_count > 0 || !is_confirmed] {
-            strong {
-                @if incomplete_count > 0 { "▲ The record is incomplete. " }
-                @else if is_confirmed { "✓ The record is complete. " }
-                @else { "▲ The recorder could not confirm that the record is complete. " }
-            }
-            "Robots covered: " (summary.covered.len()) ", of which elsewhere in the site: " (summary.elsewhere.len())
-            ". Incomplete: " (incomplete_count) ". Findings: " (summary.findings.len()) "."
-        }
-        @if incomplete_count > 0 {
-            table {
-                thead { tr { th { "Robot" } th { "Missing" } th { "Why" } th { "Last zone" } } }
-                @for span in &summary.incomplete {
-                    tr {
-                        td { (Untrusted(&span.robot)) }
-                        td { (clock.format_near(span.from, summary.from)) " to " (clock.format_near(span.to, summary.from)) }
-                        td { (span.reason.describe()) " (" code { (span.reason.as_str()) } ")" }
-                        td { (Untrusted(span.last_zone.as_deref().unwrap_or("unknown"))) }
-                    }
-                }
-            }
-        }
-        ul {
-            @for finding in &summary.findings {
-                li { "Finding about " strong { (Untrusted(&finding.robot)) } ": " (Untrusted(&finding.detail)) }
-            }
-        }
-        @if !summary.unlocated.is_empty() {
-            p { "The record does not show whether these robots were in the area: " (Untrusted(&summary.unlocated.join(", "))) "." }
-        }
-        @if !summary.selected.is_empty() {
-            p.muted { "Selected robots: " (Untrusted(&summary.selected.join(", "))) "." }
         }
     }
 }

@@ -110,7 +110,9 @@ async fn create_tokens(
 /// Returns the caller's name, role and sites.
 #[utoipa::path(get, path = "/v1/caller", tag = "access", responses((status = 200, body = CallerInfo)))]
 async fn get_caller(Principal { name, role, sites, .. }: Principal) -> Json<CallerInfo> {
-    Json(CallerInfo { name, role, sites })
+    let [can_investigate, can_read_findings] =
+        [Permission::Investigate, Permission::ReadFindings].map(|permission| role.has_permission(permission));
+    Json(CallerInfo { name, role, sites, can_investigate, can_read_findings })
 }
 
 /// Creates an API token.

@@ -5,13 +5,13 @@ use std::sync::Arc;
 
 use axum::body::Body;
 use axum::extract::State;
-use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::{IntoResponse, Response};
 use cbb_api::access::Permission;
 use cbb_api::query::ResultSummary;
 use cbb_api::window::parse_window;
-use cbb_api::workbench::{MapFilter, RobotStatusList, SelectionBody, SiteFilter};
+use cbb_api::workbench::{MapFilter, RobotStatusList, SelectionBody, SiteFilter, TimelineOptions};
 use cbb_evidence::Answer;
 use cbb_format::TimeInterval;
 use cbb_platform::{Platform, WorkClass};
@@ -21,6 +21,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use super::compression::compress_response;
 use super::lookup::find_site;
 use super::query::resolve_selection;
 use super::{AppState, HttpError, Json, Principal, Query};
@@ -50,24 +51,28 @@ async fn run_audited_query(
 }
 
 /// Returns a selection's coverage and its events without payloads, as binary columns.
-#[utoipa::path(post, path = "/v1/timeline", tag = "investigation", request_body = SelectionBody, responses((status = 200, content_type = "application/octet-stream")))]
+#[utoipa::path(post, path = "/v1/timeline", tag = "investigation", params(TimelineOptions), request_body = SelectionBody, responses((status = 200, content_type = "application/octet-stream")))]
 async fn get_timeline(
     State(state): State<AppState>,
     principal: Principal,
+    headers: HeaderMap,
+    Query(TimelineOptions { byte_delta }): Query<TimelineOptions>,
     Json(request): Json<SelectionBody>,
 ) -> Result<Response, HttpError> {
     let result = run_audited_query(&state, &principal, "query", &request).await?;
-    let body = Body::from_stream(result.into_body(stream_timeline));
-    Ok(([(CONTENT_TYPE, "application/octet-stream")], body).into_response())
+    let body = Body::from_stream(result.into_body(|platform, answer| stream_timeline(platform, answer, byte_delta)));
+    let response = ([(CONTENT_TYPE, "application/octet-stream")], body).into_response();
+    Ok(compress_response(state.node.platform.clone(), &headers, response))
 }
 
 /// Encodes the timeline of `answer` on the query pool of `platform`.
-pub fn stream_timeline<A>(platform: Platform, answer: Arc<A>) -> cbb_query::Body
+pub fn stream_timeline<A>(platform: Platform, answer: Arc<A>, is_byte_delta: bool) -> cbb_query::Body
 where
     A: AsRef<Answer> + Send + Sync + 'static,
 {
     let encode = async move {
-        let parts = platform.run_blocking(WorkClass::Query, move || encode_timeline((*answer).as_ref())).await;
+        let parts =
+            platform.run_blocking(WorkClass::Query, move || encode_timeline((*answer).as_ref(), is_byte_delta)).await;
         Ok::<_, io::Error>(stream::iter(parts.map_err(io::Error::other)?).map(|part| Ok(part.into())))
     };
     stream::once(encode).try_flatten().boxed()

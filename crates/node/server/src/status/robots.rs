@@ -92,10 +92,10 @@ pub(crate) async fn collect_robot_statuses(
     }
     let calls =
         requests.iter().map(|(replica, ids)| node.mesh.call(*replica, &ViewRobots(ids.clone()), STATUS_TIMEOUT));
-    let mut views = BTreeMap::<RobotId, Vec<RobotView>>::new();
-    for (ids, response) in requests.values().zip(join_all(calls).await) {
+    let mut views = BTreeMap::<RobotId, BTreeMap<NodeId, RobotView>>::new();
+    for ((replica, ids), response) in requests.iter().zip(join_all(calls).await) {
         for (id, view) in ids.iter().zip(response.ok().flatten().unwrap_or_default()) {
-            views.entry(*id).or_default().push(view);
+            views.entry(*id).or_default().insert(*replica, view);
         }
     }
     let robots =
@@ -107,19 +107,29 @@ fn list_replicas(state: &ControlState, robot: &Robot) -> impl Iterator<Item = No
     state.shards.get(robot.shard).into_iter().flat_map(|shard| shard.replicas)
 }
 
-fn merge_views(state: &ControlState, robot: &Robot, scope: &SiteScope, views: &[RobotView]) -> RobotStatus {
-    let backlog = views.iter().filter_map(|view| view.backlog).max();
-    let last_seal = views.iter().filter_map(|view| view.last_seal).max();
+fn merge_views(
+    state: &ControlState,
+    robot: &Robot,
+    scope: &SiteScope,
+    views: &BTreeMap<NodeId, RobotView>,
+) -> RobotStatus {
+    let backlog = views.values().filter_map(|view| view.backlog).max();
+    let last_seal = views.values().filter_map(|view| view.last_seal).max();
     let bounds_ms =
         last_seal.and_then(|seal| seal.clock_error_bounds_ns).map(|bounds| bounds.map(|it| it as f64 / 1e6));
+    let get_name = |id: NodeId| state.nodes.get(id).map_or_else(|| id.to_string(), |node| node.name.clone());
+    let unavailable_replicas =
+        Vec::from_iter(list_replicas(state, robot).filter(|id| !views.contains_key(id)).map(get_name));
     let connection = match backlog {
         Some(_) => "online",
-        None if views.len() == list_replicas(state, robot).count() => "offline",
+        None if unavailable_replicas.is_empty() => "offline",
         None => "unknown",
     };
     RobotStatus {
         name: robot.name.clone(),
         connection: connection.to_owned(),
+        unavailable_replicas,
+        revoked: robot.keys.iter().all(|key| key.revocation.is_some()),
         last_seal: last_seal.map(|seal| format_time(seal.time)),
         backlog_events: backlog.map(|(event_count, _)| event_count),
         backlog_bytes: backlog.map(|(_, byte_count)| byte_count),

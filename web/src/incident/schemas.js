@@ -1,0 +1,61 @@
+// Finds the schema of an event's payload. The timeline has only those of the selected robots, for its window.
+
+import { Flag, formatReference } from "../core/events.js";
+import { estimateTime, formatRfc3339, parseTime } from "../core/time.js";
+import { decodeBase64, decodeText } from "../payload/text-formats.js";
+import { fetchTimeline } from "./loading.js";
+
+/**
+ * @import { EventRow } from "../core/api-types.js"
+ * @import { PayloadSchema } from "../payload/view.js"
+ * @import { Incident } from "./state.js"
+ */
+
+/** Bounds the query for an event whose time is very uncertain. */
+const MAX_MARGIN_MS = 30_000;
+
+/**
+ * Asks for the event's robot at the event's time. That answer has the schemas that were then in force.
+ * @param {Incident} incident
+ * @param {EventRow} event
+ * @param {AbortSignal} signal
+ */
+async function fetchSchema({ selection, schemas }, event, signal) {
+  if (schemas.has(event.hash)) return schemas.get(event.hash);
+  const time = estimateTime(event);
+  const from = formatRfc3339(Math.floor(Math.max(parseTime(event.earliest), time - MAX_MARGIN_MS)));
+  const to = formatRfc3339(Math.ceil(Math.min(parseTime(event.latest), time + MAX_MARGIN_MS)));
+  const question = { ...selection, from, to, zones: [], near: null, robots: [event.robot], types: [event.type] };
+  const json = (await fetchTimeline(question, signal)).findSchema(event);
+  if (json) schemas.set(event.hash, json);
+  return json;
+}
+
+/**
+ * @param {Incident} incident
+ * @param {EventRow} event
+ * @param {AbortSignal} signal
+ * @returns {Promise<PayloadSchema>}
+ */
+export async function findSchema(incident, event, signal) {
+  const { timeline } = incident.store.state;
+  const index = timeline.findEvent(formatReference(event));
+  const isSelected = index !== null && !(timeline.flags[index] & Flag.CONTEXT);
+  if (isSelected || !event.payload_base64 || decodeText(decodeBase64(event.payload_base64)) !== null) {
+    return { json: timeline.findSchema(event) };
+  }
+  let problem = "This bundle has no schema for it. Export one that selects this robot at this time.";
+  if (!incident.bundleName) {
+    try {
+      return { json: await fetchSchema(incident, event, signal) };
+    } catch (error) {
+      problem = `Its schema could not be read: ${/** @type {Error} */ (error).message}`;
+    }
+  }
+  const json = timeline.findSchema(event);
+  if (json) return { json };
+  const { schemas, schema_entries: entries } = timeline.header;
+  const substitute = entries.findLast((entry) => entry.type === event.type);
+  const caveat = substitute ? `${problem} It is decoded with another schema of its type, which may differ.` : problem;
+  return { json: substitute && schemas[substitute.schema], caveat };
+}

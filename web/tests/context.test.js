@@ -1,0 +1,94 @@
+// Events of robots that the question does not select, on a cluster and in a bundle.
+
+import assert from "node:assert/strict";
+import { before, describe, it } from "node:test";
+
+import { clickButton, getRegion, listEventTypes, waitForText } from "./support/browser.js";
+import { setUpCluster } from "./support/cluster.js";
+import { TRUST_ROOT } from "./support/workspace.js";
+
+/** @import { Page } from "playwright-core" */
+
+const SCHEMA = {
+  type: "cbb.schema:/speed",
+  retained: true,
+  payload: {
+    message_encoding: "cdr",
+    schema: { name: "demo/msg/Speed", encoding: "ros2msg", data_base64: btoa("int32 limit") },
+  },
+};
+const MESSAGE = { type: "/speed", payload_base64: btoa("\0\x01\0\0\x07\0\0\0") };
+
+/**
+ * @param {Page} page
+ * @param {string} robot
+ */
+async function searchRobot(page, robot) {
+  await page.getByRole("radio", { name: "Search" }).check();
+  await page.getByRole("combobox", { name: "Robot" }).fill(robot);
+  await clickButton(page, "Find events");
+}
+
+describe("context", () => {
+  const { workspace, createSite, openSite, openUrl } = setUpCluster();
+  const view = { robot: "follower", event: "", from: "", to: "" };
+  let bundleLink = "";
+  before(async () => {
+    createSite("convoy", ["leader", "follower"]);
+    workspace.recordEvents("leader", [SCHEMA]);
+    const [cited] = workspace.recordEvents("leader", [MESSAGE]);
+    workspace.recordEvents("follower", [SCHEMA]);
+    view.from = new Date(Date.now() - 1).toISOString();
+    const [reaction] = workspace.recordEvents("follower", [{ type: "slow", urgent: true, citations: [cited.token] }]);
+    Object.assign(view, { event: `follower:${reaction.sequence}`, to: new Date().toISOString() });
+    workspace.recordEvents("follower", []);
+    const selection = ["--site", "convoy", "--robot", "follower", "--from", view.from, "--to", view.to];
+    workspace.runCommand(["export", ...selection, "--output", "convoy.cbb"]);
+    bundleLink = await workspace.startServer(["view", "convoy.cbb", ...TRUST_ROOT]);
+  });
+
+  it("is decoded with the schema of its own robot", async (test) => {
+    const page = await openSite(test, "convoy", view);
+    await clickButton(page.getByRole("list", { name: "Reacted to" }), /speed leader/);
+    await waitForText(page, "limit: 7");
+    assert.equal(await getRegion(page, "Inspector").locator(".callout.warning").count(), 0);
+  });
+
+  it("is decoded offline with another robot's schema, and says so", async (test) => {
+    const page = await openUrl(test, bundleLink);
+    await clickButton(getRegion(page, "Events"), /speed leader/);
+    await waitForText(page, "limit: 7");
+    await waitForText(page, "decoded with another schema of its type");
+  });
+
+  it("is searched offline, where an unknown robot is refused", async (test) => {
+    const page = await openUrl(test, bundleLink);
+    await searchRobot(page, "");
+    assert.deepEqual(await listEventTypes(page, "Matches"), ["/speed", "slow"]);
+    await searchRobot(page, "leader");
+    await waitForText(page, "This bundle does not select leader");
+    assert.deepEqual(await listEventTypes(page, "Matches"), ["/speed"]);
+    await searchRobot(page, "laeder");
+    await waitForText(page.getByRole("alert"), 'unknown robot "laeder"');
+  });
+
+  it("has the timeline's time and bounds, whatever a search or an explanation loaded", async (test) => {
+    const page = await openSite(test, "convoy", view);
+    const readBounds = () => page.locator("dt:text-is('True time') + dd").innerText();
+    const readRowTime = (/** @type {string} */ name) =>
+      page.getByRole("list", { name }).getByRole("button", { name: /slow/ }).locator(".event-time").innerText();
+    const [expectedBounds, expectedTime] = [await readBounds(), await readRowTime("Key events")];
+    // Fewer time anchors give wider bounds.
+    await page.route(/\/v1\/(search|explain)$/, async (route) => {
+      const json = await (await route.fetch()).json();
+      for (const event of json.events)
+        Object.assign(event, { earliest: "2020-01-01T00:00:00Z", time_basis: "attested" });
+      await route.fulfill({ json });
+    });
+    await page.reload();
+    assert.equal(await readBounds(), expectedBounds);
+    await searchRobot(page, "follower");
+    assert.equal(await readRowTime("Matches"), expectedTime);
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+  });
+});

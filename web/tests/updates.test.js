@@ -1,0 +1,130 @@
+// What an open page does when data arrives, a node hangs or stops, or its token is revoked.
+
+import assert from "node:assert/strict";
+import { describe, it } from "node:test";
+
+import { clickButton, getRegion, listEventTypes, waitForText } from "./support/browser.js";
+import { setUpCluster } from "./support/cluster.js";
+
+describe("an open page", () => {
+  const { workspace, cluster, startTime, createSite, openRoute, openSite, openUrl } = setUpCluster();
+
+  it("keeps the inspector's state while data arrives", async (test) => {
+    createSite("arriving", ["door", "cart"]);
+    const [opening] = workspace.recordEvents("door", [{ type: "open" }], "--offline");
+    const event = { type: "brake", payload: "hard", citations: [opening.token] };
+    const [brake] = workspace.recordEvents("cart", [event]);
+    const page = await openSite(test, "arriving", { event: `cart:${brake.sequence}` });
+    await page.getByLabel("Hex").check();
+    const payload = await page.getByLabel("Payload contents").elementHandle();
+    for (const robot of ["door", "cart"]) workspace.recordEvents(robot, []);
+    await waitForText(page, "Complete: 2 robots covered");
+    await waitForText(page.getByRole("list", { name: "What led to it" }), "open");
+    assert.deepEqual(await listEventTypes(page, "Reacted to"), ["open"]);
+    assert.ok(await payload?.evaluate((element) => element.isConnected));
+    await waitForText(page, "68 61 72 64");
+    assert.ok(await page.getByLabel("Hex").evaluate((element) => element === document.activeElement));
+  });
+
+  it("resolves a pending citation of a robot that is not selected", async (test) => {
+    createSite("pending", ["gate", "tug"]);
+    const [opening] = workspace.recordEvents("gate", [{ type: "open" }], "--offline");
+    const [brake] = workspace.recordEvents("tug", [{ type: "brake", urgent: true, citations: [opening.token] }]);
+    const view = { robot: "tug", event: `tug:${brake.sequence}`, to: new Date().toISOString() };
+    const pages = [
+      await openSite(test, "pending", view),
+      await openSite(test, "pending", { ...view, type: "cbb.boot" }),
+    ];
+    workspace.recordEvents("tug", []);
+    for (const page of pages) {
+      await waitForText(page, "Complete: 1 robot covered");
+      await waitForText(page, "which has not arrived");
+    }
+    workspace.recordEvents("gate", []);
+    for (const page of pages) await clickButton(page.getByRole("list", { name: "Reacted to" }), /open gate/);
+    await waitForText(getRegion(pages[0], "Events"), "outside the selection");
+  });
+
+  it("drops a caveat that no longer holds", async (test) => {
+    createSite("caveat", ["lift"]);
+    const to = new Date().toISOString();
+    workspace.recordEvents("lift", []);
+    const page = await openSite(test, "caveat", { to });
+    await waitForText(page, "Complete: 1 robot covered");
+    await page.route("**/v1/timeline?*", async (route) => {
+      const headers = { ...route.request().headers(), "accept-encoding": "identity" };
+      const text = (await (await route.fetch({ headers })).body()).toString("latin1");
+      // The replacement has the same length, which the header states.
+      await route.fulfill({
+        body: Buffer.from(text.replace('"registry_confirmed":true', '"registry_confirmed":null'), "latin1"),
+      });
+    });
+    await page.reload();
+    await waitForText(page, "Coverage has caveats");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await waitForText(page, "Complete: 1 robot covered");
+  });
+
+  it("gives up on a request without an answer, and can try again", async (test) => {
+    createSite("hung", []);
+    const page = await openRoute(test, "/fleet", { site: "hung" });
+    await waitForText(page, "No robots");
+    await page.clock.install();
+    await page.route("**/v1/timeline?*", () => {});
+    await page.goto(`${cluster.pageUrl}#/incident?site=hung&from=${startTime}&to=${startTime}`);
+    // The banner shows that the caller has been read, so the timeline is the request that is awaited.
+    await waitForText(page.locator("nav [aria-current]"), "Investigate");
+    await page.clock.fastForward(90_000);
+    await waitForText(page.getByRole("alert"), "The server sent nothing for 90 s");
+    await page.unrouteAll({ behavior: "ignoreErrors" });
+    await clickButton(page, "Try again");
+    await waitForText(page, "No robots in this window");
+  });
+
+  it("replaces its data with the sign-in once the token is refused", async (test) => {
+    createSite("expiring", ["scanner"]);
+    workspace.recordEvents("scanner", [{ type: "badge-read" }]);
+    const token = workspace.runCommand(["token", "create", "leaver", "--role", "investigator"]).trim();
+    const pages = [
+      await openSite(test, "expiring", { token }),
+      await openRoute(test, "/fleet", { site: "expiring", token }),
+    ];
+    for (const page of pages) await waitForText(page, "scanner");
+    const config = workspace.createClientConfig(token);
+    const proxied = await openUrl(
+      test,
+      (await workspace.startServer(["view", "--config", config])).replace("#/", "#/fleet"),
+    );
+    await waitForText(proxied, "As of");
+
+    /** @type {{tokens: {id: string, name: string}[]}} */
+    const { tokens } = JSON.parse(workspace.runCommand(["token", "list", "--format", "json"]));
+    workspace.runCommand(["token", "revoke", String(tokens.find(({ name }) => name === "leaver")?.id)]);
+    for (const page of pages) {
+      await waitForText(page, "The token was refused");
+      assert.doesNotMatch(await page.content(), /badge-read|scanner|leaver/);
+    }
+    await waitForText(proxied, "The cluster refused your credential");
+    await pages[0].getByLabel("API token").fill(cluster.token);
+    await clickButton(pages[0], "Sign in");
+    await waitForText(pages[0], "badge-read");
+  });
+
+  it("shows a revoked robot as revoked, also while it is connected", async (test) => {
+    createSite("theft", ["stolen"]);
+    workspace.startAgent("stolen");
+    const page = await openRoute(test, "/fleet", { site: "theft" });
+    await page.getByRole("row", { name: /^stolen ● online/ }).waitFor();
+    workspace.runCommand(["robot", "revoke", "stolen", "--reason", "theft"]);
+    await page.getByRole("row", { name: /^stolen × revoked/ }).waitFor();
+  });
+
+  it("names the node that leaves a robot's connection unknown", async (test) => {
+    createSite("outage", ["parked"]);
+    const page = await openRoute(test, "/fleet", { site: "outage" });
+    await page.getByRole("row", { name: /^parked ○ offline/ }).waitFor();
+    const { name, pid } = workspace.listNodes()[2];
+    process.kill(pid, "SIGKILL");
+    await waitForText(page, `Offline, or connected to ${name}, which did not answer`);
+  });
+});
