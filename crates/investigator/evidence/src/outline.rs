@@ -56,6 +56,8 @@ pub(crate) struct Page {
     pub range: ChainRange,
     /// In ascending order. The evaluation used these, and another replica can have others.
     pub receipts: Vec<Receipt>,
+    /// The size of its stored segments.
+    pub byte_count: usize,
 }
 
 impl Outline {
@@ -167,11 +169,11 @@ impl Outline {
 /// have a seal at the end of a leaf, so any of them can serve a page that ends there.
 fn list_pages(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Vec<Page> {
     let leaf_ends = BTreeSet::from_iter(leaves.iter().map(|leaf| leaf.last_sequence));
-    let (mut pages, mut byte_count) = (Vec::<Page>::new(), 0);
+    let mut pages = Vec::<Page>::new();
     for loaded in &robot.segments {
-        let range = loaded.decoded.get_range();
+        let (range, segment_bytes) = (loaded.decoded.get_range(), loaded.segment.get_bytes().len());
         let is_continued = |page: &&mut Page| {
-            let last = page.range.sequences.last;
+            let (last, byte_count) = (page.range.sequences.last, page.byte_count);
             let is_full = byte_count >= MAX_PAGE_BYTES || (byte_count >= PAGE_BYTES && leaf_ends.contains(&last));
             range.sequences.first <= last + u64::from(!is_full)
         };
@@ -181,13 +183,10 @@ fn list_pages(robot: &DecodedRobot, leaves: &[RangeLeaf]) -> Vec<Page> {
                     (page.range.sequences.last, page.range.last_hash) = (range.sequences.last, range.last_hash);
                 }
                 page.receipts.extend(&loaded.receipts);
+                page.byte_count += segment_bytes;
             }
-            None => {
-                pages.push(Page { range, receipts: loaded.receipts.clone() });
-                byte_count = 0;
-            }
+            None => pages.push(Page { range, receipts: loaded.receipts.clone(), byte_count: segment_bytes }),
         }
-        byte_count += loaded.segment.get_bytes().len();
     }
     pages.iter_mut().for_each(|page| page.receipts.sort_unstable());
     pages

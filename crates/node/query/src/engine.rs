@@ -26,6 +26,8 @@ use crate::session::Session;
 use crate::timing::PhaseTimer;
 use crate::{EventList, QueryError, QueryResult, Question, Search};
 
+/// A client reads two parts at a time from each of three replicas.
+const PARTS_PER_OPEN_QUERY: usize = 6;
 /// A query starts again when a replica set changes or a replica fails under it.
 const MAX_ATTEMPTS: usize = 3;
 /// How long a query waits for the Raft leader before it uses the cached state and says so, if no
@@ -97,6 +99,8 @@ pub(crate) struct Engine {
     pub(crate) responder: Arc<Responder>,
     running_slots: Semaphore,
     open_slots: Arc<Semaphore>,
+    /// One for each part that is being sent.
+    pub(crate) part_slots: Arc<Semaphore>,
     /// For each robot name, the last chain that was not registered in time. While it is still
     /// unregistered, no query waits for that robot.
     overdue_chains: Mutex<BTreeMap<String, ChainId>>,
@@ -203,6 +207,7 @@ impl QueryEngine {
             responder,
             running_slots: Semaphore::new(options.max_running_queries),
             open_slots: Arc::new(Semaphore::new(options.max_open_queries)),
+            part_slots: Arc::new(Semaphore::new(PARTS_PER_OPEN_QUERY * options.max_open_queries)),
             overdue_chains: Mutex::default(),
             options,
         }))

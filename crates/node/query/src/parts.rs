@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::bundle_body::{Page, SectionSource, await_sections};
 use crate::holders::HolderClient;
+use crate::service::QUEUE_TIMEOUT;
 use crate::tickets::{FIRST_ROBOT_INDEX, PROOFS_INDEX, Permit, PlanIdentity, REGISTRY_INDEX, TicketKey};
 use crate::{Body, BundleSources, QueryError, QueryResult, ScopedEngine};
 
@@ -205,20 +206,28 @@ impl ScopedEngine {
     }
 
     /// Streams the sections of a part in their order, and relays those that this node does not hold.
-    pub fn serve_part(&self, user: &str, request: PartRequest) -> Result<Body, QueryError> {
+    pub async fn serve_part(&self, user: &str, request: PartRequest) -> Result<Body, QueryError> {
         let (engine, key) = (self.0.clone(), self.derive_ticket_key(user));
         let (identity, PartPermit { first_index, pages }) =
             key.open_ticket(&request.ticket, engine.platform.clock.get_wall_time())?;
-        let (slot, holders) = (self.acquire_open_slot()?, Arc::new(HolderClient::new(engine.clone())));
+        let refuse = |resource| QueryError::Unavailable(format!("other readers leave this node no {resource}; retry"));
+        let slot = engine.part_slots.clone().try_acquire_owned().map_err(|_| refuse("slot for a part"))?;
+        let lengths = pages.iter().map(|(page, _)| page.estimate_length() as u64);
+        let held_bytes = lengths.clone().sum::<u64>().min(lengths.max().unwrap_or(0) * MAX_CONCURRENT_PAGES as u64);
+        let budget = &engine.responder.budget;
+        let reservation = budget.reserve_for_job(held_bytes.min(budget.get_limit_bytes()), QUEUE_TIMEOUT).await;
+        let reservation = reservation.ok_or_else(|| refuse("query memory for a part"))?;
+        let holders = Arc::new(HolderClient::new(engine.clone()));
         let request_page = move |(index, mut page): (usize, Page)| {
             engine.sort_by_preference(&mut page.1);
             holders.clone().request_page(page).map(move |section| Ok((index, section?)))
         };
         let sections = stream::iter((first_index..).zip(pages).skip(request.skipped_count)).map(request_page);
-        Ok(encode_frames(sections.buffered(MAX_CONCURRENT_PAGES).map_ok(move |(index, section)| {
-            let _held = &slot;
+        let frames = encode_frames(sections.buffered(MAX_CONCURRENT_PAGES).map_ok(move |(index, section)| {
+            let _held = &reservation;
             (Frame::Section(key.issue_receipt(identity, index, section.digest)), section.bytes)
-        })))
+        }));
+        Ok(self.0.responder.start_body(frames, slot))
     }
 
     /// Returns the manifest section of an export. Nodes have made and authenticated all that it states.

@@ -78,16 +78,6 @@ impl Session {
         groups.into_iter().map(|(id, group)| (get_shard(id), group)).collect()
     }
 
-    /// Returns the first successful reply to `request` from a replica of `shard`.
-    pub(crate) async fn call_any_replica<R, T>(&self, shard: &Shard, request: &R) -> Option<T>
-    where
-        R: Rpc<Response = Result<T, String>> + Sync,
-    {
-        let mut nodes = Vec::from_iter(shard.list_nodes());
-        self.engine.sort_by_preference(&mut nodes);
-        self.call_any_node(&nodes, request).await
-    }
-
     /// Returns the first successful reply to `request` from `nodes`, which are tried in their order.
     pub(crate) async fn call_any_node<R, T>(&self, nodes: &[NodeId], request: &R) -> Option<T>
     where

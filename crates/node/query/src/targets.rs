@@ -6,7 +6,7 @@ use std::sync::Arc;
 use cbb_control_state::{Robot, Shard};
 use cbb_evidence::CitedEntry;
 use cbb_format::{
-    ChainId, CitationDigest, DecodedSegment, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary,
+    ChainId, CitationDigest, DecodedSegment, NodeId, RobotId, Segment, SequenceRange, StoredRecord, StreamKey, Summary,
     SummaryFlags,
 };
 use cbb_platform::WorkClass;
@@ -24,6 +24,8 @@ use crate::session::Session;
 
 /// Entries in one aligned run of this many are hashed from one read.
 const REHASHED_RUN_ENTRIES: u64 = 2048;
+/// A check waits for one disk read per block, so a large one is divided among the replicas.
+const MIN_CHAINS_PER_REPLICA: usize = 32;
 const MAX_CONCURRENT_COLD_CHECKS: usize = 64;
 const MAX_CONCURRENT_REHASHES: usize = 8;
 
@@ -121,21 +123,33 @@ impl Session {
             let (chain, robot) = self.find_cited_chain(&run[0])?;
             Some((robot.clone(), ((robot.id, chain), Vec::from_iter(end - run.len()..end))))
         });
-        let checks = self.group_by_shard(chains).into_iter().map(|(shard, chains)| {
-            self.check_shard(shard, entries, chains.into_iter().map(|(_, chain)| chain).collect())
-        });
+        let mut checks = Vec::new();
+        for (shard, chains) in self.group_by_shard(chains) {
+            let mut nodes = Vec::from_iter(shard.list_nodes());
+            self.engine.sort_by_preference(&mut nodes);
+            let live_count = nodes.partition_point(|&node| self.engine.control.is_node_live(node));
+            let share_count = live_count.min(chains.len() / MIN_CHAINS_PER_REPLICA).max(1);
+            let mut chains = chains.into_iter().map(|(_, chain)| chain);
+            for share_index in 0..share_count {
+                let share_length = chains.len() / (share_count - share_index);
+                let mut nodes = nodes.clone();
+                nodes[..=share_index].rotate_right(1);
+                checks.push(self.check_shard(shard, nodes, entries, chains.by_ref().take(share_length).collect()));
+            }
+        }
         let mut statuses = vec![TargetStatus::Absent; entries.len()];
-        for (index, status) in try_join_all(Vec::from_iter(checks)).await?.into_iter().flatten() {
+        for (index, status) in try_join_all(checks).await?.into_iter().flatten() {
             statuses[index] = statuses[index].max(status);
         }
         Ok(statuses)
     }
 
-    /// Checks the entries at the indexes in `chains`. One replica can confirm a token; only a quorum
-    /// can tell that none does.
+    /// Checks the entries at the indexes in `chains`. The first of `nodes` that answers can confirm a
+    /// token; only a quorum can tell that none does.
     async fn check_shard(
         &self,
         shard: &Shard,
+        nodes: Vec<NodeId>,
         entries: &[CitedEntry],
         mut chains: Vec<((RobotId, ChainId), Vec<usize>)>,
     ) -> Result<Vec<(usize, TargetStatus)>, QueryError> {
@@ -146,7 +160,7 @@ impl Session {
             digests: indexes.iter().map(|&index| (entries[index].sequence, entries[index].digest)).collect(),
         };
         let mut statuses = Vec::new();
-        let reply = self.call_any_replica(shard, &CheckTargets(chains.iter().map(describe_chain).collect())).await;
+        let reply = self.call_any_node(&nodes, &CheckTargets(chains.iter().map(describe_chain).collect())).await;
         for ((_, indexes), chain_statuses) in chains.iter_mut().zip(reply.unwrap_or_default()) {
             let mut chain_statuses = chain_statuses.into_iter();
             let confirmed = indexes.extract_if(.., |_| chain_statuses.next() == Some(TargetStatus::Confirmed));

@@ -120,6 +120,9 @@ pub async fn run(arguments: Arguments, context: &Context) -> CommandResult {
         set_progress_template(&progress, "{spinner} wrote {bytes} at {bytes_per_sec}");
     }
     let report_progress = |chunk: &Bytes| {
+        if progress.is_hidden() {
+            return;
+        }
         progress.inc(if has_line_per_event { memchr::memchr_iter(b'\n', chunk).count() } else { chunk.len() } as u64);
     };
     let mut chunks = chunks.by_ref().inspect_ok(report_progress).boxed();

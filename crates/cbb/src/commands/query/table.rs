@@ -1,7 +1,8 @@
 //! Events and coverage as text for people.
 
-use base64::Engine;
-use base64::engine::general_purpose::STANDARD;
+use std::borrow::Cow;
+
+use base64_simd::STANDARD;
 use cbb_api::query::{CitationRow, EventRow, ResultSummary};
 use jiff::Timestamp;
 use jiff::tz::TimeZone;
@@ -96,7 +97,7 @@ impl EventTable {
     }
 
     fn format_time(&self, time: Timestamp) -> String {
-        time.to_zoned(self.time_zone.clone()).strftime("%Y-%m-%dT%H:%M:%S%.3f%:z").to_string()
+        format!("{:.3}", time.display_with_offset(self.time_zone.to_offset(time)))
     }
 
     /// Returns an RFC 3339 time in the table's time zone.
@@ -121,7 +122,10 @@ impl EventTable {
             list_notes(event).join(", "),
             preview_payload(event.payload_base64.as_deref()),
         ];
-        cells.map(|cell| escape_control_characters(&cell).into_owned())
+        cells.map(|cell| match escape_control_characters(&cell) {
+            Cow::Owned(escaped) => escaped,
+            Cow::Borrowed(_) => cell,
+        })
     }
 }
 
@@ -143,7 +147,7 @@ fn format_delay(citation: &CitationRow) -> String {
 
 fn format_radius(seconds: f64) -> String {
     if seconds < 1.0 {
-        format!("±{:.0}ms", (seconds * 1e3).ceil())
+        format!("±{}ms", (seconds * 1e3).ceil() as i64)
     } else {
         format!("±{:.1}s", (seconds * 10.0).ceil() / 10.0)
     }
@@ -173,7 +177,7 @@ fn list_notes(event: &EventRow) -> Vec<String> {
 }
 
 fn preview_payload(payload_base64: Option<&str>) -> String {
-    let Some(Ok(payload)) = payload_base64.map(|text| STANDARD.decode(text)) else {
+    let Some(Ok(payload)) = payload_base64.map(|text| STANDARD.decode_to_vec(text)) else {
         return "(redacted)".into();
     };
     match str::from_utf8(&payload) {

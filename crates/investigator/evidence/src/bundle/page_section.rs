@@ -70,6 +70,11 @@ impl PageSection {
         self.page.range
     }
 
+    /// Returns about how large the section is.
+    pub fn estimate_length(&self) -> usize {
+        self.page.byte_count
+    }
+
     /// Encodes the section from the ascending `records` of an unforked stream that overlap its range.
     pub fn encode(&self, records: &[StoredRecord]) -> Result<Section, FormatError> {
         let segments = self.cut_records(records)?;

@@ -68,7 +68,7 @@ async fn plan_query(
 async fn serve_part(State(state): State<AppState>, principal: Principal, body: Bytes) -> Result<Response, HttpError> {
     principal.authorize_any_site(Permission::Investigate)?;
     let request = decode_request(&body).map_err(HttpError::invalid_input)?;
-    Ok(respond_with_frames((), principal.open_queries(&state).serve_part(&principal.name, request)?))
+    Ok(respond_with_frames((), principal.open_queries(&state).serve_part(&principal.name, request).await?))
 }
 
 /// Returns the signed manifest of a planned export, in exchange for the receipts of all of its sections.
