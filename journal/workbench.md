@@ -16,7 +16,32 @@ typed arrays without a copy. A selected event's payload comes from `/v1/explain`
 
 Tiles aggregated on the server were considered and not built. They would send less, but need either an answer
 cached on one node, which breaks failover, or a query and an audit entry per pan. The price of columns is the
-network: by arithmetic, 7.9 MB takes 0.6 s at 100 Mbit/s. They are not compressed.
+network: by arithmetic, 7.9 MB takes 0.6 s at 100 Mbit/s.
+
+## The first picture over 100 Mbit/s and 40 ms
+
+Chromium emulated the link, on a machine with a load of 100 to 140; six alternating loads of 181,000 events each. Before is a
+release build and after is a `dev` build, which favours before. Each row is the effect of one change. Times are medians.
+
+| Change | Measure | Before | After |
+|---|---|---|---|
+| One script and one style sheet, and no wait for the caller's role | The timeline's request starts | 0.86 s | 0.20 s |
+| | Requests for files, and their bytes | 75, 237 kB | 5, 72 kB |
+| zstd level 1, one frame per column | The timeline | 7.8 MB | 5.1 MB |
+| Byte positions grouped, then differences of bytes | The timeline | 5.1 MB | 3.4 MB |
+| The map is requested with the timeline | Round trips after the timeline | 1 | 0 |
+| All | First picture | 2.48 s (worst 2.87) | 1.48 s (worst 1.65) |
+
+At a load of 72, four loads took 1.07, 1.08, 1.38 and 1.42 s, so the target of 1 s is not shown; an idle machine was not available. The link now
+costs three round trips and 0.27 s of transfer. The rest is the node's query and encoding (0.4 s), of which nothing overlaps the transfer,
+and the browser's 0.25 s.
+
+Grouping bytes without differences gave 3.9 MB, and differences of whole elements 3.5 MB. The two `f64` times are 2.0 MB of what
+remains, and the hash prefixes 0.7 MB. Sending the wall time as an offset was not tried.
+
+`modulepreload` was rejected by arithmetic: a node speaks HTTP/1.1, so 70 files over six connections still take twelve round trips. A
+bundler would put Node into `cargo install`. The binary instead links the modules when it starts, which takes 60 lines because
+Prettier fixes their layout. The sources still run unlinked.
 
 ## Encoding
 
