@@ -71,6 +71,31 @@ async fn client_fails_over_past_a_paused_node() {
 }
 
 #[tokio::test]
+async fn client_waits_for_the_retry_time_of_an_overloaded_node() {
+    let cluster = TestCluster::start().await;
+    let (sender, request_times) = std::sync::mpsc::channel();
+    let refuse = async move || {
+        sender.send(std::time::Instant::now()).unwrap();
+        cbb_server::http::HttpError::overloaded("busy")
+    };
+    let route = |_: &str| axum::Router::new().route("/v1/status", axum::routing::get(refuse));
+    let mut config = cbb_api::ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
+    config.endpoints = vec![crate::http::start_mock_server(route).await];
+    let response = crate::http::create_http_client().get(format!("{}/v1/status", config.endpoints[0])).send().await;
+    assert_eq!(response.unwrap().headers()["retry-after"], "2");
+
+    let (client, mut times) = (cbb_api::Client::new(&config).unwrap(), Vec::new());
+    let three_requests = crate::harness::wait_until("the client has retried", async || {
+        times.extend(request_times.try_iter());
+        (times.len() >= 3).then(|| times[2] - times[1])
+    });
+    tokio::select! {
+        result = client.get_json::<Value>("/v1/status") => panic!("the client did not retry: {result:?}"),
+        delay = three_requests => assert!(delay.as_secs() >= 2, "{delay:?}"),
+    }
+}
+
+#[tokio::test]
 async fn grows_when_started_with_more_nodes() {
     let mut cluster = TestCluster::start().await;
     let index = cluster.nodes.add_node().await.unwrap();

@@ -10,12 +10,12 @@ use cbb_causality::Window;
 use cbb_consensus::Control;
 use cbb_evidence::{Answer, EvidenceError, Selection, SiteScope};
 use cbb_format::{ChainId, NodeId, RobotId, TimeInterval};
-use cbb_platform::Platform;
+use cbb_platform::{FairPool, Permit, Platform};
 use cbb_protocol::Mesh;
 use cbb_replica::Replica;
 use cbb_storage::Store;
 use parking_lot::Mutex;
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::holders::HolderClient;
 use crate::memory::{MemoryBudget, Reservation};
@@ -41,7 +41,9 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(10);
 /// The timeout of a call to a node that the failure detector reports as down.
 const SUSPECT_CALL_TIMEOUT: Duration = Duration::from_millis(500);
 /// How long a query waits for its turn to gather evidence.
-const QUEUE_TIMEOUT: Duration = Duration::from_secs(30);
+const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
+/// The running queries that a node allows however late its live segments are.
+const MIN_RUNNING_QUERIES: usize = 1;
 
 /// The limits of a node's queries.
 #[derive(Clone, Debug)]
@@ -97,7 +99,8 @@ pub(crate) struct Engine {
     pub(crate) options: QueryOptions,
     pub(crate) stats: QueryStats,
     pub(crate) responder: Arc<Responder>,
-    running_slots: Semaphore,
+    /// Shared equally between users.
+    running_slots: FairPool,
     open_slots: Arc<Semaphore>,
     /// One for each part that is being sent.
     pub(crate) part_slots: Arc<Semaphore>,
@@ -199,13 +202,13 @@ impl QueryEngine {
             spilled_bytes: AtomicU64::new(0),
         });
         Self(Arc::new(Engine {
+            running_slots: replica.create_elastic_pool(options.max_running_queries, MIN_RUNNING_QUERIES),
             platform,
             mesh,
             control,
             replica,
             stats: QueryStats::default(),
             responder,
-            running_slots: Semaphore::new(options.max_running_queries),
             open_slots: Arc::new(Semaphore::new(options.max_open_queries)),
             part_slots: Arc::new(Semaphore::new(PARTS_PER_OPEN_QUERY * options.max_open_queries)),
             overdue_chains: Mutex::default(),
@@ -215,7 +218,7 @@ impl QueryEngine {
 
     /// Returns the interface that answers a caller who may read `sites`.
     pub fn with_scope(&self, sites: SiteScope) -> ScopedEngine {
-        ScopedEngine(self.0.clone(), Arc::new(sites))
+        ScopedEngine(self.0.clone(), Arc::new(sites), 0)
     }
 
     /// Returns the counters.
@@ -236,9 +239,14 @@ impl QueryEngine {
 
 /// The only source of answers. Each has no more than its [`SiteScope`] permits, in every encoding.
 #[derive(Clone)]
-pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>);
+pub struct ScopedEngine(pub(crate) Arc<Engine>, pub(crate) Arc<SiteScope>, u64);
 
 impl ScopedEngine {
+    /// Charges the queries to `user`, who gets an equal share of a busy node.
+    pub fn with_user(self, user: &str) -> Self {
+        Self(self.0, self.1, cbb_format::codec::compute_checksum(user.as_bytes()).into())
+    }
+
     /// Answers `selection`. Dropping the future or the result cancels the work.
     pub async fn run_query(&self, selection: Selection) -> Result<QueryResult, QueryError> {
         self.answer_selection(&selection, false).await
@@ -295,7 +303,9 @@ impl ScopedEngine {
         let stats = &self.0.stats;
         match &result {
             Ok(_) => stats.answered_count.fetch_add(1, Ordering::Relaxed),
-            Err(QueryError::Unavailable(_)) => stats.refused_count.fetch_add(1, Ordering::Relaxed),
+            Err(QueryError::Unavailable(_) | QueryError::Overloaded(_)) => {
+                stats.refused_count.fetch_add(1, Ordering::Relaxed)
+            }
             Err(_) => 0,
         };
         result
@@ -305,21 +315,20 @@ impl ScopedEngine {
     pub(crate) fn acquire_open_slot(&self) -> Result<OwnedSemaphorePermit, QueryError> {
         self.0.open_slots.clone().try_acquire_owned().map_err(|_| {
             let limit = self.0.options.max_open_queries;
-            QueryError::Unavailable(format!("this node has {limit} open queries, which is its limit; retry"))
+            QueryError::Overloaded(format!("this node has {limit} open queries, which is its limit; retry"))
         })
     }
 
     /// Returns a slot among the open queries and one among the running queries.
-    async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, SemaphorePermit<'_>), QueryError> {
-        let Engine { running_slots, options, .. } = &*self.0;
-        let open_slot = self.acquire_open_slot()?;
-        match tokio::time::timeout(QUEUE_TIMEOUT, running_slots.acquire()).await {
-            Ok(Ok(running_slot)) => Ok((open_slot, running_slot)),
-            _ => Err(QueryError::Unavailable(format!(
-                "{} other queries ran on this node for {QUEUE_TIMEOUT:?}; retry",
-                options.max_running_queries
-            ))),
-        }
+    async fn acquire_slots(&self) -> Result<(OwnedSemaphorePermit, Permit), QueryError> {
+        let (open_slot, running_slots) = (self.acquire_open_slot()?, &self.0.running_slots);
+        let running_slot = running_slots.acquire_within(self.2, 1, QUEUE_TIMEOUT).await.ok_or_else(|| {
+            let count = running_slots.get_held();
+            QueryError::Overloaded(format!(
+                "this node runs {count} other queries, which is all that its load allows; retry"
+            ))
+        })?;
+        Ok((open_slot, running_slot))
     }
 
     async fn retry_if_interrupted<T, F>(

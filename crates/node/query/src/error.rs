@@ -36,6 +36,9 @@ pub enum QueryError {
     /// This node cannot answer now. Retry, also on another node.
     #[error("{0}")]
     Unavailable(String),
+    /// This node has no capacity for the query now. Retry on another node, or after a delay.
+    #[error("{0}")]
+    Overloaded(String),
     /// A replica set changed, a replica failed or memory ran short during the query. The engine retries it.
     #[error("the query was interrupted: {0}")]
     Interrupted(String),

@@ -9,7 +9,7 @@ use tokio::sync::watch;
 use crate::QueryError;
 
 /// How long a query waits for its first reservation.
-const ADMISSION_TIMEOUT: Duration = Duration::from_secs(30);
+const ADMISSION_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a running query waits for more memory. Two of them can wait for each other, so it then
 /// releases what it has, and starts again with one reservation of the larger size.
 const GROWTH_TIMEOUT: Duration = Duration::from_secs(1);
@@ -173,7 +173,7 @@ impl Reservation {
             let limit_mib = self.budget.limit_bytes >> 20;
             let cause =
                 format!("other queries held this node's {limit_mib} MiB of query memory for {timeout:?}; retry");
-            return Err(if is_growth { QueryError::Interrupted(cause) } else { QueryError::Unavailable(cause) });
+            return Err(if is_growth { QueryError::Interrupted(cause) } else { QueryError::Overloaded(cause) });
         }
         self.usage.lock().reserved_bytes += missing_bytes;
         Ok(())
@@ -209,7 +209,7 @@ mod tests {
         let holder = Reservation::new(budget.clone());
         holder.reserve(8 * MIB, 0).await.unwrap();
         let refused = Reservation::new(budget.clone()).reserve(4 * MIB, 0).await;
-        assert!(matches!(refused, Err(QueryError::Unavailable(_))));
+        assert!(matches!(refused, Err(QueryError::Overloaded(_))));
 
         let waiter = Reservation::new(budget.clone());
         let release = async {

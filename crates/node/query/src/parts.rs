@@ -210,7 +210,7 @@ impl ScopedEngine {
         let (engine, key) = (self.0.clone(), self.derive_ticket_key(user));
         let (identity, PartPermit { first_index, pages }) =
             key.open_ticket(&request.ticket, engine.platform.clock.get_wall_time())?;
-        let refuse = |resource| QueryError::Unavailable(format!("other readers leave this node no {resource}; retry"));
+        let refuse = |resource| QueryError::Overloaded(format!("other readers leave this node no {resource}; retry"));
         let slot = engine.part_slots.clone().try_acquire_owned().map_err(|_| refuse("slot for a part"))?;
         let lengths = pages.iter().map(|(page, _)| page.estimate_length() as u64);
         let held_bytes = lengths.clone().sum::<u64>().min(lengths.max().unwrap_or(0) * MAX_CONCURRENT_PAGES as u64);

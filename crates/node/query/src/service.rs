@@ -44,7 +44,7 @@ pub(crate) async fn process_page<T: Send + 'static>(
     length: usize,
     job: impl FnOnce() -> T + Send + 'static,
 ) -> T {
-    if length <= MAX_INLINE_PAGE_BYTES { job() } else { platform.run_blocking(WorkClass::Disk, job).await }
+    if length <= MAX_INLINE_PAGE_BYTES { job() } else { platform.run_blocking(WorkClass::Read, job).await }
 }
 
 /// Why a replica did not serve a read.

@@ -87,7 +87,7 @@ impl Session {
             entries
         };
         // On the query pool it would wait for the decoding that it is meant to overlap.
-        let entries = self.engine.platform.run_blocking(WorkClass::Disk, sort).await;
+        let entries = self.engine.platform.run_blocking(WorkClass::Read, sort).await;
         if estimate_read_entries(entries.iter().map(|entry| (entry.chain_prefix, entry.sequence))) <= budget {
             return Ok(Vec::new());
         }

@@ -13,6 +13,7 @@ use crate::findings::Reporter;
 use crate::ingest::Ingest;
 use crate::recorder_chain::RecorderChains;
 use crate::repair::Repair;
+use crate::scheduler::Scheduler;
 use crate::time::TimeSource;
 use crate::{ReplicaOptions, Stats};
 
@@ -30,6 +31,7 @@ pub(crate) struct Context {
     pub digest_secret: u64,
     pub time: TimeSource,
     pub fencing: Fencing,
+    pub scheduler: Scheduler,
     pub ingest: Ingest,
     pub repair: Repair,
     pub reporter: Reporter,

@@ -11,6 +11,7 @@ mod quorum;
 mod recorder_chain;
 mod repair;
 mod replica;
+mod scheduler;
 mod stats;
 mod time;
 

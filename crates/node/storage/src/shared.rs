@@ -223,7 +223,7 @@ impl Shared {
         let permit = self.read_permits.clone().acquire_owned().await;
         let shared = self.clone();
         let job = move || (job(&shared), drop(permit)).0;
-        self.platform.run_blocking(WorkClass::Disk, job).await
+        self.platform.run_blocking(WorkClass::Read, job).await
     }
 
     /// Runs a blocking job that writes, once. A failure of the disk stops all further writes.

@@ -32,6 +32,8 @@ const HEDGE_TIMEOUT: Duration = Duration::from_millis(250);
 pub(crate) const UNRESPONSIVE_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long nodes that answer `unavailable` are retried; covers a leader election.
 const DEFAULT_RETRY_TIMEOUT: Duration = Duration::from_secs(15);
+/// Overloaded nodes are retried this many times as long.
+const OVERLOAD_RETRY_FACTOR: u32 = 2;
 /// Shorter than the time after which a node closes an idle connection.
 const POOL_IDLE_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long nodes that refuse connections are retried; covers a process that has just been started.
@@ -243,13 +245,15 @@ impl Client {
             let result = self.try_each_endpoint(request).await;
             let retry_timeout = match &result {
                 Err(ApiError::Unreachable { .. }) => self.retry_timeout.min(CONNECT_RETRY_TIMEOUT),
+                Err(error) if error.get_retry_delay().is_some() => self.retry_timeout * OVERLOAD_RETRY_FACTOR,
                 Err(error) if is_unavailable(error) => self.retry_timeout,
                 _ => return result,
             };
-            if start.elapsed() >= retry_timeout {
+            let delay = result.as_ref().err().and_then(ApiError::get_retry_delay);
+            if start.elapsed() + delay.unwrap_or_default() >= retry_timeout {
                 return result;
             }
-            sleep(RETRY_INTERVAL).await;
+            sleep(delay.unwrap_or(RETRY_INTERVAL)).await;
         }
     }
 
@@ -287,7 +291,10 @@ impl Client {
                 Some((_, Err(ApiError::Unreachable { failures: causes }))) => {
                     failures.extend(causes);
                 }
-                Some((_, Err(error))) if is_unavailable(&error) => unavailable_error = Some(error),
+                Some((_, Err(error))) if is_unavailable(&error) => {
+                    unavailable_error =
+                        unavailable_error.into_iter().chain([error]).max_by_key(ApiError::get_retry_delay);
+                }
                 Some((index, result)) => match (get_degradation(&result), first_result.take()) {
                     (None, _) => {
                         self.preferred_index.store(index, Ordering::Relaxed);

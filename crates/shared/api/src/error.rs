@@ -53,6 +53,9 @@ pub struct ErrorBody {
     /// How to log in, in a 401 response of a node that accepts OIDC.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub login: Option<Box<crate::access::LoginSettings>>,
+    /// The seconds to wait before asking this node again, in a 503 response of an overloaded node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub retry_after_s: Option<u32>,
 }
 
 /// A failed API call.
@@ -86,6 +89,14 @@ pub enum ApiError {
 }
 
 impl ApiError {
+    /// Returns the retry time, if a node refused the request for overload.
+    pub fn get_retry_delay(&self) -> Option<std::time::Duration> {
+        match self {
+            Self::Refused(body) => body.retry_after_s.map(|seconds| std::time::Duration::from_secs(seconds.into())),
+            _ => None,
+        }
+    }
+
     /// Returns the class of the node's refusal, if a node answered.
     pub fn get_code(&self) -> Option<ErrorCode> {
         match self {

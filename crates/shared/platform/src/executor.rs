@@ -16,7 +16,7 @@ pub type Job = Box<dyn FnOnce() + Send>;
 /// after it without starving them, and barely affects the ones before it.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum WorkClass {
-    /// Disk reads, writes and syncs that mostly wait.
+    /// Disk writes and syncs, and other file operations that mostly wait.
     Disk,
     /// Verification of the live segments for which their event loop has no time.
     Live,
@@ -26,6 +26,8 @@ pub enum WorkClass {
     Backlog,
     /// Compaction, stitching, archiving and scrubbing.
     Background,
+    /// Reads of stored data with their checksums, and other short jobs that must not queue behind long ones.
+    Read,
 }
 
 /// Runs blocking jobs.
@@ -35,6 +37,10 @@ pub trait Executor: Send + Sync {
 
     /// Returns the number of CPU-bound jobs of one class that can run at the same time.
     fn get_parallelism(&self) -> usize;
+
+    /// Lets fewer jobs of the classes that yield to live segments run at once if `is_congested`, and
+    /// otherwise more. A class's share of a core is its threads' weight times their number.
+    fn adapt_limits(&self, _is_congested: bool) {}
 
     /// Returns the number of event loops of each kind.
     fn count_event_loops(&self) -> usize {
@@ -57,8 +63,18 @@ pub trait Executor: Send + Sync {
 pub struct ThreadPoolExecutor;
 
 const DISK_THREAD_COUNT: usize = 64;
+const READ_THREAD_COUNT: usize = 40;
 /// Each query thread keeps about 15 MB of scratch buffers and allocator pages.
 const MAX_QUERY_THREAD_COUNT: usize = 16;
+/// The classes that yield to live segments, each with its fewest threads and its most per core.
+const ELASTIC_CLASSES: [(WorkClass, usize, usize); 3] =
+    [(WorkClass::Repair, 1, 1), (WorkClass::Query, 1, 1), (WorkClass::Read, 2, 5)];
+
+static POOLS: [OnceLock<ThreadPool>; 7] = [const { OnceLock::new() }; 7];
+
+fn count_cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
 
 impl ThreadPoolExecutor {
     fn create_pool(&self, class: WorkClass) -> ThreadPool {
@@ -66,6 +82,7 @@ impl ThreadPoolExecutor {
         let default_thread_count = core_count.min(4).max(core_count / 3);
         let (name, nice_increment, max_thread_count) = match class {
             WorkClass::Disk => ("cbb-disk", 0, DISK_THREAD_COUNT),
+            WorkClass::Read => ("cbb-read", 3, READ_THREAD_COUNT),
             WorkClass::Live => ("cbb-live", 0, default_thread_count),
             WorkClass::Repair => ("cbb-repair", 3, default_thread_count),
             WorkClass::Query => ("cbb-query", 3, core_count.min(MAX_QUERY_THREAD_COUNT)),
@@ -78,13 +95,22 @@ impl ThreadPoolExecutor {
 
 impl Executor for ThreadPoolExecutor {
     fn submit(&self, class: WorkClass, job: Job) {
-        static POOLS: [OnceLock<ThreadPool>; 6] = [const { OnceLock::new() }; 6];
         POOLS[class as usize].get_or_init(|| self.create_pool(class)).submit(job);
+    }
+
+    fn adapt_limits(&self, is_congested: bool) {
+        // A container's manager can narrow the process's cores after its start.
+        let core_count = count_cores();
+        for (class, min_limit, threads_per_core) in ELASTIC_CLASSES {
+            POOLS[class as usize]
+                .get()
+                .inspect(|pool| pool.adapt_limit(is_congested, min_limit..=threads_per_core * core_count));
+        }
     }
 
     fn get_parallelism(&self) -> usize {
         static PARALLELISM: OnceLock<usize> = OnceLock::new();
-        *PARALLELISM.get_or_init(|| std::thread::available_parallelism().map_or(1, usize::from))
+        *PARALLELISM.get_or_init(count_cores)
     }
 
     fn count_event_loops(&self) -> usize {

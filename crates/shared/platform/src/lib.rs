@@ -7,6 +7,7 @@ mod accepted_socket;
 mod clock;
 mod event_loop;
 mod executor;
+mod fair_pool;
 mod file_system;
 mod memory_file_system;
 mod network;
@@ -24,6 +25,7 @@ use rand::{Rng, SeedableRng};
 pub use clock::{Clock, SystemClock, TokioClock};
 pub use event_loop::{EventLoopKind, configure_event_loop, get_event_loop_index};
 pub use executor::{Executor, InlineExecutor, Job, ThreadPoolExecutor, WorkClass};
+pub use fair_pool::{FairPool, Permit};
 pub use file_system::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode, is_media_error};
 pub use memory_file_system::{DiskFaults, MemoryFileSystem};
 pub use network::{BoxedStream, Listener, Network, Stream, TcpNetwork};
@@ -71,14 +73,20 @@ impl Platform {
     }
 
     /// Starts `job` at once on the pool of `class`, and returns a future of its result. The job
-    /// runs to completion even if the future is dropped. It must not wait for another job.
+    /// runs to completion even if the future is dropped, except that a queued job of a query is then
+    /// skipped. It must not wait for another job.
     pub fn run_blocking<T, F>(&self, class: WorkClass, job: F) -> impl Future<Output = T> + Send + use<T, F>
     where
         T: Send + 'static,
         F: FnOnce() -> T + Send + 'static,
     {
         let (sender, receiver) = tokio::sync::oneshot::channel();
-        self.executor.submit(class, Box::new(move || drop(sender.send(job()))));
+        let run_job = move || {
+            if class != WorkClass::Query || !sender.is_closed() {
+                drop(sender.send(job()));
+            }
+        };
+        self.executor.submit(class, Box::new(run_job));
         async move { receiver.await.expect("a blocking job panicked") }
     }
 }

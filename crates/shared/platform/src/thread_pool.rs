@@ -4,11 +4,12 @@
 //! blocking pool wakes the thread that has been idle longest (`journal/ingest-speed.md`).
 
 use std::collections::VecDeque;
+use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::thread::Thread;
 use std::time::Duration;
 
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use crate::Job;
 use crate::thread::ThreadKind;
@@ -20,6 +21,15 @@ struct State {
     jobs: VecDeque<Job>,
     idle_threads: Vec<Thread>,
     thread_count: usize,
+    /// How far [`ThreadPool::adapt_limit`] has lowered the number of threads that may run.
+    withheld_count: usize,
+}
+
+impl State {
+    /// Counts the threads that run or are withheld.
+    fn count_unavailable_threads(&self) -> usize {
+        self.thread_count - self.idle_threads.len() + self.withheld_count
+    }
 }
 
 /// Threads start on demand and end when idle. Jobs start in the order of their submission.
@@ -37,10 +47,26 @@ impl ThreadPool {
     pub fn submit(&'static self, job: Job) {
         let mut state = self.state.lock();
         state.jobs.push_back(job);
+        self.wake_thread(state);
+    }
+
+    /// Halves the number of threads that may run, or else raises it by one, within `bounds`.
+    pub fn adapt_limit(&'static self, is_congested: bool, bounds: RangeInclusive<usize>) {
+        let mut state = self.state.lock();
+        let limit = self.max_thread_count - state.withheld_count;
+        let limit = if is_congested { limit / 2 } else { limit + 1 };
+        state.withheld_count = self.max_thread_count.saturating_sub(limit.clamp(*bounds.start(), *bounds.end()));
+        self.wake_thread(state);
+    }
+
+    fn wake_thread(&'static self, mut state: MutexGuard<'_, State>) {
+        if state.jobs.is_empty() || state.count_unavailable_threads() >= self.max_thread_count {
+            return;
+        }
         if let Some(thread) = state.idle_threads.pop() {
             drop(state);
             thread.unpark();
-        } else if state.thread_count < self.max_thread_count {
+        } else {
             state.thread_count += 1;
             drop(state);
             self.kind.spawn(|| self.run_jobs());
@@ -51,7 +77,9 @@ impl ThreadPool {
         let thread = std::thread::current();
         let mut state = self.state.lock();
         loop {
-            if let Some(job) = state.jobs.pop_front() {
+            if state.count_unavailable_threads() <= self.max_thread_count
+                && let Some(job) = state.jobs.pop_front()
+            {
                 drop(state);
                 // The job's caller notices a panic, because it gets no result.
                 drop(catch_unwind(AssertUnwindSafe(job)));
@@ -97,6 +125,19 @@ mod tests {
         drop(sender);
         let thread_ids: Vec<_> = receiver.iter().collect();
         assert_eq!((thread_ids.len(), thread_ids.iter().collect::<HashSet<_>>().len()), (300, 3));
+    }
+
+    #[test]
+    fn starts_a_queued_job_only_when_the_congestion_has_ended() {
+        let (pool, barrier, (sender, receiver)) = (create_pool(4), Arc::new(Barrier::new(2)), mpsc::channel());
+        (0..5).for_each(|_| pool.adapt_limit(true, 1..=4));
+        for _ in 0..2 {
+            let (sender, barrier) = (sender.clone(), barrier.clone());
+            pool.submit(Box::new(move || sender.send(barrier.wait()).unwrap()));
+        }
+        assert_eq!(pool.state.lock().thread_count, 1);
+        pool.adapt_limit(false, 1..=4);
+        assert_eq!(receiver.iter().take(2).count(), 2);
     }
 
     #[test]

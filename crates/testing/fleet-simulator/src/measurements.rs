@@ -82,6 +82,8 @@ pub struct Measurements {
     pub query_detail_sums: BTreeMap<(usize, String), f64>,
     /// Queries that their reader abandoned.
     pub cancelled_query_count: u64,
+    /// Queries that every node refused for overload until the client's retry timeout.
+    pub refused_query_count: u64,
     /// By incident name.
     pub incidents: BTreeMap<String, IncidentResult>,
     /// By slice of acknowledgement time and by site index.
@@ -128,6 +130,7 @@ impl Measurements {
             *self.query_detail_sums.entry(key).or_default() += sum;
         }
         self.cancelled_query_count += other.cancelled_query_count;
+        self.refused_query_count += other.refused_query_count;
         self.incidents.extend(other.incidents);
         for (key, goodput) in other.goodput {
             *self.goodput.entry(key).or_default() += goodput;

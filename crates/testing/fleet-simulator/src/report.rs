@@ -100,6 +100,7 @@ pub struct Report {
     cancelled_queries: u64,
     needlessly_selected_robots: u64,
     area_selection: BTreeMap<LocationKind, AreaCounts>,
+    refused_queries: u64,
 
     events_recorded: u64,
     events_saved: u64,
@@ -213,6 +214,7 @@ impl Report {
             cancelled_queries: measured.cancelled_query_count,
             needlessly_selected_robots: measured.audit.area_counts.values().map(|counts| counts.needless).sum(),
             area_selection: measured.audit.area_counts.clone(),
+            refused_queries: measured.refused_query_count,
             events_recorded: measured.recorded_event_count,
             events_saved: measured.saved_event_count,
             events_audited: measured.audit.audited_event_count,
@@ -260,6 +262,7 @@ impl Report {
             ("simulator_lag_p99_ms", self.simulator_lag_p99_ms, MAX_SIMULATOR_LAG_MS),
             ("live_ack_p99_ms", self.live_ack_p99_ms, MAX_LIVE_ACK_MS),
             ("query_p99_ms", self.query_p99_ms.unwrap_or(0.0), MAX_QUERY_MS),
+            ("refused_queries", self.refused_queries as f64, 0.0),
         ];
         limits
             .iter()

@@ -1,10 +1,7 @@
 //! The path from a robot's socket to its acknowledgement.
 
-mod admission;
-mod backlog_scheduler;
 mod declarations;
 mod holes;
-mod overload;
 mod pipeline;
 mod registration;
 mod session;
@@ -15,21 +12,18 @@ use std::sync::Arc;
 
 pub use self::pipeline::SubmitError;
 pub use self::session_table::ConnectedRobot;
-use crate::ReplicaOptions;
 use crate::context::Context;
 
 pub(crate) struct Ingest {
     pub sessions: session_table::SessionTable,
-    admission: admission::Admission,
     pipelines: pipeline::Pipelines,
     registrations: registration::Registrations,
 }
 
 impl Ingest {
-    pub fn new(options: &ReplicaOptions, event_loop_count: usize) -> (Self, pipeline::Queues) {
+    pub fn new(event_loop_count: usize) -> (Self, pipeline::Queues) {
         let (pipelines, queues) = pipeline::Pipelines::new(event_loop_count);
-        let admission = admission::Admission::new(options);
-        (Self { sessions: Default::default(), admission, pipelines, registrations: Default::default() }, queues)
+        (Self { sessions: Default::default(), pipelines, registrations: Default::default() }, queues)
     }
 }
 
@@ -37,7 +31,6 @@ pub(crate) fn start(context: &Arc<Context>, queues: pipeline::Queues) {
     pipeline::start(context, queues);
     registration::start(context);
     holes::start(context);
-    overload::start(context);
     session_table::start(context);
     let handler_context = context.clone();
     context.mesh.set_robot_handler(move |connection| {

@@ -6,17 +6,17 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::{ChainRange, RobotId, Segment, StoredRecord};
-use cbb_platform::{EventLoopKind, WorkClass, get_event_loop_index};
+use cbb_platform::{EventLoopKind, Permit, WorkClass, get_event_loop_index};
 use cbb_protocol::robot::{NodeMessage, Refusal};
 use cbb_storage::Priority;
 use futures::future::Either;
-use tokio::sync::{Notify, OwnedSemaphorePermit, mpsc};
+use tokio::sync::{Notify, mpsc};
 use tokio::time::Instant;
 
-use super::admission::get_cost;
 use super::session_table::Session;
 use super::verification::{Candidate, Verdict, verify_segments};
 use crate::context::Context;
+use crate::scheduler::{get_cost, get_flow};
 use crate::{WriteError, stats};
 
 /// A batch costs about a millisecond of CPU in wake-ups and messages, whatever its size. So it
@@ -69,7 +69,7 @@ pub(super) struct Upload {
     pub index: u64,
     pub bytes: Bytes,
     pub arrived_at: Instant,
-    pub permits: Vec<OwnedSemaphorePermit>,
+    pub permits: Vec<Permit>,
 }
 
 impl Upload {
@@ -237,7 +237,7 @@ async fn process_batch(
 fn release_uploads(context: &Context, class: UploadClass, uploads: Vec<Upload>) {
     if let (UploadClass::Live, Some(oldest)) = (class, uploads.first()) {
         let lengths = uploads.iter().map(|upload| upload.bytes.len());
-        context.ingest.admission.release_live(lengths, oldest.arrived_at.elapsed());
+        context.scheduler.live.release(lengths, oldest.arrived_at.elapsed());
     }
 }
 
@@ -280,7 +280,7 @@ impl Context {
         bytes: Bytes,
         submitted_by: &str,
     ) -> Result<ChainRange, SubmitError> {
-        let _permit = self.ingest.admission.prioritized.reserve(bytes.len()).await;
+        let _permit = self.scheduler.prioritized.acquire(get_flow(self.get_robot_site(robot)), bytes.len()).await;
         let candidates = vec![Candidate { may_be_unsealed: true, ..Candidate::new(robot, &bytes) }];
         let (context, received_at) = (self.clone(), self.get_receipt_time());
         let verdict = self

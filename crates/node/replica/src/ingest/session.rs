@@ -8,17 +8,17 @@ use std::time::Duration;
 
 use cbb_control_state::Robot;
 use cbb_format::{Finding, FindingKind, PublicKey, RobotId, SiteId};
-use cbb_platform::EventLoopKind;
+use cbb_platform::{EventLoopKind, Permit};
 use cbb_protocol::RobotConnection;
 use cbb_protocol::robot::{self, IDLE_TIMEOUT, Lane, NodeMessage, Reader, Refusal, RobotMessage, Writer};
-use tokio::sync::{Notify, OwnedSemaphorePermit};
+use tokio::sync::Notify;
 use tokio::time::Instant;
 
-use super::admission::{MAX_UNRESERVED_FRAME_BYTES, get_cost};
 use super::holes::HoleChecker;
 use super::pipeline::{Upload, UploadClass};
 use super::session_table::Session;
 use crate::context::Context;
+use crate::scheduler::{LiveConnection, get_cost, get_flow};
 use crate::stats;
 
 const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
@@ -26,6 +26,13 @@ const HELLO_TIMEOUT: Duration = Duration::from_secs(10);
 const ENROLMENT_TIMEOUT: Duration = Duration::from_secs(2);
 /// A connection is not read while this many of its bytes are unanswered.
 const MAX_UNANSWERED_BYTES: usize = 8 << 20;
+/// A frame up to this size is read without reserving memory first.
+const MAX_UNRESERVED_FRAME_BYTES: usize = 16 << 10;
+/// How long a backlog connection keeps its credit while others wait.
+const TURN_DURATION: Duration = Duration::from_secs(5);
+const CREDIT_CHECK_INTERVAL: Duration = Duration::from_millis(200);
+const MIN_WINDOW_BYTES: usize = 256 << 10;
+const MAX_WINDOW_BYTES: usize = 4 << 20;
 
 pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnection) {
     let RobotConnection { stream, public_key, remote_address } = connection;
@@ -36,25 +43,19 @@ pub(super) async fn serve_robot(context: Arc<Context>, connection: RobotConnecti
     };
     let kind = if lane == Lane::Live { EventLoopKind::Live } else { EventLoopKind::BacklogUploads };
     let session = Session::new(robot.id, lane, format!("robot {} at {remote_address}", robot.name));
-    let connection = Connection::new(context.clone(), session);
+    let connection = Connection::new(context.clone(), session, robot.get_site());
     context.tasks.spawn_on(&context.platform.executor.select_event_loop(kind), async move {
         let Connection { context, session, .. } = &connection;
         context.ingest.sessions.insert(session.clone());
         session.update_placement(&context.control.get_state());
-        let scheduler = (lane == Lane::Backlog).then_some(&context.ingest.admission.backlog_scheduler);
-        if let Some(scheduler) = scheduler {
-            scheduler.lock().add_session(session.clone(), robot.get_site());
-        }
         let Err(error) = tokio::select! {
             biased;
             result = connection.write_messages(&mut writer) => result,
             result = connection.read_messages(&mut reader) => result,
             result = connection.detect_silence() => result,
+            result = connection.grant_credit(), if lane == Lane::Backlog => result,
         };
         context.ingest.sessions.remove(session);
-        if let Some(scheduler) = scheduler {
-            scheduler.lock().remove_session(session);
-        }
         close_connection(writer, &error, &remote_address).await;
     });
 }
@@ -110,6 +111,10 @@ async fn authenticate(
 struct Connection {
     context: Arc<Context>,
     session: Arc<Session>,
+    /// The robot's site when it connected, as a flow of the scheduler.
+    flow: u64,
+    /// `None` on the backlog lane.
+    live: Option<LiveConnection>,
     unanswered_bytes: AtomicUsize,
     has_answered: Notify,
     /// Whether a frame has arrived since `detect_silence` last looked.
@@ -119,8 +124,10 @@ struct Connection {
 }
 
 impl Connection {
-    fn new(context: Arc<Context>, session: Arc<Session>) -> Self {
+    fn new(context: Arc<Context>, session: Arc<Session>, site: Option<SiteId>) -> Self {
         Self {
+            flow: get_flow(site),
+            live: (session.lane == Lane::Live).then(|| context.scheduler.live.add_connection(site)),
             context,
             session,
             unanswered_bytes: 0.into(),
@@ -140,6 +147,28 @@ impl Connection {
         }
     }
 
+    /// Gives the robot credit during its turns. An uploader probes the round trip more per byte when it is
+    /// slow, so a node that is short of CPU lets a few robots upload fast instead of all slowly.
+    async fn grant_credit(&self) -> io::Result<Infallible> {
+        let (turns, mut granted_bytes) = (&self.context.scheduler.backlog_turns, 0);
+        let mut set_window = |window_bytes: usize| {
+            if std::mem::replace(&mut granted_bytes, window_bytes) != window_bytes {
+                self.session.send(NodeMessage::Credit { window_bytes: window_bytes as u32 }, 0);
+            }
+        };
+        loop {
+            let _turn = turns.acquire(self.flow, 1).await;
+            let end = Instant::now() + TURN_DURATION;
+            while !turns.is_over_limit() && (Instant::now() < end || !turns.has_waiter()) {
+                // Powers of two keep the credit from changing with every connection.
+                let equal_share = self.context.options.backlog_budget_bytes / turns.get_held();
+                set_window(equal_share.next_power_of_two().clamp(MIN_WINDOW_BYTES, MAX_WINDOW_BYTES));
+                tokio::time::sleep(CREDIT_CHECK_INTERVAL).await;
+            }
+            set_window(0);
+        }
+    }
+
     async fn write_messages(&self, writer: &mut Writer) -> io::Result<Infallible> {
         let mut announced_throttle = None;
         loop {
@@ -153,7 +182,7 @@ impl Connection {
                 released_bytes += item.released_bytes;
                 has_time |= matches!(item.message, NodeMessage::Time { .. });
             }
-            let throttle = self.context.ingest.admission.get_throttle().filter(|_| self.session.lane == Lane::Live);
+            let throttle = self.live.as_ref().and_then(LiveConnection::get_throttle);
             if std::mem::replace(&mut announced_throttle, throttle) != throttle || has_time {
                 writer.queue_frame(&NodeMessage::Throttle(throttle), None);
             }
@@ -165,27 +194,27 @@ impl Connection {
     }
 
     /// Waits until the node has memory for a frame of `length` bytes.
-    async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Vec<OwnedSemaphorePermit> {
+    async fn reserve_frame(&self, length: usize, is_prioritized: bool) -> Vec<Permit> {
         if length <= MAX_UNRESERVED_FRAME_BYTES {
             return Vec::new();
         }
-        let admission = &self.context.ingest.admission;
+        let scheduler = &self.context.scheduler;
         self.is_throttled.store(true, Ordering::Relaxed);
         if self.session.lane == Lane::Backlog
-            && let Some(delay) = admission.charge_site(&self.context.control.get_state(), self.session.robot, length)
+            && let Some(delay) =
+                scheduler.quotas.charge_site(&self.context.control.get_state(), self.session.robot, length)
             && !is_prioritized
         {
             tokio::time::sleep(delay).await;
         }
-        let permits = match self.session.lane {
-            Lane::Live => vec![admission.large_live.reserve(length).await],
-            Lane::Backlog if is_prioritized => vec![admission.prioritized.reserve(length).await],
-            Lane::Backlog => {
-                admission.reserve_backlog_frame(self.context.get_robot_site(self.session.robot), length).await
-            }
+        let pool = match self.session.lane {
+            Lane::Live => &scheduler.large_live,
+            Lane::Backlog if is_prioritized => &scheduler.prioritized,
+            Lane::Backlog => &scheduler.backlog_frames,
         };
+        let permit = pool.acquire(self.flow, length).await;
         self.is_throttled.store(false, Ordering::Relaxed);
-        permits
+        vec![permit]
     }
 
     async fn read_messages(&self, reader: &mut Reader) -> io::Result<Infallible> {
@@ -231,37 +260,29 @@ impl Connection {
         }
     }
 
-    fn admit_live_segment(&self, length: usize, unanswered_bytes: usize, is_expedited: bool) -> Result<(), Refusal> {
-        let ingest = &self.context.ingest;
-        if ingest.admission.admit_live(length, is_expedited, unanswered_bytes, ingest.sessions.get_count(Lane::Live)) {
-            return Ok(());
-        }
+    fn create_overload_refusal(&self, live: &LiveConnection, is_expedited: bool) -> Refusal {
         let cause = "the node is overloaded".to_owned();
-        Err(match ingest.admission.get_throttle().filter(|_| !is_expedited) {
+        match live.get_throttle().filter(|_| !is_expedited) {
             Some(throttle) => Refusal::Unavailable { cause, retry_after_ms: throttle.interval_ms.into() },
             None => self.context.create_unavailable_refusal(cause),
-        })
+        }
     }
 
     async fn submit_upload(&self, mut upload: Upload, is_expedited: bool) {
-        let ingest = &self.context.ingest;
-        let length = upload.bytes.len();
-        let unanswered_bytes = self.unanswered_bytes.fetch_add(get_cost(length), Ordering::Relaxed);
-        let class = match self.session.lane {
-            Lane::Live => match self.admit_live_segment(length, unanswered_bytes, is_expedited) {
-                Ok(()) => UploadClass::Live,
-                Err(refusal) => return upload.refuse(&self.context, refusal),
-            },
-            Lane::Backlog if is_expedited => UploadClass::Prioritized,
-            Lane::Backlog => UploadClass::Backlog,
+        let Context { ingest, scheduler, .. } = &*self.context;
+        let cost = get_cost(upload.bytes.len());
+        let unanswered_bytes = self.unanswered_bytes.fetch_add(cost, Ordering::Relaxed);
+        let (class, pool) = match &self.live {
+            Some(live) if scheduler.live.admit(live, cost, is_expedited, unanswered_bytes) => (UploadClass::Live, None),
+            Some(live) => return upload.refuse(&self.context, self.create_overload_refusal(live, is_expedited)),
+            None if is_expedited => {
+                (UploadClass::Prioritized, upload.permits.is_empty().then_some(&scheduler.prioritized))
+            }
+            None => (UploadClass::Backlog, Some(&scheduler.backlog)),
         };
         self.is_throttled.store(true, Ordering::Relaxed);
-        match class {
-            UploadClass::Backlog => upload.permits.push(ingest.admission.backlog.reserve(length).await),
-            UploadClass::Prioritized if upload.permits.is_empty() => {
-                upload.permits.push(ingest.admission.prioritized.reserve(length).await);
-            }
-            _ => {}
+        if let Some(pool) = pool {
+            upload.permits.push(pool.acquire(self.flow, cost).await);
         }
         self.is_throttled.store(false, Ordering::Relaxed);
         ingest.pipelines.submit(class, upload, is_expedited);

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use cbb_control_state::ControlState;
@@ -102,12 +102,10 @@ struct RobotSessions {
 #[derive(Default)]
 pub(crate) struct SessionTable {
     robots: Mutex<BTreeMap<RobotId, RobotSessions>>,
-    counts: [AtomicUsize; 2],
 }
 
 impl SessionTable {
     pub(super) fn insert(&self, session: Arc<Session>) {
-        self.counts[session.lane as usize].fetch_add(1, Ordering::Relaxed);
         let mut robots = self.robots.lock();
         let robot = robots.entry(session.robot).or_default();
         robot.prioritized_windows.retain(|(_, requested_at)| requested_at.elapsed() < WINDOW_LIFETIME);
@@ -120,7 +118,6 @@ impl SessionTable {
     }
 
     pub(super) fn remove(&self, session: &Arc<Session>) {
-        self.counts[session.lane as usize].fetch_sub(1, Ordering::Relaxed);
         if let Some(robot) = self.robots.lock().get_mut(&session.robot) {
             robot.sessions.retain(|other| !Arc::ptr_eq(other, session));
         }
@@ -129,10 +126,6 @@ impl SessionTable {
     pub(super) fn has_backlog_session(&self, robot: RobotId) -> bool {
         let robots = self.robots.lock();
         robots.get(&robot).is_some_and(|robot| robot.sessions.iter().any(|session| session.lane == Lane::Backlog))
-    }
-
-    pub(super) fn get_count(&self, lane: Lane) -> usize {
-        self.counts[lane as usize].load(Ordering::Relaxed)
     }
 
     pub fn list_connected_robots(&self) -> Vec<ConnectedRobot> {

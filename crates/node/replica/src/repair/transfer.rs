@@ -91,6 +91,7 @@ impl Context {
     async fn fetch_spans(self: &Arc<Self>, peer: NodeId, mut spans: VecDeque<Span>) -> Result<bool, TransferError> {
         let mut has_new_record = false;
         while !spans.is_empty() {
+            let _permit = self.scheduler.repairs.acquire(peer.0.into(), 1).await;
             let (remaining, attachment) =
                 self.mesh.call_with_attachment(peer, &FetchRecords { spans }, Vec::new(), FETCH_TIMEOUT).await?;
             spans = remaining.map_err(TransferError::Peer)?;

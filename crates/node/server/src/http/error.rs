@@ -8,6 +8,9 @@ use cbb_api::{ErrorBody, ErrorCode};
 use cbb_consensus::ControlError;
 use cbb_control_state::CommandError;
 
+/// The retry time of a request that is refused for overload.
+const OVERLOAD_RETRY_AFTER_S: u32 = 2;
+
 /// A refusal, sent as an [`ErrorBody`].
 #[derive(Debug, thiserror::Error)]
 #[error("{}", .0.message)]
@@ -16,7 +19,7 @@ pub struct HttpError(pub ErrorBody);
 impl HttpError {
     /// Creates an error of class `code`.
     pub fn new(code: ErrorCode, message: impl Display) -> Self {
-        Self(ErrorBody { code, message: message.to_string(), login: None })
+        Self(ErrorBody { code, message: message.to_string(), login: None, retry_after_s: None })
     }
 
     /// Creates a 400 error.
@@ -37,6 +40,11 @@ impl HttpError {
     /// Creates a 503 error, which makes the client try another node.
     pub fn unavailable(message: impl Display) -> Self {
         Self::new(ErrorCode::Unavailable, message)
+    }
+
+    /// Creates a 503 error with a retry time, before which the client does not ask again.
+    pub fn overloaded(message: impl Display) -> Self {
+        Self(ErrorBody { retry_after_s: Some(OVERLOAD_RETRY_AFTER_S), ..Self::unavailable(message).0 })
     }
 }
 
@@ -67,8 +75,10 @@ impl IntoResponse for HttpError {
         }
         let status = StatusCode::from_u16(self.0.code.to_http_status()).unwrap_or(StatusCode::INTERNAL_SERVER_ERROR);
         let header = match self.0.code {
-            ErrorCode::Unauthenticated => Some([(header::WWW_AUTHENTICATE, "Bearer")]),
-            ErrorCode::RateLimited | ErrorCode::Unavailable => Some([(header::RETRY_AFTER, "1")]),
+            ErrorCode::Unauthenticated => Some([(header::WWW_AUTHENTICATE, "Bearer".to_owned())]),
+            ErrorCode::RateLimited | ErrorCode::Unavailable => {
+                Some([(header::RETRY_AFTER, self.0.retry_after_s.unwrap_or(1).to_string())])
+            }
             _ => None,
         };
         (status, header, axum::Json(self.0)).into_response()

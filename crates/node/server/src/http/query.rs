@@ -40,6 +40,7 @@ impl From<QueryError> for HttpError {
             QueryError::OutsideScope | QueryError::InvalidTicket(_) => ErrorCode::Forbidden,
             QueryError::TooLarge { .. } | QueryError::Unsliceable(_) => ErrorCode::TooLarge,
             QueryError::Unavailable(_) | QueryError::Interrupted(_) => ErrorCode::Unavailable,
+            QueryError::Overloaded(_) => return Self::overloaded(error),
             QueryError::Evidence(_) => ErrorCode::Internal,
         };
         Self::new(code, error)

@@ -20,7 +20,7 @@ impl Principal {
 
     /// Returns the node's query engine, restricted to the caller's sites.
     pub(super) fn open_queries(&self, state: &AppState) -> ScopedEngine {
-        state.node.queries.with_scope(self.get_scope())
+        state.node.queries.with_scope(self.get_scope()).with_user(&self.name)
     }
 }
 

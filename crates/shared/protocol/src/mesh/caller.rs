@@ -13,7 +13,9 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
-use super::{Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared};
+use super::{
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MeshLane, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared,
+};
 use crate::{FrameReader, FrameWriter};
 
 /// Unsent bytes above which new calls fail.
@@ -54,11 +56,16 @@ pub(super) struct Link {
 }
 
 /// Forgets a call when its caller stops waiting.
-struct PendingCall(Arc<Link>, u64);
+struct PendingCall(Arc<Link>, u64, MeshLane);
 
 impl Drop for PendingCall {
     fn drop(&mut self) {
-        self.0.state.lock().pending.remove(&self.1);
+        let Self(link, id, lane) = self;
+        let mut state = link.state.lock();
+        if state.pending.remove(id).is_some() && lane.is_cancellable() {
+            state.queue.push(Call { id: *id, method: CANCEL_METHOD, body: Bytes::new(), attachment: Vec::new() });
+            link.has_calls.notify_one();
+        }
     }
 }
 
@@ -91,7 +98,7 @@ pub(super) fn start_call(
     drop(state);
     link.has_calls.notify_one();
 
-    let pending_call = PendingCall(link, id);
+    let pending_call = PendingCall(link, id, channel.lane);
     let receiving = tokio::time::timeout(timeout, receiver);
     Box::pin(async move {
         if let Ok(Ok(reply)) = receiving.await {

@@ -1,5 +1,6 @@
 //! Accepts connections, and serves the calls of peers.
 
+use std::collections::BTreeMap;
 use std::convert::Infallible;
 use std::io;
 use std::sync::Arc;
@@ -7,16 +8,23 @@ use std::time::Duration;
 
 use cbb_format::{NodeId, PublicKey};
 use cbb_platform::{BoxedStream, Listener};
+use futures::future::{AbortHandle, abortable};
+use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::{MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared};
+use super::handshakes::PendingHandshakes;
+use super::{
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MeshLane, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared,
+};
 use crate::tls::Acceptor;
 use crate::{FrameReader, FrameWriter, robot};
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
-/// Connections beyond this many unfinished handshakes wait in the kernel's listen queue.
-const MAX_CONCURRENT_HANDSHAKES: usize = 4096;
+/// A connection beyond this many unfinished handshakes closes one of them.
+const MAX_CONCURRENT_HANDSHAKES: usize = 8192;
 const ACCEPT_RETRY_DELAY: Duration = Duration::from_millis(100);
+/// Unfinished handshakes that are closed when accepting fails, as it does without a free file descriptor.
+const ACCEPT_FAILURE_EVICTION_COUNT: usize = 512;
 /// Request bytes whose responses one connection has not yet sent. Reading stops at this limit.
 const MAX_UNANSWERED_BYTES: usize = 64 << 20;
 /// The least that one request counts towards that limit.
@@ -26,20 +34,31 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
     let acceptor = shared.keys.create_acceptor(&[PROTOCOL, robot::PROTOCOL]);
-    let handshakes = Arc::new(Semaphore::new(MAX_CONCURRENT_HANDSHAKES));
-    while let Ok(permit) = handshakes.clone().acquire_owned().await {
+    let handshakes = Arc::new(Mutex::new(PendingHandshakes::default()));
+    loop {
         match listener.accept().await {
             Ok((stream, remote_address)) => {
-                let (task_shared, acceptor) = (shared.clone(), acceptor.clone());
+                let (task_shared, acceptor, handshakes) = (shared.clone(), acceptor.clone(), handshakes.clone());
+                let host = remote_address.rsplit_once(':').map_or("", |(host, _)| host).to_owned();
+                let (id, eviction) = handshakes.lock().insert(&host, MAX_CONCURRENT_HANDSHAKES);
                 shared.tasks.spawn(async move {
-                    if let Err(error) = route_connection(task_shared, &acceptor, stream, &remote_address).await {
+                    let result = tokio::select! {
+                        biased;
+                        result = route_connection(task_shared, &acceptor, stream, &remote_address) => result,
+                        _ = eviction => Err(io::Error::other("too many handshakes are unfinished")),
+                    };
+                    handshakes.lock().remove(&host, id);
+                    if let Err(error) = result {
                         tracing::debug!(%error, remote_address, "connection refused");
                     }
-                    drop(permit);
                 });
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a connection");
+                // A connection that was reset in the listen queue is no shortage.
+                if error.kind() != io::ErrorKind::ConnectionAborted {
+                    (0..ACCEPT_FAILURE_EVICTION_COUNT).for_each(|_| handshakes.lock().evict_oldest());
+                }
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }
         }
@@ -66,8 +85,8 @@ async fn route_connection(
     let caller = peer.ok_or_else(|| io::Error::other(format!("public_key={public_key} belongs to no node")))?;
     let (input, output) = tokio::io::split(stream);
     let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
-    let channel = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
-    let serving = serve_calls(shared.clone(), caller, public_key, reader, FrameWriter::new(output));
+    let channel: Channel = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
+    let serving = serve_calls(shared.clone(), caller, public_key, channel.lane, reader, FrameWriter::new(output));
     shared.spawn_connection(channel, async move {
         let Err(error) = serving.await;
         tracing::debug!(%error, %caller, "connection from a peer ended");
@@ -79,11 +98,13 @@ async fn serve_calls(
     shared: Arc<Shared>,
     caller: NodeId,
     public_key: PublicKey,
+    lane: MeshLane,
     mut reader: robot::Reader,
     mut writer: robot::Writer,
 ) -> io::Result<Infallible> {
     // The permit that travels with each response bounds this channel.
     let (response_sender, mut responses) = mpsc::unbounded_channel();
+    let cancellable_calls = Mutex::new(BTreeMap::<u64, AbortHandle>::new());
     let receiving = async {
         let budget = Arc::new(Semaphore::new(MAX_UNANSWERED_BYTES));
         loop {
@@ -96,7 +117,16 @@ async fn serve_calls(
             }
             let RequestHeader { call_id, method, body } =
                 postcard::from_bytes(&frame.message).map_err(io::Error::other)?;
-            let handling = shared.dispatch(caller, method, body, frame.attachment);
+            if method == CANCEL_METHOD {
+                cancellable_calls.lock().get(&call_id).inspect(|call| call.abort());
+                continue;
+            }
+            let mut handling = shared.dispatch(caller, method, body, frame.attachment);
+            if lane.is_cancellable() {
+                let (result, call) = abortable(handling);
+                cancellable_calls.lock().insert(call_id, call);
+                handling = Box::pin(async { result.await.unwrap_or_else(|_| Err("the call was cancelled".into())) });
+            }
             let response_sender = response_sender.clone();
             shared.tasks.spawn(async move { drop(response_sender.send((call_id, handling.await, permit))) });
         }
@@ -106,6 +136,7 @@ async fn serve_calls(
         loop {
             responses.recv_many(&mut batch, usize::MAX).await;
             for (call_id, result, _) in &batch {
+                cancellable_calls.lock().remove(call_id);
                 let body = result.as_ref().map(|(body, _)| body.clone()).map_err(String::clone);
                 let attachment = result.iter().flat_map(|(_, parts)| parts.iter().cloned());
                 writer.queue_frame(&ResponseHeader { call_id: *call_id, body }, attachment);

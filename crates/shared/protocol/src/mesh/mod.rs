@@ -3,6 +3,7 @@
 //! Connections are opened on demand, one per peer and lane, so a node talks only to the peers that it needs.
 
 mod caller;
+mod handshakes;
 mod listener;
 
 use std::collections::BTreeMap;
@@ -29,6 +30,9 @@ const PROTOCOL: &[u8] = b"cbb-node/2";
 /// The limit on one request or response, attachment included.
 const MAX_FRAME_BYTES: usize = 512 << 20;
 
+/// In place of a method: the caller no longer waits for the call with this id.
+const CANCEL_METHOD: &str = "";
+
 /// Another node.
 pub type Peer = crate::robot::NodeContact;
 
@@ -43,6 +47,13 @@ pub enum MeshLane {
     /// The records and bundle sections of queries, behind which their small calls must not wait.
     QueryData,
     Background,
+}
+
+impl MeshLane {
+    /// Whether a handler is dropped when its caller stops waiting. On other lanes it runs to completion.
+    fn is_cancellable(self) -> bool {
+        matches!(self, Self::Query | Self::QueryData)
+    }
 }
 
 /// Names one of the connections to a peer, and is its first frame.
@@ -262,7 +273,7 @@ impl Mesh {
     ) -> impl Future<Output = Result<(R::Response, Bytes), RpcError>> + Send + use<R> {
         let body = encode_body(request);
         let reply = if node == self.0.node_id {
-            self.call_locally(R::METHOD, &body, attachment, timeout)
+            self.call_locally(R::LANE, R::METHOD, &body, attachment, timeout)
         } else {
             caller::start_call(&self.0, node, Channel::new(R::LANE), R::METHOD, body, attachment, timeout)
         };
@@ -278,16 +289,22 @@ impl Mesh {
 
     fn call_locally(
         &self,
+        lane: MeshLane,
         method: &str,
         body: &[u8],
         attachment: Vec<Bytes>,
         timeout: Duration,
     ) -> BoxFuture<'static, caller::Reply> {
         let node = self.0.node_id;
-        let (sender, receiver) = tokio::sync::oneshot::channel();
+        let (mut sender, receiver) = tokio::sync::oneshot::channel();
         let handling = self.0.dispatch(node, method, body, concatenate(attachment));
-        // As for a remote call, the handler runs to completion even if the caller stops waiting.
-        self.0.tasks.spawn(handling.map(|result| drop(sender.send(result))));
+        self.0.tasks.spawn(async move {
+            tokio::select! {
+                biased;
+                () = sender.closed(), if lane.is_cancellable() => {}
+                result = handling => drop(sender.send(result)),
+            }
+        });
         let receiving = tokio::time::timeout(timeout, receiver);
         Box::pin(async move {
             let result = receiving.await.map_err(|_| RpcError::Timeout { node, timeout })?;

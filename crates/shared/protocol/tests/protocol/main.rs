@@ -72,6 +72,28 @@ async fn identifies_robot_by_its_tls_key() {
 }
 
 #[tokio::test]
+async fn drops_the_handler_of_a_query_whose_caller_has_left() {
+    let ((first, first_peer), (second, second_peer)) = (start_node(1).await, start_node(2).await);
+    first.set_peers([second_peer]);
+    second.set_peers([first_peer]);
+    for target in [&first, &second] {
+        let (sender, mut started_handlers) = tokio::sync::mpsc::unbounded_channel();
+        target.register(move |_, Echo(_)| {
+            let (guard, handler_end) = tokio::sync::oneshot::channel::<()>();
+            sender.send(handler_end).unwrap();
+            async move {
+                let _guard = guard;
+                std::future::pending().await
+            }
+        });
+        let call = first.call(target.get_node_id(), &Echo(0), TIMEOUT);
+        let handler_end = started_handlers.recv().await.unwrap();
+        drop(call);
+        assert!(tokio::time::timeout(TIMEOUT, handler_end).await.unwrap().is_err());
+    }
+}
+
+#[tokio::test]
 async fn refuses_oversized_frame_before_reading_it() {
     let error = FrameReader::new(&[0xff; 8][..], 1024).read_frame().await.unwrap_err();
     assert!(error.to_string().contains("above the limit of 1024"), "{error}");

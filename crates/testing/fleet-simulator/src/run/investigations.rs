@@ -115,6 +115,7 @@ async fn run_query(world: Arc<World>, query_index: usize, run_time_ns: i64) -> M
     {
         Err(_) => measurements.cancelled_query_count += 1,
         Ok(Err(_)) if world.plan.scenario.run.allow_unavailable => measurements.cancelled_query_count += 1,
+        Ok(Err(error)) if error.get_retry_delay().is_some() => measurements.refused_query_count += 1,
         Ok(Err(error)) => {
             measurements.audit.add_violation(Check::FailedQuery, format_args!("{question:?} of {selection:?}: {error}"))
         }

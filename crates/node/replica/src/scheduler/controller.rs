@@ -1,4 +1,5 @@
-//! Throttles all live connections while live segments queue in this node.
+//! Measures the delay of live segments. While they are late it shrinks the other classes, and while they
+//! queue in this node it throttles all live connections.
 //!
 //! Most of the cost of a small segment is per segment, so a longer interval between batches first
 //! raises the node's capacity. Beyond that it caps the fastest robots, which buffer the rest.
@@ -13,22 +14,27 @@ use cbb_platform::EventLoopKind;
 use cbb_protocol::robot::Throttle;
 use tokio::time::Instant;
 
-use super::admission::LiveProgress;
+use super::live::LiveProgress;
 use crate::context::Context;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// Throttling starts after this many consecutive ticks with this much delay, so a stall of the disk does not start it.
-const START_TICK_COUNT: u32 = 5;
+/// Throttling starts after this many consecutive ticks with this much delay or many refusals, which
+/// together last this long. Ticks without an answer do not count, so a stall of the disk does not start it.
+const START_TICK_COUNT: u32 = 2;
 const START_DELAY: Duration = Duration::from_millis(200);
-const MAX_UNANSWERED_TICK_COUNT: u32 = 3;
-/// Beyond this, robots take the delay of their probes for a queue on their link.
-const MAX_EVENT_LOOP_LAG: Duration = Duration::from_millis(50);
+const START_DURATION: Duration = Duration::from_millis(300);
+/// The other classes yield while the slowest live segment of a tick is later than this.
+const CONGESTION_DELAY: Duration = Duration::from_millis(50);
+/// Before it throttles, a node admits what it saves in this time. A longer queue outlasts the timeouts
+/// of robots and replicas, which wastes all the work on it.
+const UNTHROTTLED_BUDGET_DELAY: Duration = Duration::from_millis(300);
 /// The queueing delay that the throttle then maintains.
 const TARGET_DELAY: Duration = Duration::from_millis(60);
 /// While throttling, the live budget holds this much queueing delay.
 const BUDGET_DELAY: Duration = Duration::from_millis(100);
 const MIN_INTERVAL_SECONDS: f64 = 0.1;
-const INITIAL_INTERVAL_SECONDS: f64 = 0.25;
+/// The first interval is this many times the delay that starts the throttle.
+const INITIAL_GAIN: f64 = 3.0;
 const MAX_INTERVAL_SECONDS: f64 = 8.0;
 /// A tick adds this share of the delay beyond the target to the interval, up to the limit.
 const INCREASE_GAIN: f64 = 0.15;
@@ -52,16 +58,18 @@ struct Sample {
     live: LiveProgress,
     /// Whether enough live segments are in progress for their number to cause that latency.
     has_queue: bool,
+    /// Whether a segment was in progress during the whole tick, and none was answered.
+    is_stalled: bool,
     /// How late the tick was, and so how long frames wait in their sockets.
     event_loop_lag: Duration,
     backlog_bytes: u64,
 }
 
-/// What admission applies while the node is overloaded.
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
-pub(super) struct OverloadLimits {
-    pub throttle: Throttle,
-    pub live_budget_bytes: usize,
+/// What the admission of live segments applies.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
+pub(super) struct LiveLimits {
+    pub throttle: Option<Throttle>,
+    pub budget_bytes: usize,
 }
 
 #[derive(Default)]
@@ -70,10 +78,11 @@ struct Controller {
     /// The lowest latencies of the previous and the current period, which a slow disk or network explains.
     base_latencies: [Option<Duration>; 2],
     live_bytes_per_second: f64,
+    peak_bytes_per_second: f64,
     refused_bytes_per_second: f64,
     backlog_bytes_per_second: f64,
-    unanswered_tick_count: u32,
     late_tick_count: u32,
+    late_duration: Duration,
     timely_tick_count: u32,
     interval_seconds: Option<f64>,
 }
@@ -94,27 +103,31 @@ impl Controller {
         update_rate(&mut self.live_bytes_per_second, sample.live.released_bytes);
         update_rate(&mut self.refused_bytes_per_second, sample.live.refused_bytes);
         update_rate(&mut self.backlog_bytes_per_second, sample.backlog_bytes);
-        // If backlog is most of the load, as in a storm, live traffic must not pay for the delay.
-        if self.backlog_bytes_per_second > self.live_bytes_per_second {
-            return self.adjust_interval(Duration::ZERO);
+        // The budget follows a rise at once.
+        self.peak_bytes_per_second = self.live_bytes_per_second.max(sample.live.released_bytes as f64 / seconds);
+        if self.is_storm() {
+            return self.adjust_interval(Duration::ZERO, 0.0, TICK_INTERVAL);
         }
-        let Some(latency) = sample.live.min_latency else {
-            // Batches complete in bursts, so the next latency stands for these ticks too.
-            self.unanswered_tick_count = (self.unanswered_tick_count + 1).min(MAX_UNANSWERED_TICK_COUNT);
-            if !sample.has_queue {
-                self.unanswered_tick_count = 0;
-                self.adjust_interval(sample.event_loop_lag);
-            }
-            return;
-        };
-        let queueing_delay = if sample.has_queue { latency - self.get_base_latency() } else { Duration::ZERO };
-        for _ in 0..=std::mem::take(&mut self.unanswered_tick_count) {
-            self.adjust_interval(sample.event_loop_lag + queueing_delay);
+        let LiveProgress { min_latency, released_bytes, refused_bytes, .. } = sample.live;
+        if min_latency.is_some() || !sample.has_queue {
+            let latency = min_latency.filter(|_| sample.has_queue).unwrap_or_default();
+            let delay = sample.event_loop_lag + latency.saturating_sub(self.get_base_latency());
+            let refusal_ratio = refused_bytes as f64 / released_bytes.max(1) as f64;
+            self.adjust_interval(delay, refusal_ratio, TICK_INTERVAL + sample.event_loop_lag);
         }
     }
 
-    fn adjust_interval(&mut self, delay: Duration) {
-        self.late_tick_count = if delay > START_DELAY { self.late_tick_count.saturating_add(1) } else { 0 };
+    /// Whether backlog is most of the load. Live traffic and queries must then not pay for the delay.
+    fn is_storm(&self) -> bool {
+        self.backlog_bytes_per_second > self.live_bytes_per_second
+    }
+
+    fn adjust_interval(&mut self, delay: Duration, refusal_ratio: f64, tick_duration: Duration) {
+        (self.late_tick_count, self.late_duration) =
+            match delay > START_DELAY || refusal_ratio > TOLERATED_REFUSAL_RATIO {
+                true => (self.late_tick_count.saturating_add(1), self.late_duration + tick_duration),
+                false => (0, Duration::ZERO),
+            };
         self.timely_tick_count = if delay > TARGET_DELAY { 0 } else { self.timely_tick_count.saturating_add(1) };
         let seconds = self.interval_seconds.unwrap_or_default();
         let change = if self.refused_bytes_per_second > self.live_bytes_per_second * TOLERATED_REFUSAL_RATIO {
@@ -125,51 +138,61 @@ impl Controller {
             -f64::from(self.timely_tick_count) * DECREASE_SECONDS
         };
         self.interval_seconds = match self.interval_seconds {
-            None => (self.late_tick_count >= START_TICK_COUNT).then_some(INITIAL_INTERVAL_SECONDS),
+            None => (self.late_tick_count >= START_TICK_COUNT && self.late_duration >= START_DURATION).then(|| {
+                (delay.as_secs_f64() * INITIAL_GAIN).clamp(2.0 * MIN_INTERVAL_SECONDS, EFFICIENT_INTERVAL_SECONDS)
+            }),
             Some(seconds) if seconds + change < MIN_INTERVAL_SECONDS => None,
             Some(seconds) => Some((seconds + change).min(MAX_INTERVAL_SECONDS)),
         };
     }
 
-    fn is_congested(&self) -> bool {
-        self.interval_seconds.is_some() && self.timely_tick_count == 0
+    /// Whether the other classes must yield.
+    fn is_congested(&self, sample: Sample) -> bool {
+        let delay = sample.live.max_latency.saturating_sub(self.get_base_latency());
+        sample.event_loop_lag > CONGESTION_DELAY
+            || (!self.is_storm() && (sample.is_stalled || delay > CONGESTION_DELAY))
     }
 
-    fn compute_limits(&self) -> Option<OverloadLimits> {
-        let seconds = self.interval_seconds?;
-        let batch_bytes = NonZeroU32::new((BATCH_BYTE_SECONDS / seconds) as u32)?;
-        let budget_seconds = (self.get_base_latency() + BUDGET_DELAY).as_secs_f64();
-        Some(OverloadLimits {
-            throttle: Throttle { interval_ms: (seconds * 1e3) as u16, batch_bytes },
-            live_budget_bytes: (self.live_bytes_per_second * budget_seconds) as usize,
-        })
+    fn compute_limits(&self) -> LiveLimits {
+        let create_throttle = |seconds: f64| {
+            let batch_bytes = NonZeroU32::new((BATCH_BYTE_SECONDS / seconds) as u32)?;
+            Some(Throttle { interval_ms: (seconds * 1e3) as u16, batch_bytes })
+        };
+        let throttle = self.interval_seconds.and_then(create_throttle);
+        let duration =
+            self.get_base_latency() + if throttle.is_some() { BUDGET_DELAY } else { UNTHROTTLED_BUDGET_DELAY };
+        LiveLimits { throttle, budget_bytes: (self.peak_bytes_per_second * duration.as_secs_f64()) as usize }
     }
 }
 
-pub(super) fn start(context: &Arc<Context>) {
+pub(crate) fn start(context: &Arc<Context>) {
     let event_loop = context.platform.executor.select_event_loop(EventLoopKind::Live);
     context.tasks.spawn_on(&event_loop, run_controller(context.clone()));
 }
 
 async fn run_controller(context: Arc<Context>) {
-    let (admission, mut controller, mut total_backlog_bytes) = (&context.ingest.admission, Controller::default(), 0);
+    let (scheduler, mut controller, mut total_backlog_bytes) = (&context.scheduler, Controller::default(), 0);
     loop {
         let deadline = Instant::now() + TICK_INTERVAL;
+        let was_busy = scheduler.live.get_admitted_bytes() > 0;
         tokio::time::sleep_until(deadline).await;
         let backlog_bytes = context.stats.backlog.bytes.load(Ordering::Relaxed) - total_backlog_bytes;
         total_backlog_bytes += backlog_bytes;
-        let (live, has_queue) = (admission.take_live_progress(), admission.has_live_queue());
+        let (live, has_queue) = (scheduler.live.take_progress(), scheduler.live.has_queue());
+        let was_throttling = controller.interval_seconds.is_some();
         let event_loop_lag = deadline.elapsed();
-        controller.add_sample(Sample { live, has_queue, event_loop_lag, backlog_bytes });
+        let is_stalled = was_busy && live.min_latency.is_none();
+        let sample = Sample { live, has_queue, is_stalled, event_loop_lag, backlog_bytes };
+        controller.add_sample(sample);
         let limits = controller.compute_limits();
         tracing::debug!(?live, has_queue, ?event_loop_lag, backlog_bytes, ?limits, "live load");
-        admission
-            .backlog_scheduler
-            .lock()
-            .reschedule_sessions(controller.is_congested() || event_loop_lag > MAX_EVENT_LOOP_LAG);
-        match (admission.replace_overload_limits(limits), limits) {
-            (None, Some(_)) => tracing::warn!("the node is overloaded, and throttles live segments"),
-            (Some(_), None) => tracing::info!("the node no longer throttles live segments"),
+        let is_congested = controller.is_congested(sample);
+        context.platform.executor.adapt_limits(is_congested);
+        scheduler.elastic_pools.lock().iter().for_each(|(pool, min_limit)| pool.adapt_limit(is_congested, *min_limit));
+        scheduler.live.apply_limits(limits);
+        match (was_throttling, limits.throttle) {
+            (false, Some(_)) => tracing::warn!("the node is overloaded, and throttles live segments"),
+            (true, None) => tracing::info!("the node no longer throttles live segments"),
             _ => {}
         }
     }
@@ -184,11 +207,11 @@ mod tests {
         let live = LiveProgress {
             min_latency: Some(Duration::from_millis(latency_ms)),
             released_bytes: 1_000_000,
-            refused_bytes: 0,
+            ..LiveProgress::default()
         };
         let sample = Sample { live, has_queue: true, backlog_bytes, ..Sample::default() };
         (0..tick_count).for_each(|_| controller.add_sample(sample));
-        controller.compute_limits().map(|limits| limits.throttle.interval_ms)
+        controller.compute_limits().throttle.map(|throttle| throttle.interval_ms)
     }
 
     fn create_idle_controller() -> Controller {
@@ -200,18 +223,39 @@ mod tests {
     #[test]
     fn throttles_only_while_a_queue_persists() {
         let controller = &mut create_idle_controller();
-        assert_eq!(run_ticks(controller, START_TICK_COUNT - 1, 3000, 0), None);
+        assert_eq!(run_ticks(controller, 2, 3000, 0), None);
         assert_eq!(run_ticks(controller, 1, 20, 0), None);
-        assert_eq!(run_ticks(controller, START_TICK_COUNT, 500, 0), Some(250));
+        assert_eq!(run_ticks(controller, 3, 270, 0), Some(750));
         assert!(matches!(run_ticks(controller, 40, 500, 0), Some(1500..1600)));
         assert_eq!(run_ticks(controller, 130, 20, 0), None);
+    }
+
+    #[test]
+    fn bounds_the_queue_by_throughput_before_it_throttles() {
+        let LiveLimits { throttle, budget_bytes } = create_idle_controller().compute_limits();
+        assert_eq!((throttle, (budget_bytes + 500) / 1000), (None, 3200));
+    }
+
+    #[test]
+    fn shrinks_other_classes_but_throttles_no_robot_during_a_stall() {
+        let mut controller = create_idle_controller();
+        let live = LiveProgress { refused_bytes: 1_000_000, ..LiveProgress::default() };
+        let stall = Sample { live, has_queue: true, is_stalled: true, ..Sample::default() };
+        (0..50).for_each(|_| controller.add_sample(stall));
+        assert_eq!([stall, Sample::default()].map(|sample| controller.is_congested(sample)), [true, false]);
+        assert_eq!(run_ticks(&mut controller, 1, 5000, 0), None);
     }
 
     #[test]
     fn caps_rates_only_while_many_segments_are_refused() {
         let compute_interval = |refused_bytes| {
             let mut controller = create_idle_controller();
-            let live = LiveProgress { min_latency: Some(START_DELAY * 2), released_bytes: 1_000_000, refused_bytes };
+            let live = LiveProgress {
+                min_latency: Some(START_DELAY * 2),
+                released_bytes: 1_000_000,
+                refused_bytes,
+                ..LiveProgress::default()
+            };
             (0..100).for_each(|_| controller.add_sample(Sample { live, has_queue: true, ..Sample::default() }));
             controller.interval_seconds.unwrap()
         };
