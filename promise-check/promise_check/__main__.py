@@ -23,13 +23,14 @@ def parse_arguments() -> argparse.Namespace:
     run = commands.add_parser("run", help="record a history under faults, and check it")
     run.add_argument("--binary", type=Path, required=True, help="the cbb executable")
     run.add_argument("--seed", type=int, default=1)
-    run.add_argument("--nodes", type=int, choices=[3, 5], default=3)
+    run.add_argument("--nodes", type=int, choices=[3, 4, 5], default=3)
     run.add_argument("--robots", type=int, default=12, help="robots that run at once")
     run.add_argument("--rate", type=float, default=25, help="events per second of each robot")
     run.add_argument("--duration", type=float, default=60, help="seconds in which faults start")
     run.add_argument("--faults", nargs="+", choices=FAULTS, help="default: all")
     run.add_argument("--key-rotation", action="store_true", help="robots rotate their keys")
     run.add_argument("--archive", action="store_true", help="archive to a directory every 3 s")
+    run.add_argument("--retention", action="store_true", help="end with holds and retention")
     run.add_argument(
         "--small-limits",
         action="store_true",
@@ -77,6 +78,7 @@ def main() -> int:
             faults=arguments.faults or list_fault_kinds(has_archive=arguments.archive),
             has_archive=arguments.archive,
             has_key_rotation=arguments.key_rotation,
+            has_retention=arguments.retention,
             has_small_limits=arguments.small_limits,
         )
     )

@@ -9,20 +9,21 @@ from pathlib import Path
 
 from promise_check.faults.robots import HONEST_SCENARIOS, KEY_ROTATION_SCENARIOS
 from promise_check.faults.schedule import inject_faults
-from promise_check.faults.total_loss import destroy_every_copy, read_from_archive
+from promise_check.faults.total_loss import destroy_every_copy, read_from_archive, restore_cluster
 from promise_check.history.file import HistoryWriter
-from promise_check.history.records import Record, Selection
+from promise_check.history.records import AccessAttempt, Record, Selection
 from promise_check.system import network
 from promise_check.system.archive import Archive
 from promise_check.system.cluster import SMALL_LIMITS, Cluster
 from promise_check.system.context import Context, ProcedureError
 from promise_check.system.shim import build_shim
 from promise_check.system.witness import Witness
-from promise_check.workload.access import read_audit_log
+from promise_check.workload.access import create_revoked_user, read_audit_log
 from promise_check.workload.clients import Client, create_robot_clients, create_user_clients
 from promise_check.workload.exporter import Exporter
 from promise_check.workload.fleet import SITES, Fleet, format_site_map
 from promise_check.workload.investigator import read_findings, run_query
+from promise_check.workload.retention import RetentionScenario
 from promise_check.workload.robot import Robot
 from promise_check.workload.user import User
 
@@ -43,6 +44,7 @@ class RunSettings:
     faults: Sequence[str]
     has_archive: bool
     has_key_rotation: bool
+    has_retention: bool
     has_small_limits: bool
 
 
@@ -83,6 +85,10 @@ def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> 
         cluster.run_as_administrator(
             "placement", "--replacement-grace=5s", "--min-shard-load=20", "--max-shard-load=60"
         )
+    # It precedes every site, robot and user, which a restore must so take from the archive.
+    backup = context.directory / "fleet.cbb-backup"
+    if settings.has_archive:
+        cluster.run_as_administrator("backup", f"--output={backup}")
     map_file = context.directory / "map.geojson"
     map_file.write_text(format_site_map())
     for site in SITES:
@@ -111,13 +117,26 @@ def _run_workload(context: Context, cluster: Cluster, settings: RunSettings) -> 
     for selection in selections:
         records.append(run_query(final_user, selection, is_final=True))
         records += exporter.export_selection(selection, witness.trust_root)
+    retention = RetentionScenario(context, cluster, fleet, final_user, exporter)
+    if settings.has_retention:
+        records += retention.create_holds(witness.trust_root)
     records += [*read_findings(final_user, is_final=True), read_audit_log(final_user)]
     for record in records:
         context.history.append(record)
     witness.stop_and_report()
     if settings.has_archive:
+        revoked_user = create_revoked_user(context, cluster, "revoked-before-restore")
         for read in read_from_archive(cluster, final_user, selections):
             context.history.append(read)
+        for read in restore_cluster(context, cluster, backup, final_user, selections):
+            context.history.append(read)
+        call, _ = revoked_user.run_command("site", "list")
+        context.history.append(
+            AccessAttempt(call, revoked_user.name, "revoked", None, "sites", None)
+        )
+    if settings.has_retention:
+        retention.expire_events(selections)
+    if settings.has_archive:
         return
     # The other checkers must not expect this robot's events, so they stay out of the history.
     robot_context = replace(context, history=HistoryWriter(BytesIO()))

@@ -26,6 +26,8 @@ def test_accepts_same_answer():
 def test_detects_changed_answer(answer):
     failed = list_failed_checkers(ArchiveRead(create_call(99), FINAL_QUERY.selection, answer))
     assert failed == {"check_archive_gives_same_answers"}
+    failed = list_failed_checkers(ArchiveRead(create_call(99), FINAL_QUERY.selection, answer, True))
+    assert failed == {"check_restore_gives_same_answers"}
 
 
 @pytest.mark.parametrize(("shift", "is_accepted"), [(0, True), (50 * SECOND, False)])

@@ -19,7 +19,9 @@ LATER_QUERY = create_query(40, "north", (35, 36), [])
 
 
 def check_after_move(query, *added):
-    final_query = change_answer(FINAL_SOUTH_QUERY, covered=("relay", "tug"))
+    final_query = change_answer(
+        FINAL_SOUTH_QUERY, covered=("relay", "tug"), selected=("relay", "tug")
+    )
     return list_failed_checkers(
         MOVE, final_query, query, *added, removed=[QUERY, FINAL_SOUTH_QUERY]
     )
@@ -62,7 +64,9 @@ def test_detects_missing_span_beyond_move():
 
 
 def test_detects_event_of_previous_site():
-    query = change_answer(create_query(40, "south", (22, 23), [TUG_EFFECT]), selected=("tug",))
+    query = change_answer(
+        create_query(40, "south", (22, 23), [TUG_EFFECT]), selected=("relay", "tug")
+    )
     assert check_after_move(query) == {"check_answers_follow_site_changes"}
 
 

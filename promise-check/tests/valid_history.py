@@ -42,7 +42,7 @@ def create_call(second, status=0):
 
 
 def create_event(robot, sequence, second, cited=None):
-    event = Event("brake", "dock", (1.0, 1.0), f"digest-{second}", (cited.hash,) if cited else ())
+    event = Event("brake", "dock-1", (1.0, 1.0), f"digest-{second}", (cited.hash,) if cited else ())
     sent = second * SECOND
     event_hash = f"{robot}-{sequence}"
     return Recorded(robot, robot, sent, sent + 1000, event, robot, sequence, event_hash, 0)
@@ -70,7 +70,9 @@ def create_listing(recorded, **changes):
 
 def create_query(second, site, window, events, **changes):
     robots = tuple(robot for robot in SITES if SITES[robot] == site)
-    answer = Answer(tuple(map(create_listing, events)), robots, (), (), robots, True, True, True)
+    answer = Answer(
+        tuple(map(create_listing, events)), robots, (), (), robots, True, True, True, (), ()
+    )
     selection = Selection(site, window[0] * SECOND, window[1] * SECOND)
     return Query(create_call(second), selection, answer, "alice", **changes)
 

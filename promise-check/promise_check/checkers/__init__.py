@@ -13,7 +13,10 @@ from promise_check.checkers import (
     exports,
     findings,
     life_cycle,
+    location,
     order,
+    retention,
+    secrecy,
 )
 from promise_check.checkers.violation import Violation
 from promise_check.model.history import History
@@ -31,6 +34,10 @@ CHECKERS: tuple[Checker, ...] = (
     durability.check_observed_events_remain,
     durability.check_total_loss_is_reported,
     durability.check_archive_gives_same_answers,
+    durability.check_restore_gives_same_answers,
+    retention.check_holds_keep_their_answers,
+    retention.check_retention_names_what_it_deletes,
+    retention.check_expired_payloads_are_deleted,
     findings.check_no_false_findings,
     findings.check_defects_are_reported,
     findings.check_findings_remain,
@@ -41,6 +48,8 @@ CHECKERS: tuple[Checker, ...] = (
     coverage.check_absent_events_are_named,
     coverage.check_sealed_robots_are_covered,
     coverage.check_reasons_are_true,
+    location.check_elsewhere_is_true,
+    location.check_selected_robots_can_be_in_area,
     events.check_event_contents,
     events.check_events_match_selection,
     events.check_time_intervals,
@@ -55,6 +64,8 @@ CHECKERS: tuple[Checker, ...] = (
     access.check_access_rules,
     access.check_scope_hides_other_sites,
     access.check_reads_are_audited,
+    secrecy.check_seeds_salt_only_disclosed_payloads,
+    secrecy.check_bundles_lack_withheld_payloads,
 )
 FINAL_STATE_CHECKERS: tuple[Checker, ...] = (
     durability.check_saved_events_survive,

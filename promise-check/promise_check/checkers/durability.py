@@ -54,8 +54,18 @@ def check_total_loss_is_reported(history: History) -> Iterator[Violation]:
 
 
 def check_archive_gives_same_answers(history: History) -> Iterator[Violation]:
+    reads = history.get_records(ArchiveRead)
+    return _find_changed_answers(history, [read for read in reads if not read.is_restored])
+
+
+def check_restore_gives_same_answers(history: History) -> Iterator[Violation]:
+    reads = history.get_records(ArchiveRead)
+    return _find_changed_answers(history, [read for read in reads if read.is_restored])
+
+
+def _find_changed_answers(history: History, reads: list[ArchiveRead]) -> Iterator[Violation]:
     final_answers = {query.selection: answer for query, answer in history.answers if query.is_final}
-    for read in history.get_records(ArchiveRead):
+    for read in reads:
         if read.answer is None:
             yield Violation.from_exit(read.call)
         elif read.selection in final_answers:

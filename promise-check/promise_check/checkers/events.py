@@ -95,8 +95,9 @@ def _list_matched_events(history: History) -> Iterator[tuple[Query, ListedEvent,
 def _has_same_content(query: Query, listed: ListedEvent, record: Recorded | NotRecorded) -> bool:
     event = record.event
     expected_digest = None if event.type in query.redacted_types else event.payload_digest
+    expected_zone = event.zone if event.reports_zone else ""
     return (
-        (listed.robot, listed.type, listed.zone) == (record.robot, event.type, event.zone)
+        (listed.robot, listed.type, listed.zone or "") == (record.robot, event.type, expected_zone)
         and listed.payload_digest == expected_digest
         and tuple(citation.hash for citation in listed.citations) == event.citations
     )

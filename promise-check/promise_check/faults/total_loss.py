@@ -1,10 +1,12 @@
 """The last step of a run, which goes beyond the fault model."""
 
 import time
+from pathlib import Path
 
 from promise_check.history.answers import Answer, FindingList
 from promise_check.history.records import ArchiveRead, Selection, TotalLoss
 from promise_check.system.cluster import Cluster
+from promise_check.system.context import Context
 from promise_check.workload.investigator import run_query
 from promise_check.workload.robot import Robot
 from promise_check.workload.selections import format_selection
@@ -34,8 +36,35 @@ def read_from_archive(
     cluster.run_as_administrator("archive", "run", "--all")
     cluster.run_as_administrator("scrub")
     _remove_stores(cluster)
+    return _repeat_queries(user, selections, is_restored=False)
+
+
+def restore_cluster(
+    context: Context, cluster: Cluster, backup: Path, user: User, selections: list[Selection]
+) -> list[ArchiveRead]:
+    """Destroy every node, restore it from `backup` and the archive, and query `selections`."""
+    for node in cluster.nodes:
+        node.stop()
+    for node in cluster.nodes:
+        node.shim.replace_directory(node.data_directory, None)
+        (node.directory / "identity.json").unlink()
+        options = [f"--config={node.config_file}", f"--node={node.name}"]
+        if node is cluster.nodes[0]:
+            options.append("--control-state")
+        context.run_until_success("restore", backup, *options)
+    for node in cluster.nodes:
+        node.start()
+    cluster.wait_until_recovered()
+    return _repeat_queries(user, selections, is_restored=True)
+
+
+def _repeat_queries(
+    user: User, selections: list[Selection], is_restored: bool
+) -> list[ArchiveRead]:
     queries = [run_query(user, selection) for selection in selections]
-    return [ArchiveRead(query.call, query.selection, query.answer) for query in queries]
+    return [
+        ArchiveRead(query.call, query.selection, query.answer, is_restored) for query in queries
+    ]
 
 
 def _remove_stores(cluster: Cluster) -> None:

@@ -63,6 +63,8 @@ class Answer(Struct, frozen=True):
     registry_confirmed: bool
     fork_absence_confirmed: bool
     order_confirmed: bool
+    elsewhere: tuple[str, ...]
+    unlocated: tuple[str, ...]
 
 
 class Summary(Struct, frozen=True):

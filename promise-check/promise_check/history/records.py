@@ -1,12 +1,14 @@
 """The records of a history. Times are nanoseconds of the unmodified system clock."""
 
-from typing import Literal
+from typing import Literal, NamedTuple
 
 from msgspec import Struct
 
 from promise_check.history.answers import Answer, AuditLog, Finding, ListedEvent, Relation, Summary
 
 RobotFaultKind = Literal["fork", "wipe", "damage", "wreck", "forge", "clock", "revoke"]
+# docs/record-format.md: one seed salts this many consecutive entries of a boot.
+SEED_RUN_LENGTH = 256
 
 
 class Call(Struct, frozen=True):
@@ -26,7 +28,10 @@ class Call(Struct, frozen=True):
 
 
 class Event(Struct, frozen=True, omit_defaults=True):
-    """What a robot asked its agent to record. `citations` are the hashes in the cited tokens."""
+    """What a robot asked its agent to record. `citations` are the hashes in the cited tokens.
+
+    `zone` and `position` are where it truly was, whether or not it reports them.
+    """
 
     type: str
     zone: str
@@ -35,6 +40,8 @@ class Event(Struct, frozen=True, omit_defaults=True):
     citations: tuple[str, ...] = ()
     subjects: tuple[str, ...] = ()
     has_forged_citations: bool = False
+    reports_zone: bool = True
+    reports_pose: bool = True
 
 
 class Selection(Struct, frozen=True, omit_defaults=True):
@@ -46,6 +53,14 @@ class Selection(Struct, frozen=True, omit_defaults=True):
     robots: tuple[str, ...] = ()
     types: tuple[str, ...] = ()
     include_system: bool = False
+
+
+class SeedRun(NamedTuple):
+    """The entries that one seed salts."""
+
+    chain: str
+    boot: int
+    run_index: int
 
 
 class _Record(Struct, frozen=True, tag=True, tag_field="record", omit_defaults=True):
@@ -108,6 +123,7 @@ class Recorded(_Record, frozen=True):
     sequence: int
     hash: str
     durable_count: int
+    boot: int = 1
 
     def __str__(self) -> str:
         return f"{self.robot}:{self.sequence}@{self.hash[:8]}"
@@ -152,11 +168,23 @@ class FileExport(_Record, frozen=True):
 
 
 class ArchiveRead(_Record, frozen=True):
-    """A final query, repeated once the archive held the only copy of all data."""
+    """A final query, repeated once the archive held the only copy of all data.
+
+    With `is_restored`, the nodes had also lost their keys and control state.
+    """
 
     call: Call
     selection: Selection
     answer: Answer | None
+    is_restored: bool = False
+
+
+class RetentionRead(_Record, frozen=True):
+    """An earlier query, repeated after a pass in which `expired_types` expired outside `holds`."""
+
+    query: Query
+    expired_types: tuple[str, ...]
+    holds: tuple[Selection, ...]
 
 
 class Verification(_Record, frozen=True):
@@ -165,6 +193,16 @@ class Verification(_Record, frozen=True):
     export: Call
     call: Call
     mutation: str | None
+
+
+class BundleContents(_Record, frozen=True):
+    """All payloads and seeds in the file that a user of `scope` exported."""
+
+    export: Call
+    payload_digests: tuple[str, ...]
+    seed_runs: tuple[SeedRun, ...] = ()
+    scope: str | None = None
+    redacted_types: tuple[str, ...] = ()
 
 
 class WitnessReport(_Record, frozen=True):
@@ -196,7 +234,8 @@ class AccessAttempt(_Record, frozen=True):
     scope: str | None
     action: str
     site: str | None
-    # Each robot's first and last event whose payload the response contains.
+    # Of the events whose payload the response contains: all of a robot that moves, and each
+    # other robot's first and last.
     disclosed_events: tuple[ListedEvent, ...] = ()
 
 
@@ -249,7 +288,9 @@ Record = (
     | Query
     | FileExport
     | ArchiveRead
+    | RetentionRead
     | Verification
+    | BundleContents
     | WitnessReport
     | Explanation
     | FindingsRead

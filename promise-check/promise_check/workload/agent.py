@@ -125,6 +125,7 @@ class Agent:
                     reply["sequence"],
                     reply["hash"],
                     token.durable_count,
+                    token.boot,
                 )
                 self._history.append(recorded)
                 self._unsaved[recorded.sequence] = sent

@@ -8,7 +8,7 @@ from promise_check.faults.schedule import cycle_shuffled
 from promise_check.history.records import Record
 from promise_check.system.cluster import Cluster
 from promise_check.system.context import Context
-from promise_check.workload.access import AccessClient
+from promise_check.workload.access import AccessClient, ScopedReader
 from promise_check.workload.exporter import Exporter
 from promise_check.workload.file_exports import export_random_file
 from promise_check.workload.fleet import SITES, Fleet
@@ -58,6 +58,7 @@ def create_user_clients(
         partial(read_findings, create_user("findings")),
         partial(exporter.export_random_selection, fleet, cluster.trust_root),
         partial(AccessClient(context, cluster).attempt_random_action, fleet),
+        partial(ScopedReader(context, cluster).read_around_move, fleet),
     ]
     return [partial(_repeat_request, context, fleet, request) for request in requests]
 

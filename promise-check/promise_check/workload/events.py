@@ -6,12 +6,15 @@ from random import Random
 
 from promise_check.history.answers import compute_digest
 from promise_check.history.records import Event
-from promise_check.workload.fleet import EVENT_TYPES, SITE_SIZE_METRES, ZONES, Fleet
+from promise_check.model.geometry import SITE_SIZE_METRES, find_zone
+from promise_check.workload.fleet import EVENT_TYPES, Fleet
 from promise_check.workload.tokens import Token, encode_token
 
 
 class EventGenerator:
-    def __init__(self, fleet: Fleet, site: str, random: Random) -> None:
+    def __init__(self, fleet: Fleet, site: str, random: Random, robot_random: Random) -> None:
+        """`robot_random` is the same for a robot and its clone, which report the same fields."""
+        self._reports_zone, self._reports_pose = (robot_random.random() < 0.6 for _ in range(2))
         self._fleet = fleet
         self._site = site
         self._random = random
@@ -31,27 +34,31 @@ class EventGenerator:
         has_subject = random.random() < 0.02
         event = Event(
             type=random.choice(EVENT_TYPES),
-            zone=self._zone,
+            zone=find_zone(self._position),
             position=self._position,
             payload_digest=compute_digest(payload),
             citations=tuple(token.hash.hex() for token in tokens),
             subjects=(random.choice(self._fleet.robots[self._site]),) if has_subject else (),
             has_forged_citations=is_forged,
+            reports_zone=self._reports_zone,
+            reports_pose=self._reports_pose,
         )
-        request = {
+        request: dict[str, object] = {
             "type": event.type,
-            "zone": event.zone,
-            "pose": {"x": event.position[0], "y": event.position[1], "heading": 0},
             "payload_base64": base64.b64encode(payload).decode(),
             "citations": [encode_token(token) for token in tokens],
             "subjects": event.subjects,
             "urgent": random.random() < 0.01,
         }
+        if event.reports_zone:
+            request["zone"] = event.zone
+        if event.reports_pose:
+            request["pose"] = {"x": event.position[0], "y": event.position[1], "heading": 0}
         return event, json.dumps(request)
 
     def _change_location(self) -> None:
-        self._zone = self._random.choice(ZONES)
-        x, y = (float(self._random.randrange(SITE_SIZE_METRES)) for _ in range(2))
+        # No position is on the edge of a zone.
+        x, y = (self._random.randrange(SITE_SIZE_METRES) + 0.5 for _ in range(2))
         self._position = (x, y)
 
     def _choose_tokens(self) -> list[Token]:

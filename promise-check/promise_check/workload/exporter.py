@@ -5,6 +5,7 @@ from pathlib import Path
 
 from promise_check.faults.corruption import BUNDLE_MUTATIONS
 from promise_check.history.answers import Answer, parse_document
+from promise_check.history.bundle_file import read_bundle_contents
 from promise_check.history.records import Query, Record, Selection, Verification
 from promise_check.system.context import Context
 from promise_check.workload.fleet import EVENT_TYPES, Fleet
@@ -56,6 +57,7 @@ class Exporter:
             return [Verification(export, offline_call, None)]
         answer = parse_document(stdout, Answer)
         query = Query(export, selection, answer, self._user.name, "export", redacted_types)
+        contents = read_bundle_contents(bundle, export, redacted_types=redacted_types)
         untrusted = verify_bundle(bundle, self._other_trust_root, "other_trust_root")
         mutate = self._user.random.choice(BUNDLE_MUTATIONS)
         mutated_bundle = bundle.with_suffix(".mutated")
@@ -64,4 +66,4 @@ class Exporter:
         if untrusted.call.status == mutated.call.status == 1:
             bundle.unlink()
             mutated_bundle.unlink()
-        return [original, query, untrusted, mutated]
+        return [original, query, contents, untrusted, mutated]

@@ -6,24 +6,27 @@ from dataclasses import dataclass, field
 from random import Random
 
 from promise_check.history.records import Recorded
+from promise_check.model.geometry import ZONE_CORNERS
 from promise_check.system.context import wait_until_resolved
 from promise_check.workload.tokens import Token
 
 SITES = ("north", "south")
-ZONES = ("dock-1", "dock-2", "aisle-1", "aisle-2", "charger")
+ZONES = tuple(ZONE_CORNERS)
 EVENT_TYPES = ("odometry", "brake", "plan", "scan")
-SITE_SIZE_METRES = 50
 
 
 def format_site_map() -> str:
-    """Return GeoJSON that declares `ZONES`, so that a query may name one before any event does."""
+    """Return the GeoJSON of `ZONE_CORNERS`."""
     features = [
         {
             "type": "Feature",
             "properties": {"name": zone},
-            "geometry": {"type": "Polygon", "coordinates": [[[x, 0], [x + 1, 0], [x, 1], [x, 0]]]},
+            "geometry": {
+                "type": "Polygon",
+                "coordinates": [[low, (high[0], low[1]), high, (low[0], high[1]), low]],
+            },
         }
-        for x, zone in enumerate(ZONES)
+        for zone, (low, high) in ZONE_CORNERS.items()
     ]
     return json.dumps({"type": "FeatureCollection", "features": features})
 
@@ -35,6 +38,8 @@ class Fleet:
     events_per_second: float
     robots: dict[str, list[str]] = field(default_factory=lambda: {site: [] for site in SITES})
     messages: list[tuple[Recorded, Token]] = field(default_factory=list)
+    # Each robot that has moved, with the time of the move.
+    moves: list[tuple[str, int]] = field(default_factory=list)
     # For each robot without faults, when its newest acknowledged event was sent.
     saved_until: dict[str, int] = field(default_factory=dict)
 

@@ -39,7 +39,10 @@ class Robot:
         self.last_agent: str | None = None
         self.random = context.create_random(self._instance)
         self.generator = EventGenerator(
-            fleet, site, context.create_random(f"{self._instance}/events")
+            fleet,
+            site,
+            context.create_random(f"{self._instance}/events"),
+            context.create_random(f"{name}/fields"),
         )
         self.directory = context.directory / "robots" / self._instance / "robot"
         self.shim = Shim(context.shim_library, self.directory.with_name("shim"))
@@ -61,6 +64,7 @@ class Robot:
             self._fleet.robots[site].append(self.name)
             self.cluster.run_as_administrator("robot", "move", self.name, "--site", site)
             self.site = site
+            self._fleet.moves.append((self.name, started))
         self._context.history.append(SiteChanged(self.name, site, started, time.time_ns()))
 
     def list_key_files(self) -> tuple[str, ...]:

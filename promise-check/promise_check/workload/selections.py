@@ -5,7 +5,8 @@ from random import Random
 
 from promise_check.history.records import Selection
 from promise_check.history.times import SECOND, format_time
-from promise_check.workload.fleet import EVENT_TYPES, SITE_SIZE_METRES, SITES, ZONES, Fleet
+from promise_check.model.geometry import SITE_SIZE_METRES
+from promise_check.workload.fleet import EVENT_TYPES, SITES, ZONES, Fleet
 
 
 def generate_selection(fleet: Fleet, random: Random) -> Selection:
@@ -25,7 +26,7 @@ def generate_selection(fleet: Fleet, random: Random) -> Selection:
         start=start,
         end=start + int(random.uniform(0.05, 3) * SECOND),
         zones=sample_filter(ZONES),
-        near=(x, y, radius / 2) if random.random() < 0.15 else None,
+        near=(x, y, radius / 2) if random.random() < 0.3 else None,
         robots=sample_filter(tuple(fleet.robots[site])),
         types=sample_filter(EVENT_TYPES),
         include_system=random.random() < 0.2,

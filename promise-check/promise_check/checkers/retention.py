@@ -1,0 +1,92 @@
+"""Retention deletes what its rules say and no hold keeps, and answers name what it deleted."""
+
+from collections.abc import Iterator
+
+from promise_check.checkers.violation import Violation
+from promise_check.history.answers import Answer, ListedEvent
+from promise_check.history.records import RetentionRead
+from promise_check.model.history import History
+
+
+def check_holds_keep_their_answers(history: History) -> Iterator[Violation]:
+    for read, before, after in _list_answers(history):
+        if read.query.selection not in read.holds:
+            continue
+        kept_events = [event for event in before.events if not event.context]
+        cited = {citation.hash for event in kept_events for citation in event.citations}
+        kept_events += [event for event in before.events if event.context and event.hash in cited]
+        listings = {event.hash: event for event in after.events}
+        changed = [
+            str(event)
+            for event in kept_events
+            if (listed := listings.get(event.hash)) is None
+            or listed.payload_digest != event.payload_digest
+            or (not event.context and listed.citations != event.citations)
+        ]
+        if changed:
+            message = f"{len(changed)} held events are absent or changed, first {changed[0]}"
+            yield Violation.from_call(read.query.call, message)
+        if robots := set(before.covered) - set(after.covered):
+            spans = [span for span in after.incomplete if span.robot in robots]
+            yield Violation.from_call(read.query.call, f"held robots are incomplete, {spans=}")
+
+
+def check_retention_names_what_it_deletes(history: History) -> Iterator[Violation]:
+    """Only expired types are gone, in named spans, and that is no other defect of any robot."""
+    for read in history.get_records(RetentionRead):
+        if read.query.answer is None:
+            yield Violation.from_exit(read.query.call)
+    for read, before, after in _list_answers(history):
+        digests = {event.hash: event.payload_digest for event in after.events}
+        for event in _list_recorded_events(history, before):
+            recorded = history.events_by_hash[event.hash]
+            is_expired = event.type in read.expired_types and any(
+                span.robot == event.robot
+                and span.start <= recorded.answered
+                and recorded.sent <= span.end
+                for span in after.incomplete
+            )
+            is_in_window = (
+                read.query.selection.start <= recorded.sent
+                and recorded.answered <= read.query.selection.end
+            )
+            if is_in_window and not is_expired and digests.get(event.hash) != event.payload_digest:
+                message = f"{event} of type={event.type} is gone, with {read.expired_types=}"
+                yield Violation.from_call(read.query.call, message)
+                break
+        if defects := _list_defects(after) - _list_defects(before):
+            yield Violation.from_call(read.query.call, f"retention caused {sorted(defects)}")
+
+
+def check_expired_payloads_are_deleted(history: History) -> Iterator[Violation]:
+    for read, _, after in _list_answers(history):
+        events = [
+            event
+            for event in _list_recorded_events(history, after)
+            if event.payload_digest and event.type in read.expired_types
+        ]
+        if events and not read.holds:
+            message = f"{len(events)} expired payloads remain, first that of {events[0]}"
+            yield Violation.from_call(read.query.call, message)
+
+
+def _list_answers(history: History) -> Iterator[tuple[RetentionRead, Answer, Answer]]:
+    """Yield each read with the last answer to its question before retention, and its own."""
+    answers = {(query.selection, query.source): answer for query, answer in history.answers}
+    for read in history.get_records(RetentionRead):
+        before = answers.get((read.query.selection, read.query.source))
+        if before and read.query.answer:
+            yield read, before, read.query.answer
+
+
+def _list_recorded_events(history: History, answer: Answer) -> list[ListedEvent]:
+    return [
+        event
+        for event in answer.events
+        if not event.context and event.hash in history.events_by_hash
+    ]
+
+
+def _list_defects(answer: Answer) -> set[tuple[str, str]]:
+    spans = {(span.robot, span.reason) for span in answer.incomplete if span.reason != "expired"}
+    return spans | {(str(item.robot), item.kind) for item in answer.findings if item.blames_robot}
