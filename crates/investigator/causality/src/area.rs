@@ -1,7 +1,7 @@
 //! The spatial condition of a selection, and how the zones of a site's map relate to it.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use cbb_format::{BoundingBox, NameHash, Pose, Summary};
 use serde::{Deserialize, Serialize};
@@ -66,12 +66,14 @@ impl<'a> Area<'a> {
             circle: None,
             maps: maps.iter().map(|&map| (map, list_polygons(map))).collect(),
             is_drawn: maps.iter().all(|map| self.zones.iter().all(|zone| !map.get_polygons(zone).is_empty())),
+            cache: OverlapCache::default(),
         });
         let disc = self.circle.map(|circle| Region {
             zones: &[],
             circle: Some(circle),
             maps: maps.iter().map(|&map| (map, Vec::new())).collect(),
             is_drawn: true,
+            cache: OverlapCache::default(),
         });
         zones.into_iter().chain(disc).collect()
     }
@@ -86,9 +88,19 @@ pub struct Region<'a> {
     maps: Vec<(&'a ZoneMap, Vec<&'a Polygon>)>,
     /// Whether all of the region has coordinates.
     is_drawn: bool,
+    cache: OverlapCache,
 }
 
+/// The overlap of each selected or drawn zone with one region, by the hash of its name. Clones share it.
+#[derive(Clone, Debug, Default)]
+pub struct OverlapCache(Arc<OnceLock<BTreeMap<NameHash, Overlap>>>);
+
 impl Region<'_> {
+    /// Uses `cache`, which only equal regions may share.
+    pub fn set_cache(&mut self, cache: OverlapCache) {
+        self.cache = cache;
+    }
+
     /// Returns the condition on single events.
     pub fn to_event_region(&self) -> EventRegion {
         let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
@@ -145,12 +157,18 @@ impl Region<'_> {
 
     /// Returns the largest overlap among the zones of `summary`.
     pub(crate) fn measure_zones(&self, summary: &Summary) -> Overlap {
-        let measure_hash = |&hash: &NameHash| {
+        let measure_named_zones = || {
             let drawn = self.maps.iter().flat_map(|(map, _)| map.0.keys());
-            let names = self.zones.iter().chain(drawn).map(String::as_str);
+            let names = self.zones.iter().chain(drawn).map(String::as_str).chain([""]);
+            let mut overlaps = Vec::from_iter(names.map(|name| (NameHash::new(name), self.measure_zone(name))));
+            // Of zones with equal hashes, the one with the largest overlap counts.
+            overlaps.sort_unstable();
+            overlaps.into_iter().collect()
+        };
+        let measure_hash = |hash: &NameHash| {
+            let overlap = self.cache.0.get_or_init(measure_named_zones).get(hash).copied();
             // Every other zone has the same overlap, and no valid zone has this name.
-            let mut names = [summary.last_zone.as_str(), ""].into_iter().chain(names);
-            self.measure_zone(names.find(|name| NameHash::new(name) == hash).unwrap_or("\0"))
+            overlap.unwrap_or_else(|| self.measure_zone("\0"))
         };
         summary.zones.iter().map(measure_hash).max().unwrap_or(Overlap::Unknown)
     }

@@ -18,7 +18,7 @@ mod presence_plan;
 mod relation;
 mod tournament;
 
-pub use area::{Area, EventRegion, Region, ZoneMap};
+pub use area::{Area, EventRegion, OverlapCache, Region, ZoneMap};
 pub use clock::{Anchor, AnomalyCause, ClockAnomaly, ClockPolicy, Timeline, estimate_times};
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
 pub use entry::{ChainEntry, EntryKind};

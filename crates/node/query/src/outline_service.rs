@@ -48,7 +48,7 @@ impl Service {
         let OutlineRobot { header_json, record, revocations, stream, sequences, leaves, required_bytes } = request;
         let reservation = self.budget.reserve_for_job(required_bytes, QUEUE_TIMEOUT).await;
         let _reservation = reservation.ok_or(ServiceError::OutOfMemory { required_bytes })?;
-        let mut records = self.read_records(&stream, &sequences, usize::MAX).await?.records;
+        let records = self.store.read_selected_records(&stream, sequences.clone(), usize::MAX).await?.records;
         if self.is_forked(&stream) {
             return Ok(None);
         }
@@ -56,9 +56,6 @@ impl Service {
         let evaluate = move || {
             let header: EvidenceHeader =
                 serde_json::from_slice(&header_json).map_err(|error| FormatError::malformed("header_json", error))?;
-            // A record that overlaps two distant ranges is read twice.
-            records.sort_by_cached_key(|record| record.get_summary().range.sequences);
-            records.dedup_by_key(|record| record.get_summary().range.sequences);
             let held: SequenceSet = records.iter().map(|record| record.get_summary().range.sequences).collect();
             // A replica that lost a range after the survey must not make it look absent.
             if let [missing, ..] = sequences.subtract(&held).get_ranges() {

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_consensus::Control;
-use cbb_format::{NodeId, RobotId, SequenceRange, SequenceSet, ShardId, StoredRecord, StreamKey};
+use cbb_format::{NodeId, RobotId, SequenceRange, ShardId, StoredRecord};
 use cbb_platform::{Platform, WorkClass};
 use cbb_protocol::{Mesh, Rpc};
 use cbb_replica::Replica;
@@ -26,8 +26,6 @@ use crate::targets::CheckTargets;
 
 /// The size at which a page of records ends.
 const PAGE_BYTES: usize = 2 << 20;
-/// Ranges closer than this are read together, since they probably share a block.
-const COALESCED_GAP_ENTRIES: u64 = 512;
 /// The most reads that run at once. It bounds their memory and their share of the disk.
 const MAX_CONCURRENT_READS: usize = 32;
 /// How long a read waits for its turn, or for the control state that its sender has.
@@ -215,37 +213,9 @@ impl Service {
         Ok(futures::future::try_join_all(checks).await?)
     }
 
-    /// Returns about `max_bytes` of the records that overlap `sequences`.
-    pub(crate) async fn read_records(
-        &self,
-        stream: &StreamKey,
-        sequences: &SequenceSet,
-        max_bytes: usize,
-    ) -> Result<RecordPage, ServiceError> {
-        let is_near = |left: &SequenceRange, right: &SequenceRange| right.first - left.last <= COALESCED_GAP_ENTRIES;
-        let mut records: Vec<StoredRecord> = Vec::new();
-        let (mut read_bytes, mut next_sequence) = (0, None);
-        for group in sequences.get_ranges().chunk_by(is_near) {
-            let range = SequenceRange::new(group[0].first, group[group.len() - 1].last);
-            if read_bytes >= max_bytes {
-                next_sequence = Some(range.first);
-                break;
-            }
-            let page = self.store.read_records(stream, range, max_bytes).await?;
-            read_bytes += page.records.iter().map(StoredRecord::get_length).sum::<usize>();
-            let is_needed = |record: &StoredRecord| sequences.overlaps(record.get_summary().range.sequences);
-            records.extend(page.records.into_iter().filter(is_needed));
-            next_sequence = page.next_sequence;
-            if next_sequence.is_some() {
-                break;
-            }
-        }
-        Ok(RecordPage { records, next_sequence })
-    }
-
     async fn read_page(&self, request: ReadRecords) -> Result<(Option<u64>, Bytes), ServiceError> {
         let RecordPage { records, next_sequence } =
-            self.read_records(&request.stream, &request.sequences, PAGE_BYTES).await?;
+            self.store.read_selected_records(&request.stream, request.sequences, PAGE_BYTES).await?;
         let length = records.iter().map(StoredRecord::get_length).sum();
         let concatenate = move || {
             let mut page = Vec::with_capacity(length);

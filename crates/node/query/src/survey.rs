@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use cbb_causality::{ClockPolicy, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
+use cbb_causality::{ClockPolicy, OverlapCache, PresencePlanner, Window, estimate_summary_times, list_undated_entries};
 use cbb_evidence::SkippedEntries;
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, Summary, SummaryFlags};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
@@ -73,7 +73,9 @@ impl Service {
         }
 
         let shared_scope = scope.clone();
-        let search = move |index: &StreamIndex<'_>, subject: &Subject| survey_window(index, &shared_scope, subject);
+        let caches: [OverlapCache; 2] = Default::default();
+        let search =
+            move |index: &StreamIndex<'_>, subject: &Subject| survey_window(index, &shared_scope, &caches, subject);
         let mut entry_count = 0;
         for found in self.store.search_streams(subjects, search).await?.into_iter().flatten() {
             let WindowSurvey { robot_index, mut survey, retained_end, is_forked } = found;
@@ -202,6 +204,7 @@ fn contradicts_service(summaries: &[&Summary], window: Window, policy: &ClockPol
 fn survey_window(
     index: &StreamIndex<'_>,
     scope: &Scope,
+    caches: &[OverlapCache],
     subject: &Subject,
 ) -> Result<Option<WindowSurvey>, SearchInterrupt> {
     if subject.is_delegated && index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_none() {
@@ -247,7 +250,8 @@ fn survey_window(
         && losses.is_empty()
         && !status.is_forked;
     let needs_window = matches!(subject.need, Need::Window { .. });
-    let (regions, run) = (scope.get_area().list_regions(), &summaries[narrowed.bracketed.clone()]);
+    let (mut regions, run) = (scope.get_area().list_regions(), &summaries[narrowed.bracketed.clone()]);
+    regions.iter_mut().zip(caches).for_each(|(region, cache)| region.set_cache(cache.clone()));
     let poses = PoseSearch::new(index, status, &regions, subject.moved_at, if needs_window { run } else { &[] })?;
     let planner = PresencePlanner {
         summaries: &summaries,

@@ -33,6 +33,7 @@ mod scattered;
 mod scrub;
 mod seals;
 mod shared;
+mod sparse_read;
 mod stats;
 mod store;
 mod stream_index;

@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
-use cbb_format::{FormatError, RecordMetadata, SequenceRange, StoredRecord, StreamKey, Summary};
+use cbb_format::{FormatError, RecordMetadata, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary};
 use futures::future::{BoxFuture, join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 
@@ -14,6 +14,7 @@ use crate::error::ReadError;
 use crate::index::{Entry, Interrupt, Node, Order, PinnedPages, Search};
 use crate::ranges::Branch;
 use crate::shared::Shared;
+use crate::sparse_read::select_from_memory;
 
 /// How often an operation starts again because files were replaced under it.
 const MAX_ATTEMPTS: usize = 16;
@@ -145,11 +146,12 @@ impl Shared {
         Ok(rows)
     }
 
-    /// Reads `nodes`. It may omit the records before `first_sequence`.
+    /// Reads `nodes`. It may omit the records before `first_sequence`, and those outside `selection`.
     async fn read_blocks<T: RecordPart>(
         self: &Arc<Self>,
         nodes: &[Node],
         first_sequence: u64,
+        selection: &Option<Arc<SequenceSet>>,
     ) -> Vec<Result<Vec<T>, ReadError>> {
         if nodes.iter().map(get_read_length::<T>).sum::<usize>() <= MAX_INLINE_BYTES {
             let decode = |node: &Node| match node {
@@ -163,8 +165,14 @@ impl Shared {
             }
         }
         let jobs = nodes.chunks(nodes.len().div_ceil(MAX_JOBS_PER_READ).max(4)).map(|chunk| {
-            let chunk = chunk.to_vec();
-            self.run_read(move |shared| (chunk.iter().map(|node| shared.read_block(node))).collect::<Vec<_>>())
+            let (chunk, selection) = (chunk.to_vec(), selection.clone());
+            self.run_read(move |shared| {
+                let read = |node| match selection.as_ref().and_then(|it| shared.select_from_disk(node, it)) {
+                    Some(records) => Ok(records.iter().map(T::from_record).collect()),
+                    None => shared.read_block(node),
+                };
+                Vec::from_iter(chunk.iter().map(read))
+            })
         });
         join_all(jobs).await.into_iter().flatten().collect()
     }
@@ -250,23 +258,35 @@ impl Shared {
         }
     }
 
-    async fn read_page<T: RecordPart>(
+    /// With a `selection`, returns only the records of `sequences` that overlap it.
+    pub async fn read_page<T: RecordPart>(
         self: &Arc<Self>,
         stream: &StreamKey,
         branch: Option<Branch>,
         sequences: SequenceRange,
+        selection: Option<Arc<SequenceSet>>,
         max_bytes: usize,
     ) -> Result<RecordPage<T>, StoreError> {
-        let select = move |search: &mut Search<'_>| select_blocks::<T>(search, branch, sequences, max_bytes);
+        let shared_selection = selection.clone();
+        let is_selected = move |sequences| shared_selection.as_ref().is_none_or(|it| it.overlaps(sequences));
+        let is_block_selected = is_selected.clone();
+        let select = move |search: &mut Search<'_>| {
+            let matches = |node: &Node| node.matches_branch(branch) && is_block_selected(node.get_sequences());
+            select_blocks::<T>(search, matches, sequences, max_bytes)
+        };
         for _ in 0..MAX_ATTEMPTS {
-            let (nodes, next_sequence) = self.search(stream, select).await?;
+            let (nodes, next_sequence) = self.search(stream, select.clone()).await?;
             let is_cold = |node: &Node| node.get_entry().is_some_and(|entry| entry.object.is_some());
-            let (cold_nodes, nodes): (Vec<Node>, Vec<Node>) = nodes.into_iter().partition(is_cold);
+            let (cold_nodes, mut nodes): (Vec<Node>, Vec<Node>) = nodes.into_iter().partition(is_cold);
             let Some(mut records) = self.read_cold_blocks::<T>(cold_nodes).await? else {
                 continue;
             };
+            nodes.retain(|node| {
+                let selected = selection.as_ref().and_then(|selection| select_from_memory(node, selection));
+                selected.map(|selected| records.extend(selected.iter().map(T::from_record))).is_none()
+            });
             let mut failures = Vec::<(Entry, ReadError)>::new();
-            for (node, result) in nodes.iter().zip(self.read_blocks::<T>(&nodes, sequences.first).await) {
+            for (node, result) in nodes.iter().zip(self.read_blocks::<T>(&nodes, sequences.first, &selection).await) {
                 match (result, node.get_entry()) {
                     (Ok(rows), _) => records.extend(rows),
                     (Err(error), Some(entry)) => failures.push((entry.clone(), error)),
@@ -280,6 +300,7 @@ impl Shared {
                 let last = next_sequence.map_or(sequences.last, |next| next - 1);
                 let sequences = SequenceRange::new(sequences.first, last);
                 records.retain(|row| row.summary().range.sequences.intersect(&sequences).is_some());
+                records.retain(|row| is_selected(row.summary().range.sequences));
                 if !records.is_sorted_by_key(|row| row.summary().range) {
                     records.sort_by_cached_key(|row| row.summary().range);
                 }
@@ -300,7 +321,7 @@ impl Shared {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
-        self.read_page(stream, branch, sequences, max_bytes).await
+        self.read_page(stream, branch, sequences, None, max_bytes).await
     }
 
     pub async fn read_metadata(
@@ -310,7 +331,7 @@ impl Shared {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage<RecordMetadata>, StoreError> {
-        self.read_page(stream, branch, sequences, max_bytes).await
+        self.read_page(stream, branch, sequences, None, max_bytes).await
     }
 }
 
@@ -318,13 +339,12 @@ impl Shared {
 /// that they leave out.
 fn select_blocks<T: RecordPart>(
     search: &Search<'_>,
-    branch: Option<Branch>,
+    predicate: impl Fn(&Node) -> bool,
     sequences: SequenceRange,
     max_bytes: usize,
 ) -> Result<(Vec<Node>, Option<u64>), Interrupt> {
     let (mut nodes, mut byte_count, mut next_sequence) = (Vec::<Node>::new(), 0, None);
-    let matches_branch = |node: &Node| node.matches_branch(branch);
-    search.visit(sequences, Order::Ascending, matches_branch, |node| {
+    search.visit(sequences, Order::Ascending, predicate, |node| {
         let first = node.get_sequences().first;
         let is_past = |taken: &Node| first > taken.get_sequences().first.max(sequences.first);
         if byte_count >= max_bytes && nodes.last().is_some_and(is_past) {

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use cbb_format::{ChainRange, Hash, RecordMetadata, RobotId, SequenceRange, StoredRecord, StreamKey, Summary};
+use cbb_format::{
+    ChainRange, Hash, RecordMetadata, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Summary,
+};
 use cbb_platform::Platform;
 use tokio::sync::mpsc;
 
@@ -176,6 +178,20 @@ impl Store {
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
         self.shared.read_records(stream, None, sequences, max_bytes).await
+    }
+
+    /// Like [`Store::read_records`], for the records that overlap `selection`. It skips the blocks between them.
+    pub async fn read_selected_records(
+        &self,
+        stream: &StreamKey,
+        selection: SequenceSet,
+        max_bytes: usize,
+    ) -> Result<RecordPage, StoreError> {
+        let (Some(first), Some(last)) = (selection.get_ranges().first(), selection.get_ranges().last()) else {
+            return Ok(RecordPage { records: Vec::new(), next_sequence: None });
+        };
+        let sequences = SequenceRange::new(first.first, last.last);
+        self.shared.read_page(stream, None, sequences, Some(Arc::new(selection)), max_bytes).await
     }
 
     /// Like [`Store::read_records`], without reading the segments. Recent metadata is in memory.

@@ -120,3 +120,25 @@ async fn reads_the_same_metadata_and_seal_from_any_sequence_before_and_after_a_f
         store.flush().await.unwrap();
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn reads_exactly_the_selected_records_in_pages_before_and_after_a_flush() {
+    let chain = TestChain::generate(1, 400);
+    let (store, records) = (open_store(&MemoryFileSystem::default()).await, chain.build_records(5));
+    store.insert(records.clone(), Priority::Live).await.unwrap();
+    for _ in 0..2 {
+        for (step, length, max_bytes) in [(37, 1, usize::MAX), (150, 8, 1), (10, 4, 1), (400, 400, 5000)] {
+            let ranges = (3..400).step_by(step).map(|first| SequenceRange::new(first, first + length - 1));
+            let (selection, mut selected) = (cbb_format::SequenceSet::from_iter(ranges), Vec::new());
+            let mut remainder = selection.clone();
+            while !remainder.is_empty() {
+                let page = store.read_selected_records(&chain.stream, remainder.clone(), max_bytes).await.unwrap();
+                remainder.remove(SequenceRange::new(0, page.next_sequence.map_or(u64::MAX, |next| next - 1)));
+                selected.extend(page.records);
+            }
+            let expected = records.iter().filter(|record| selection.overlaps(record.get_summary().range.sequences));
+            assert!(selected.iter().eq(expected), "step={step}");
+        }
+        store.flush().await.unwrap();
+    }
+}
