@@ -28,4 +28,4 @@ recorder's key could hide any event with it. So exports read everything, as do h
 
 - **Decode only the headers of other records**, as outlines do. It still reads and transfers every record.
 - **Skip in area selections.** Any pose can select a robot, and the line between two poses counts as visited.
-- **Skip in small answers.** Below 20,000 entries there is little to gain, and the server then prints the order that the bundle does.
+- **Skip in small answers.** Below 20,000 entries, or if most records are needed, there is little to gain, and the server then prints the order that the bundle does.

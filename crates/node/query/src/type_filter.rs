@@ -96,14 +96,16 @@ fn is_continued_regularly(previous: &Summary, next: &Summary) -> bool {
 }
 
 /// Removes the skippable entries from `plans`, and leaves in [`RobotPlan::skipped`] only what was removed.
-/// A small answer is read in full, as it is for a bundle.
+/// An answer that is small, or needs most of its records, is read in full and so has its bundle's order.
 pub(crate) fn skip_records(state: &ControlState, plans: &mut [RobotPlan]) {
-    let is_small = plans.iter().map(RobotPlan::count_entries).sum::<u64>() <= MAX_ENTRIES_FOR_DEEPER_CONTEXT;
+    let total_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
+    let skippable_count: u64 = plans.iter().flat_map(|plan| &plan.skipped).map(|it| it.1.sequences.get_count()).sum();
+    let is_read_in_full = total_count <= MAX_ENTRIES_FOR_DEEPER_CONTEXT || skippable_count < total_count / 2;
     for plan in plans.iter_mut().filter(|plan| !plan.skipped.is_empty()) {
         // Only a record's seal shows whether a revoked key made it.
         let has_revoked_key = plan.robot.keys.iter().any(|key| key.revocation.is_some());
         let is_forked = state.findings.iter_robot(plan.robot.id).any(|it| it.finding.kind == FindingKind::Fork);
-        if is_small || has_revoked_key || is_forked || !plan.is_available {
+        if is_read_in_full || has_revoked_key || is_forked || !plan.is_available {
             plan.skipped.clear();
             continue;
         }
