@@ -86,7 +86,7 @@ async fn streams_result_that_exceeds_the_memory_limit_in_causal_order() {
 
     let read_file = async |format: &str| {
         cluster.run(&format!("query {selection} --format {format} --output events.{format}")).await.assert_success();
-        std::fs::read(cluster.get_path(&format!("events.{format}"))).unwrap()
+        std::fs::read(cluster.get_path(format!("events.{format}"))).unwrap()
     };
     let sequences = Vec::from_iter(events.iter().map(|event| event["sequence"].as_u64().unwrap()));
     let assert_has_all_events = |mut actual: Vec<u64>| {
