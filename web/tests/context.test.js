@@ -34,12 +34,13 @@ describe("context", () => {
   const view = { robot: "follower", event: "", from: "", to: "" };
   let bundleLink = "";
   before(async () => {
-    createSite("convoy", ["leader", "follower"]);
-    workspace.recordEvents("leader", [SCHEMA]);
-    const [cited] = workspace.recordEvents("leader", [MESSAGE]);
+    createSite("convoy", ["leader", "follower", "trailer"]);
+    // The odometry keeps the schema out of the block that is read for the cited message.
+    workspace.recordEvents("leader", [SCHEMA, ...Array(2000).fill({ type: "odometry" })]);
+    const citations = ["leader", "trailer"].map((robot) => workspace.recordEvents(robot, [MESSAGE])[0].token);
     workspace.recordEvents("follower", [SCHEMA]);
     view.from = new Date(Date.now() - 1).toISOString();
-    const [reaction] = workspace.recordEvents("follower", [{ type: "slow", urgent: true, citations: [cited.token] }]);
+    const [reaction] = workspace.recordEvents("follower", [{ type: "slow", urgent: true, citations }]);
     Object.assign(view, { event: `follower:${reaction.sequence}`, to: new Date().toISOString() });
     workspace.recordEvents("follower", []);
     const selection = ["--site", "convoy", "--robot", "follower", "--from", view.from, "--to", view.to];
@@ -56,7 +57,7 @@ describe("context", () => {
 
   it("is decoded offline with another robot's schema, and says so", async (test) => {
     const page = await openUrl(test, bundleLink);
-    await clickButton(getRegion(page, "Events"), /speed leader/);
+    await clickButton(getRegion(page, "Events"), /speed trailer/);
     await waitForText(page, "limit: 7");
     await waitForText(page, "decoded with another schema of its type");
   });
@@ -64,7 +65,7 @@ describe("context", () => {
   it("is searched offline, where an unknown robot is refused", async (test) => {
     const page = await openUrl(test, bundleLink);
     await searchRobot(page, "");
-    assert.deepEqual(await listEventTypes(page, "Matches"), ["/speed", "slow"]);
+    assert.deepEqual(await listEventTypes(page, "Matches"), ["/speed", "/speed", "slow"]);
     await searchRobot(page, "leader");
     await waitForText(page, "This bundle does not select leader");
     assert.deepEqual(await listEventTypes(page, "Matches"), ["/speed"]);
