@@ -7,7 +7,7 @@ use cbb_api::{ApiError, Client, Request, Response};
 use cbb_evidence::BundleWriter;
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::frames::{Frames, create_error, merge_frames};
+use crate::frames::{Frames, create_error, merge_frames, prepare_retry};
 
 /// Returns the same response as `POST /v1/export`, with a body that comes from all replicas at once.
 pub async fn start_export(client: &Client, request: &ExportRequest) -> Result<Response, ApiError> {
@@ -66,10 +66,21 @@ impl Assembler {
         let manifest = match last {
             (Frame::Manifest, manifest) => manifest.clone(),
             (_, ticket) => {
-                let request = ManifestRequest { ticket: ticket.clone(), receipts };
-                client.fetch_bytes(&encode_request(MANIFEST_PATH, &request)).await?
+                let request = encode_request(MANIFEST_PATH, &ManifestRequest { ticket: ticket.clone(), receipts });
+                fetch_manifest(&client, &request).await?
             }
         };
         Ok([&registry[..], proofs, &manifest].concat().into())
+    }
+}
+
+async fn fetch_manifest(client: &Client, request: &Request) -> Result<Bytes, ApiError> {
+    let mut retry_count = 0;
+    loop {
+        match client.fetch_bytes(request).await {
+            Ok(manifest) => return Ok(manifest),
+            Err(error) => prepare_retry(client, error, retry_count).await?,
+        }
+        retry_count += 1;
     }
 }

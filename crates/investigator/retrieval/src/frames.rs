@@ -15,6 +15,7 @@ const PARTS_PER_REPLICA: usize = 2;
 const FIRST_HEALTH_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_TIMEOUT_DOUBLINGS: usize = 5;
 const RATE_LIMIT_DELAY: Duration = Duration::from_millis(250);
+const MAX_RATE_LIMIT_RETRIES: usize = 60;
 
 pub(crate) type Frames = BoxStream<'static, Result<(Frame, Bytes), ApiError>>;
 
@@ -53,6 +54,28 @@ fn read_plan(reader: FrameReader) -> Frames {
     stream::try_unfold((reader, false), read_next).boxed()
 }
 
+/// Moves `client` to its next node, or returns `error` if no node can do better with the ticket.
+pub(crate) async fn prepare_retry(client: &Client, error: ApiError, retry_count: usize) -> Result<(), ApiError> {
+    let max_retries = match error.get_code() {
+        // One node can refuse a ticket because its clock or its recorder key is behind or ahead.
+        Some(ErrorCode::Forbidden | ErrorCode::Internal) => client.endpoint_count() - 1,
+        Some(ErrorCode::RateLimited) => MAX_RATE_LIMIT_RETRIES,
+        // The client has already tried every node before it reports that they are unavailable or unreachable.
+        Some(_) => 0,
+        None if matches!(error, ApiError::Unreachable { .. }) => 0,
+        None => client.endpoint_count() + MAX_TIMEOUT_DOUBLINGS,
+    };
+    if retry_count >= max_retries {
+        return Err(error);
+    }
+    tracing::debug!(%error, retry_count, "continuing a plan at another node");
+    client.skip_endpoint();
+    if error.get_code() == Some(ErrorCode::RateLimited) {
+        tokio::time::sleep(RATE_LIMIT_DELAY).await;
+    }
+    Ok(())
+}
+
 /// The progress of one part.
 struct PartTransfer {
     client: Client,
@@ -79,28 +102,13 @@ fn fetch_part(client: Client, part: Part) -> Frames {
 impl PartTransfer {
     /// Returns the next section, from whichever node serves it.
     async fn read_section(&mut self) -> Result<(Frame, Bytes), ApiError> {
-        let mut remaining_attempts = self.client.endpoint_count() + MAX_TIMEOUT_DOUBLINGS;
+        let earlier_failures = self.failure_count;
         loop {
-            let error = match self.try_read_section().await {
+            match self.try_read_section().await {
                 Ok(section) => return Ok(section),
-                Err(error) => error,
-            };
-            // One node can refuse a ticket because its clock or its recorder key is behind or ahead.
-            let is_node_specific = match error.get_code() {
-                Some(ErrorCode::Forbidden) => self.failure_count < self.client.endpoint_count(),
-                Some(code) => matches!(code, ErrorCode::RateLimited | ErrorCode::Internal),
-                // The client has already tried every node before it calls them unreachable.
-                None => !matches!(error, ApiError::Unreachable { .. }),
-            };
-            (remaining_attempts, self.failure_count) = (remaining_attempts - 1, self.failure_count + 1);
-            if !is_node_specific || remaining_attempts == 0 {
-                return Err(error);
+                Err(error) => prepare_retry(&self.client, error, self.failure_count - earlier_failures).await?,
             }
-            tracing::debug!(%error, self.received_count, "resuming a part at another node");
-            self.client.skip_endpoint();
-            if error.get_code() == Some(ErrorCode::RateLimited) {
-                tokio::time::sleep(RATE_LIMIT_DELAY).await;
-            }
+            self.failure_count += 1;
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering};
 
 use axum::body::Body;
 use bytes::Bytes;
@@ -11,6 +11,7 @@ use cbb_api::query::{EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryR
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
 use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot, verify_bundle};
 use cbb_retrieval::{QueryReply, fetch_answer, fetch_bundle, start_export, start_query};
+use cbb_server::http::HttpError;
 use futures::{StreamExt, stream};
 
 use super::*;
@@ -50,6 +51,13 @@ async fn fetch_parts(client: &Client) -> (Vec<ReplicaParts>, FrameReader) {
     let mut reader = FrameReader::new(client.send_request(&request).await.unwrap());
     let Frame::Parts { replicas, .. } = reader.read_frame().await.unwrap().0 else { panic!("the plan has no parts") };
     (replicas, reader)
+}
+
+fn assert_same_lines(actual: &[u8], expected: &[u8], selection: &SelectionRequest) {
+    for (actual, expected) in str::from_utf8(actual).unwrap().lines().zip(str::from_utf8(expected).unwrap().lines()) {
+        assert_eq!(actual, expected, "{selection:?}");
+    }
+    assert_eq!(actual.len(), expected.len(), "{selection:?}");
 }
 
 async fn render_json(answer: Box<Answer>) -> Bytes {
@@ -97,26 +105,66 @@ async fn client_renders_exactly_what_a_node_does() {
             }
         };
         let expected = fetch_rendered(&selection, Json).await;
-        assert!(text == expected, "{selection:?}");
+        assert_same_lines(&text, &expected, &selection);
         let answer = fetch_answer(client, selection.clone()).await.unwrap();
-        assert!(render_json(answer.into()).await == expected, "{selection:?}");
+        let text = render_json(answer.into()).await;
+        if selection.types.is_empty() {
+            assert_same_lines(&text, &expected, &selection);
+            continue;
+        }
+        // A node skips the records of other types, which can change the order of concurrent events.
+        let list_rows = |text: &[u8]| {
+            let events = serde_json::from_slice::<Value>(text).unwrap()["events"].take();
+            let describe = |event: &Value| ["hash", "context", "payload_base64"].map(|field| event[field].to_string());
+            BTreeSet::from_iter(events.as_array().unwrap().iter().map(describe))
+        };
+        assert!(list_rows(&text) == list_rows(&expected), "{selection:?}");
     }
 }
 
-/// Serves one address in front of `cluster`. It ends the first responses with parts early, within their second section.
+#[tokio::test]
+async fn node_renders_for_a_user_of_one_site_if_the_evidence_has_a_robot_of_another() {
+    let cluster = start_with_history().await;
+    let robots = cluster.run("robot list --format json").await.parse_json()["robots"].take();
+    let robots = Vec::from_iter(crate::harness::list_field(&robots, "name").into_iter().map(str::to_owned));
+    cluster.run("site create yard").await.assert_success();
+    cluster.run("token create alice --role investigator --site depot --output user.toml").await.assert_success();
+    let alice = Client::new(&ClientConfig::load(&cluster.get_path("user.toml")).unwrap()).unwrap();
+    assert!(matches!(start_query(&alice, select_all(), QueryFormat::Json).await, Ok(QueryReply::Evaluated(_))));
+
+    for robot in &robots[8..] {
+        cluster.run(&format!("robot move {robot} --site yard")).await.assert_success();
+    }
+    // The second selection has those robots only as context, which is known only after the outlines.
+    for selection in [select_all(), SelectionRequest { robots: robots[..8].to_vec(), ..select_all() }] {
+        let Ok(QueryReply::Rendered(mut response)) = start_query(&alice, selection.clone(), QueryFormat::Json).await
+        else {
+            panic!("the node did not render {selection:?}");
+        };
+        let request = Request::post(QUERY_PATH, &QueryRequest::new(selection, QueryFormat::Json));
+        assert!(response.read_to_end().await.unwrap() == alice.fetch_bytes(&request).await.unwrap());
+    }
+}
+
+/// Serves one address in front of `cluster`. It ends the first responses with parts early, within their second
+/// section, and refuses the first request for a manifest.
 async fn start_cutting_proxy(cluster: &TestCluster, remaining_cuts: Arc<AtomicUsize>) -> Client {
     let client = cluster.nodes.client().clone();
+    let has_refused = Arc::new(AtomicBool::new(false));
     let forward = async move |uri: axum::http::Uri, body: Bytes| {
+        if uri.path() == MANIFEST_PATH && !has_refused.swap(true, Ordering::Relaxed) {
+            return Err(HttpError::new(ErrorCode::RateLimited, "retry later"));
+        }
         let request = Request::new(cbb_api::Method::POST, uri.path()).with_body("application/json", body);
         let response = client.send_request(&request).await.unwrap();
         let take_cut = || remaining_cuts.fetch_update(Ordering::Relaxed, Ordering::Relaxed, |it| it.checked_sub(1));
         if uri.path() != PART_PATH || take_cut().is_err() {
-            return Body::from_stream(response.into_stream());
+            return Ok(Body::from_stream(response.into_stream()));
         }
         let (frame, section) = FrameReader::new(response).read_frame().await.unwrap();
         let [prefix, section] = frame.encode(section);
         let chunks = [prefix.clone(), section.clone(), prefix, section.slice(..10)];
-        Body::from_stream(stream::iter(chunks.map(Ok::<_, ApiError>)))
+        Ok(Body::from_stream(stream::iter(chunks.map(Ok::<_, ApiError>))))
     };
     let url = start_mock_server(|_| axum::Router::new().fallback(forward)).await;
     let config = ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
