@@ -1,0 +1,46 @@
+# Idle and slow robots
+
+## Problem
+
+6,000 robots that record nothing took 1.2 cores on three nodes, or 200 µs per heartbeat. The samples were spread over
+sockets (24%), replication (23%), the disk pool (21%), periodic work (21%) and verification (10%). A fifth was waking
+threads: heartbeats arrived evenly, so every batching timer and every sync ran at its full rate for a few segments.
+The seal interval, the width of time bounds and the time until an idle robot is covered had to stay.
+
+All figures are from three nodes and the simulator on one 8-core AMD EPYC virtual machine, `--profile fast`, for 20 s, with
+six sites of 1,000 fixed robots and `emission.rate_hz` 0 or 1.
+
+## Changes
+
+1. **Shared phases** (0752eda). An idle robot moves one heartbeat forward to a multiple of a fifth of its interval on its
+   hybrid logical clock, and keeps that phase. That clock never steps back, unlike the time estimate, whose jitter would
+   cause extra heartbeats. No message changes, and older robots merely keep their own phase.
+
+   | Phases per second, one run each | 1,000 | 10 | **5** | 2 |
+   |---|---|---|---|---|
+   | Server cores | 1.16 | 0.84 | **0.79** | 0.76 |
+
+   Fewer phases gain little and make larger bursts, on the nodes and on a site's Wi-Fi. The gain should shrink on nodes that
+   busy robots keep awake anyway; that was not measured.
+2. **No segment for an anchor alone** (0752eda). A time request shares the write of a segment, so its answer arrived just after
+   that seal and was sealed by itself 100 ms later. It now waits for the next event or heartbeat, as an idle robot's always did.
+3. **Recent seals and metadata without a thread hop** (43a8e42). The tree builder submitted one job per stream to the disk pool
+   (2.9% of the samples), and it and the stitcher decoded all of a block's summaries for its last two (1.6%).
+   The gain by itself is within the noise: it is the column for 1,000 phases.
+
+| Alternating runs | Before | After |
+|---|---|---|
+| Idle: server cores | 1.36; 1.28; 1.16 | 0.78; 0.81; 0.72 |
+| One event a second, Poisson, 400 B: server cores | 1.54; 1.58; 1.58 | 1.40; 1.30; 1.37 |
+| The same: hot bytes per event and copy | 1,697 | 1,627 |
+
+## Rejected
+
+- **A longer anti-entropy interval for many streams.** Anti-entropy was only 2.8% of the samples, and the third copy would wait longer.
+- **Shared phases for a slow robot's first seal.** It would halve the time in which events share a segment: 17% more
+  segments at five events a second (calculated).
+- **Answering a time request together with the acknowledgement.** It saves a third of the packets to an idle robot, but widens its time bounds.
+- **No standby connection while idle.** Its ping is one exchange in 20 s, and now goes out with a heartbeat. A parked
+  robot that is hit needs the failover as much as any other.
+
+A quarter of the CPU was not reached: the robots' sockets alone take 0.25 cores.
