@@ -150,6 +150,45 @@ ran on the same clock: 13 s is 5 s of logging and those 8 s. The run's logs were
 figure. The export now asks the leader how long the witnesses have failed, and otherwise uses all of its 20 s. It also no longer
 gives up its retries merely because logging took 8 s.
 
+### The fourth series
+
+A third model, which again read none of the recorder's source, added what the check had missed. The binaries were debug
+builds, the load was 55 to 120 on 32 cores, and no run had `--time-limits`. The sharpened promises of location, time, loss marks
+and retirement outdated no checker: seeds 201 and 203 ran the check without the additions.
+
+| Addition | Chosen | Not chosen, and why |
+|---|---|---|
+| Area selection | Each robot has a true position on a map whose zones tile the site, and reports its zone, its pose, both or neither. One checker requires selection, and another its cause | Requiring only selection accepts a recorder that selects every robot |
+| Withheld payloads | An own reader of the bundle's bytes. A seed stands for (chain, boot, run of 256), and the file must have each recorded payload of that run | Guessing payloads with one bundle's seeds in another finds a leak only where two random exports happen to adjoin. The Python verifier was written with the product |
+| Site scope | Investigators of one site ask about the seconds around each move | The role table's random requests make a scoped export about once in 100 |
+| Retention | After the faults: three holds, then one type expires, then all, then the holds end. A node loses power during each of the first two passes | During the faults, every other checker would need to know what may have expired |
+| Restore | The backup precedes every site, robot, user and hold, so all of them must come from the archive | A backup from just before the loss would not use the archived control state |
+
+| Seed | Nodes | Options | Robots × events/s | Node faults | Events | Defects |
+|---|---|---|---|---|---|---|
+| 201 | 3 | Archive, rotation | 12 × 25 | 16 | 25,701 | None |
+| 203 | 5 | Small limits | 12 × 25 | 18 | 28,615 | None |
+| 202 | 4 | | 12 × 25 | 16 | 21,242 | I |
+| 204 | 3 | Archive, retention | 9 × 15 | Not counted | Not counted | J; ended by hand |
+| 205 | 3 | Retention | 9 × 15 | 4 | 2,667 | K |
+| 206 | 3 | Archive, retention | 9 × 15 | 3 | 2,829 | None |
+| 207 | 3 | Archive, retention, rotation | 15 × 25 | 13 | 25,540 | J; ended by hand |
+| 208 | 3 | Retention | 12 × 25 | 6 | 11,778 | M |
+| 209 | 5 | Retention, rotation, small limits | 15 × 25 | 15 | 29,474 | L |
+| 1 | 3 | The CI run | 9 × 15 | 8 | 6,279 | None |
+
+| | Promise | Defect | Trigger |
+|---|---|---|---|
+| I | One faulty node | `cbb query` died of SIGSEGV after it had written its answer. The kernel's record of the instruction matches `pthread_detach` | Seen once; it looks like the C library's race between a detach and the thread's exit |
+| J | Recovery | A replica never imported the archive's catalogue again. `retention apply` never returned, and after another restart the node stayed `recovering` | The replica was down while retention replaced and deleted archived objects |
+| K | Provable | The witness reported a rollback of an honest log, which `docs/transparency.md` admits can happen | A request of a leader that was cut off from the witness and then paused; seen once |
+| L | One faulty node | An export exited 3 after 2.3 s, with a range that was not cosigned | A fork's second branch arrived during the export, and a drain moved shards; seen once |
+| M | Retention | 26 payloads of a fork's longer branch remained after every rule had expired and every hold had ended | A cloned robot |
+
+**Do the additions detect anything?** On the first release, seed 208 gave 33 false `elsewhere` verdicts, 7 bundles with seeds of
+absent payloads, and M. The new builds gave neither of the first two. Seed 202 had 272 answers about an area, with 320 `elsewhere`
+verdicts, and 61 bundles, of which 23 were of one site's users and 9 had a redacted type.
+
 ## Wrong guesses of the check
 
 - It expected every zone name to be accepted. An unknown zone is an error, so the sites now have a map.
@@ -163,3 +202,5 @@ gives up its retries merely because logging took 8 s.
 - Paused processes died of SIGHUP when their process group was orphaned. Each now has its own session.
 - It expected exactly one signing key file after a rotation. No document rules out a leftover key that never signed,
   so the checker requires only the deletion of the keys that have signed.
+- It expected an `expired` span for an event that a site listed only because its bounds included a move. Spans end at the move,
+  so the checker requires one for the events that were certainly in the site, as the other checkers of coverage do.

@@ -3,7 +3,7 @@
 from collections.abc import Iterator
 
 from promise_check.checkers.violation import Violation
-from promise_check.history.answers import Answer, ListedEvent
+from promise_check.history.answers import Answer
 from promise_check.history.records import RetentionRead
 from promise_check.model.history import History
 
@@ -37,21 +37,17 @@ def check_retention_names_what_it_deletes(history: History) -> Iterator[Violatio
         if read.query.answer is None:
             yield Violation.from_exit(read.query.call)
     for read, before, after in _list_answers(history):
+        listed_hashes = {event.hash for event in before.events if not event.context}
         digests = {event.hash: event.payload_digest for event in after.events}
-        for event in _list_recorded_events(history, before):
-            recorded = history.events_by_hash[event.hash]
-            is_expired = event.type in read.expired_types and any(
-                span.robot == event.robot
-                and span.start <= recorded.answered
-                and recorded.sent <= span.end
+        for record in history.list_events_in_window(read.query.selection):
+            is_expired = record.event.type in read.expired_types and any(
+                span.start <= record.answered and record.sent <= span.end
                 for span in after.incomplete
+                if span.robot == record.robot
             )
-            is_in_window = (
-                read.query.selection.start <= recorded.sent
-                and recorded.answered <= read.query.selection.end
-            )
-            if is_in_window and not is_expired and digests.get(event.hash) != event.payload_digest:
-                message = f"{event} of type={event.type} is gone, with {read.expired_types=}"
+            is_kept = digests.get(record.hash) == record.event.payload_digest
+            if record.hash in listed_hashes and not is_expired and not is_kept:
+                message = f"{record} of type={record.event.type} is gone, {read.expired_types=}"
                 yield Violation.from_call(read.query.call, message)
                 break
         if defects := _list_defects(after) - _list_defects(before):
@@ -62,7 +58,7 @@ def check_expired_payloads_are_deleted(history: History) -> Iterator[Violation]:
     for read, _, after in _list_answers(history):
         events = [
             event
-            for event in _list_recorded_events(history, after)
+            for event in after.events
             if event.payload_digest and event.type in read.expired_types
         ]
         if events and not read.holds:
@@ -77,14 +73,6 @@ def _list_answers(history: History) -> Iterator[tuple[RetentionRead, Answer, Ans
         before = answers.get((read.query.selection, read.query.source))
         if before and read.query.answer:
             yield read, before, read.query.answer
-
-
-def _list_recorded_events(history: History, answer: Answer) -> list[ListedEvent]:
-    return [
-        event
-        for event in answer.events
-        if not event.context and event.hash in history.events_by_hash
-    ]
 
 
 def _list_defects(answer: Answer) -> set[tuple[str, str]]:
