@@ -28,7 +28,9 @@ use crate::targets::CheckTargets;
 const PAGE_BYTES: usize = 2 << 20;
 /// The most reads that run at once. It bounds their memory and their share of the disk.
 const MAX_CONCURRENT_READS: usize = 32;
-/// How long a read waits for its turn, or for the control state that its sender has.
+/// How long a read waits for its turn. A refusal counts as a failed replica, so this is most of a call's timeout.
+const SLOT_TIMEOUT: Duration = Duration::from_secs(8);
+/// How long a read waits for memory, or for the control state that its sender has.
 pub(crate) const QUEUE_TIMEOUT: Duration = Duration::from_secs(2);
 /// The page cache takes up to one part in this many of the query memory, in addition to it.
 const PAGE_CACHE_SHARE: u64 = 8;
@@ -52,7 +54,7 @@ pub(crate) enum ServiceError {
     Store(#[from] StoreError),
     #[error(transparent)]
     Format(#[from] cbb_format::FormatError),
-    #[error("{MAX_CONCURRENT_READS} other reads ran for {QUEUE_TIMEOUT:?}")]
+    #[error("{MAX_CONCURRENT_READS} other reads ran for {SLOT_TIMEOUT:?}")]
     Overloaded,
     #[error("{required_bytes} bytes of query memory were unavailable for {QUEUE_TIMEOUT:?}")]
     OutOfMemory { required_bytes: u64 },
@@ -189,7 +191,7 @@ impl Service {
     }
 
     async fn admit<T>(&self, read: impl Future<Output = Result<T, ServiceError>>) -> Result<T, ServiceError> {
-        let slot = tokio::time::timeout(QUEUE_TIMEOUT, self.read_slots.acquire()).await;
+        let slot = tokio::time::timeout(SLOT_TIMEOUT, self.read_slots.acquire()).await;
         let _slot = slot.map_err(|_| ServiceError::Overloaded)?;
         read.await
     }

@@ -1,12 +1,14 @@
 //! Thread pools for blocking and CPU-bound work.
 
 use std::sync::OnceLock;
+use std::time::Duration;
 
+use parking_lot::Mutex;
 use tokio::runtime::Handle;
 
 use crate::EventLoopKind;
 use crate::event_loop::count_event_loops;
-use crate::thread::ThreadKind;
+use crate::thread::{ThreadKind, get_cpu_time, read_core_wait_time};
 use crate::thread_pool::ThreadPool;
 
 /// A unit of blocking work.
@@ -40,6 +42,7 @@ pub trait Executor: Send + Sync {
 
     /// Lets fewer jobs of the classes that yield to live segments run at once if `is_congested`, and
     /// otherwise more. A class's share of a core is its threads' weight times their number.
+    /// Call it ten times a second, on a live event loop.
     fn adapt_limits(&self, _is_congested: bool) {}
 
     /// Returns the number of event loops of each kind.
@@ -69,6 +72,31 @@ const MAX_QUERY_THREAD_COUNT: usize = 16;
 /// The classes that yield to live segments, each with its fewest threads and its most per core.
 const ELASTIC_CLASSES: [(WorkClass, usize, usize); 3] =
     [(WorkClass::Repair, 1, 1), (WorkClass::Query, 1, 1), (WorkClass::Read, 2, 5)];
+/// Even one thread of each such class is too much for a node with few cores, so they also pause between
+/// jobs while a live event loop that is at least this busy per call waits as long for its core.
+const MIN_LIVE_CPU_TIME: Duration = Duration::from_millis(5);
+const MAX_PAUSE_RATIO: f64 = 12.0;
+const PAUSE_DECAY: f64 = 0.97;
+
+/// The ratio of those pauses to CPU time, and the live event loop's times at the last call.
+#[derive(Default)]
+struct Pacing {
+    pause_ratio: f64,
+    cpu_time: Duration,
+    wait_time: Duration,
+}
+
+impl Pacing {
+    fn update_ratio(&mut self, is_congested: bool, cpu_time: Duration, wait_time: Duration) -> f64 {
+        let cpu_duration = cpu_time.saturating_sub(std::mem::replace(&mut self.cpu_time, cpu_time));
+        let wait_duration = wait_time.saturating_sub(std::mem::replace(&mut self.wait_time, wait_time));
+        self.pause_ratio = match is_congested && cpu_duration >= MIN_LIVE_CPU_TIME && wait_duration >= cpu_duration {
+            true => (2.0 * self.pause_ratio + 1.0).min(MAX_PAUSE_RATIO),
+            false => ((self.pause_ratio + 1.0) * PAUSE_DECAY - 1.0).max(0.0),
+        };
+        self.pause_ratio
+    }
+}
 
 static POOLS: [OnceLock<ThreadPool>; 7] = [const { OnceLock::new() }; 7];
 
@@ -82,10 +110,10 @@ impl ThreadPoolExecutor {
         let default_thread_count = core_count.min(4).max(core_count / 3);
         let (name, nice_increment, max_thread_count) = match class {
             WorkClass::Disk => ("cbb-disk", 0, DISK_THREAD_COUNT),
-            WorkClass::Read => ("cbb-read", 3, READ_THREAD_COUNT),
+            WorkClass::Read => ("cbb-read", 5, READ_THREAD_COUNT),
             WorkClass::Live => ("cbb-live", 0, default_thread_count),
-            WorkClass::Repair => ("cbb-repair", 3, default_thread_count),
-            WorkClass::Query => ("cbb-query", 3, core_count.min(MAX_QUERY_THREAD_COUNT)),
+            WorkClass::Repair => ("cbb-repair", 5, default_thread_count),
+            WorkClass::Query => ("cbb-query", 5, core_count.min(MAX_QUERY_THREAD_COUNT)),
             WorkClass::Backlog => ("cbb-backlog", 10, default_thread_count),
             WorkClass::Background => ("cbb-background", 10, default_thread_count),
         };
@@ -99,12 +127,15 @@ impl Executor for ThreadPoolExecutor {
     }
 
     fn adapt_limits(&self, is_congested: bool) {
+        static PACING: Mutex<Option<Pacing>> = Mutex::new(None);
+        let wait_time = read_core_wait_time().unwrap_or_default();
+        let pause_ratio = PACING.lock().get_or_insert_default().update_ratio(is_congested, get_cpu_time(), wait_time);
         // A container's manager can narrow the process's cores after its start.
         let core_count = count_cores();
         for (class, min_limit, threads_per_core) in ELASTIC_CLASSES {
             POOLS[class as usize]
                 .get()
-                .inspect(|pool| pool.adapt_limit(is_congested, min_limit..=threads_per_core * core_count));
+                .inspect(|pool| pool.adapt_limit(is_congested, min_limit..=threads_per_core * core_count, pause_ratio));
         }
     }
 
@@ -133,5 +164,25 @@ impl Executor for InlineExecutor {
 
     fn get_parallelism(&self) -> usize {
         2
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn pauses_only_while_a_busy_and_late_event_loop_waits_for_its_core() {
+        let mut pacing = Pacing::default();
+        let mut run_ticks = |is_congested, cpu_ms, wait_ms| {
+            for _ in 0..100 {
+                let (cpu_time, wait_time) = (Duration::from_millis(cpu_ms), Duration::from_millis(wait_ms));
+                pacing.update_ratio(is_congested, pacing.cpu_time + cpu_time, pacing.wait_time + wait_time);
+            }
+            pacing.pause_ratio
+        };
+        let ratios =
+            [run_ticks(true, 30, 60), run_ticks(false, 30, 60), run_ticks(true, 90, 5), run_ticks(true, 1, 60)];
+        assert_eq!(ratios, [MAX_PAUSE_RATIO, 0.0, 0.0, 0.0]);
     }
 }

@@ -1,6 +1,19 @@
 //! Named threads with a scheduling weight.
 
+use std::time::Duration;
+
 use rustix::process::{getpid, getpriority_process, setpriority_process};
+
+/// Returns the CPU time of the calling thread.
+pub(crate) fn get_cpu_time() -> Duration {
+    rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
+}
+
+/// Returns how long the calling thread has waited for a core, where the kernel tells.
+pub(crate) fn read_core_wait_time() -> Option<Duration> {
+    let statistics = std::fs::read_to_string("/proc/thread-self/schedstat").ok()?;
+    Some(Duration::from_nanos(statistics.split(' ').nth(1)?.parse().ok()?))
+}
 
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct ThreadKind {

@@ -12,9 +12,10 @@ use std::time::Duration;
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::Job;
-use crate::thread::ThreadKind;
+use crate::thread::{ThreadKind, get_cpu_time};
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+const MAX_PAUSE: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 struct State {
@@ -23,6 +24,8 @@ struct State {
     thread_count: usize,
     /// How far [`ThreadPool::adapt_limit`] has lowered the number of threads that may run.
     withheld_count: usize,
+    /// The pause after a job, as a multiple of its CPU time.
+    pause_ratio: f64,
 }
 
 impl State {
@@ -51,8 +54,10 @@ impl ThreadPool {
     }
 
     /// Halves the number of threads that may run, or else raises it by one, within `bounds`.
-    pub fn adapt_limit(&'static self, is_congested: bool, bounds: RangeInclusive<usize>) {
+    /// Each thread then pauses after a job for `pause_ratio` times its CPU time.
+    pub fn adapt_limit(&'static self, is_congested: bool, bounds: RangeInclusive<usize>, pause_ratio: f64) {
         let mut state = self.state.lock();
+        state.pause_ratio = pause_ratio;
         let limit = self.max_thread_count - state.withheld_count;
         let limit = if is_congested { limit / 2 } else { limit + 1 };
         state.withheld_count = self.max_thread_count.saturating_sub(limit.clamp(*bounds.start(), *bounds.end()));
@@ -80,9 +85,13 @@ impl ThreadPool {
             if state.count_unavailable_threads() <= self.max_thread_count
                 && let Some(job) = state.jobs.pop_front()
             {
+                let pacing = (state.pause_ratio > 0.0).then(|| (state.pause_ratio, get_cpu_time()));
                 drop(state);
                 // The job's caller notices a panic, because it gets no result.
                 drop(catch_unwind(AssertUnwindSafe(job)));
+                if let Some((ratio, start)) = pacing {
+                    std::thread::sleep((get_cpu_time() - start).mul_f64(ratio).min(MAX_PAUSE));
+                }
                 state = self.state.lock();
                 continue;
             }
@@ -130,13 +139,13 @@ mod tests {
     #[test]
     fn starts_a_queued_job_only_when_the_congestion_has_ended() {
         let (pool, barrier, (sender, receiver)) = (create_pool(4), Arc::new(Barrier::new(2)), mpsc::channel());
-        (0..5).for_each(|_| pool.adapt_limit(true, 1..=4));
+        (0..5).for_each(|_| pool.adapt_limit(true, 1..=4, 0.0));
         for _ in 0..2 {
             let (sender, barrier) = (sender.clone(), barrier.clone());
             pool.submit(Box::new(move || sender.send(barrier.wait()).unwrap()));
         }
         assert_eq!(pool.state.lock().thread_count, 1);
-        pool.adapt_limit(false, 1..=4);
+        pool.adapt_limit(false, 1..=4, 0.0);
         assert_eq!(receiver.iter().take(2).count(), 2);
     }
 

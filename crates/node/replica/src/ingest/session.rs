@@ -263,7 +263,11 @@ impl Connection {
     fn create_overload_refusal(&self, live: &LiveConnection, is_expedited: bool) -> Refusal {
         let cause = "the node is overloaded".to_owned();
         match live.get_throttle().filter(|_| !is_expedited) {
-            Some(throttle) => Refusal::Unavailable { cause, retry_after_ms: throttle.interval_ms.into() },
+            // Robots that were refused together would otherwise return as a wave, with the node idle between.
+            Some(throttle) => {
+                let retry_after_ms = self.context.platform.generate_random::<u32>() % u32::from(throttle.interval_ms);
+                Refusal::Unavailable { cause, retry_after_ms }
+            }
             None => self.context.create_unavailable_refusal(cause),
         }
     }

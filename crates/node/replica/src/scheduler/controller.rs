@@ -14,6 +14,7 @@ use cbb_platform::EventLoopKind;
 use cbb_protocol::robot::Throttle;
 use tokio::time::Instant;
 
+use super::MIN_BACKLOG_TURNS;
 use super::live::LiveProgress;
 use crate::context::Context;
 
@@ -25,13 +26,11 @@ const START_DELAY: Duration = Duration::from_millis(200);
 const START_DURATION: Duration = Duration::from_millis(300);
 /// The other classes yield while the slowest live segment of a tick is later than this.
 const CONGESTION_DELAY: Duration = Duration::from_millis(50);
-/// Before it throttles, a node admits what it saves in this time. A longer queue outlasts the timeouts
-/// of robots and replicas, which wastes all the work on it.
-const UNTHROTTLED_BUDGET_DELAY: Duration = Duration::from_millis(300);
 /// The queueing delay that the throttle then maintains.
 const TARGET_DELAY: Duration = Duration::from_millis(60);
-/// While throttling, the live budget holds this much queueing delay.
-const BUDGET_DELAY: Duration = Duration::from_millis(100);
+/// A node admits what it saves in this time. A much longer queue outlasts the timeouts of robots and
+/// replicas, which wastes all the work on it. A shorter one runs empty between waves of throttled batches.
+const BUDGET_DELAY: Duration = Duration::from_millis(300);
 const MIN_INTERVAL_SECONDS: f64 = 0.1;
 /// The first interval is this many times the delay that starts the throttle.
 const INITIAL_GAIN: f64 = 3.0;
@@ -44,7 +43,7 @@ const MAX_INCREASE_SECONDS: f64 = 0.06;
 const EFFICIENT_INTERVAL_SECONDS: f64 = 1.5;
 const TOLERATED_REFUSAL_RATIO: f64 = 0.5;
 /// The Nth consecutive tick within the target takes N times this off the interval.
-const DECREASE_SECONDS: f64 = 0.0005;
+const DECREASE_SECONDS: f64 = 0.001;
 /// A batch's bytes times the interval. A robot's rate limit thus falls with the square of the interval.
 const BATCH_BYTE_SECONDS: f64 = 192e3;
 /// The lowest latency is remembered for one to two times this many ticks.
@@ -130,7 +129,9 @@ impl Controller {
             };
         self.timely_tick_count = if delay > TARGET_DELAY { 0 } else { self.timely_tick_count.saturating_add(1) };
         let seconds = self.interval_seconds.unwrap_or_default();
-        let change = if self.refused_bytes_per_second > self.live_bytes_per_second * TOLERATED_REFUSAL_RATIO {
+        let change = if refusal_ratio > 0.0
+            && self.refused_bytes_per_second > self.live_bytes_per_second * TOLERATED_REFUSAL_RATIO
+        {
             MAX_INCREASE_SECONDS / (seconds / EFFICIENT_INTERVAL_SECONDS).max(1.0)
         } else if delay > TARGET_DELAY && seconds < EFFICIENT_INTERVAL_SECONDS {
             ((delay - TARGET_DELAY).as_secs_f64() * INCREASE_GAIN).min(MAX_INCREASE_SECONDS)
@@ -153,14 +154,19 @@ impl Controller {
             || (!self.is_storm() && (sample.is_stalled || delay > CONGESTION_DELAY))
     }
 
+    /// Whether fewer backlog connections must have credit. Each may have a slow link of its own, so
+    /// their number falls only for a lack of CPU, and not for every late segment.
+    fn is_saturated(&self, sample: Sample) -> bool {
+        sample.event_loop_lag > CONGESTION_DELAY || (self.interval_seconds.is_some() && self.timely_tick_count == 0)
+    }
+
     fn compute_limits(&self) -> LiveLimits {
         let create_throttle = |seconds: f64| {
             let batch_bytes = NonZeroU32::new((BATCH_BYTE_SECONDS / seconds) as u32)?;
             Some(Throttle { interval_ms: (seconds * 1e3) as u16, batch_bytes })
         };
         let throttle = self.interval_seconds.and_then(create_throttle);
-        let duration =
-            self.get_base_latency() + if throttle.is_some() { BUDGET_DELAY } else { UNTHROTTLED_BUDGET_DELAY };
+        let duration = self.get_base_latency() + BUDGET_DELAY;
         LiveLimits { throttle, budget_bytes: (self.peak_bytes_per_second * duration.as_secs_f64()) as usize }
     }
 }
@@ -189,6 +195,7 @@ async fn run_controller(context: Arc<Context>) {
         let is_congested = controller.is_congested(sample);
         context.platform.executor.adapt_limits(is_congested);
         scheduler.elastic_pools.lock().iter().for_each(|(pool, min_limit)| pool.adapt_limit(is_congested, *min_limit));
+        scheduler.backlog_turns.adapt_limit(controller.is_saturated(sample), MIN_BACKLOG_TURNS);
         scheduler.live.apply_limits(limits);
         match (was_throttling, limits.throttle) {
             (false, Some(_)) => tracing::warn!("the node is overloaded, and throttles live segments"),

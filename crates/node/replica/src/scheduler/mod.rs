@@ -65,7 +65,7 @@ impl Scheduler {
             backlog_frames: FairPool::with_flow_limit(half_budget_bytes * SITE_SHARE_COUNT, half_budget_bytes),
             backlog: FairPool::new(options.backlog_budget_bytes),
             quotas: Default::default(),
-            elastic_pools: vec![(repairs.clone(), MIN_REPAIRS), (backlog_turns.clone(), MIN_BACKLOG_TURNS)].into(),
+            elastic_pools: vec![(repairs.clone(), MIN_REPAIRS)].into(),
             repairs,
             backlog_turns,
         }
