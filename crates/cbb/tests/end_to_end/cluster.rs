@@ -71,7 +71,7 @@ async fn client_fails_over_past_a_paused_node() {
 }
 
 #[tokio::test]
-async fn client_waits_for_the_retry_time_of_an_overloaded_node() {
+async fn client_waits_for_an_overloaded_node_rather_than_take_a_degraded_answer() {
     let cluster = TestCluster::start().await;
     let (sender, request_times) = std::sync::mpsc::channel();
     let refuse = async move || {
@@ -80,7 +80,10 @@ async fn client_waits_for_the_retry_time_of_an_overloaded_node() {
     };
     let route = |_: &str| axum::Router::new().route("/v1/status", axum::routing::get(refuse));
     let mut config = cbb_api::ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();
-    config.endpoints = vec![crate::http::start_mock_server(route).await];
+    let degrade = async || (cbb_api::degradation::Degradation::default().to_headers(), "{}");
+    let degraded_route = |_: &str| axum::Router::new().route("/v1/status", axum::routing::get(degrade));
+    config.endpoints =
+        vec![crate::http::start_mock_server(route).await, crate::http::start_mock_server(degraded_route).await];
     let response = crate::http::create_http_client().get(format!("{}/v1/status", config.endpoints[0])).send().await;
     assert_eq!(response.unwrap().headers()["retry-after"], "2");
 

@@ -285,7 +285,10 @@ impl Client {
             };
             match finished {
                 None => {
+                    // A node that is cut off is also idle, so its answer must not win by the others' overload.
+                    let is_overloaded = unavailable_error.as_ref().and_then(ApiError::get_retry_delay).is_some();
                     return first_result
+                        .filter(|_| !is_overloaded)
                         .unwrap_or(Err(unavailable_error.unwrap_or(ApiError::Unreachable { failures })));
                 }
                 Some((_, Err(ApiError::Unreachable { failures: causes }))) => {

@@ -19,11 +19,13 @@ use super::live::LiveProgress;
 use crate::context::Context;
 
 const TICK_INTERVAL: Duration = Duration::from_millis(100);
-/// Throttling starts after this many consecutive ticks with this much delay or many refusals, which
+/// Throttling starts after this many consecutive ticks with many refusals or this much delay, which
 /// together last this long. Ticks without an answer do not count, so a stall of the disk does not start it.
 const START_TICK_COUNT: u32 = 2;
 const START_DELAY: Duration = Duration::from_millis(200);
 const START_DURATION: Duration = Duration::from_millis(300);
+/// Delay without refusals must last this many times as long, since another class may be its cause and yield.
+const DELAY_DURATION_FACTOR: u32 = 10;
 /// The other classes yield while the slowest live segment of a tick is later than this.
 const CONGESTION_DELAY: Duration = Duration::from_millis(50);
 /// The queueing delay that the throttle then maintains.
@@ -122,11 +124,14 @@ impl Controller {
     }
 
     fn adjust_interval(&mut self, delay: Duration, refusal_ratio: f64, tick_duration: Duration) {
-        (self.late_tick_count, self.late_duration) =
-            match delay > START_DELAY || refusal_ratio > TOLERATED_REFUSAL_RATIO {
-                true => (self.late_tick_count.saturating_add(1), self.late_duration + tick_duration),
-                false => (0, Duration::ZERO),
-            };
+        let (next_count, duration) = (self.late_tick_count.saturating_add(1), self.late_duration);
+        (self.late_tick_count, self.late_duration) = if refusal_ratio > TOLERATED_REFUSAL_RATIO {
+            (next_count, duration + tick_duration)
+        } else if delay > START_DELAY {
+            (next_count, duration + tick_duration / DELAY_DURATION_FACTOR)
+        } else {
+            (0, Duration::ZERO)
+        };
         self.timely_tick_count = if delay > TARGET_DELAY { 0 } else { self.timely_tick_count.saturating_add(1) };
         let seconds = self.interval_seconds.unwrap_or_default();
         let change = if refusal_ratio > 0.0
@@ -230,11 +235,21 @@ mod tests {
     #[test]
     fn throttles_only_while_a_queue_persists() {
         let controller = &mut create_idle_controller();
-        assert_eq!(run_ticks(controller, 2, 3000, 0), None);
+        assert_eq!(run_ticks(controller, 29, 3000, 0), None);
         assert_eq!(run_ticks(controller, 1, 20, 0), None);
-        assert_eq!(run_ticks(controller, 3, 270, 0), Some(750));
+        assert_eq!(run_ticks(controller, 30, 270, 0), Some(750));
         assert!(matches!(run_ticks(controller, 40, 500, 0), Some(1500..1600)));
         assert_eq!(run_ticks(controller, 130, 20, 0), None);
+    }
+
+    #[test]
+    fn throttles_within_three_ticks_when_the_budget_overflows() {
+        let mut controller = create_idle_controller();
+        let min_latency = Some(Duration::from_millis(420));
+        let live =
+            LiveProgress { min_latency, released_bytes: 1_000_000, refused_bytes: 2_000_000, ..Default::default() };
+        (0..3).for_each(|_| controller.add_sample(Sample { live, has_queue: true, ..Sample::default() }));
+        assert_eq!(controller.compute_limits().throttle.map(|throttle| throttle.interval_ms), Some(1200));
     }
 
     #[test]
