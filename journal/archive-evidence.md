@@ -66,6 +66,15 @@ store without a position adopts the index of an unfinished import at its next st
 wrong too: a crash before the manifest would have made the loss invisible. A counter keeps a running import from
 storing its old position, and local compaction from deleting the objects of an index that it has just lost.
 
+## Imports that meet a deleted object
+
+A read that misses an object imports the catalogue, because retention may have replaced it. An import reads too, to find
+the branch of an extent that ends inside an indexed one, so a node that had missed a retention commit waited for its own
+lock at every start. Reads inside an import now only fail, and the comparison counts as expired; repairing there was
+rejected, because it would report every object that retention deleted as damage. The same cycle ran through inserts that
+compare with stored records: they awaited an import or a repair whose flush awaited them, so the internal flush now waits
+only for queued records.
+
 ## Bad sectors
 
 `is_media_error` is the one classification. Files with checksummed frames are read with zeros in place of bad sectors, so

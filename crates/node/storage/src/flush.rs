@@ -226,12 +226,14 @@ impl Shared {
         self.write_memtable(id, &blocks.collect::<Vec<_>>())
     }
 
-    /// Closes the current logs, and waits until every record inserted so far is in an indexed
-    /// file. Returns an id that is at least that of each such file.
+    /// Closes the current logs, and waits until every record queued so far is in an indexed
+    /// file. Returns an id that is at least that of each such file. It does not wait for deferred
+    /// inserts, because their reads can await a repair or an import that calls it.
     pub async fn flush(self: &Arc<Self>) -> Result<FileId, StoreError> {
-        self.barrier().await?;
+        self.wait_for_queued_records().await?;
         let last_id = {
             let mut state = self.state.lock();
+            state.check_progress()?;
             state.flush_through = state.last_file_id;
             state.last_file_id
         };

@@ -24,6 +24,8 @@ const LOW_SPACE_FACTOR: u64 = 8;
 
 impl Shared {
     pub async fn remove_robot(self: Arc<Self>, robot: RobotId) -> Result<(), StoreError> {
+        // A deferred insert can await an import, which takes `rewrite_lock`.
+        self.barrier().await?;
         let _rewrite_lock = self.rewrite_lock.lock().await;
         let last_id = self.flush().await?;
         let keys: Vec<StreamKey> = (self.state.lock().streams.iter_robot(robot).map(|stream| stream.key)).collect();

@@ -90,6 +90,7 @@ impl Store {
 
     /// Moves every record inserted so far into an indexed data file.
     pub async fn flush(&self) -> Result<(), StoreError> {
+        self.barrier().await?;
         self.shared.flush().await.map(drop)
     }
 

@@ -2,6 +2,7 @@
 
 mod bad_sectors;
 mod codec;
+mod lagging_import;
 mod passes;
 mod retention;
 mod single_node;

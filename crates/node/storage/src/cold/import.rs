@@ -19,6 +19,11 @@ const MAX_CONCURRENT_STREAMS: usize = 16;
 /// An import absorbs a smaller index, so the number of files follows the bytes and not the imports.
 const MIN_EXTENT_INDEX_BYTES: u64 = 4 << 20;
 
+tokio::task_local! {
+    /// Set while an import reads held records. It holds the locks that another import would wait for.
+    pub(super) static IMPORT_SCOPE: ();
+}
+
 /// What importing the extents of one stream changes.
 #[derive(Default)]
 struct StreamImport {
@@ -149,7 +154,7 @@ impl Shared {
             (import, result)
         };
         let prepared = stream::iter(groups).map(prepare).buffered(MAX_CONCURRENT_STREAMS);
-        let (imports, results): (Vec<StreamImport>, Vec<_>) = prepared.unzip().await;
+        let (imports, results): (Vec<StreamImport>, Vec<_>) = IMPORT_SCOPE.scope((), prepared.unzip()).await;
         let result = match results.into_iter().collect() {
             Ok(()) => self.commit_import(id, &imports, checkpoint).await,
             error => error,

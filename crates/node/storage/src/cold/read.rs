@@ -7,6 +7,7 @@ use cbb_format::{SequenceRange, StoredRecord};
 use cbb_platform::WorkClass;
 use futures::{StreamExt, TryStreamExt, stream};
 
+use super::import::IMPORT_SCOPE;
 use super::{ColdError, Extent};
 use crate::directory::FileId;
 use crate::error::ReadError;
@@ -105,7 +106,13 @@ impl Shared {
         let tier = self.get_cold_tier()?;
         if tier.is_shared() {
             // Retention on another node may have replaced the extent and deleted its object.
-            tier.import_catalog(&[]).await?;
+            if IMPORT_SCOPE.try_with(|()| ()).is_ok() {
+                // The running import may replace the extent. If not, the next read handles the damage.
+                return Err(StoreError::Corrupt { reason });
+            }
+            // A buffered read that is not being polled must not hold the import's lock.
+            let tier = tier.clone();
+            self.run_detached(async move { tier.import_catalog(&[]).await }).await?;
         }
         let (stream, sequences, file) = (entry.summary.stream, entry.get_sequences(), entry.location.file);
         let find_extent = move |search: &mut Search<'_>| {

@@ -50,6 +50,17 @@ async fn damage_in_an_unindexed_bulk_file_is_handled_too() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn insert_that_finds_damage_in_an_unindexed_file_completes() {
+    let (disk, chain) = (MemoryFileSystem::default(), TestChain::generate(1, 10));
+    let store = open_store(&disk).await;
+    insert_one(&store, chain.build_record(0, 9), Priority::Bulk).await;
+    disk.flip_bit(&list_files(&disk, "data")[0].0, 500);
+    let insert = insert_one(&store, chain.build_record(0, 4), Priority::Live);
+    tokio::time::timeout(Duration::from_secs(60), insert).await.unwrap();
+    assert_eq!(store.get_ranges(&chain.stream), [chain.get_range(0, 4)]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn any_damaged_or_missing_index_or_manifest_is_rebuilt_without_loss() {
     let (original, chains) = create_filled_disk().await;
     let mut files = list_files(&original, "index");

@@ -1,0 +1,63 @@
+//! A node whose index names an object that retention on another node has replaced and deleted.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_archive::{Archive, ArchiveOptions, Backend, RetentionPlan};
+use cbb_format::{RobotId, StoredRecord};
+use cbb_platform::MemoryFileSystem;
+use cbb_storage::testing::{TestChain, create_memory_platform, read_stream};
+use cbb_storage::{InsertOutcome, Priority, Store, StoreConfig};
+use object_store::memory::InMemory;
+use tokio::time::timeout;
+
+use crate::passes::archive_records;
+use crate::retention::set_receipt;
+use crate::single_node::open_node;
+
+/// The clock is paused, so this elapses only if every task is blocked.
+const DEADLOCK_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Returns the lagging node, and the records that another node has kept in objects of `object_bytes`.
+async fn open_lagging_node(object_bytes: usize) -> (Store, Archive, Vec<StoredRecord>, TestChain) {
+    let objects = Arc::new(InMemory::new());
+    let open = |seed, options| {
+        let platform = create_memory_platform(&MemoryFileSystem::default(), seed);
+        open_node(platform, StoreConfig::new("/store"), Backend::new_shared(objects.clone(), ""), options)
+    };
+    let (store, archive) = open(1, ArchiveOptions::default()).await;
+    let (steward_store, steward) = open(2, ArchiveOptions { object_bytes, ..ArchiveOptions::default() }).await;
+    // The records exceed one page of a pass, so that small objects split their extent.
+    let mut chain = TestChain::new(0);
+    chain.append_event("note", b"expires".to_vec());
+    for event in 0..24_u8 {
+        let payload = (0..8192_u32).flat_map(|index| cbb_crypto::sha256(&[&[event], &index.to_le_bytes()]).0);
+        chain.append_event("lidar", payload.collect());
+    }
+    let records = chain.build_records(1).into_iter().map(|record| set_receipt(record, 1));
+    archive_records(&store, &archive, records.collect()).await;
+    let plan = RetentionPlan { type_cutoffs: [("note".into(), 2)].into(), ..RetentionPlan::default() };
+    assert_eq!(steward.apply_retention(plan, false, |_| ()).await.unwrap().deleted_objects, 1);
+    (store, archive, read_stream(&steward_store, &chain.stream).await.unwrap(), chain)
+}
+
+#[tokio::test(start_paused = true)]
+async fn imports_extents_that_end_inside_a_deleted_one() {
+    let (store, archive, expected, chain) = open_lagging_node(80_000).await;
+    timeout(DEADLOCK_TIMEOUT, archive.release_copies()).await.unwrap().unwrap();
+    let extents = store.list_extents(&chain.stream).await.unwrap();
+    assert!(extents.len() > 1 && extents.iter().all(|(branch, extent)| (*branch, extent.generation) == (0, 2)));
+    assert!(read_stream(&store, &chain.stream).await.unwrap() == expected);
+}
+
+#[tokio::test(start_paused = true)]
+async fn insert_that_is_compared_with_a_deleted_object_imports_its_replacement() {
+    for removes_robot in [false, true] {
+        let (store, _archive, _, chain) = open_lagging_node(ArchiveOptions::default().object_bytes).await;
+        let insert = store.insert(vec![chain.build_record(10, 10)], Priority::Live);
+        if removes_robot {
+            timeout(DEADLOCK_TIMEOUT, store.remove_robot(RobotId(1))).await.unwrap().unwrap();
+        }
+        assert_eq!(timeout(DEADLOCK_TIMEOUT, insert).await.unwrap().unwrap(), [InsertOutcome::Duplicate]);
+    }
+}
