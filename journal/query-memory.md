@@ -11,7 +11,8 @@ A subject takes one or two encoded bytes, and 24 to 279 decoded. 120,000 events 
 | Share equal lists, or store dictionary indexes | Not built: the first helps only equal lists, and the second leaves 480 MB |
 | Treat long lists like payloads | Built. An evaluation keeps the first subject, which names a bridge's vehicle. Encoders read the rest with the payload |
 
-An unselected robot's headers are decoded again, a segment at a time, to find the entries that name a selected robot.
+That export now takes a node from 103 to 170 MiB. An unselected robot's
+headers are decoded again, a segment at a time, to find the entries that name a selected robot.
 Lists of up to 48 bytes per entry stay in memory, so a controller that names one cart pays nothing.
 
 ## Slices in every format

@@ -1,0 +1,32 @@
+# The cost of robots that were elsewhere
+
+## Problem
+
+A zone query needs a proof of absence for every other robot of the site, so its cost grows with the site and not with the answer.
+
+## Changes
+
+- **One replica searches each robot's index.** Two did, although one proof is used. Each of the two now takes half of a
+  shard, and states only its ranges for the other half. Robots without a proof are surveyed by both in a second round, beside
+  the reading of the seals.
+- **A declared loss on any replica of the quorum voids the proof.** A replica that lagged could prove an absence without
+  the later entry that declares a loss in the window.
+- **Zones are measured once per survey.** Summaries have hashes of zones, and each robot searched the map's names for them.
+  That search was the largest symbol of a large site's export, at about 6% of its CPU.
+
+## Measurements
+
+Three nodes on one 8-core virtual machine held sites of 4,000 and 400 robots at 100 events/s, and ingest had stopped. Each
+row is one run of ten exports of 30 s. The large site's zones had 37 to 44 robots and the small site's 45 to 50, which flatters
+the ratios by about a fifth. The machine was noisy, so no single change's gain is established.
+
+| Version | Server CPU, ms: large, small | Median latency, ms: large, small |
+|---|---|---|
+| 0.1.0, release build, two runs | 1,203, 476; 2,982, 626 | 278, 141; 596, 220 |
+| Before these changes | 1,616, 527 | 377, 189 |
+| Divided survey, two runs | 1,275, 491; 1,256, 565 | 332, 142; 388, 207 |
+| Also the zones measured once, and sections fetched from all replicas | 1,241, 593 | 388, 209 |
+
+The goal of 1.5 times is missed. The profile is flat, at about 0.2 ms per absent robot: its survey, its seals, their log proofs
+and its row in the registry section. After a restart the large export took 2,149 ms, with much of the time in small disk reads: the seal
+that ends a log leaf is not in the index. A presence statement per shard in the log would remove the per-robot work, and needs a new leaf format.
