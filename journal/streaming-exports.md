@@ -69,3 +69,5 @@ connections, and a fresh process faults in the memory that a node had warm.
   the context, and a citation can disclose an entry that the section would withhold.
 - Parquet differed between node and client: row groups were sized by the mean entry of each segment, and sections merge segments. They now use each entry's own size.
 - Parts first used the slots of open queries, and no memory reservation. A slow export held six slots, and buffered sections that nothing counted.
+- The client first decompressed each received chunk of a rendered result whole, and kept every payload of an evaluated one. A table of 100 events
+  with 4 MiB of zeros each took 1,072 MiB. It now decompresses 256 KiB at a time, and keeps at most 128 MiB of payloads.

@@ -1,6 +1,5 @@
 //! Evaluates a query from its sections.
 
-use std::io::Write;
 use std::num::NonZeroUsize;
 use std::sync::Arc;
 
@@ -9,9 +8,13 @@ use cbb_api::parts::{FRAMES_MEDIA_TYPE, Frame, QUERY_PLAN_PATH, QueryPlanRequest
 use cbb_api::query::{QueryFormat, SelectionRequest};
 use cbb_api::{ApiError, Client, Request, Response};
 use cbb_evidence::{Answer, DecodeOptions, SectionEvaluator, Threads};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::stream::BoxStream;
+use futures::{Stream, StreamExt, TryStreamExt, stream};
+use zstd::stream::raw::{Decoder, InBuffer, Operation, OutBuffer};
 
 use crate::frames::{create_error, merge_frames};
+
+const DECOMPRESSED_CHUNK_BYTES: usize = 256 << 10;
 
 /// The outcome of [`start_query`].
 pub enum QueryReply {
@@ -52,13 +55,34 @@ pub async fn fetch_answer(client: &Client, selection: SelectionRequest) -> Resul
 
 fn decompress_body(response: Response) -> Response {
     let endpoint = response.endpoint().to_owned();
-    let mut decoder = zstd::stream::write::Decoder::new(Vec::new()).expect("a decoder has no parameter to reject");
-    response.map_body(|response| {
-        response.into_stream().map(move |chunk| {
-            let result = decoder.write_all(&chunk?).and_then(|()| decoder.flush());
+    response.map_body(|response| decompress_chunks(response.into_stream().boxed(), endpoint))
+}
+
+/// Returns chunks of at most [`DECOMPRESSED_CHUNK_BYTES`], since one of `chunks` can expand to gigabytes.
+fn decompress_chunks(
+    chunks: BoxStream<'static, Result<Bytes, ApiError>>,
+    endpoint: String,
+) -> impl Stream<Item = Result<Bytes, ApiError>> {
+    let decoder = Decoder::new().expect("a decoder has no parameter to reject");
+    let state = (chunks, Bytes::new(), decoder, endpoint);
+    stream::try_unfold(state, |(mut chunks, mut input, mut decoder, endpoint)| async move {
+        let mut output = Vec::with_capacity(DECOMPRESSED_CHUNK_BYTES);
+        loop {
+            // The decoder can have output left when its input is empty.
+            let mut source = InBuffer::around(&input);
+            let result = decoder.run(&mut source, &mut OutBuffer::around(&mut output));
             result.map_err(|error| create_error(&endpoint, error))?;
-            Ok(Bytes::from(std::mem::take(decoder.get_mut())))
-        })
+            input = input.slice(source.pos()..);
+            if !output.is_empty() {
+                return Ok(Some((output.into(), (chunks, input, decoder, endpoint))));
+            }
+            if input.is_empty() {
+                let Some(chunk) = chunks.try_next().await? else {
+                    return Ok(None);
+                };
+                input = chunk;
+            }
+        }
     })
 }
 
@@ -97,4 +121,22 @@ async fn evaluate_plan(client: &Client, plan: Response, verify_seals: bool) -> R
     let claims = serde_json::from_slice(&claims).map_err(|error| create_error(endpoint, error))?;
     let sections = sections.into_iter().map(|(_, section)| section);
     run_blocking(endpoint, move || evaluator.finish(sections, &claims, &Threads)).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn decompresses_frames_in_bounded_chunks_however_they_are_divided() {
+        let parts = [vec![7; 8 * DECOMPRESSED_CHUNK_BYTES], b"middle".to_vec(), vec![9; 3_000_001]];
+        let frames = Vec::from_iter(parts.iter().flat_map(|part| zstd::bulk::compress(part, 1).unwrap()));
+        for input_bytes in [1, 10, frames.len()] {
+            let inputs = Vec::from_iter(frames.chunks(input_bytes).map(|chunk| Ok(Bytes::copy_from_slice(chunk))));
+            let chunks = decompress_chunks(stream::iter(inputs).boxed(), String::new());
+            let chunks: Vec<_> = chunks.try_collect().await.unwrap();
+            assert!(chunks.iter().all(|chunk| chunk.len() <= DECOMPRESSED_CHUNK_BYTES));
+            assert!(chunks.concat() == parts.concat());
+        }
+    }
 }

@@ -1,11 +1,17 @@
 //! Evaluates the evidence of a query while its sections arrive.
 
+use std::sync::atomic::{AtomicUsize, Ordering};
+
 use bytes::Bytes;
+use cbb_format::Segment;
 
 use super::Claims;
 use super::container::{SectionKind, get_body};
 use super::robot_section::{decode_registry, decode_robot_section};
 use crate::{Answer, DecodeOptions, Evidence, Executor, SegmentBatch, VerifyError, assemble, decode_robot};
+
+/// Beyond this many uncompressed bytes, no payloads are kept, and a reader decompresses them again.
+const MAX_KEPT_BYTES: usize = 128 << 20;
 
 /// Decodes the sections of one query, on any threads and in any order.
 #[derive(Debug)]
@@ -13,6 +19,8 @@ pub struct SectionEvaluator {
     /// Has no segments.
     evidence: Evidence,
     options: DecodeOptions,
+    /// The uncompressed size of the sections so far.
+    decoded_bytes: AtomicUsize,
 }
 
 /// The authenticated segments of one section.
@@ -25,14 +33,19 @@ pub struct DecodedSection {
 impl SectionEvaluator {
     /// Starts with the result of [`encode_query_registry_section`](crate::encode_query_registry_section).
     pub fn new(registry_section: &Bytes, options: DecodeOptions) -> Result<Self, VerifyError> {
-        Ok(Self { evidence: decode_registry(&get_body(registry_section, SectionKind::Registry)?)?, options })
+        let evidence = decode_registry(&get_body(registry_section, SectionKind::Registry)?)?;
+        Ok(Self { evidence, options, decoded_bytes: AtomicUsize::new(0) })
     }
 
     /// Decodes a robot's `section` on the calling thread.
     pub fn decode_section(&self, section: &Bytes) -> Result<DecodedSection, VerifyError> {
         let Evidence { header, robots } = &self.evidence;
         let (robot_index, segments) = decode_robot_section(section, robots.len())?;
-        let batch = SegmentBatch::decode(header, &robots[robot_index].record, segments, self.options)?;
+        let parsed = segments.iter().filter_map(|segment| Segment::parse(segment.bytes.clone()).ok());
+        let byte_count: usize = parsed.map(|segment| segment.get_uncompressed_length()).sum();
+        let has_room = self.decoded_bytes.fetch_add(byte_count, Ordering::Relaxed) + byte_count <= MAX_KEPT_BYTES;
+        let options = DecodeOptions { keep_payloads: self.options.keep_payloads && has_room, ..self.options };
+        let batch = SegmentBatch::decode(header, &robots[robot_index].record, segments, options)?;
         Ok(DecodedSection { robot_index, batch })
     }
 
