@@ -176,6 +176,12 @@ and retirement outdated no checker: seeds 201 and 203 ran the check without the 
 | 208 | 3 | Retention | 12 × 25 | 6 | 11,778 | M |
 | 209 | 5 | Retention, rotation, small limits | 15 × 25 | 15 | 29,474 | L |
 | 1 | 3 | The CI run | 9 × 15 | 8 | 6,279 | None |
+| 210 | 4 | Archive, rotation | 15 × 25 | 19 | 33,547 | None |
+| 211 | 3 | Retention, rotation | 15 × 25 | 18 | 31,351 | None |
+| 212 | 3 | Archive, rotation | 15 × 25 | 17 | 30,079 | None |
+| 213 | 5 | Retention, small limits | 15 × 25 | 13 | 28,151 | None |
+
+No fix lies between these runs, so the clean ones do not show that a defect is gone.
 
 | | Promise | Defect | Trigger |
 |---|---|---|---|
