@@ -30,3 +30,18 @@ the ratios by about a fifth. The machine was noisy, so no single change's gain i
 The goal of 1.5 times is missed. The profile is flat, at about 0.2 ms per absent robot: its survey, its seals, their log proofs
 and its row in the registry section. After a restart the large export took 2,149 ms, with much of the time in small disk reads: the seal
 that ends a log leaf is not in the index. A presence statement per shard in the log would remove the per-robot work, and needs a new leaf format.
+
+## An open regression
+
+One run each of `scenarios/investigation.toml`, each with its own simulator, compared 0.1.0 with this version.
+
+| Class | Median, ms: 0.1.0, now | Bundle, MB: 0.1.0, now |
+|---|---|---|
+| `backlog_by_robot` | 295, 328 | 30, 31 |
+| `backlog_by_zone` | 340, 754 | 32, 62 |
+| `live_by_robot` | 299, 377 | 38, 38 |
+| `live_by_zone` | 410, 475 | 44, 48 |
+
+The new binary was a `fast` build, which is about 10% slower, and its simulator lagged by 36 ms. The bytes do not depend on
+that: a zone export of backlog has the headers of robots that it does not select. The cause was not established. The suspects
+are the large summaries of backlog: the first has a boot's entries without a zone, and the box around two can meet the zone.
