@@ -101,3 +101,10 @@ that cites without merging, which gains nothing over not citing.
 
 The change had a bug of its own: after a power cut the clock restarted below a recovered unsealed tail. The robot
 library's power-loss test caught it; the cluster simulation did not.
+
+## One fork, two findings
+
+Under load, a cloned image was sometimes reported at sequences 8 and 7. The store compares a branch's records concurrently, so
+the later one could be decided first. A node now waits for its pending inserts and reports the earliest divergence that it holds.
+A divergence that only later backlog shows is still a second finding, because the first is in the transparency log and must not
+change. The storm test, whose fork arrives over both lanes while a node loses power, therefore accepts one finding per replica.

@@ -89,3 +89,9 @@ witness that had returned.
 
 The log is append-only but not free of duplicates, so an operator can log a rewritten chain late. Verifiers label that. Refuting it
 needs the leaves of the shard trees, which no command prints yet.
+
+## A delayed request is no rollback
+
+A paused leader's old request reached the witness after its successor's, and `cbb witness reports` accused the log for good.
+Ignoring checkpoints that the witness had cosigned before would also hide a real rollback to such a state. The report is now
+listed only until the log next gets a cosignature, which a rolled-back log cannot.

@@ -111,8 +111,9 @@ pub fn run_command(command: Command, context: &Context) -> CommandResult {
         }
     };
     let result = runtime.block_on(dispatch_command(command, context));
-    // A blocking read of stdin must not delay the exit.
-    runtime.shutdown_background();
+    // A blocking read of stdin must not delay the exit. Shutting down in the background would detach threads
+    // while they end, which can crash in glibc's `pthread_detach`.
+    std::mem::forget(runtime);
     result
 }
 

@@ -101,9 +101,20 @@ impl Context {
     pub async fn report_forks(&self, outcomes: &[InsertOutcome]) {
         for outcome in outcomes {
             if let InsertOutcome::Fork(fork) = outcome {
-                self.report_fork(fork).await;
+                self.report_fork(self.find_earlier_fork(fork).await.as_ref().unwrap_or(fork)).await;
             }
         }
+    }
+
+    /// Returns where the stream of a new `fork` diverges before it. The store compares records
+    /// concurrently, so a later record of a branch can be decided before the one that starts it.
+    async fn find_earlier_fork(&self, fork: &Fork) -> Option<Fork> {
+        let stream = fork.inserted.get_summary().stream;
+        if self.reporter.is_chain_forked(&stream.chain) {
+            return None;
+        }
+        self.store.barrier().await.ok()?;
+        self.store.find_fork(&stream).await.ok()?.filter(|earlier| earlier.sequence < fork.sequence)
     }
 
     /// Reports `fork`, unless its chain is already known to fork at or before that entry.

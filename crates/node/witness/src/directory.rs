@@ -171,6 +171,13 @@ impl WitnessDirectory {
     pub(crate) fn write_report(&self, report: &Report, checkpoint_text: &str) -> Result<(), DirectoryError> {
         let prefix = format!("{:?}-", report.kind);
         let name = format!("{prefix}{}.json", sha256(&[checkpoint_text.as_bytes()]));
+        // Superseded reports must not keep out a new one.
+        for name in self.list_report_names()?.iter().filter(|name| name.starts_with(&prefix)) {
+            if self.read_report(name)?.is_none() {
+                let path = self.path.join(REPORT_DIRECTORY).join(name);
+                self.platform.file_system.remove_file(&path).map_err(describe_failure(&path))?;
+            }
+        }
         let names = self.list_report_names()?;
         if names.contains(&name)
             || names.iter().filter(|name| name.starts_with(&prefix)).count() >= MAX_REPORTS_PER_KIND
@@ -187,12 +194,21 @@ impl WitnessDirectory {
     pub fn list_reports(&self) -> Result<Vec<Report>, DirectoryError> {
         let mut reports: Vec<Report> = Vec::new();
         for name in self.list_report_names()? {
-            let path = self.path.join(REPORT_DIRECTORY).join(name);
-            let bytes = std::fs::read(&path).map_err(describe_failure(&path))?;
-            reports.push(serde_json::from_slice(&bytes).map_err(describe_failure(&path))?);
+            reports.extend(self.read_report(&name)?);
         }
         reports.sort_by_key(|report| report.time);
         Ok(reports)
+    }
+
+    /// Returns `None` for a smaller checkpoint that was only a delayed request, as the log has since
+    /// continued from the cosigned one.
+    fn read_report(&self, name: &str) -> Result<Option<Report>, DirectoryError> {
+        let path = self.path.join(REPORT_DIRECTORY).join(name);
+        let bytes = std::fs::read(&path).map_err(describe_failure(&path))?;
+        let report: Report = serde_json::from_slice(&bytes).map_err(describe_failure(&path))?;
+        let is_superseded = report.kind == ReportKind::RolledBack
+            && self.read_checkpoint(&report.origin)?.as_ref().map(Note::to_string) != report.cosigned_checkpoint;
+        Ok((!is_superseded).then_some(report))
     }
 }
 

@@ -81,6 +81,7 @@ async fn cosigns_extensions_and_reports_rewrites_and_rollbacks() {
         [ReportKind::Rewritten, ReportKind::Inconsistent, ReportKind::RolledBack]
     );
     assert_eq!(post(build_body(5, "abcdefg")).await.0, 200);
+    assert_eq!(list_report_kinds(directory.path()), [ReportKind::Rewritten, ReportKind::Inconsistent]);
 }
 
 #[tokio::test]
