@@ -1,7 +1,7 @@
 # Baseline
 
 Commit `ca947bb`, tagged `baseline`, is the version against which later ones are measured.
-[Performance](../docs/performance.md#ingest) has the commands and the comparisons.
+[The measurements](measurements-before-0.1.0.md#ingest) has the commands and the comparisons.
 
 ## Figures
 

@@ -2,7 +2,7 @@
 
 On one machine every link is loopback, every clock is the same clock, and three replicas share one disk. The full
 storm also needs 170 GB. So we ran the cluster on up to 150 server machines and 186 robot machines.
-[docs/performance.md](../docs/performance.md#many-machines) has the runs that passed. This entry has the others.
+[An earlier entry](measurements-before-0.1.0.md#many-machines) has the runs that passed. This entry has the others.
 
 ## Sizing
 
