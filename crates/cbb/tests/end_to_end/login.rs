@@ -131,7 +131,7 @@ async fn refuses_invalid_id_tokens_and_follows_key_rotation() {
     let valid_token = first_key.sign_token("RS256", &claims);
     assert_eq!(
         call(&valid_token).await.1,
-        r#"{"name":"oidc:alice@example.com","role":"investigator","sites":["plant"]}"#
+        r#"{"name":"oidc:alice@example.com","role":"investigator","sites":["plant"],"can_investigate":true,"can_read_findings":true}"#
     );
 
     for (claim, value, expected_status) in [
