@@ -44,3 +44,6 @@ six sites of 1,000 fixed robots and `emission.rate_hz` 0 or 1.
   robot that is hit needs the failover as much as any other.
 
 A quarter of the CPU was not reached: the robots' sockets alone take 0.25 cores.
+
+With the live path on one thread (9941fa1), one run each: 0.72 cores idle, and 1.12 at one event a second. With the archive
+on, such a robot stores 505 B per event (1,200 robots, 60 s).
