@@ -27,15 +27,15 @@ recorder's key could hide any event with it. So exports read everything, as do h
 ## Measurements
 
 Six nodes on one 8-core virtual machine held 200 robots of 150 events/s, one event in 500 of the rare type, and ingest had
-stopped. Each row is one run of 20 queries over 10 s. The machine's speed varied by a factor of 1.8 between runs, so the
-export of the same question, which no change here affects much, is the yardstick. The first row ran without a profiler.
+stopped. Each figure is one run of 20 queries over 10 s. The machine's speed varied by a factor of 1.8 between runs, so the
+export of the same question, which no change here affects much, is the yardstick. The first row and the last figure ran without a profiler.
 
 | Version | Server CPU per query, ms | Per export, ms | Ratio |
 |---|---|---|---|
-| Every record is decoded | 1,203 | 1,306 | 0.92 |
+| Every record is decoded | 1,203 and 834 | 1,306 and 994 | 0.92 and 0.84 |
 | Skip records, but read those with an anchor or a tight receipt | 510 and 396 | 1,170 and 869 | 0.44 and 0.46 |
 | Pass those bounds as data, and change threads less for small pages | 518 | 1,363 | 0.38 |
-| Check and copy only the selected records of a block | 450 | 1,551 | 0.29 |
+| Check and copy only the selected records of a block | 450 and 275 | 1,551 and 942 | 0.29 and 0.29 |
 
 The goal of a tenth is missed. The guess that the kept receipts were most of the remaining work was wrong. What is left is
 per robot: two replicas parse the summaries of about six blocks, a block on disk is read whole for one record, about ten
