@@ -27,7 +27,9 @@ use crate::{QueryError, QueryResult, ScopedEngine};
 const WITNESS_TIMEOUT: Duration = Duration::from_secs(20);
 /// How long an export reads the log without a control plane. The log's records may be on unreachable nodes.
 const OUTAGE_PROOF_TIMEOUT: Duration = Duration::from_secs(2);
-const MAX_EXPORT_RETRIES: usize = 5;
+const MAX_EXPORT_RETRIES: u32 = 5;
+/// Retry N waits N times this for a log that is behind. Together they exceed the interval of a shard's trees.
+const LOG_RETRY_DELAY: Duration = Duration::from_millis(600);
 
 /// What a bundle needs beside its answer.
 #[derive(Default)]
@@ -45,6 +47,9 @@ pub struct BundleSources {
     pub is_degraded: bool,
     /// Whether the cause of `warning` can be a change of the registry or the log during the export.
     pub(crate) is_retryable: bool,
+    /// Whether every proof is cosigned and some entries still have none. The log tracks its progress by sequence
+    /// number, so it cannot say that it has yet to reach a fork's new branch.
+    pub(crate) is_log_behind: bool,
 }
 
 impl ScopedEngine {
@@ -117,6 +122,9 @@ impl ScopedEngine {
             let (result, evidence) = self.run_attempts(start_attempt).await?;
             if !evidence.is_retryable || retry_count == MAX_EXPORT_RETRIES {
                 return Ok((result, evidence));
+            }
+            if evidence.is_log_behind {
+                tokio::time::sleep(LOG_RETRY_DELAY * retry_count).await;
             }
             if retry_count > 0 {
                 log.min_roster_time = self.0.platform.clock.get_wall_time();
@@ -218,22 +226,25 @@ async fn finish_export(
     let is_cut_off = log.outage_deadline.is_some();
     let check = move || {
         let error = answer.check_log(&sources.proofs, &policy, now).err();
+        let is_cosigned = |log: VerifiedLog| {
+            let rosters = log.rosters.iter().map(|roster| &roster.attestation);
+            let mut attestations = log.ranges.iter().map(|range| &range.attestation).chain(rosters);
+            attestations.all(|attestation| attestation.witnessed_before_ns.is_some())
+        };
+        let is_log_behind = matches!(error, Some(VerifyError::Unwitnessed { .. }))
+            && elapsed < timeout
+            && sources.proofs.verify(&policy).is_ok_and(is_cosigned);
         let is_retryable = match error {
             _ if is_cut_off => false,
-            Some(VerifyError::Unwitnessed { .. }) => {
-                let is_cosigned = |log: VerifiedLog| {
-                    let rosters = log.rosters.iter().map(|roster| &roster.attestation);
-                    let mut attestations = log.ranges.iter().map(|range| &range.attestation).chain(rosters);
-                    attestations.all(|attestation| attestation.witnessed_before_ns.is_some())
-                };
-                elapsed < COSIGNATURE_TIMEOUT
-                    || (elapsed < timeout && sources.proofs.verify(&policy).is_ok_and(is_cosigned))
-            }
+            Some(VerifyError::Unwitnessed { .. }) => elapsed < COSIGNATURE_TIMEOUT || is_log_behind,
             Some(VerifyError::LogMismatch(_)) => true,
             _ => false,
         };
         let (is_degraded, warning) = (error.is_some() && is_log_unavailable, error.map(|error| error.to_string()));
-        (answer, BundleSources { are_rosters_checked: true, warning, is_degraded, is_retryable, ..sources })
+        (
+            answer,
+            BundleSources { are_rosters_checked: true, warning, is_degraded, is_retryable, is_log_behind, ..sources },
+        )
     };
     let checked = session.engine.platform.run_blocking(WorkClass::Query, check).await;
     session.timer.end_phase("check");
