@@ -1,6 +1,6 @@
 # Overload
 
-At three times the cluster's capacity, goodput must stay above 90% of its peak. `docs/performance.md` has the current figures.
+At three times the cluster's capacity, goodput must stay above 90% of its peak. `scheduler.md` has the later changes. `docs/performance.md` has the current figures.
 
 ## First design: shed robots to the backlog lane (the parent of `e7c1a49`)
 
@@ -63,7 +63,6 @@ throttle the live traffic that has precedence over it.
 
 ## What remains
 
-- The live share is equal per robot, not per site. Only backlog is shared equally between sites.
 - No overload was run for longer than 35 s. After about three minutes a typical robot reaches 4 MiB, and from then on
   backlog connections and holes return, at one hole per 4 MiB and one per urgent event or zone change.
 - Deferred work has a low scheduling weight, so stitching and the log fall behind until the overload ends.
