@@ -218,9 +218,13 @@ async fn ticket_serves_only_its_user_until_the_token_is_revoked_and_is_audited_o
         Client::new(&ClientConfig::load(&cluster.get_path("user.toml")).unwrap()).unwrap()
     };
     let alice = create_client("alice --role investigator --site depot").await;
-    fetch_bundle(&alice, &ExportRequest::new(select_all())).await.unwrap();
-    let entries = cluster.run("audit --user alice --format json").await.parse_json()["entries"].take();
-    assert_eq!(crate::harness::list_field(&entries, "action"), ["export"]);
+    let list_entries = async || cluster.run("audit --user alice --format json").await.parse_json()["entries"].take();
+    // A busy node can refuse the plan, and each attempt is audited. What follows the plan is not.
+    let mut export = start_export(&alice, &ExportRequest::new(select_all())).await.unwrap();
+    let entries = list_entries().await;
+    assert_eq!(BTreeSet::from_iter(crate::harness::list_field(&entries, "action")), ["export"].into());
+    export.read_to_end().await.unwrap();
+    assert_eq!(list_entries().await, entries);
 
     let (replicas, mut plan) = fetch_parts(&alice).await;
     let ticket = &replicas[0].parts[0].ticket;
