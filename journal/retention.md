@@ -28,6 +28,12 @@ Two relatives appeared. A query removed a tombstone's sequences from what it rea
 evaluation joined the new branch and the remains of the old one across the expired hole, where old receipts then dated new
 entries. Bundle version 2 does not join them if the clocks go backwards.
 
+## Unconfirmed receipts on a fork
+
+A record without a confirmed receipt ages from a later extent's, but a forked stream used no later extent at all, so the
+promise check (seed 208) found 26 payloads that never expired. Using the extents of the same branch would not have helped, because the
+successor had arrived first and was on the other branch; an extent of a forked stream now dates those that it descends from by hash.
+
 ## The entry before the cutoff
 
 Coverage needs the entry before a window, to see that its boot ended cleanly. Ending the `expired` span at the tombstone's

@@ -22,6 +22,7 @@ mod objects;
 mod orphans;
 mod parity;
 mod pass;
+mod receipts;
 mod repair;
 mod retention;
 mod salts;

@@ -12,6 +12,7 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use crate::archive::Context;
 use crate::catalog::{ExtentId, get_extent_id};
 use crate::garbage::ObjectUsage;
+use crate::receipts::LaterReceipts;
 use crate::retention::{StreamPlan, create_tombstone};
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan, ShardView};
 
@@ -49,6 +50,8 @@ pub(crate) struct Unit {
     pub generation: u32,
     pub replaced: Vec<ExtentId>,
     pub plan: Option<Arc<StreamPlan>>,
+    /// The latest time from which one of the replaced extents ages, or `Timestamp::MAX` if that is unknown.
+    pub receipt: Timestamp,
     /// Entries whose headers the proofs of retained and held entries need.
     pub proof_sequences: SequenceSet,
     /// The summary of the replaced extent, if all of it has expired, so that it need not be read.
@@ -81,25 +84,20 @@ impl Context {
             return Ok(None);
         };
         let extents = self.store.list_extents(&stream).await?;
-        // A receipt on one branch does not date the entries of another.
-        let confirmed_receipts = (extents.iter())
-            .map(|(_, extent)| (extent.summary.range.sequences.last, extent.summary.received_at))
-            .filter(|(_, received_at)| *received_at != Timestamp::MAX && !status.is_forked)
-            .collect();
         let mut stream_plan = StreamPlan {
             plan: plan.clone(),
             held: self.find_held_entries(plan, &status).await?,
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::default(),
-            confirmed_receipts,
+            receipts: LaterReceipts::new(extents.iter().map(|(_, extent)| &extent.summary).collect(), status.is_forked),
         };
         let summaries = extents.iter().map(|(_, extent)| &extent.summary);
         let expiring = summaries.filter(|it| stream_plan.is_expiring(it)).map(|it| &it.range.sequences);
         let hot_ranges = self.store.list_hot_ranges(&stream, plan.get_latest_cutoff()).await?;
         stream_plan.expiring_runs = widen_to_salt_runs(expiring.chain(hot_ranges.iter().map(|(_, range)| range)));
         let (cutoff, mut branches) = (plan.get_earliest_cutoff(), BTreeMap::<u32, SequenceSet>::new());
-        let cold = extents.iter().filter(|(_, extent)| stream_plan.get_receipt(&extent.summary) < cutoff);
+        let cold = extents.iter().filter(|(_, extent)| stream_plan.receipts.get_receipt(&extent.summary) < cutoff);
         let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));
         for (branch, sequences) in cold.into_iter().chain(self.store.list_hot_ranges(&stream, cutoff).await?) {
             branches.entry(branch).or_default().insert(sequences);
@@ -141,10 +139,12 @@ impl Context {
             let sequences = summary.range.sequences;
             let overlaps = |set: &SequenceSet| !SequenceSet::from_iter([sequences]).intersect(set).is_empty();
             let is_due = rewrites.objects.contains(&id.0) || rewrites.remainders.get(&stream).is_some_and(overlaps);
+            let receipt = plan.map_or(Timestamp::MAX, |plan| plan.receipts.get_receipt(&summary));
             match units.last_mut() {
                 Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
                     unit.sequences.last = unit.sequences.last.max(sequences.last);
                     unit.generation = unit.generation.max(generation + 1);
+                    unit.receipt = unit.receipt.max(receipt);
                     unit.replaced.push(id);
                     unit.deleted = None;
                     *is_any_due |= is_due;
@@ -157,6 +157,7 @@ impl Context {
                         generation: rewrites.min_generation.max(generation + 1),
                         replaced: vec![id],
                         plan: plan.cloned(),
+                        receipt,
                         proof_sequences: SequenceSet::default(),
                         deleted: plan
                             .is_some_and(|plan| plan.can_delete(&summary, summary.received_at))
@@ -183,6 +184,7 @@ impl Context {
                 generation: rewrites.min_generation,
                 replaced,
                 plan,
+                receipt: Timestamp::MAX,
                 proof_sequences: SequenceSet::default(),
                 deleted: None,
             });

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::boundary::split_last_entry;
 use crate::holds::HeldEntries;
+use crate::receipts::LaterReceipts;
 use crate::salts::CONCEALED_SEEDS_TAG;
 
 /// Set in the tag of an extent that keeps headers for which every rule has expired.
@@ -77,8 +78,7 @@ pub(crate) struct StreamPlan {
     pub boundaries: SequenceSet,
     /// The salt runs in which a payload has expired or may expire in this pass.
     pub expiring_runs: SequenceSet,
-    /// The last sequence number and the receipt of each extent whose receipts are all confirmed.
-    pub confirmed_receipts: BTreeMap<u64, Timestamp>,
+    pub receipts: LaterReceipts,
 }
 
 impl RetentionPlan {
@@ -128,16 +128,11 @@ impl StreamPlan {
         sequences.subtract(&deleted)
     }
 
-    /// Returns the receipt of `summary`, or a later extent's if no two clocks agreed at that time.
-    /// Without one it returns `Timestamp::MAX`, so nothing expires.
-    pub fn get_receipt(&self, summary: &Summary) -> Timestamp {
-        let later_receipt = self.confirmed_receipts.range(summary.range.sequences.last..).next();
-        later_receipt.filter(|_| summary.received_at == Timestamp::MAX).map_or(summary.received_at, |(_, time)| *time)
-    }
-
-    /// Returns the time from which each of `records` ages. A later receipt bounds an unconfirmed one.
-    pub fn list_receipts(&self, records: &[StoredRecord]) -> Vec<Timestamp> {
-        let mut later_receipt = records.last().map_or(Timestamp::MAX, |record| self.get_receipt(record.get_summary()));
+    /// Returns the time from which each of `records` ages. A later receipt bounds an unconfirmed one,
+    /// and `unit_receipt` bounds all of them.
+    pub fn list_receipts(&self, records: &[StoredRecord], unit_receipt: Timestamp) -> Vec<Timestamp> {
+        let last_receipt = records.last().map(|record| self.receipts.get_receipt(record.get_summary()));
+        let mut later_receipt = last_receipt.filter(|time| *time != Timestamp::MAX).unwrap_or(unit_receipt);
         let mut receipts: Vec<Timestamp> = records.iter().map(|record| record.get_summary().received_at).collect();
         for receipt in receipts.iter_mut().rev() {
             if *receipt == Timestamp::MAX {
@@ -174,14 +169,14 @@ impl StreamPlan {
             && policy_tag & KEPT_HEADERS_TAG == 0;
         let has_exposed_seed =
             policy_tag & CONCEALED_SEEDS_TAG == 0 && self.expiring_runs.overlaps(summary.range.sequences);
-        let expected_tag = self.compute_tag(summary, self.get_receipt(summary));
+        let expected_tag = self.compute_tag(summary, self.receipts.get_receipt(summary));
         !is_deleted && (has_exposed_seed || ![0, policy_tag & !CONCEALED_SEEDS_TAG].contains(&expected_tag))
     }
 
     /// Whether a payload of an extent with `summary` has expired, or may expire in this pass.
     pub fn is_expiring(&self, summary: &Summary) -> bool {
         summary.flags.intersects(SummaryFlags::REDACTED)
-            || self.plan.may_have_expired(summary, self.get_receipt(summary))
+            || self.plan.may_have_expired(summary, self.receipts.get_receipt(summary))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
@@ -212,15 +207,15 @@ impl StreamPlan {
         parts.map_or_else(|| vec![record], Vec::from)
     }
 
-    /// Applies the plan to `records`, which are of one branch and in ascending order. It keeps the
-    /// headers of `proof_sequences`. It blocks.
+    /// Applies the plan to `records`, which are of one branch and in ascending order, and age from
+    /// `receipts`. It keeps the headers of `proof_sequences`. It blocks.
     pub fn expire_records(
         &self,
         records: Vec<StoredRecord>,
+        receipts: Vec<Timestamp>,
         proof_sequences: &SequenceSet,
         digest_secret: u64,
     ) -> (Vec<StoredRecord>, ExpiryCounts) {
-        let receipts = self.list_receipts(&records);
         let (mut output, mut counts) = (Vec::new(), ExpiryCounts::default());
         let mut deleted: Option<Summary> = None;
         let records = records.into_iter().zip(receipts).flat_map(|(record, received_at)| {
@@ -316,7 +311,7 @@ mod tests {
             expired: SequenceSet::default(),
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::from_iter([SequenceRange::new(0, 255)]),
-            confirmed_receipts: BTreeMap::new(),
+            receipts: LaterReceipts::new(Vec::new(), false),
         };
         let chain = TestChain::generate(1, 300);
         let is_due = |first, policy_tag| plan.is_due(chain.build_record(first, 299).get_summary(), policy_tag);

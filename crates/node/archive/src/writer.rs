@@ -49,10 +49,14 @@ impl Context {
         let (codec, is_dry_run) = (self.codec, pass.is_dry_run);
         let encode = move |mut page: Page| {
             let mut records = std::mem::take(&mut page.records);
-            let latest_receipt =
-                page.unit.plan.as_ref().and_then(|plan| plan.list_receipts(&records).into_iter().max());
-            if let Some(plan) = page.unit.plan.as_ref().filter(|_| page.unit.deleted.is_none()) {
-                (records, page.counts) = plan.expire_records(records, &page.unit.proof_sequences, codec.digest_secret);
+            let (unit, mut latest_receipt) = (&page.unit, None);
+            if let Some(plan) = &unit.plan {
+                let receipts = plan.list_receipts(&records, unit.receipt);
+                latest_receipt = receipts.iter().copied().max();
+                if unit.deleted.is_none() {
+                    (records, page.counts) =
+                        plan.expire_records(records, receipts, &unit.proof_sequences, codec.digest_secret);
+                }
             }
             if is_dry_run {
                 return Ok(EncodedPage { page, latest_receipt, blocks: Vec::new() });

@@ -82,6 +82,34 @@ async fn fork_at_expired_sequences_is_kept_in_every_tier() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn unconfirmed_records_of_a_fork_expire_with_their_descendants_only() {
+    let ((store, archive, _), mut chain) = (open_memory_node().await, TestChain::generate(0, 40));
+    let (mut dated, mut undated) = (chain.fork_at(10), chain.fork_at(20));
+    dated.extend_to(80);
+    undated.extend_to(60);
+    chain.extend_to(45);
+    let build_unconfirmed =
+        |chain: &TestChain, first, last| set_receipt(chain.build_record(first, last), Timestamp::MAX);
+    // The descendant arrives before its predecessor, so it is assigned to the branch of `chain`.
+    let records = [
+        chain.build_record(0, 44),
+        dated.build_record(70, 79),
+        build_unconfirmed(&dated, 10, 69),
+        build_unconfirmed(&undated, 20, 59),
+    ];
+    for record in records {
+        archive_records(&store, &archive, vec![record]).await;
+    }
+    let has_payloads =
+        |record: &StoredRecord| record.get_summary().payload_bytes > 0 && record.get_summary().flags.0 == 0;
+    for (cutoff, expected) in [(chain.get_time(0), (0, 79)), (dated.time + DAY_NS, (20, 59))] {
+        archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap();
+        assert_eq!(list_runs(&store, &chain, has_payloads).await, [expected]);
+        assert_eq!(archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap(), Default::default());
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn expired_entries_that_arrive_again_are_no_fork() {
     let (store, _archive, _, chain) = open_expired_node().await;
     let resend = |first, last| set_receipt(chain.build_record(first, last), chain.time + 3 * DAY_NS);
