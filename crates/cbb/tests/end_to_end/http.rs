@@ -9,7 +9,7 @@ use crate::harness::TestCluster;
 /// Returns a client that uses no proxy and follows redirects.
 pub fn create_http_client() -> reqwest::Client {
     let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-    reqwest::Client::builder().no_proxy().build().unwrap()
+    reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap()
 }
 
 /// Returns the administrator's token.

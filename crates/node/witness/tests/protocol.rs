@@ -42,7 +42,7 @@ async fn start_witness(path: &Path) -> impl AsyncFn(String) -> (u16, String) + u
     let url = format!("http://{}/add-checkpoint", listener.local_addr().unwrap());
     tokio::spawn(serve_witness(listener, open_witness(path).unwrap()));
     let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     async move |body| {
         let response = client.post(&url).body(body).send().await.unwrap();
         let status = response.status().as_u16();
@@ -108,7 +108,7 @@ async fn serves_its_latest_checkpoint_to_monitors() {
     let cosignature = witness.add_checkpoint(&build_body(0, "abc")).unwrap();
     tokio::spawn(serve_witness(listener, witness));
     let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
-    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let client = reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap();
     let get =
         |origin: &str| client.get(format!("{prefix}/{}/checkpoint", cbb_crypto::sha256(&[origin.as_bytes()]))).send();
     let expected = format!("{}{cosignature}", build_request(&build_log_signer(ORIGIN, 1), 0, "abc").note);

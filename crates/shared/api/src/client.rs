@@ -130,7 +130,7 @@ impl Client {
     pub fn new(config: &ClientConfig) -> Result<Self, ConfigError> {
         let invalid = |key, message: String| ConfigError::Value { key, message };
         let http = reqwest::Client::builder()
-            .use_preconfigured_tls(build_tls_config(&config.ca_certificate)?)
+            .tls_backend_preconfigured(build_tls_config(&config.ca_certificate)?)
             .no_proxy()
             .redirect(reqwest::redirect::Policy::none())
             .pool_idle_timeout(POOL_IDLE_TIMEOUT)

@@ -60,10 +60,16 @@ pub struct ExternalClient(reqwest::Client);
 impl ExternalClient {
     /// Creates a client.
     pub fn new() -> Result<Self, reqwest::Error> {
-        // It fails only if a provider is installed already.
-        let _ = rustls::crypto::aws_lc_rs::default_provider().install_default();
+        // reqwest's own verifier fails on a machine without certificates, where plain HTTP must still work.
+        let mut roots = rustls::RootCertStore::empty();
+        roots.add_parsable_certificates(rustls_native_certs::load_native_certs().certs);
+        let tls = rustls::ClientConfig::builder_with_provider(rustls::crypto::aws_lc_rs::default_provider().into())
+            .with_safe_default_protocol_versions()
+            .expect("the provider supports the default versions")
+            .with_root_certificates(roots)
+            .with_no_client_auth();
         let builder = reqwest::Client::builder().timeout(REQUEST_TIMEOUT).redirect(reqwest::redirect::Policy::none());
-        builder.build().map(Self)
+        builder.tls_backend_preconfigured(tls).build().map(Self)
     }
 
     /// Returns a `POST` request to pass to [`Self::fetch_bytes`] or [`Self::fetch_json`].

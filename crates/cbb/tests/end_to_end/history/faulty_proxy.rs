@@ -50,7 +50,7 @@ impl FaultyProxy {
             read_count: 0.into(),
             continuation_count: 0.into(),
             upstream: store.endpoint.clone(),
-            http: reqwest::Client::builder().no_proxy().build().unwrap(),
+            http: reqwest::Client::builder().no_proxy().tls_certs_only([]).build().unwrap(),
             bucket: store.create_client(),
         });
         let handler = proxy.clone();
