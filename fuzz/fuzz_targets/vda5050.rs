@@ -1,6 +1,7 @@
 //! Sequences of VDA 5050 messages. Every event that the bridge derives must be recordable.
 
 #![no_main]
+#![allow(clippy::disallowed_methods, reason = "an Instant has no other constructor")]
 
 use std::time::Instant;
 

@@ -1,5 +1,7 @@
 //! The `cbb` command: a replicated, verifying flight recorder for robot fleets.
 
+#![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
+
 mod allocator;
 mod commands;
 mod context;

@@ -1,5 +1,7 @@
 //! Tests of the `cbb` binary against clusters of real node processes.
 
+#![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
+
 mod access;
 mod agent;
 mod audit_log;

@@ -4,6 +4,8 @@
 //! DIR with real passes over sparse chains. Without DAYS, it opens DIR with empty caches and 30 ms
 //! per read of the archive, and measures the start, a search and an investigation.
 
+#![allow(clippy::disallowed_methods, reason = "measures a real machine")]
+
 #[path = "../tests/archive/single_node.rs"]
 mod single_node;
 

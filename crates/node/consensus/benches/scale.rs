@@ -7,6 +7,8 @@
 //!
 //! Run it with `cargo bench -p cbb-consensus --bench scale`. It needs 30 GB of memory and 15 minutes.
 
+#![allow(clippy::disallowed_methods, reason = "measures a real machine")]
+
 #[allow(dead_code)]
 #[path = "../tests/consensus/cluster.rs"]
 mod cluster;

@@ -21,6 +21,7 @@ pub(crate) fn get_panic_count() -> u64 {
 }
 
 /// Returns the user and kernel CPU time of the process.
+#[expect(clippy::disallowed_methods, reason = "the CPU time is only reported")]
 pub(crate) fn read_cpu_seconds() -> f64 {
     let time = clock_gettime(ClockId::ProcessCPUTime);
     time.tv_sec as f64 + time.tv_nsec as f64 / 1e9

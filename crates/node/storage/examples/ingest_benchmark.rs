@@ -1,5 +1,7 @@
 //! Measures the store alone: CPU time and commit latency under live and bulk load, then reads.
 
+#![allow(clippy::disallowed_methods, reason = "measures a real machine")]
+
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::{Duration, Instant};

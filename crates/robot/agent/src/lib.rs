@@ -5,6 +5,8 @@
 //!   library or talks to an agent's socket.
 //! - `replay` reads MCAP recordings, and `vda5050` observes a fleet's MQTT traffic.
 
+#![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
+
 mod client;
 mod error;
 mod inputs;

@@ -156,6 +156,7 @@ impl Writer {
     }
 
     /// Blocks the calling thread, which wakes once per write. Also ends when `aborted` completes.
+    #[expect(clippy::disallowed_methods, reason = "the simulation runs the writer as a task")]
     pub fn run_on_thread(mut self, shared: &Shared, mut aborted: oneshot::Receiver<()>) {
         let waker = Waker::from(Arc::new(ThreadWaker(thread::current())));
         let context = &mut Context::from_waker(&waker);

@@ -23,6 +23,7 @@ pub trait Clock: Send + Sync {
 #[derive(Debug, Clone, Copy)]
 pub struct SystemClock;
 
+#[expect(clippy::disallowed_methods, reason = "the clock of a real machine")]
 fn read_clock(id: ClockId) -> i64 {
     let time = clock_gettime(id);
     time.tv_sec.saturating_mul(1_000_000_000).saturating_add(time.tv_nsec)

@@ -3,6 +3,8 @@
 //! A thread that sleeps after every frame spends more time in the scheduler than on the frame, and a
 //! work-stealing runtime wakes two or three threads for each (`journal/ingest-speed.md`).
 
+#![allow(clippy::disallowed_methods, reason = "the simulation starts no event loop threads")]
+
 use std::cell::Cell;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicUsize, Ordering};

@@ -62,6 +62,7 @@ impl Platform {
     }
 
     /// Returns a random value, such as a `u64`, an `f64` in `[0, 1)` or a `[u8; 32]`.
+    #[expect(clippy::disallowed_methods, reason = "a simulated platform has a seed")]
     pub fn generate_random<T>(&self) -> T
     where
         rand::distr::StandardUniform: rand::distr::Distribution<T>,

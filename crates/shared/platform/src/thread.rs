@@ -5,6 +5,7 @@ use std::time::Duration;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 
 /// Returns the CPU time of the calling thread.
+#[expect(clippy::disallowed_methods, reason = "the simulation starts no threads")]
 pub(crate) fn get_cpu_time() -> Duration {
     rustix::time::clock_gettime(rustix::time::ClockId::ThreadCPUTime).try_into().unwrap_or_default()
 }

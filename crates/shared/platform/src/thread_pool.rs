@@ -3,6 +3,8 @@
 //! That thread's stack, scratch buffers and allocator cache are still in its core's cache. Tokio's
 //! blocking pool wakes the thread that has been idle longest (`journal/ingest-speed.md`).
 
+#![allow(clippy::disallowed_methods, reason = "the simulation starts no threads")]
+
 use std::collections::VecDeque;
 use std::ops::RangeInclusive;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -9,6 +9,8 @@
 //! Only `data/` is the node's data directory, so a node whose data is deleted or
 //! replaced keeps its identity and its addresses.
 
+#![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
+
 mod cluster;
 mod error;
 mod ports;

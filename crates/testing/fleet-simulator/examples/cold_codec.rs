@@ -3,6 +3,8 @@
 //! `cargo run --release -p cbb-fleet-simulator --example cold_codec -- [FILE.mcap]`. Events come from the
 //! recording, or else from the generators of `scenarios/steady.toml`.
 
+#![allow(clippy::disallowed_methods, reason = "measures a real machine")]
+
 use std::path::Path;
 use std::time::Instant;
 

@@ -4,6 +4,8 @@
 //! `backlog`, `live`, `hashes`, `signatures` or `codecs`. Payloads come from the recording, or else
 //! from the generators of `scenarios/steady.toml`.
 
+#![allow(clippy::disallowed_methods, reason = "measures a real machine")]
+
 use std::hint::black_box;
 use std::path::Path;
 

@@ -1,6 +1,8 @@
 //! The fleet simulator: scenarios, simulated robots on the real robot library, ground truth, the
 //! audit and the benchmark driver. `docs/scenarios.md` describes the scenario file and the report.
 
+#![allow(clippy::disallowed_methods, reason = "runs only on a real machine")]
+
 mod audit;
 mod bench;
 mod demo;

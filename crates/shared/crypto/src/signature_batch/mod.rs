@@ -75,6 +75,7 @@ impl SignatureBackend {
 }
 
 /// Whether a random linear combination shows all of `items` to be valid.
+#[expect(clippy::disallowed_methods, reason = "the coefficients must be secret, and do not change the result")]
 fn confirm_combination(items: &[SignedMessage<'_>]) -> bool {
     let mut verifier = ed25519_zebra::batch::Verifier::new();
     for item in items {

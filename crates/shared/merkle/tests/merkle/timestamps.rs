@@ -12,6 +12,7 @@ fn load_certificate(authority: &OpensslAuthority) -> TimestampAuthority {
 }
 
 #[test]
+#[expect(clippy::disallowed_methods, reason = "openssl reads the real clock")]
 fn verifies_openssl_tokens_only_for_their_message_and_authority() {
     let other_certificate = load_certificate(&OpensslAuthority::new(P256, ""));
     for (key_options, settings, slack_s) in [
