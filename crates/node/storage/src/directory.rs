@@ -8,7 +8,7 @@ use cbb_platform::{DIRECT_IO_ALIGNMENT, File, FileSystem, OpenMode};
 use serde::{Deserialize, Serialize};
 
 use crate::buffer_pool::allocate_aligned;
-use crate::cache::FifoCache;
+use crate::cache::WeightedCache;
 use crate::error::ReadError;
 use crate::stats::Counter;
 use crate::{StoreConfig, StoreError};
@@ -84,7 +84,7 @@ pub(crate) struct Directory {
     pub path: PathBuf,
     pub file_system: Arc<dyn FileSystem>,
     use_direct_io: bool,
-    open_files: FifoCache<(FileId, FileKind), Arc<dyn File>>,
+    open_files: WeightedCache<(FileId, FileKind), Arc<dyn File>>,
     pub read_bytes: Counter,
     pub written_bytes: Arc<Counter>,
 }
@@ -95,7 +95,7 @@ impl Directory {
             path: config.directory.clone(),
             file_system,
             use_direct_io: config.use_direct_io,
-            open_files: FifoCache::new(MAX_OPEN_FILES),
+            open_files: WeightedCache::new(MAX_OPEN_FILES),
             read_bytes: Counter::default(),
             written_bytes: Arc::default(),
         }

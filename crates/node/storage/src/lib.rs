@@ -42,6 +42,7 @@ mod streams;
 pub mod testing;
 
 pub use branching::Fork;
+pub use cache::WeightedCache;
 pub use config::StoreConfig;
 pub use digests::DigestMatch;
 pub use error::{DamageKind, DamageReport, StoreError};

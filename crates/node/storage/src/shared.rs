@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, mpsc, oneshot, watch};
 
 use crate::bulk_throttle::BulkThrottle;
-use crate::cache::FifoCache;
+use crate::cache::WeightedCache;
 use crate::catalog::Catalog;
 use crate::cold::ColdTier;
 use crate::directory::{Directory, FileId, FileKind, Location};
@@ -109,9 +109,9 @@ pub(crate) struct Shared {
     /// Held while blocks are copied or removed, so that a copy cannot undo a removal.
     pub rewrite_lock: tokio::sync::Mutex<()>,
     /// Keyed by the catalog's `rebuild_count` and the page's location.
-    pub page_cache: FifoCache<(u64, Location), Page>,
-    pub metadata_cache: FifoCache<Location, Bytes>,
-    pub cold_block_cache: FifoCache<Location, Arc<[StoredRecord]>>,
+    pub page_cache: WeightedCache<(u64, Location), Page>,
+    pub metadata_cache: WeightedCache<Location, Bytes>,
+    pub cold_block_cache: WeightedCache<Location, Arc<[StoredRecord]>>,
     pub cold_tier: OnceLock<Weak<dyn ColdTier>>,
     read_permits: Arc<Semaphore>,
     damage_sender: mpsc::Sender<DamageReport>,
@@ -131,9 +131,9 @@ impl Shared {
             changes: watch::Sender::default(),
             catalog_lock: tokio::sync::Mutex::default(),
             rewrite_lock: tokio::sync::Mutex::default(),
-            page_cache: FifoCache::new(config.index_cache_bytes),
-            metadata_cache: FifoCache::new(config.metadata_cache_bytes),
-            cold_block_cache: FifoCache::new(config.cold_cache_bytes),
+            page_cache: WeightedCache::new(config.index_cache_bytes),
+            metadata_cache: WeightedCache::new(config.metadata_cache_bytes),
+            cold_block_cache: WeightedCache::new(config.cold_cache_bytes),
             cold_tier: OnceLock::new(),
             read_permits: Arc::new(Semaphore::new(MAX_CONCURRENT_READS)),
             damage_sender,

@@ -19,9 +19,9 @@ use crate::LogError;
 use crate::context::Context;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(2);
-const CACHE_BYTES: u64 = 64 << 20;
+pub(crate) const CACHE_BYTES: usize = 64 << 20;
 /// About how much larger a decoded record is than its encoding, with the tree built from it.
-const DECODED_SIZE_FACTOR: u64 = 4;
+const DECODED_SIZE_FACTOR: usize = 4;
 
 /// The content of one kind of record.
 pub(crate) trait RecordBody: Serialize + DeserializeOwned + Send + Sync + 'static {
@@ -46,27 +46,8 @@ impl<T> Deref for Record<T> {
     }
 }
 
-type CachedRecord = (Arc<dyn Any + Send + Sync>, u64);
-
-#[derive(Clone)]
-struct RecordWeighter;
-
-impl quick_cache::Weighter<RecordAddress, CachedRecord> for RecordWeighter {
-    fn weight(&self, _: &RecordAddress, (_, encoded_length): &CachedRecord) -> u64 {
-        encoded_length * DECODED_SIZE_FACTOR
-    }
-}
-
 /// Decoded records. A record never changes.
-pub(crate) struct RecordCache(
-    parking_lot::Mutex<quick_cache::unsync::Cache<RecordAddress, CachedRecord, RecordWeighter>>,
-);
-
-impl Default for RecordCache {
-    fn default() -> Self {
-        Self(quick_cache::unsync::Cache::with_weighter(CACHE_BYTES, RecordWeighter).into())
-    }
-}
+pub(crate) type RecordCache = cbb_storage::WeightedCache<RecordAddress, Arc<dyn Any + Send + Sync>>;
 
 /// Asks a replica for the segment that holds a record.
 #[derive(Serialize, Deserialize)]
@@ -127,7 +108,7 @@ impl Context {
         let token = self.replica.save_recorder_entry(shard, T::EVENT_TYPE, &payload).await?;
         let address = RecordAddress { shard, chain: token.chain, sequence: token.sequence };
         self.stats.record_bytes.fetch_add(payload.len() as u64, Ordering::Relaxed);
-        self.cache.0.lock().insert(address, (Arc::new(record), payload.len() as u64));
+        self.cache.insert(address, Arc::new(record), payload.len() * DECODED_SIZE_FACTOR);
         Ok(address)
     }
 
@@ -141,7 +122,7 @@ impl Context {
 
     /// Reads a record from the cache, or from the first replica that has it.
     pub async fn read_record<T: RecordBody>(&self, address: RecordAddress) -> Result<Arc<Record<T>>, LogError> {
-        let cached = self.cache.0.lock().get(&address).map(|(record, _)| record.clone());
+        let cached = self.cache.get(&address);
         if let Some(Ok(record)) = cached.map(Arc::downcast) {
             return Ok(record);
         }
@@ -150,7 +131,7 @@ impl Context {
         let (record, encoded_length) =
             decoded.map_err(|error| LogError::Corrupt(format!("{} at {address:?}: {error}", T::EVENT_TYPE)))?;
         let record = Arc::new(record);
-        self.cache.0.lock().insert(address, (record.clone(), encoded_length));
+        self.cache.insert(address, record.clone(), encoded_length as usize * DECODED_SIZE_FACTOR);
         Ok(record)
     }
 

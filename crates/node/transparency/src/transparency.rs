@@ -39,7 +39,7 @@ impl Transparency {
             store,
             replica,
             http,
-            cache: Default::default(),
+            cache: records::RecordCache::new(records::CACHE_BYTES),
             inbox: Default::default(),
             unlogged_counts: Default::default(),
             witness_outage_start: Default::default(),
