@@ -4,7 +4,7 @@ use std::path::{Path, PathBuf};
 
 use cbb_api::Request;
 use cbb_api::query::{AncestorsResponse, EXPLAIN_PATH, ExplainRequest, RelationResponse};
-use cbb_server::http::explain::convert_question;
+use cbb_http::explain::convert_question;
 
 use super::event_list::EventListReader;
 use super::query::offline::BundleArguments;

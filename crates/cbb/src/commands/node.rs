@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context as _;
+use cbb_http::HttpServer;
 use cbb_platform::Platform;
 use cbb_server::config::{LogFormat, NodeConfig};
-use cbb_server::http::HttpServer;
 use cbb_server::pid_file::lock_pid_file;
 use cbb_server::{Node, NodeIdentity};
 use rustix::process::{Resource, getrlimit, setrlimit};

@@ -6,8 +6,8 @@ use anyhow::Context as _;
 use bytes::Bytes;
 use cbb_api::workbench::ReportContents;
 use cbb_evidence::{DecodeOptions, VerifiedBundle};
+use cbb_http::report::convert_report;
 use cbb_query::QueryError;
-use cbb_server::http::report::convert_report;
 use cbb_workbench::IncidentReport;
 
 use super::verify::read_and_verify_bundle;

@@ -2,7 +2,7 @@
 
 use cbb_api::Request;
 use cbb_api::query::{SEARCH_PATH, SearchRequest, SearchResponse, SelectionRequest};
-use cbb_server::http::search::convert_search;
+use cbb_http::search::convert_search;
 use jiff::{SignedDuration, Timestamp};
 
 use super::event_list::EventListReader;

@@ -76,7 +76,7 @@ async fn client_waits_for_an_overloaded_node_rather_than_take_a_degraded_answer(
     let (sender, request_times) = std::sync::mpsc::channel();
     let refuse = async move || {
         sender.send(std::time::Instant::now()).unwrap();
-        cbb_server::http::HttpError::overloaded("busy")
+        cbb_http::HttpError::overloaded("busy")
     };
     let route = |_: &str| axum::Router::new().route("/v1/status", axum::routing::get(refuse));
     let mut config = cbb_api::ClientConfig::load(&cluster.nodes.get_client_config_path()).unwrap();

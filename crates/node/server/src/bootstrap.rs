@@ -73,13 +73,13 @@ pub struct NewCluster {
 }
 
 /// Checks that `address`, the value of `field`, is `HOST:PORT`.
-pub(crate) fn validate_address(field: &str, address: &str) -> Result<(), CommandError> {
+pub fn validate_address(field: &str, address: &str) -> Result<(), CommandError> {
     let build_error = || CommandError::invalid(field, format!("{address:?} is not HOST:PORT"));
-    crate::http::parse_host(address).map(drop).ok_or_else(build_error)
+    parse_host(address).map(drop).ok_or_else(build_error)
 }
 
 /// Returns the command that adds the described node.
-pub(crate) fn build_add_node_command(
+pub fn build_add_node_command(
     description: &NodeDescription,
     public_key: PublicKey,
     time: i64,
@@ -99,7 +99,7 @@ pub(crate) fn build_add_node_command(
 }
 
 /// Returns the base URLs of the cluster's members.
-pub(crate) fn list_endpoints(state: &ControlState) -> Vec<String> {
+pub fn list_endpoints(state: &ControlState) -> Vec<String> {
     state.nodes.iter_members().map(|node| format!("https://{}", node.api_address)).collect()
 }
 
@@ -195,4 +195,12 @@ pub fn check_uninitialized(config: &NodeConfig) -> Result<(), BootstrapError> {
 
 fn write_secret(path: &Path, contents: &[u8]) -> Result<(), BootstrapError> {
     cbb_api::write_secret_file(path, contents).map_err(|cause| BootstrapError::Io { path: path.to_owned(), cause })
+}
+
+/// Returns the host of `HOST:PORT`, without the brackets of an IPv6 address.
+pub fn parse_host(address: &str) -> Option<String> {
+    let authority: http::uri::Authority = address.parse().ok()?;
+    let host = authority.host().trim_matches(['[', ']']);
+    let is_valid = authority.port_u16().is_some_and(|port| port != 0) && !host.is_empty() && !address.contains('@');
+    is_valid.then(|| host.to_owned())
 }

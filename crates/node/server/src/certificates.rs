@@ -42,10 +42,7 @@ pub(crate) fn generate_authority(name: String) -> Result<CertificateAuthority, C
 }
 
 /// Generates the successor of the authority `first_name` for the removed nodes of `state`.
-pub(crate) fn generate_later_authority(
-    first_name: &str,
-    state: &ControlState,
-) -> Result<ApiAuthority, CertificateError> {
+pub fn generate_later_authority(first_name: &str, state: &ControlState) -> Result<ApiAuthority, CertificateError> {
     let removed_node_count = state.nodes.iter().filter(|node| node.status == NodeStatus::Removed).count();
     let CertificateAuthority { name, certificate, private_key } =
         generate_authority(format!("{first_name} {}", removed_node_count + 1))?;
@@ -70,7 +67,7 @@ fn load_issuer(authority: &CertificateAuthority) -> Result<Issuer<'static, KeyPa
 }
 
 /// Issues a certificate for `hosts` (DNS names or IP addresses), with a path to each authority of `membership`.
-pub(crate) fn issue_certificate(membership: &Membership, hosts: Vec<String>) -> Result<CertifiedKey, CertificateError> {
+pub fn issue_certificate(membership: &Membership, hosts: Vec<String>) -> Result<CertifiedKey, CertificateError> {
     let current = membership.get_current_authority();
     let mut parameters = build_parameters("cbb node");
     parameters.subject_alt_names = CertificateParams::new(hosts)?.subject_alt_names;
@@ -89,7 +86,7 @@ pub(crate) fn issue_certificate(membership: &Membership, hosts: Vec<String>) -> 
 
 /// The certificate that new connections get.
 #[derive(Debug)]
-pub(crate) struct CurrentCertificate(pub ArcSwap<CertifiedKey>);
+pub struct CurrentCertificate(pub ArcSwap<CertifiedKey>);
 
 impl ResolvesServerCert for CurrentCertificate {
     fn resolve(&self, _: ClientHello<'_>) -> Option<Arc<CertifiedKey>> {
@@ -98,9 +95,7 @@ impl ResolvesServerCert for CurrentCertificate {
 }
 
 /// Returns a TLS configuration that serves `certificate`.
-pub(crate) fn build_server_config(
-    certificate: Arc<CurrentCertificate>,
-) -> Result<rustls::ServerConfig, CertificateError> {
+pub fn build_server_config(certificate: Arc<CurrentCertificate>) -> Result<rustls::ServerConfig, CertificateError> {
     Ok(rustls::ServerConfig::builder_with_provider(Arc::new(default_provider()))
         .with_protocol_versions(&[&rustls::version::TLS13])?
         .with_no_client_auth()

@@ -19,11 +19,11 @@ use crate::NodeIdentity;
 const NODE_CREDENTIAL_LIFETIME_NS: i64 = 300 * NANOSECONDS_PER_SECOND;
 
 /// The random part of a token.
-pub(crate) struct TokenSecret(Hash);
+pub struct TokenSecret(Hash);
 
 impl TokenSecret {
     /// Generates a secret, and the record of a token that is valid for `lifetime_seconds` from now.
-    pub(crate) fn generate(
+    pub fn generate(
         platform: &Platform,
         name: &str,
         grant: Grant,
@@ -46,24 +46,24 @@ impl TokenSecret {
         (secret, token)
     }
 
-    pub(crate) fn compute_digest(&self) -> Hash {
+    pub fn compute_digest(&self) -> Hash {
         sha256(&[b"cbb access token v1\0", &self.0.0])
     }
 
     /// Returns the credential. `version` lets a node that lags tell "not yet known" from "unknown".
-    pub(crate) fn format_credential(&self, version: u64) -> Secret {
+    pub fn format_credential(&self, version: u64) -> Secret {
         format!("cbb_{}_{version}", self.0).into()
     }
 
     /// Parses the result of [`Self::format_credential`].
-    pub(crate) fn parse_credential(text: &str) -> Option<(Self, u64)> {
+    pub fn parse_credential(text: &str) -> Option<(Self, u64)> {
         let (secret, version) = text.strip_prefix("cbb_")?.split_once('_')?;
         Some((Self(secret.parse().ok()?), version.parse().ok()?))
     }
 }
 
 /// Returns the id under which a token is listed and revoked.
-pub(crate) fn format_token_id(digest: &Hash) -> String {
+pub fn format_token_id(digest: &Hash) -> String {
     hex::encode(&digest.0[..8])
 }
 
@@ -81,7 +81,7 @@ pub fn create_node_credential(identity: &NodeIdentity, now: i64) -> Secret {
 }
 
 /// Returns the member that signed `text`, if it is a valid node credential.
-pub(crate) fn verify_node_credential(state: &ControlState, text: &str, now: i64) -> Option<Arc<Node>> {
+pub fn verify_node_credential(state: &ControlState, text: &str, now: i64) -> Option<Arc<Node>> {
     let (node, remainder) = text.strip_prefix("cbbnode_")?.split_once('_')?;
     let (expires_at, signature) = remainder.split_once('_')?;
     let (node, expires_at, signature): (NodeId, i64, Signature) =

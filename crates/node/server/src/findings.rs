@@ -13,7 +13,7 @@ pub(crate) fn format_finding_kind(kind: FindingKind) -> String {
 }
 
 /// Describes `record` with names in place of ids, and without its evidence.
-pub(crate) fn describe_finding(state: &ControlState, record: &FindingRecord) -> FindingInfo {
+pub fn describe_finding(state: &ControlState, record: &FindingRecord) -> FindingInfo {
     let finding = &record.finding;
     let get_robot_name = |id: RobotId| state.robots.get(id).map_or_else(|| id.to_string(), |robot| robot.name.clone());
     let annotations = record.annotations.iter().map(|annotation| AnnotationInfo {
@@ -43,7 +43,7 @@ pub(crate) fn describe_finding(state: &ControlState, record: &FindingRecord) -> 
 }
 
 /// Returns each robot and kind among `findings` of which no further finding is recorded.
-pub(crate) fn list_reached_limits(state: &ControlState, findings: &[FindingInfo]) -> Vec<FindingLimit> {
+pub fn list_reached_limits(state: &ControlState, findings: &[FindingInfo]) -> Vec<FindingLimit> {
     let keys = BTreeSet::from_iter(findings.iter().map(|finding| (&finding.robot, finding.kind)));
     let find_limit = |(robot, kind): (&Option<String>, _)| {
         let id = robot.as_ref().and_then(|name| state.robots.get_by_name(name)).map(|robot| robot.id);

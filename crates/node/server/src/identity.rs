@@ -61,7 +61,7 @@ impl NodeIdentity {
 }
 
 /// Returns the members from which a node with an empty data directory fetches the control state.
-pub(crate) fn list_seeds(state: &ControlState) -> Vec<NodeContact> {
+pub fn list_seeds(state: &ControlState) -> Vec<NodeContact> {
     state.nodes.iter_members().take(MAX_SEED_COUNT).map(|node| cbb_consensus::get_contact(node)).collect()
 }
 
@@ -83,7 +83,7 @@ impl IdentityFile {
         self.current.borrow().clone()
     }
 
-    pub(crate) fn subscribe(&self) -> watch::Receiver<Arc<NodeIdentity>> {
+    pub fn subscribe(&self) -> watch::Receiver<Arc<NodeIdentity>> {
         self.current.subscribe()
     }
 

@@ -1,23 +1,22 @@
-//! One recorder node: its configuration, the assembly of its components, and
-//! the HTTP API.
+//! One recorder node: its configuration and the assembly of its components. `cbb-http` serves its API.
 
 mod attestation_client;
 pub mod audit;
 pub mod bootstrap;
-mod certificates;
+pub mod certificates;
 pub mod config;
-mod credentials;
-mod findings;
-mod history;
-pub mod http;
-mod identity;
-mod metrics;
+pub mod credentials;
+pub mod finding_scope;
+pub mod findings;
+pub mod history;
+pub mod identity;
+pub mod metrics;
 mod node;
 pub mod operations;
 pub mod pid_file;
 pub mod process;
-mod revocations;
-mod status;
+pub mod revocations;
+pub mod status;
 mod trust_root;
 mod webhook;
 

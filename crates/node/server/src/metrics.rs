@@ -36,7 +36,7 @@ struct Family {
 
 /// The values of one scrape.
 #[derive(Debug, Default)]
-pub(crate) struct Snapshot(Vec<Family>);
+pub struct Snapshot(Vec<Family>);
 
 impl Snapshot {
     fn add_value(&mut self, name: &'static str, help: &'static str, value: Value) {
@@ -191,7 +191,7 @@ fn add_cluster_metrics(metrics: &mut Snapshot, status: &ClusterStatus) {
 }
 
 /// Reads every metric. Only the leader reports those of the whole cluster.
-pub(crate) async fn collect_metrics(node: &Node) -> Snapshot {
+pub async fn collect_metrics(node: &Node) -> Snapshot {
     let mut metrics = Snapshot::default();
     add_node_metrics(&mut metrics, node);
     add_ingest_metrics(&mut metrics, node);

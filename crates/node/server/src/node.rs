@@ -69,9 +69,9 @@ pub struct Node {
     pub stitcher: Stitcher,
     /// The log of who did what.
     pub audit: AuditLog,
-    pub(crate) revocations: Arc<RevocationCheck>,
+    pub revocations: Arc<RevocationCheck>,
     pub(crate) samples: Samples,
-    pub(crate) tasks: TaskGroup,
+    pub tasks: TaskGroup,
 }
 
 impl Node {

@@ -29,7 +29,7 @@ const LEADER_POLL_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A credential that the control state can revoke.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub(crate) enum Credential {
+pub enum Credential {
     /// The digest of a token.
     Token(Hash),
     NodeKey(NodeId, PublicKey),
@@ -70,7 +70,7 @@ impl Rpc for GetRevocation {
     type Response = Option<VoterAnswer>;
 }
 
-pub(crate) struct RevocationCheck {
+pub struct RevocationCheck {
     control: Control,
     mesh: Mesh,
     /// When the node last had a leader, or else when it started.

@@ -5,9 +5,9 @@ use std::sync::Arc;
 
 use cbb_api::query::{QueryFormat, SelectionRequest};
 use cbb_evidence::{Answer, DecodeOptions, Selection};
+use cbb_http::query::{convert_selection, count_result};
+use cbb_http::query_encoding;
 use cbb_platform::Platform;
-use cbb_server::http::query::{convert_selection, count_result};
-use cbb_server::http::query_encoding;
 use futures::{StreamExt, TryStreamExt};
 
 use super::EncodedResult;

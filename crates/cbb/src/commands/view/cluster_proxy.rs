@@ -16,7 +16,7 @@ use cbb_api::workbench::{
     COVERAGE_PATH, PRIORITIZE_PATH, REPORT_PATH, ROBOT_STATUS_PATH, SITE_MAP_PATH, TIMELINE_PATH, VERIFY_PATH,
 };
 use cbb_api::{ApiError, Client, Request};
-use cbb_server::http::{HttpError, Query};
+use cbb_http::{HttpError, Query};
 use cbb_workbench::accepts_zstd;
 
 const GET_PATHS: [&str; 6] = [CALLER_PATH, SITES_PATH, SITE_MAP_PATH, ROBOT_STATUS_PATH, FINDINGS_PATH, HOLDS_PATH];

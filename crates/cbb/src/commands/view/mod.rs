@@ -15,8 +15,8 @@ use base64::Engine;
 use base64::prelude::BASE64_URL_SAFE_NO_PAD;
 use cbb_api::ErrorCode;
 use cbb_crypto::sha256;
+use cbb_http::HttpError;
 use cbb_platform::Platform;
-use cbb_server::http::HttpError;
 use cbb_workbench::build_page_routes;
 use tokio::net::TcpListener;
 

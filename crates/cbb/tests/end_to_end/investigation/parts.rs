@@ -10,8 +10,8 @@ use cbb_api::parts::*;
 use cbb_api::query::{EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest};
 use cbb_api::{ApiError, Client, ClientConfig, ErrorCode, Request};
 use cbb_evidence::{Answer, DecodeOptions, Threads, TrustRoot, verify_bundle};
+use cbb_http::HttpError;
 use cbb_retrieval::{QueryReply, fetch_answer, fetch_bundle, start_export, start_query};
-use cbb_server::http::HttpError;
 use futures::{StreamExt, stream};
 
 use super::*;

@@ -224,7 +224,7 @@ pub enum NodeConfigError {
 }
 
 impl NodeConfigError {
-    pub(crate) fn for_listener(key: &str, address: SocketAddr, cause: impl std::fmt::Display) -> Self {
+    pub fn for_listener(key: &str, address: SocketAddr, cause: impl std::fmt::Display) -> Self {
         Self::for_key(
             key,
             format!("cannot listen on {address}: {cause}; choose a free port on an address of this machine"),

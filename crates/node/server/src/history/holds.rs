@@ -18,7 +18,7 @@ const WINDOW_MARGIN_NS: i64 = 5 * NANOSECONDS_PER_SECOND;
 const MIN_SLICE_NS: u64 = 100_000_000;
 
 /// Returns the query of `hold`.
-pub(crate) fn convert_hold(state: &ControlState, hold: &HoldSelection) -> Selection {
+pub fn convert_hold(state: &ControlState, hold: &HoldSelection) -> Selection {
     let site = state.sites.get(hold.site).map(|site| site.name.clone());
     Selection {
         zones: hold.zones.clone(),

@@ -57,7 +57,7 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 }
 
 /// Polls the job `id` on every node, and starts it there if `kind` is given.
-pub(crate) async fn poll_job(node: &Node, id: u64, kind: Option<JobKind>) -> JobStatus {
+pub async fn poll_job(node: &Node, id: u64, kind: Option<JobKind>) -> JobStatus {
     let (state, request) = (node.control.get_state(), PollJob { id, kind });
     let members = state.nodes.iter().filter(|member| member.status != NodeStatus::Removed);
     let polls = members.map(|member| async {

@@ -2,7 +2,7 @@
 
 mod adoption;
 mod holds;
-pub(crate) mod jobs;
+pub mod jobs;
 
 use std::sync::{Arc, OnceLock, Weak};
 
@@ -15,7 +15,7 @@ use cbb_format::{
 };
 use cbb_platform::Platform;
 use cbb_storage::{DamageReport, Store};
-pub(crate) use holds::convert_hold;
+pub use holds::convert_hold;
 
 use crate::Node;
 use crate::config::NodeConfig;

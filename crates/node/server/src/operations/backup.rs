@@ -110,7 +110,7 @@ pub struct Backup {
 }
 
 /// Returns the contents of a backup file. It works without a Raft majority.
-pub(crate) async fn create_backup(node: &Node, is_confirmed: bool) -> Result<Vec<u8>, CommandError> {
+pub async fn create_backup(node: &Node, is_confirmed: bool) -> Result<Vec<u8>, CommandError> {
     let state = node.control.get_state();
     let mut backup = Backup {
         time: node.get_wall_time(),

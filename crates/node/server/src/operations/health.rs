@@ -51,10 +51,7 @@ pub(super) fn register_handler(node: &Arc<Node>) {
 }
 
 /// Returns the health of those of `members` that answer.
-pub(crate) async fn fetch_health(
-    node: &Node,
-    members: impl IntoIterator<Item = NodeId>,
-) -> BTreeMap<NodeId, NodeHealth> {
+pub async fn fetch_health(node: &Node, members: impl IntoIterator<Item = NodeId>) -> BTreeMap<NodeId, NodeHealth> {
     let request = GetHealth { version: node.control.get_state().version };
     let calls = members.into_iter().map(|member| {
         let call = node.mesh.call(member, &request, HEALTH_TIMEOUT);

@@ -43,7 +43,7 @@ pub(super) fn start(node: &Arc<Node>) {
 }
 
 /// Makes `target` replace `old_key`, unless it has done so already. Returns its key.
-pub(crate) async fn rotate_key(node: &Node, target: NodeId, old_key: PublicKey) -> Result<PublicKey, String> {
+pub async fn rotate_key(node: &Node, target: NodeId, old_key: PublicKey) -> Result<PublicKey, String> {
     node.mesh.call(target, &RotateKey { old_key }, ROTATION_TIMEOUT).await.map_err(|error| error.to_string())?
 }
 

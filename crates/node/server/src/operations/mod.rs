@@ -2,10 +2,10 @@
 
 pub(crate) mod archived_state;
 pub mod backup;
-pub(crate) mod health;
-pub(crate) mod key_rotation;
+pub mod health;
+pub mod key_rotation;
 mod load_measurement;
-pub(crate) mod stop_check;
+pub mod stop_check;
 
 use std::sync::Arc;
 

@@ -10,7 +10,7 @@ use super::health::fetch_health;
 use crate::Node;
 
 /// Returns why `target` must keep running; an empty list means that it may stop.
-pub(crate) async fn list_stop_blockers(node: &Node, state: &ControlState, target: NodeId) -> Vec<String> {
+pub async fn list_stop_blockers(node: &Node, state: &ControlState, target: NodeId) -> Vec<String> {
     let voters = node.control.get_status().voters;
     let mut peers: BTreeSet<NodeId> = state.shards.iter_node(target).flat_map(|shard| shard.list_nodes()).collect();
     peers.extend(&voters);

@@ -14,8 +14,8 @@ use serde::{Deserialize, Serialize};
 
 use super::{collect_node_status, count_missing_copies};
 use crate::Node;
+use crate::finding_scope::contains_finding;
 use crate::findings::format_finding_kind;
-use crate::http::scope::contains_finding;
 
 /// Longer than a node waits for a paused peer while it counts missing copies.
 const STATUS_TIMEOUT: Duration = Duration::from_secs(4);
@@ -127,7 +127,7 @@ fn list_problems(node: &Node, members: &[MemberStatus], sites: &[SiteStatus]) ->
 }
 
 /// Asks every member for its status. `scope` selects the sites and findings of the result.
-pub(crate) async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterStatus {
+pub async fn collect_cluster_status(node: &Node, scope: &SiteScope) -> ClusterStatus {
     let state = node.control.get_state();
     let calls = state.nodes.iter_members().map(|member| node.mesh.call(member.id, &GetStatus, STATUS_TIMEOUT));
     let mut backlogs = BTreeMap::<RobotId, Backlog>::new();

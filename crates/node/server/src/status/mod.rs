@@ -7,9 +7,9 @@ mod samples;
 
 use std::sync::Arc;
 
-pub(crate) use cluster::collect_cluster_status;
-pub(crate) use node::{collect_node_status, count_missing_copies};
-pub(crate) use robots::collect_robot_statuses;
+pub use cluster::collect_cluster_status;
+pub use node::{collect_node_status, count_missing_copies};
+pub use robots::collect_robot_statuses;
 pub(crate) use samples::Samples;
 
 use crate::Node;

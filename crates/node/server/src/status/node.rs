@@ -10,13 +10,13 @@ use crate::{Node, process};
 const SECONDS_PER_DAY: f64 = 86_400.0;
 
 /// Compares this node's shards with their other replicas.
-pub(crate) async fn count_missing_copies(node: &Node) -> MissingCopies {
+pub async fn count_missing_copies(node: &Node) -> MissingCopies {
     let missing = node.replica.count_missing_copies().await;
     MissingCopies { segment_count: missing.range_count, event_count: missing.entry_count }
 }
 
 /// Returns the status without `missing_copies`. It asks no other node.
-pub(crate) fn collect_node_status(node: &Node) -> NodeStatus {
+pub fn collect_node_status(node: &Node) -> NodeStatus {
     let (control, replica, store) = (node.control.get_status(), node.replica.get_status(), node.store.get_stats());
     let archive = node.history.archive.get_stats();
     let archive_problem = archive.access_error.map(|error| format!("it cannot use the archive: {error}"));

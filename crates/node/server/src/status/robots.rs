@@ -15,7 +15,7 @@ use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
-use crate::http::scope::contains_finding;
+use crate::finding_scope::contains_finding;
 
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -78,7 +78,7 @@ async fn find_last_seal(node: &Node, robot: RobotId) -> Result<Option<LastSeal>,
 }
 
 /// Asks the replicas of every robot in service at `site`.
-pub(crate) async fn collect_robot_statuses(
+pub async fn collect_robot_statuses(
     node: &Node,
     state: &ControlState,
     site: &Site,

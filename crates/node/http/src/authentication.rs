@@ -1,0 +1,155 @@
+//! Turns a bearer credential into a [`Principal`] or a [`OneUseToken`], and limits each user's request rate.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use axum::extract::{FromRequestParts, Request, State};
+use axum::http::request::Parts;
+use axum::http::{HeaderMap, StatusCode, header};
+use axum::middleware::Next;
+use axum::response::Response;
+use cbb_api::ErrorCode;
+use cbb_api::access::Role;
+use cbb_api::window::format_time;
+use cbb_control_state::{AccessToken, Grant};
+use cbb_server::credentials::{TokenSecret, verify_node_credential};
+use cbb_server::revocations::Credential;
+
+use crate::{AppState, HttpError, Principal};
+
+/// How long a request waits for this node to learn a token that was just created.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(1);
+
+fn build_refusal(message: impl std::fmt::Display) -> HttpError {
+    HttpError::new(ErrorCode::Unauthenticated, message)
+}
+
+fn get_credential(headers: &HeaderMap) -> Result<&str, HttpError> {
+    let value = headers.get(header::AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match value.and_then(|value| value.split_once(' ')) {
+        Some((scheme, credential)) if scheme.eq_ignore_ascii_case("bearer") => Ok(credential.trim()),
+        _ => Err(build_refusal("no credential: send the header `Authorization: Bearer TOKEN`")),
+    }
+}
+
+/// Refuses `credential` if this node or a majority of the voters knows of its revocation.
+async fn check_revocation(state: &AppState, credential: Credential) -> Result<(), HttpError> {
+    let revocation = match credential.find_revocation(&state.node.control.get_state()) {
+        None => state.node.revocations.fetch_revocation(credential).await,
+        revocation => revocation,
+    };
+    revocation.map(build_refusal).map_or(Ok(()), Err)
+}
+
+/// Returns the token of `credential` if it is known, unexpired and not revoked.
+async fn find_token(state: &AppState, credential: &str) -> Result<Arc<AccessToken>, HttpError> {
+    let unknown = || build_refusal("unknown token: it is mistyped, expired or from another cluster");
+    let (secret, version) = TokenSecret::parse_credential(credential).ok_or_else(unknown)?;
+    let control = &state.node.control;
+    let find = || control.get_state().access.tokens.get(&secret.compute_digest()).cloned();
+    if find().is_none() && control.get_state().version < version {
+        // Another node has just created the token, unless the current state lacks it too.
+        let confirmation = tokio::time::timeout(CATCH_UP_TIMEOUT, state.get_confirmed_state()).await;
+        confirmation.map_err(|_| {
+            HttpError::unavailable("this node does not know the token, and cannot confirm that its state is current")
+        })??;
+    }
+    let token = find().ok_or_else(unknown)?;
+    let limit = state.node.config.http.limits.isolation_s;
+    let is_isolated =
+        state.node.revocations.get_isolation_time().is_some_and(|time| time.as_secs() >= limit.get().into());
+    if is_isolated && token.revoked_at.is_none() {
+        return Err(HttpError::unavailable(format!(
+            "this node has had no leader for http.limits.isolation_s={limit}, so it cannot tell which tokens are revoked"
+        )));
+    }
+    check_revocation(state, Credential::Token(token.digest)).await?;
+    if state.node.get_wall_time() >= token.expires_at {
+        return Err(build_refusal(format!("the token expired at {}", format_time(token.expires_at))));
+    }
+    Ok(token)
+}
+
+async fn identify_caller(state: &AppState, headers: &HeaderMap) -> Result<Principal, HttpError> {
+    let credential = get_credential(headers)?;
+    let node = &state.node;
+    if let Some(signer) = verify_node_credential(&node.control.get_state(), credential, node.get_wall_time()) {
+        let credential = Credential::NodeKey(signer.id, signer.key.public_key);
+        check_revocation(state, credential).await?;
+        return Ok(Principal {
+            name: format!("node:{}", signer.name),
+            credential: Some(credential),
+            role: Role::Administrator,
+            sites: Default::default(),
+        });
+    }
+    if let Some(oidc) = state.oidc.as_ref().filter(|_| credential.contains('.')) {
+        return oidc.verify_id_token(credential).await;
+    }
+    let token = find_token(state, credential).await?;
+    match &token.grant {
+        Grant::Api { role, sites } => Ok(Principal {
+            name: token.name.clone(),
+            role: *role,
+            sites: sites.clone(),
+            credential: Some(Credential::Token(token.digest)),
+        }),
+        _ => Err(build_refusal("a join or enrolment token is not an API token")),
+    }
+}
+
+fn check_rate(state: &AppState, name: &String) -> Result<(), HttpError> {
+    state.rate_limiter.check_key(name).map_err(|_| {
+        let limit = state.node.config.http.limits.requests_per_second;
+        HttpError::new(
+            ErrorCode::RateLimited,
+            format!("{name:?} exceeds http.limits.requests_per_second={limit}; retry later"),
+        )
+    })
+}
+
+/// Middleware that refuses a request without a valid credential before its body is read.
+pub(crate) async fn authenticate_request(
+    State(state): State<AppState>,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, HttpError> {
+    let principal = identify_caller(&state, request.headers()).await.map_err(|mut error| {
+        let oidc = state.oidc.as_ref().filter(|_| error.0.code == ErrorCode::Unauthenticated);
+        error.0.login = oidc.map(|oidc| Box::new(oidc.get_login_settings()));
+        error
+    })?;
+    check_rate(&state, &principal.name)?;
+    let route = format!("{} {}", request.method(), request.uri().path());
+    request.extensions_mut().insert(principal.clone());
+    let response = next.run(request).await;
+    if response.status() == StatusCode::FORBIDDEN {
+        state.record_audit(&principal, "access.denied", None, &serde_json::json!({ "route": route })).await?;
+    }
+    Ok(response)
+}
+
+/// A valid join or enrolment token. The control state decides whether it is already used.
+pub(crate) struct OneUseToken(pub(crate) Arc<AccessToken>);
+
+impl OneUseToken {
+    /// Returns the caller as the audit log names it.
+    pub(crate) fn to_principal(&self) -> Principal {
+        Principal {
+            name: format!("token:{}", cbb_server::credentials::format_token_id(&self.0.digest)),
+            role: Role::Monitor,
+            credential: Some(Credential::Token(self.0.digest)),
+            sites: Default::default(),
+        }
+    }
+}
+
+impl FromRequestParts<AppState> for OneUseToken {
+    type Rejection = HttpError;
+
+    async fn from_request_parts(parts: &mut Parts, state: &AppState) -> Result<Self, HttpError> {
+        let token = Self(find_token(state, get_credential(&parts.headers)?).await?);
+        check_rate(state, &token.to_principal().name)?;
+        Ok(token)
+    }
+}

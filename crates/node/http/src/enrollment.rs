@@ -1,0 +1,180 @@
+//! Enrolment of robots, by an operator or with a one-use token. Only public keys reach the cluster.
+
+use std::collections::BTreeSet;
+
+use axum::extract::State;
+use cbb_api::ErrorCode;
+use cbb_api::access::{Permission, RobotPlacement};
+use cbb_api::robots::{
+    EnrollRobots, EnrolledRobot, EnrolledRobots, EnrollmentOffer, MAX_ROBOTS_PER_REQUEST, NewRobot, RobotKeys,
+};
+use cbb_control_state::{AccessCommand, Command, CommandError, ControlState, DEFAULT_ROBOT_LOAD, Enrollment, Grant};
+use serde_json::json;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::authentication::OneUseToken;
+use crate::lookup::{find_robot, find_site, get_site_name};
+use crate::state::split_by_site;
+use crate::{AppState, HttpError, Json, Principal};
+
+/// Robots per command, which bounds the size of a Raft entry.
+const ROBOTS_PER_COMMAND: usize = 500;
+
+pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(enroll_robots))
+}
+
+pub(crate) fn build_one_use_token_routes() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(get_enrollment_offer, enroll_with_token))
+}
+
+/// Checks the size of a request, that no name repeats, and that `principal` may manage every site.
+pub(crate) fn authorize_placements<'a>(
+    principal: &Principal,
+    placements: impl ExactSizeIterator<Item = (&'a str, &'a str)>,
+) -> Result<(), HttpError> {
+    principal.authorize_any_site(Permission::ManageRobots)?;
+    if !(1..=MAX_ROBOTS_PER_REQUEST).contains(&placements.len()) {
+        return Err(HttpError::invalid_input(format!(
+            "the request has {} robots; expected 1 to {MAX_ROBOTS_PER_REQUEST}",
+            placements.len()
+        )));
+    }
+    let mut names = BTreeSet::new();
+    for (name, site) in placements {
+        principal.authorize_site(Permission::ManageRobots, site)?;
+        cbb_control_state::validate_name("robot name", name)?;
+        if !names.insert(name) {
+            return Err(HttpError::invalid_input(format!("robot {name:?} is listed twice")));
+        }
+    }
+    Ok(())
+}
+
+/// Checks that a robot called `name` can be enrolled at `site`, and returns the one that it replaces.
+pub(crate) fn check_placement<'a>(
+    state: &'a ControlState,
+    name: &str,
+    site: &str,
+    replace: bool,
+) -> Result<Option<&'a cbb_control_state::Robot>, HttpError> {
+    find_site(state, site)?;
+    let Some(robot) = state.robots.get_by_name(name) else {
+        return Ok(None);
+    };
+    let cause = if !replace {
+        "is already enrolled; pass --replace to give it a new key and chain"
+    } else if robot.retired_at.is_some() {
+        "is retired"
+    } else if get_site_name(state, robot.get_site()) != site {
+        "is at another site; move it first"
+    } else {
+        return Ok(Some(robot));
+    };
+    Err(HttpError::new(ErrorCode::Conflict, format!("robot {name:?} {cause}")))
+}
+
+fn build_enroll_command(state: &ControlState, robot: &NewRobot, replace: bool, now: i64) -> Result<Command, HttpError> {
+    let RobotKeys { public_key, chain } = robot.keys;
+    let owner = state.robots.get_by_public_key(&public_key);
+    if owner.and_then(|owner| owner.get_key(public_key.get_id())).is_some_and(|key| key.revocation.is_some()) {
+        return Err(HttpError::new(
+            ErrorCode::Conflict,
+            format!("key {} is revoked; enroll into a new directory, with --replace", public_key.get_id()),
+        ));
+    }
+    let is_repeated = owner.is_some_and(|owner| owner.name == robot.name);
+    if !is_repeated && let Some(existing) = check_placement(state, &robot.name, &robot.site, replace)? {
+        let (robot, time) = (existing.id, now);
+        let revocations = existing.keys.iter().filter(|key| key.revocation.is_none()).map(|key| {
+            Command::RevokeRobotKey { robot, key: Some(key.id), time, reason: "replaced by a new enrolment".to_owned() }
+        });
+        let additions =
+            [Command::AddRobotKey { robot, public_key, time }, Command::RegisterChain { robot, chain, time }];
+        return Ok(Command::Atomic(revocations.chain(additions).collect()));
+    }
+    Ok(Command::EnrollRobot(Enrollment {
+        name: robot.name.clone(),
+        site: find_site(state, &robot.site)?.id,
+        public_key,
+        chain: Some(chain),
+        time: robot.in_service_from_ns.map_or(now, |time| time.min(now)),
+        load: robot.events_per_second.unwrap_or(DEFAULT_ROBOT_LOAD),
+    }))
+}
+
+fn describe_enrolled_robot(state: &ControlState, name: &str) -> Result<EnrolledRobot, HttpError> {
+    let robot = find_robot(state, name)?;
+    let shard = state.shards.get(robot.shard).ok_or_else(|| CommandError::not_found("shard", robot.shard))?;
+    let nodes = shard.replicas.iter().filter_map(|node| state.nodes.get(*node));
+    Ok(EnrolledRobot { id: robot.id, nodes: nodes.map(|node| cbb_consensus::get_contact(node)).collect() })
+}
+
+/// Enrolls robots whose keys the caller has generated.
+#[utoipa::path(post, path = "/v1/robots", tag = "registry", request_body = EnrollRobots, responses((status = 200, body = EnrolledRobots)))]
+async fn enroll_robots(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<EnrollRobots>,
+) -> Result<Json<EnrolledRobots>, HttpError> {
+    authorize_placements(&principal, request.robots.iter().map(|robot| (&*robot.name, &*robot.site)))?;
+    let registry = state.get_confirmed_state().await?;
+    let now = state.node.get_wall_time();
+    let commands = request.robots.iter().map(|robot| build_enroll_command(&registry, robot, request.replace, now));
+    let commands = commands.collect::<Result<Vec<_>, _>>()?;
+    for (robots, commands) in request.robots.chunks(ROBOTS_PER_COMMAND).zip(commands.chunks(ROBOTS_PER_COMMAND)) {
+        let robots = robots.iter().map(|robot| ([robot.site.clone()].into(), robot));
+        let acts = split_by_site(robots, |robots| json!({ "robots": robots, "replace": request.replace }));
+        state.propose_audited_acts(&principal, "robot.enroll", acts, Command::Atomic(commands.to_vec())).await?;
+    }
+    let registry = state.node.control.get_state();
+    let robots = request.robots.iter().map(|robot| describe_enrolled_robot(&registry, &robot.name));
+    Ok(Json(EnrolledRobots { robots: robots.collect::<Result<_, _>>()? }))
+}
+
+fn get_enrollment_grant(token: &OneUseToken) -> Result<(RobotPlacement, bool), HttpError> {
+    match &token.0.grant {
+        Grant::EnrollRobot { site, replace } => {
+            Ok((RobotPlacement { name: token.0.name.clone(), site: site.clone() }, *replace))
+        }
+        _ => Err(HttpError::new(ErrorCode::Forbidden, "the token is not an enrolment token")),
+    }
+}
+
+/// Tells the holder of an enrolment token which robot it is.
+#[utoipa::path(get, path = "/v1/enrollment", tag = "registry", responses((status = 200, body = EnrollmentOffer)))]
+async fn get_enrollment_offer(
+    State(state): State<AppState>,
+    token: OneUseToken,
+) -> Result<Json<EnrollmentOffer>, HttpError> {
+    let (robot, replace) = get_enrollment_grant(&token)?;
+    Ok(Json(EnrollmentOffer { fleet: state.node.control.get_state().fleet.id, robot, replace }))
+}
+
+/// Spends an enrolment token on a robot's own key.
+#[utoipa::path(post, path = "/v1/enrollment", tag = "registry", request_body = RobotKeys, responses((status = 200, body = EnrolledRobot)))]
+async fn enroll_with_token(
+    State(state): State<AppState>,
+    token: OneUseToken,
+    Json(keys): Json<RobotKeys>,
+) -> Result<Json<EnrolledRobot>, HttpError> {
+    let (RobotPlacement { name, site }, replace) = get_enrollment_grant(&token)?;
+    let robot = NewRobot { name, site, keys, in_service_from_ns: None, events_per_second: None };
+    let registry = state.get_confirmed_state().await?;
+    let use_token = Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key: keys.public_key });
+    // A spent token is reported as such, rather than as a name that is taken.
+    ControlState::clone(&registry).apply(use_token.clone())?;
+    let enroll = build_enroll_command(&registry, &robot, replace, state.node.get_wall_time())?;
+    let details = json!({ "robots": [&robot], "replace": replace, "invited_by": token.0.created_by });
+    state
+        .propose_audited(
+            &token.to_principal(),
+            "robot.enroll",
+            Some(&robot.site),
+            &details,
+            Command::Atomic(vec![use_token, enroll]),
+        )
+        .await?;
+    describe_enrolled_robot(&state.node.control.get_state(), &robot.name).map(Json)
+}

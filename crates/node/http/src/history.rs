@@ -1,0 +1,214 @@
+//! Holds, retention, and jobs on stored history.
+
+use std::collections::BTreeSet;
+
+use axum::extract::State;
+use cbb_api::access::Permission;
+use cbb_api::history::{
+    ChangeRetention, CreateHold, CreatedHold, ExpiryInfo, HoldInfo, HoldList, JobId, JobKind, JobStatus, ReleaseHold,
+    RetentionPolicy, StartJob,
+};
+use cbb_api::query::{Circle, SelectionRequest};
+use cbb_api::window::format_time;
+use cbb_control_state::{
+    Command, CommandError, ControlState, Hold, HoldCommand, HoldSelection, RetentionChange, RetentionCommand,
+};
+use cbb_evidence::Reason;
+use cbb_query::QueryError;
+use cbb_server::history::convert_hold;
+use cbb_server::history::jobs::poll_job;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::lookup::find_site;
+use crate::query::resolve_selection;
+use crate::{AppState, HttpError, Json, Principal, Query};
+
+pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new()
+        .routes(routes!(list_holds, create_hold))
+        .routes(routes!(release_hold))
+        .routes(routes!(get_retention, change_retention))
+        .routes(routes!(get_job, start_job))
+}
+
+fn describe_hold(state: &ControlState, hold: &Hold) -> HoldInfo {
+    let selection = convert_hold(state, &hold.selection);
+    HoldInfo {
+        name: hold.name.clone(),
+        selection: SelectionRequest {
+            zones: selection.zones,
+            near: hold.selection.near.map(|[x, y, radius]| Circle { x, y, radius }),
+            robots: selection.robots,
+            types: selection.types,
+            ..SelectionRequest::new(selection.site, selection.from, selection.to)
+        },
+        reason: hold.reason.clone(),
+        created_by: hold.created_by.clone(),
+        created_at: format_time(hold.created_at),
+        released_at: hold.released_at.map(format_time),
+    }
+}
+
+/// Returns the hold `name`, if the caller has access to its site.
+fn find_hold(state: &ControlState, principal: &Principal, name: &str) -> Result<HoldInfo, HttpError> {
+    let hold = describe_hold(state, state.holds.get(name).ok_or_else(|| CommandError::not_found("hold", name))?);
+    principal.authorize_owner(Permission::ManageHolds, &hold.selection.site, &format!("hold {name:?}"))?;
+    Ok(hold)
+}
+
+/// Lists the holds of the caller's sites.
+#[utoipa::path(get, path = "/v1/holds", tag = "history", responses((status = 200, body = HoldList)))]
+async fn list_holds(State(state): State<AppState>, principal: Principal) -> Result<Json<HoldList>, HttpError> {
+    principal.authorize_any_site(Permission::ManageHolds)?;
+    let registry = state.get_recent_state().await;
+    let holds = registry.holds.iter().map(|hold| describe_hold(&registry, hold));
+    let holds = holds.filter(|hold| principal.can_access_site(&hold.selection.site));
+    Ok(Json(HoldList { holds: holds.collect() }))
+}
+
+/// Keeps a selection, and everything that its bundle needs, whatever the retention rules.
+#[utoipa::path(post, path = "/v1/holds", tag = "history", request_body = CreateHold, responses((status = 200, body = CreatedHold)))]
+async fn create_hold(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<CreateHold>,
+) -> Result<Json<CreatedHold>, HttpError> {
+    let selection = resolve_selection(&state, &principal, Permission::ManageHolds, &request.selection).await?;
+    // A hold with a misspelt robot or zone would keep nothing.
+    let expired_robots: BTreeSet<String> = match principal.open_queries(&state).run_query(selection.clone()).await {
+        Ok(result) => (result.get_answer().get_summary().incomplete.iter())
+            .filter(|span| span.reason == Reason::Expired)
+            .map(|span| span.robot.clone())
+            .collect(),
+        Err(QueryError::TooLarge { .. }) => BTreeSet::new(),
+        Err(error) => return Err(error.into()),
+    };
+    let hold = Hold {
+        name: request.name.clone(),
+        selection: HoldSelection {
+            site: find_site(&state.node.control.get_state(), &selection.site)?.id,
+            from: selection.from,
+            to: selection.to,
+            zones: selection.zones,
+            near: selection.near.map(|circle| [circle.x, circle.y, circle.radius]),
+            robots: selection.robots,
+            types: selection.types,
+        },
+        reason: request.reason.clone(),
+        created_by: principal.name.clone(),
+        created_at: state.node.get_wall_time(),
+        released_at: None,
+    };
+    let command = Command::Hold(HoldCommand::Create(Box::new(hold)));
+    state.propose_audited(&principal, "hold.create", Some(&selection.site), &request, command).await?;
+    Ok(Json(CreatedHold {
+        hold: find_hold(&state.node.control.get_state(), &principal, &request.name)?,
+        expired_robots: expired_robots.into_iter().collect(),
+    }))
+}
+
+/// Ends a hold, so that retention applies to its data again.
+#[utoipa::path(post, path = "/v1/holds/release", tag = "history", request_body = ReleaseHold, responses((status = 200, body = HoldInfo)))]
+async fn release_hold(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ReleaseHold>,
+) -> Result<Json<HoldInfo>, HttpError> {
+    principal.authorize_any_site(Permission::ManageHolds)?;
+    let site = find_hold(&*state.get_confirmed_state().await?, &principal, &request.name)?.selection.site;
+    let (name, time) = (request.name.clone(), state.node.get_wall_time());
+    let command = Command::Hold(HoldCommand::Release { name, time });
+    state.propose_audited(&principal, "hold.release", Some(&site), &request, command).await?;
+    Ok(Json(find_hold(&state.node.control.get_state(), &principal, &request.name)?))
+}
+
+fn describe_retention(state: &ControlState, time: i64) -> RetentionPolicy {
+    let expiries = state.retention.expiries.iter().map(|expiry| ExpiryInfo {
+        time: format_time(expiry.time),
+        shard: expiry.shard.0,
+        node: expiry.node.0,
+        redacted_events: expiry.redacted_events,
+        deleted_entries: expiry.deleted_entries,
+        catalog_digest: expiry.catalog_digest.to_string(),
+    });
+    RetentionPolicy {
+        type_max_age_seconds: state.retention.rules.type_max_ages.clone(),
+        default_max_age_seconds: state.retention.rules.default_max_age,
+        scheduled_from: state.retention_grace.get_end(&state.retention.rules, time).map(format_time),
+        unrecorded_types: Vec::new(),
+        expiries: expiries.collect(),
+    }
+}
+
+/// Returns the retention rules, and what they deleted last.
+#[utoipa::path(get, path = "/v1/retention", tag = "history", responses((status = 200, body = RetentionPolicy)))]
+async fn get_retention(
+    State(state): State<AppState>,
+    principal: Principal,
+) -> Result<Json<RetentionPolicy>, HttpError> {
+    principal.authorize_any_site(Permission::ReadStatus)?;
+    Ok(Json(describe_retention(&*state.get_recent_state().await, state.node.get_wall_time())))
+}
+
+/// Sets or removes retention rules.
+#[utoipa::path(post, path = "/v1/retention", tag = "history", request_body = ChangeRetention, responses((status = 200, body = RetentionPolicy)))]
+async fn change_retention(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ChangeRetention>,
+) -> Result<Json<RetentionPolicy>, HttpError> {
+    principal.authorize_all_sites(Permission::Administer)?;
+    let change = RetentionChange { types: request.types.clone(), max_age_seconds: request.max_age_seconds };
+    let registry = state.get_recent_state().await;
+    (*registry.retention.rules).clone().apply_change(&change)?;
+    let is_new = |name: &&String| {
+        change.max_age_seconds.is_some() && !registry.retention.rules.type_max_ages.contains_key(*name)
+    };
+    let new_types = change.types.iter().filter(is_new).cloned().collect();
+    let unrecorded_types = principal.open_queries(&state).list_unrecorded_types(new_types).await?;
+    // A new cluster gets its rules before its first event.
+    let has_history = registry.robots.iter().any(|robot| !robot.is_recorder && !robot.chains.is_empty());
+    if has_history && !unrecorded_types.is_empty() && !request.allow_unrecorded_types {
+        let reason = format!(
+            "no robot has recorded {unrecorded_types:?}, so the rule would apply to nothing; \
+             give each type its own --type, or add --allow-unrecorded-types"
+        );
+        return Err(CommandError::invalid("event type", reason).into());
+    }
+    // One slow clock must not shorten the grace period.
+    let time = state.node.replica.get_time_interval().map_or_else(|| state.node.get_wall_time(), |now| now.latest);
+    let command = Command::Retention(RetentionCommand::ChangeRulesWithGrace { change, time });
+    state.propose_audited(&principal, "retention.change", None, &request, command).await?;
+    Ok(Json(RetentionPolicy { unrecorded_types, ..describe_retention(&state.node.control.get_state(), time) }))
+}
+
+/// Starts a scrub, an archiving pass or a retention pass on every node.
+#[utoipa::path(post, path = "/v1/storage/jobs", tag = "history", request_body = StartJob, responses((status = 200, body = JobStatus)))]
+async fn start_job(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<StartJob>,
+) -> Result<Json<JobStatus>, HttpError> {
+    principal.authorize_all_sites(match request.kind {
+        JobKind::Expire | JobKind::PreviewExpiry { .. } => Permission::Administer,
+        JobKind::Scrub | JobKind::Archive { .. } | JobKind::ReleaseCopies => Permission::ManageNodes,
+    })?;
+    if let JobKind::PreviewExpiry { change: Some(change) } = request.kind.clone() {
+        let change = RetentionChange { types: change.types, max_age_seconds: change.max_age_seconds };
+        cbb_control_state::RetentionRules::default().apply_change(&change)?;
+    }
+    state.record_audit(&principal, "storage.start_job", None, &request).await?;
+    Ok(Json(poll_job(&state.node, request.id, Some(request.kind)).await))
+}
+
+/// Returns the progress of a job.
+#[utoipa::path(get, path = "/v1/storage/jobs", tag = "history", params(JobId), responses((status = 200, body = JobStatus)))]
+async fn get_job(
+    State(state): State<AppState>,
+    principal: Principal,
+    Query(JobId { id }): Query<JobId>,
+) -> Result<Json<JobStatus>, HttpError> {
+    principal.authorize_all_sites(Permission::ManageNodes)?;
+    Ok(Json(poll_job(&state.node, id, None).await))
+}

@@ -1,0 +1,142 @@
+//! Verification of OpenID Connect ID tokens, which clients send as bearer
+//! credentials. No session is stored, so login works without a Raft majority.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use cbb_api::ErrorCode;
+use cbb_api::access::LoginSettings;
+use cbb_api::external::{ExternalClient, parse_secure_url};
+use cbb_server::config::OidcConfig;
+use jsonwebtoken::jwk::Jwk;
+use jsonwebtoken::{Algorithm, DecodingKey, Validation};
+use serde_json::{Map, Value};
+use tokio::time::Instant;
+
+use crate::{HttpError, Principal};
+
+/// An unknown key id fetches the provider's keys at most this often.
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(5);
+/// After this time the keys are fetched again, so that a withdrawn key stops working.
+const MAX_KEY_AGE: Duration = Duration::from_secs(900);
+const CLOCK_TOLERANCE_SECONDS: u64 = 60;
+
+#[derive(Default)]
+struct KeySet {
+    keys: Vec<Jwk>,
+    attempted_at: Option<Instant>,
+    /// Why the last attempt failed. The keys of the last success stay in use.
+    error: Option<String>,
+}
+
+impl KeySet {
+    fn is_older_than(&self, age: Duration) -> bool {
+        self.attempted_at.is_none_or(|time| time.elapsed() > age)
+    }
+
+    fn find_key(&self, key_id: Option<&str>) -> Option<&Jwk> {
+        self.keys.iter().find(|key| key_id.is_none() || key.common.key_id.as_deref() == key_id)
+    }
+}
+
+/// Verifies the ID tokens of one provider.
+pub(crate) struct OidcVerifier {
+    config: OidcConfig,
+    key_set: ArcSwap<KeySet>,
+    refresh_lock: tokio::sync::Mutex<()>,
+}
+
+fn build_refusal(cause: impl std::fmt::Display) -> HttpError {
+    HttpError::new(ErrorCode::Unauthenticated, format!("invalid ID token: {cause}; run `cbb login`"))
+}
+
+impl OidcVerifier {
+    pub(crate) fn new(config: OidcConfig) -> Self {
+        Self { config, key_set: ArcSwap::default(), refresh_lock: Default::default() }
+    }
+
+    pub(crate) fn get_login_settings(&self) -> LoginSettings {
+        let OidcConfig { issuer, client_id, scopes, .. } = self.config.clone();
+        LoginSettings { issuer, client_id, scopes }
+    }
+
+    async fn fetch_keys(&self) -> Result<Vec<Jwk>, Box<dyn std::error::Error + Send + Sync>> {
+        let client = ExternalClient::new()?;
+        let metadata = client.discover_provider(&self.config.issuer).await?;
+        let document: Map<String, Value> = client.get_json(&parse_secure_url(&metadata.jwks_uri)?).await?;
+        let keys = document.get("keys").and_then(Value::as_array).ok_or("the key set has no `keys`")?;
+        // A key of a type that this library lacks must not hide the others.
+        Ok(keys.iter().filter_map(|key| serde_json::from_value(key.clone()).ok()).collect())
+    }
+
+    async fn refresh_keys(self: Arc<Self>) {
+        let _guard = self.refresh_lock.lock().await;
+        let current = self.key_set.load_full();
+        if current.is_older_than(MIN_REFRESH_INTERVAL) {
+            let (keys, error) = match self.fetch_keys().await {
+                Ok(keys) => (keys, None),
+                Err(error) => {
+                    tracing::warn!(%error, "cannot fetch the keys of oidc.issuer");
+                    (current.keys.clone(), Some(error.to_string()))
+                }
+            };
+            self.key_set.store(Arc::new(KeySet { keys, attempted_at: Some(Instant::now()), error }));
+        }
+    }
+
+    async fn get_key(self: &Arc<Self>, key_id: Option<&str>) -> Result<DecodingKey, HttpError> {
+        let cached = self.key_set.load_full();
+        if cached.find_key(key_id).is_none() || cached.is_older_than(MAX_KEY_AGE) {
+            // A task of its own completes the attempt even if the client disconnects.
+            tokio::spawn(self.clone().refresh_keys()).await.map_err(HttpError::internal)?;
+        }
+        let key_set = self.key_set.load();
+        match (key_set.find_key(key_id), &key_set.error) {
+            (Some(key), _) => DecodingKey::from_jwk(key).map_err(build_refusal),
+            (None, Some(error)) => {
+                Err(HttpError::unavailable(format!("cannot fetch the keys of the OIDC provider: {error}")))
+            }
+            (None, None) => Err(build_refusal("its key is not one of the provider's")),
+        }
+    }
+
+    /// Checks the signature, issuer, audience and times of `id_token`, and applies the first grant that matches.
+    pub(crate) async fn verify_id_token(self: &Arc<Self>, id_token: &str) -> Result<Principal, HttpError> {
+        let header = jsonwebtoken::decode_header(id_token).map_err(build_refusal)?;
+        if matches!(header.alg, Algorithm::HS256 | Algorithm::HS384 | Algorithm::HS512) {
+            return Err(build_refusal("it is not signed with a public key algorithm"));
+        }
+        let mut validation = Validation::new(header.alg);
+        validation.set_issuer(&[&self.config.issuer]);
+        validation.set_audience(&[&self.config.client_id]);
+        validation.set_required_spec_claims(&["exp", "iss", "aud", "sub"]);
+        (validation.leeway, validation.validate_nbf) = (CLOCK_TOLERANCE_SECONDS, true);
+        let key = self.get_key(header.kid.as_deref()).await?;
+        let claims: Value = jsonwebtoken::decode(id_token, &key, &validation).map_err(build_refusal)?.claims;
+
+        let name_claim = &self.config.name_claim;
+        let user =
+            claims[name_claim].as_str().ok_or_else(|| build_refusal(format!("it has no claim {name_claim:?}")))?;
+        if name_claim == "email" && claims.get("email_verified").is_some_and(|value| *value != true && *value != "true")
+        {
+            return Err(build_refusal("its email address is not verified"));
+        }
+        let groups = &claims[&self.config.groups_claim];
+        let is_member = |group: &String| {
+            groups == group || groups.as_array().is_some_and(|groups| groups.iter().any(|other| other == group))
+        };
+        let grant = self
+            .config
+            .grants
+            .iter()
+            .find(|grant| grant.users.iter().any(|name| name == user) || grant.groups.iter().any(is_member));
+        let grant = grant.ok_or_else(|| {
+            HttpError::new(
+                ErrorCode::Forbidden,
+                format!("{user:?} is signed in, but no entry of oidc.grants names this user or one of their groups"),
+            )
+        })?;
+        Ok(Principal { name: format!("oidc:{user}"), role: grant.role, sites: grant.sites.clone(), credential: None })
+    }
+}

@@ -1,0 +1,224 @@
+//! Queries and exports.
+
+use std::collections::BTreeSet;
+
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::HeaderMap;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, IntoResponseParts, Response};
+use base64::prelude::{BASE64_STANDARD, Engine};
+use cbb_api::ErrorCode;
+use cbb_api::access::Permission;
+use cbb_api::degradation::Degradation;
+use cbb_api::query::{
+    ATTESTED_CAUSES_HEADER, ExportRequest, LOG_WARNING_HEADER, QueryRequest, QueryResponse, ResultCounts,
+    SelectionRequest, UNKNOWN_TYPE_HEADER,
+};
+use cbb_api::window::WindowError;
+use cbb_evidence::{Answer, AnswerSummary, Circle, ExportInfo, Redaction, Selection};
+use cbb_format::limits::MAX_NAME_BYTES;
+use cbb_format::system::is_system_type;
+use cbb_query::{BundleSources, QueryError, QueryResult, ScopedEngine};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::compression::compress_text;
+use crate::lookup::find_site;
+use crate::query_encoding::{describe_encoding, encode_answer, encode_slices};
+use crate::{AppState, HttpError, Json, Principal};
+
+pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(run_query)).routes(routes!(export_bundle))
+}
+
+impl From<QueryError> for HttpError {
+    fn from(error: QueryError) -> Self {
+        let code = match error {
+            QueryError::InvalidInput(_) => ErrorCode::InvalidInput,
+            QueryError::NotFound(_) => ErrorCode::NotFound,
+            QueryError::OutsideScope | QueryError::InvalidTicket(_) => ErrorCode::Forbidden,
+            QueryError::TooLarge { .. } | QueryError::Unsliceable(_) => ErrorCode::TooLarge,
+            QueryError::Unavailable(_) | QueryError::Interrupted(_) => ErrorCode::Unavailable,
+            QueryError::Overloaded(_) => return Self::overloaded(error),
+            QueryError::Evidence(_) => ErrorCode::Internal,
+        };
+        Self::new(code, error)
+    }
+}
+
+/// Returns the selection that `request` means in a site with `time_zone`.
+pub fn convert_selection(request: &SelectionRequest, time_zone: &str) -> Result<Selection, WindowError> {
+    let (from, to) = request.resolve_window(time_zone)?;
+    Ok(Selection {
+        site: request.site.clone(),
+        from,
+        to,
+        zones: request.zones.clone(),
+        near: request.near.map(|circle| Circle { x: circle.x, y: circle.y, radius: circle.radius }),
+        robots: request.robots.clone(),
+        types: request.types.clone(),
+        include_system: request.include_system,
+        include_all_context: request.include_all_context,
+    })
+}
+
+/// Counts the events and robots of `answer`.
+pub fn count_result(answer: &Answer) -> ResultCounts {
+    count_summary(answer.get_summary())
+}
+
+fn count_summary(summary: &AnswerSummary) -> ResultCounts {
+    let incomplete_robots: BTreeSet<_> = summary.incomplete.iter().map(|span| &span.robot).collect();
+    ResultCounts {
+        event_count: (summary.event_count + summary.context_count) as u64,
+        covered_count: summary.covered.len() as u64,
+        incomplete_count: incomplete_robots.len() as u64,
+    }
+}
+
+/// Returns the response headers that describe `result`.
+pub(crate) fn describe_result(result: &QueryResult) -> impl IntoResponseParts + use<> {
+    (describe_summary(result.get_answer().get_summary()), [("server-timing", result.get_server_timing().to_owned())])
+}
+
+fn describe_degradation(summary: &AnswerSummary) -> [(&'static str, String); 2] {
+    Degradation { has_quorum: summary.is_fork_absence_confirmed, registry_version: summary.registry_version }
+        .to_headers()
+}
+
+fn describe_summary(summary: &AnswerSummary) -> impl IntoResponseParts + use<> {
+    let is_degraded = !summary.is_registry_confirmed || !summary.is_fork_absence_confirmed;
+    let unknown_type = summary
+        .unknown_types
+        .first()
+        .map(|name| [(UNKNOWN_TYPE_HEADER, BASE64_STANDARD.encode(&name[..name.floor_char_boundary(MAX_NAME_BYTES)]))]);
+    (count_summary(summary).to_headers(), unknown_type, is_degraded.then(|| describe_degradation(summary)))
+}
+
+/// Requires `permission` at the site of `request`, and reads its times in that site's time zone.
+pub(crate) async fn resolve_selection(
+    state: &AppState,
+    principal: &Principal,
+    permission: Permission,
+    request: &SelectionRequest,
+) -> Result<Selection, HttpError> {
+    principal.authorize_any_site(permission)?;
+    if request.site.is_empty() {
+        return Err(HttpError::invalid_input("the selection has no site"));
+    }
+    principal.authorize_site(permission, &request.site)?;
+    let mut control_state = state.node.control.get_state();
+    if control_state.sites.get_by_name(&request.site).is_none() {
+        control_state = state.get_recent_state().await;
+    }
+    let site = find_site(&control_state, &request.site)?;
+    convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)
+}
+
+/// Streams the events of a selection in causal order, after its coverage and findings.
+///
+/// A body that fails midway is aborted, so a complete response is a complete result.
+#[utoipa::path(post, path = "/v1/query", tag = "investigation", request_body = QueryRequest, responses((status = 200, body = QueryResponse)))]
+async fn run_query(
+    State(state): State<AppState>,
+    principal: Principal,
+    headers: HeaderMap,
+    Json(request): Json<QueryRequest>,
+) -> Result<Response, HttpError> {
+    let selection = resolve_selection(&state, &principal, Permission::Investigate, &request.selection).await?;
+    let audit = state.record_audit(&principal, "query", Some(&request.selection.site), &request);
+    let queries = &principal.open_queries(&state);
+    let ((), result) = tokio::try_join!(audit, async { Ok(queries.list_events(selection.clone()).await) })?;
+    let format = request.format;
+    let response = render_result(queries, selection, result, request).await?;
+    Ok(compress_text(state.node.platform.clone(), &headers, format, response))
+}
+
+/// Encodes the `result` of `selection` as `request` asks.
+pub(crate) async fn render_result(
+    queries: &ScopedEngine,
+    selection: Selection,
+    result: Result<QueryResult, QueryError>,
+    request: QueryRequest,
+) -> Result<Response, HttpError> {
+    let QueryRequest { format, summary_line, .. } = request;
+    if matches!(result, Err(QueryError::TooLarge { .. })) && !selection.include_all_context {
+        let result = queries.run_sliced_query(selection).await?;
+        let headers =
+            (describe_encoding(result.get_summary(), format, summary_line), describe_summary(result.get_summary()));
+        let body = encode_slices(result, format, summary_line);
+        return Ok((headers, Body::from_stream(body)).into_response());
+    }
+    let result = result?;
+    let headers = describe_result(&result);
+    let encoding = describe_encoding(result.get_answer().get_summary(), format, summary_line);
+    let body = result.into_body(|platform, answer| encode_answer(platform, answer, format, summary_line));
+    Ok((encoding, headers, Body::from_stream(body)).into_response())
+}
+
+/// Streams the evidence bundle of a selection.
+#[utoipa::path(post, path = "/v1/export", tag = "investigation", request_body = ExportRequest, responses((status = 200, content_type = "application/octet-stream")))]
+async fn export_bundle(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<ExportRequest>,
+) -> Result<Response, HttpError> {
+    let (result, log, export) = gather_export(&state, &principal, request, false).await?;
+    Ok(respond_with_bundle(result, log, export))
+}
+
+/// Authorizes, audits and answers `request`.
+pub(crate) async fn gather_export(
+    state: &AppState,
+    principal: &Principal,
+    request: ExportRequest,
+    has_parts: bool,
+) -> Result<(QueryResult, BundleSources, ExportInfo), HttpError> {
+    let selection = resolve_selection(state, principal, Permission::Investigate, &request.selection).await?;
+    let audit = state.record_audit(principal, "export", Some(&request.selection.site), &request);
+    let ((), (result, log)) = tokio::try_join!(audit, async {
+        Ok(principal.open_queries(state).run_export(selection, has_parts, &state.node.transparency).await?)
+    })?;
+    // A misspelled name would disclose the payloads that it was meant to withhold.
+    let control_state = state.node.control.get_state();
+    for name in &request.redacted_robots {
+        crate::lookup::find_robot(&control_state, name)?;
+    }
+    check_redacted_types(result.get_answer(), &request.redacted_types)?;
+    let export = ExportInfo {
+        exported_by: principal.name.clone(),
+        exported_at: state.node.get_wall_time(),
+        redaction: Redaction { types: request.redacted_types, robots: request.redacted_robots },
+    };
+    Ok((result, log, export))
+}
+
+/// Refuses a name in `redacted_types` that no entry of `answer` has.
+fn check_redacted_types(answer: &Answer, redacted_types: &[String]) -> Result<(), HttpError> {
+    let has_type = |name: &str| !is_system_type(name) && answer.get_robots().iter().any(|it| it.has_event_type(name));
+    match redacted_types.iter().find(|name| !has_type(name)) {
+        Some(name) => Err(HttpError::invalid_input(format!(
+            "cannot redact type {name:?}: the bundle has no such event, or it is a cbb. type; correct or omit the name"
+        ))),
+        None => Ok(()),
+    }
+}
+
+/// Returns the response headers of the bundle of `result`: its counts and any warning.
+pub(crate) fn describe_bundle(result: &QueryResult, log: &BundleSources) -> impl IntoResponseParts + use<> {
+    let summary = result.get_answer().get_summary();
+    let warning = log
+        .warning
+        .as_ref()
+        .map(|text| [(LOG_WARNING_HEADER, text.replace(|character| !matches!(character, ' '..='~'), "?"))]);
+    let attested_count = [(ATTESTED_CAUSES_HEADER, summary.omitted_context_count.to_string())];
+    (describe_result(result), log.is_degraded.then(|| describe_degradation(summary)), warning, attested_count)
+}
+
+/// Streams the bundle of `result`.
+pub(crate) fn respond_with_bundle(result: QueryResult, log: BundleSources, export: ExportInfo) -> Response {
+    let headers = describe_bundle(&result, &log);
+    let body = Body::from_stream(result.into_bundle(export, log));
+    ([(CONTENT_TYPE, "application/octet-stream")], headers, body).into_response()
+}

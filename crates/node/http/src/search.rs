@@ -1,0 +1,118 @@
+//! Searches and counts, in one site or in all that the caller may read.
+
+use std::time::Duration;
+
+use axum::body::{Body, Bytes};
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::{IntoResponse, Response};
+use cbb_api::access::Permission;
+use cbb_api::query::{DEFAULT_SEARCH_LIMIT, SearchRequest, SearchResponse, SelectionRequest};
+use cbb_evidence::Selection;
+use cbb_query::{EventList, QueryError, QueryResult, Search, SearchOutput};
+use futures::future::{BoxFuture, try_join_all};
+use futures::{FutureExt, StreamExt, stream};
+use serde_json::{Value, json};
+use tokio::sync::watch;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use crate::explain::respond_with_events;
+use crate::query::{convert_selection, resolve_selection};
+use crate::{AppState, HttpError, Json, Principal};
+
+pub(crate) fn build_routes() -> OpenApiRouter<AppState> {
+    OpenApiRouter::new().routes(routes!(search_events))
+}
+
+/// Returns the search that `request` asks for within `selections`, which has one element per site.
+pub fn convert_search(request: &SearchRequest, selections: Vec<Selection>) -> Result<Search, QueryError> {
+    let output = match &request.count_by {
+        Some(_) if request.limit.is_some() || request.newest_first => {
+            return Err(QueryError::InvalidInput("limit and newest_first do not apply to counts".into()));
+        }
+        Some(names) if names.iter().enumerate().any(|(index, name)| names[..index].contains(name)) => {
+            return Err(QueryError::InvalidInput("count_by names a field twice".into()));
+        }
+        Some(names) => SearchOutput::Counts(names.iter().map(|name| name.parse()).collect::<Result<_, _>>()?),
+        None => SearchOutput::Events {
+            limit: request.limit.unwrap_or(DEFAULT_SEARCH_LIMIT),
+            is_newest_first: request.newest_first,
+        },
+    };
+    let mut search = Search::new(selections, request.text.clone(), &request.fields, request.urgent, output)?;
+    if let Some(seconds) = request.timeout_seconds {
+        search.set_timeout(Duration::from_secs(seconds))?;
+    }
+    Ok(search)
+}
+
+/// Returns the selection of the named site, or else one for each site that the caller may read.
+async fn list_selections(
+    state: &AppState,
+    principal: &Principal,
+    request: &SelectionRequest,
+) -> Result<Vec<Selection>, HttpError> {
+    if !request.site.is_empty() {
+        return Ok(vec![resolve_selection(state, principal, Permission::Investigate, request).await?]);
+    }
+    principal.authorize_any_site(Permission::Investigate)?;
+    let (control_state, mut selections) = (state.get_recent_state().await, Vec::new());
+    for site in control_state.sites.iter().filter(|site| principal.can_access_site(&site.name)) {
+        let selection = convert_selection(request, &site.time_zone).map_err(HttpError::invalid_input)?;
+        selections.push(Selection { site: site.name.clone(), ..selection });
+    }
+    selections.sort_by(|left, right| left.site.cmp(&right.site));
+    Ok(selections)
+}
+
+/// Finds the first or last events of a time range that meet every condition, or counts all of them.
+#[utoipa::path(post, path = "/v1/search", tag = "investigation", request_body = SearchRequest, responses((status = 200, body = SearchResponse)))]
+async fn search_events(
+    State(state): State<AppState>,
+    principal: Principal,
+    Json(request): Json<SearchRequest>,
+) -> Result<Response, HttpError> {
+    let selections = list_selections(&state, &principal, &request.selection).await?;
+    let sites = Vec::from_iter(selections.iter().map(|selection| selection.site.clone()));
+    let search = convert_search(&request, selections)?;
+    try_join_all(sites.iter().map(|site| state.record_audit(&principal, "search", Some(site), &request))).await?;
+    let (mut progress, queries) = (search.subscribe_to_progress(), principal.open_queries(&state));
+    let mut outcome = async move { queries.search(search).await }.boxed();
+    // A refusal before the scan starts keeps its status, so that a client can try another node.
+    tokio::select! {
+        biased;
+        Ok(()) = progress.changed(), if request.progress => {}
+        outcome = &mut outcome => {
+            let (result, list) = outcome?;
+            return Ok(respond_with_events(result, list));
+        }
+    }
+    progress.mark_changed();
+    Ok(([(CONTENT_TYPE, "application/jsonl")], stream_progress(progress, outcome)).into_response())
+}
+
+/// Returns a line for each change of `progress`, then the document or the error of `outcome`.
+fn stream_progress(
+    progress: watch::Receiver<u8>,
+    outcome: BoxFuture<'static, Result<(QueryResult, EventList), QueryError>>,
+) -> Body {
+    let encode_line = |line: Value| stream::iter([Ok(Bytes::from(format!("{line}\n")))]).boxed();
+    let parts = stream::unfold(Some((progress, outcome)), move |state| async move {
+        let (mut progress, mut outcome) = state?;
+        tokio::select! {
+            biased;
+            Ok(()) = progress.changed() => {}
+            outcome = &mut outcome => {
+                let last_part = match outcome {
+                    Ok((result, list)) => encode_line(json!({"progress": *progress.borrow()})).chain(result.into_event_list(list)).boxed(),
+                    Err(error) => encode_line(json!({"error": HttpError::from(error).0})),
+                };
+                return Some((last_part, None));
+            }
+        }
+        let line = encode_line(json!({"progress": *progress.borrow_and_update()}));
+        Some((line, Some((progress, outcome))))
+    });
+    Body::from_stream(parts.flatten())
+}

@@ -1,0 +1,94 @@
+//! The HTTP listeners of a node process.
+
+use std::net::SocketAddr;
+use std::sync::{Arc, OnceLock};
+
+use axum::Router;
+use axum::extract::Request;
+use axum::http::StatusCode;
+use axum::response::IntoResponse;
+use cbb_server::bootstrap::parse_host;
+use cbb_server::certificates::{CertificateError, CurrentCertificate, build_server_config, issue_certificate};
+use cbb_server::config::{HttpConfig, NodeConfigError};
+use cbb_server::{Node, NodeIdentity, StartError};
+use rustls::sign::CertifiedKey;
+use tokio::net::TcpListener;
+use tokio::task::JoinSet;
+use tokio_rustls::TlsAcceptor;
+use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
+
+use crate::listener::serve_listener;
+use crate::{HttpError, build_router};
+
+fn issue_node_certificate(config: &HttpConfig, identity: &NodeIdentity) -> Result<Arc<CertifiedKey>, CertificateError> {
+    let mut hosts = vec!["localhost".to_owned(), "127.0.0.1".to_owned()];
+    hosts.extend(parse_host(&identity.membership.api_address));
+    hosts.extend(config.extra_hosts.iter().cloned());
+    issue_certificate(&identity.membership, hosts).map(Arc::new)
+}
+
+/// Serves the API. It listens before the node has started, so that health
+/// checks succeed and clients are sent on to another node.
+pub struct HttpServer {
+    router: Arc<OnceLock<Router>>,
+    certificate: Arc<CurrentCertificate>,
+    shutdown: CancellationToken,
+    listeners: JoinSet<()>,
+}
+
+impl HttpServer {
+    /// Binds the configured addresses. Until [`Self::attach_node`], every route but `/health` answers 503.
+    pub async fn bind(config: &HttpConfig, identity: &NodeIdentity) -> Result<Self, StartError> {
+        let certificate = Arc::new(CurrentCertificate(issue_node_certificate(config, identity)?.into()));
+        let tls = build_server_config(certificate.clone())?;
+        let mut server =
+            Self { router: Arc::default(), certificate, shutdown: CancellationToken::new(), listeners: JoinSet::new() };
+        server.listen(config, "http.listen_address", config.listen_address, Some(Arc::new(tls).into())).await?;
+        if let Some(address) = config.loopback_address {
+            server.listen(config, "http.loopback_address", address, None).await?;
+        }
+        Ok(server)
+    }
+
+    async fn listen(
+        &mut self,
+        config: &HttpConfig,
+        key: &str,
+        address: SocketAddr,
+        tls: Option<TlsAcceptor>,
+    ) -> Result<(), NodeConfigError> {
+        let listener =
+            TcpListener::bind(address).await.map_err(|error| NodeConfigError::for_listener(key, address, error))?;
+        let attached_router = self.router.clone();
+        let router = Router::new().fallback(async move |request: Request| match attached_router.get() {
+            Some(router) => router.clone().oneshot(request).await.into_response(),
+            None if request.uri().path() == "/health" => StatusCode::OK.into_response(),
+            None => HttpError::unavailable("the node is starting").into_response(),
+        });
+        self.listeners.spawn(serve_listener(listener, tls, router, config.limits.clone(), self.shutdown.clone()));
+        Ok(())
+    }
+
+    /// Starts serving the routes of `node`, and issues a new certificate whenever its identity changes.
+    pub fn attach_node(&self, node: Arc<Node>) {
+        let (config, certificate) = (node.config.http.clone(), self.certificate.clone());
+        let mut identities = node.identity.subscribe();
+        identities.mark_changed();
+        node.tasks.spawn(async move {
+            while identities.changed().await.is_ok() {
+                match issue_node_certificate(&config, &identities.borrow_and_update()) {
+                    Ok(issued) => certificate.0.store(issued),
+                    Err(error) => tracing::error!(%error, "the API keeps its previous certificate"),
+                }
+            }
+        });
+        self.router.get_or_init(|| build_router(node));
+    }
+
+    /// Stops accepting connections, and returns when the requests in progress have finished.
+    pub async fn shut_down(self) {
+        self.shutdown.cancel();
+        self.listeners.join_all().await;
+    }
+}

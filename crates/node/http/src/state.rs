@@ -1,0 +1,150 @@
+//! What every handler can reach.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use cbb_control_state::{Command, ControlState, Outcome};
+use cbb_server::Node;
+use cbb_server::audit::Act;
+use governor::{DefaultKeyedRateLimiter, Quota};
+use serde::Serialize;
+use serde_json::Value;
+use tokio::sync::Semaphore;
+
+use crate::oidc::OidcVerifier;
+use crate::request_metrics::RequestMetrics;
+use crate::{HttpError, Principal};
+
+/// How long a read waits for the leader before it uses the cached state.
+const CONFIRMATION_TIMEOUT: Duration = Duration::from_millis(500);
+
+/// The state of the router, extracted with `State<AppState>`.
+#[derive(Clone)]
+pub struct AppState {
+    /// The node's components.
+    pub node: Arc<Node>,
+    /// Request rates by user name. Only authenticated names enter it.
+    pub(crate) rate_limiter: Arc<DefaultKeyedRateLimiter<String>>,
+    pub(crate) request_metrics: Arc<RequestMetrics>,
+    pub(crate) oidc: Option<Arc<OidcVerifier>>,
+    /// A verification collects its bundle before it can reserve query memory, so one runs at a time.
+    pub(crate) verification_slots: Arc<Semaphore>,
+}
+
+impl AppState {
+    pub(crate) fn new(node: Arc<Node>) -> Self {
+        let limits = &node.config.http.limits;
+        let quota = Quota::per_second(limits.requests_per_second).allow_burst(limits.request_burst);
+        Self {
+            rate_limiter: Arc::new(DefaultKeyedRateLimiter::keyed(quota)),
+            oidc: node.config.oidc.clone().map(|config| Arc::new(OidcVerifier::new(config))),
+            request_metrics: Arc::default(),
+            verification_slots: Arc::new(Semaphore::new(1)),
+            node,
+        }
+    }
+
+    /// Returns a control state that includes every change committed before the call, or 503.
+    pub async fn get_confirmed_state(&self) -> Result<Arc<ControlState>, HttpError> {
+        self.node.control.confirm_version_across_election().await?;
+        Ok(self.node.control.get_state())
+    }
+
+    /// Returns the confirmed control state or, without a Raft majority, the cached one.
+    pub async fn get_recent_state(&self) -> Arc<ControlState> {
+        let _ = tokio::time::timeout(CONFIRMATION_TIMEOUT, self.node.control.confirm_version()).await;
+        self.node.control.get_state()
+    }
+
+    /// Durably appends an act of `principal` to the audit log. Call it after
+    /// authorization and before the act, and refuse the act if it fails.
+    pub async fn record_audit(
+        &self,
+        principal: &Principal,
+        action: &str,
+        site: Option<&str>,
+        details: &(impl Serialize + Sync),
+    ) -> Result<(), HttpError> {
+        // The request's body, or the confirmation of the state, may have come after a revocation.
+        let control_state = self.node.control.get_state();
+        if let Some(revocation) = principal.credential.and_then(|credential| credential.find_revocation(&control_state))
+        {
+            return Err(HttpError::new(cbb_api::ErrorCode::Unauthenticated, revocation));
+        }
+        let act = Act {
+            user: principal.name.clone(),
+            role: principal.role.as_str().to_owned(),
+            action: action.to_owned(),
+            site: site.map(str::to_owned),
+            details: serde_json::to_value(details).map_err(HttpError::internal)?,
+        };
+        self.node.audit.record_act(act).await.map_err(HttpError::unavailable)
+    }
+
+    /// Audits and then proposes `command`. A command that the current state refuses is not audited as an act.
+    pub async fn propose_audited(
+        &self,
+        principal: &Principal,
+        action: &str,
+        site: Option<&str>,
+        details: &(impl Serialize + Sync),
+        command: Command,
+    ) -> Result<Outcome, HttpError> {
+        self.propose_audited_acts(principal, action, repeat_at_sites(site, details)?, command).await
+    }
+
+    /// Like [`Self::record_audit`], for an act that can concern several sites.
+    pub(crate) async fn record_acts(
+        &self,
+        principal: &Principal,
+        action: &str,
+        acts: SiteActs,
+    ) -> Result<(), HttpError> {
+        for (site, details) in acts {
+            self.record_audit(principal, action, site.as_deref(), &details).await?;
+        }
+        Ok(())
+    }
+
+    /// Like [`Self::propose_audited`], for a command that can concern several sites.
+    pub(crate) async fn propose_audited_acts(
+        &self,
+        principal: &Principal,
+        action: &str,
+        acts: SiteActs,
+        command: Command,
+    ) -> Result<Outcome, HttpError> {
+        ControlState::clone(&*self.get_confirmed_state().await?).apply(command.clone())?;
+        self.record_acts(principal, action, acts).await?;
+        Ok(self.node.control.propose(command).await?)
+    }
+}
+
+/// The audit entries of one act: the details for each site's auditor. `None` is the whole cluster.
+pub(crate) type SiteActs = BTreeMap<Option<String>, Value>;
+
+/// Returns an entry with `details` for each of `sites` or, if there are none, for the cluster.
+pub(crate) fn repeat_at_sites(
+    sites: impl IntoIterator<Item: ToString>,
+    details: &impl Serialize,
+) -> Result<SiteActs, HttpError> {
+    let sites = sites.into_iter().map(|site| site.to_string()).collect();
+    let details = serde_json::to_value(details).map_err(HttpError::internal)?;
+    Ok(split_by_site([(sites, ())], |_| details.clone()))
+}
+
+/// Returns an entry for each site of `items`, which `describe` makes of that site's items alone.
+pub(crate) fn split_by_site<T: Clone>(
+    items: impl IntoIterator<Item = (BTreeSet<String>, T)>,
+    describe: impl Fn(Vec<T>) -> Value,
+) -> SiteActs {
+    let mut groups = BTreeMap::<_, Vec<T>>::new();
+    for (sites, item) in items {
+        let cluster = sites.is_empty().then_some(None);
+        for site in sites.into_iter().map(Some).chain(cluster) {
+            groups.entry(site).or_default().push(item.clone());
+        }
+    }
+    groups.into_iter().map(|(site, items)| (site, describe(items))).collect()
+}
