@@ -56,7 +56,7 @@ Any failure of a read by version leads to the current version, whose bytes are v
 was rejected: a `HEAD` has no error body, and the library gives the status only as text. A replica now drops its copy only if
 the *current* version exists.
 
-`scrub` is manual and a lifecycle rule is not, so each steward also compares listings with its index every 12 hours. That is
+`scrub` is manual and a lifecycle rule is not, so each primary also compares listings with its index every 12 hours. That is
 one request per 1,000 objects. A listing has no version ids, so an overwrite is left to `scrub`.
 
 ## Lost extents

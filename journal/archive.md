@@ -6,7 +6,7 @@ Figures are from a shared, loaded 32-core machine, one run each.
 
 Objects are uploaded in one request, read back, and named in a numbered catalogue entry with a random suffix.
 Entries commute because generations decide what replaces what. So the store needs no conditional write, a second
-steward only wastes an upload, and a restore needs nothing but a listing. A catalogue in Raft would add state per
+primary only wastes an upload, and a restore needs nothing but a listing. A catalogue in Raft would add state per
 object. Multipart uploads would leave parts to clean up, and gain nothing at 64 to 128 MiB.
 
 At first a pass threw away a small last object and encoded it again an hour later, always for the same last robots. Now

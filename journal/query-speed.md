@@ -68,7 +68,7 @@ ran at about 300 MB/s, which matches two thread wake-ups per 16 KiB TLS record.
 
 With three nodes every read is local. With twelve, on real machines, `proofs` took 350 to 800 ms instead of 19, because the
 search through a shard's trees transferred one per step, and pages were requested twice whenever a full link delayed them by
-200 ms. The shard's steward now does the search in one call, and a page is hedged only when its node has been silent.
+200 ms. The shard's primary now does the search in one call, and a page is hedged only when its node has been silent.
 
 ## What is left
 

@@ -8,8 +8,8 @@ backlog that has arrived so far.
 |---|---|---|
 | Rehash | Sort each round's citations by target, then decompress and hash every cited segment | None |
 | Stored digests | The verifying node writes a keyed 4-byte digest of each entry's token into the record's metadata, which can be read alone | 4 B per event, 2.5% of the stored bytes. A wrong token passes with probability 2^-32 |
-| And a memory cache | The steward keeps each stream's latest digests | 32 MB |
-| And a ring file (ab290b3) | The steward also appends the digests of uploaded backlog to an unlinked file, which the page cache holds | Up to 1 GiB of disk while backlog arrives |
+| And a memory cache | The primary keeps each stream's latest digests | 32 MB |
+| And a ring file (ab290b3) | The primary also appends the digests of uploaded backlog to an unlinked file, which the page cache holds | Up to 1 GiB of disk while backlog arrives |
 
 Each ran once on `peak.toml --scale 0.03` without queries, which has 1.13 million citations, on a shared and loaded
 machine with the data on tmpfs. The second and third are what the stitcher falls back on when the later tiers miss. For the

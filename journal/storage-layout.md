@@ -16,7 +16,7 @@ All figures here are from a shared, loaded 32-core machine. Bytes are exact; CPU
 |---|---|---|---|
 | Nobody: the log is only regrouped into blocks per robot | 235.4 | 3 | 76 |
 | Every replica, on its own disk (`local_compaction`) | 165.1 | 3 | 202 |
-| The steward, once, into the archive | 168.0 | 1 | 139 |
+| The primary, once, into the archive | 168.0 | 1 | 139 |
 
 The archive is the production design: 168 B in place of 706. Its figure includes the last seconds of the
 transparency log and files that were not yet collected; the encoding is the same as in the row above.
@@ -39,7 +39,7 @@ implementation showed three faults, fixed in efe7aad. Their sizes are calculated
 |---|---|---|
 | Indexes of extents were merged with indexes of hot blocks | Each import kept a merged index of about 14 MB of dead entries for ever | Two separate families of indexes |
 | Each import wrote its own file | Up to 57,000 files in a manifest that every flush rewrites | An import absorbs an index below 4 MiB |
-| A data file was rewritten as soon as 60% of it was archived | Up to 40% was copied minutes before another steward released it | Wait two hours, unless space is low |
+| A data file was rewritten as soon as 60% of it was archived | Up to 40% was copied minutes before another primary released it | Wait two hours, unless space is low |
 
 After that, 9,504 real hourly passes over 8 robots left 6 files, and ten times the history changed neither the start,
 the memory nor a search (`long_history` example; docs/performance.md). The index costs 318 B per robot and hour.

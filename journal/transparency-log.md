@@ -7,7 +7,7 @@ commitment must follow saving within 5 s, survive any node, and cost at most 3%.
 
 ## Design
 
-Each shard's first live replica, its steward, builds a tree every 2 s over the difference between what it holds and what the last
+Each shard's first live replica, its primary, builds a tree every 2 s over the difference between what it holds and what the last
 tree lists as logged. The Raft leader appends the roots to one log. Records are shard data, and Raft holds only links to them.
 
 Two alternatives were rejected on paper. One log leaf per segment would put 60,000 leaves a second through one sequencer. A queue of
@@ -18,10 +18,10 @@ The measured cost is 0.25% of stored bytes, and a median of 1.6% of CPU with run
 ## Delay when a node dies
 
 Without faults the delay was 3.0 s, and the first guess was that this left room for a failover. It did not. The worst case is
-a steward that dies just before its tree is committed: the tree interval, a round, 2 s to detect the death, the next check of
-stewardship, and another round.
+a primary that dies just before its tree is committed: the tree interval, a round, 2 s to detect the death, the next check of
+primarieship, and another round.
 
-| Round; check of stewardship | Computed worst case | No fault | Worst of three kills |
+| Round; check of primarieship | Computed worst case | No fault | Worst of three kills |
 |---|---|---|---|
 | 1 s; 500 ms | 6.5 s | 3.0 s | 6.0 s |
 | 250 ms; 100 ms | 4.6 s | 2.2 s | 4.7 s |

@@ -542,27 +542,27 @@ def check_entry_order(earlier: Entry, later: Entry) -> None:
 
 
 def check_seal_fields(seal: Seal, entries: list[Entry]) -> None:
-    """Check that `seal` describes its head, the last of `entries`, and the head's stay."""
+    """Check that `seal` describes its head, the last of `entries`, and the head's zone interval."""
     head = entries[-1]
     require(
         (seal.hash, seal.boot, seal.monotonic_time, seal.zone)
         == (head.hash, head.boot, head.monotonic_time, head.zone),
         f"the seal at sequence {seal.sequence} does not match the entries",
     )
-    message = f"the seal at sequence {seal.sequence} misstates the stay in its zone"
-    stay_start = head
+    message = f"the seal at sequence {seal.sequence} misstates the zone interval"
+    interval_start = head
     for entry in reversed(entries):
         if (entry.zone, entry.boot) != (head.zone, head.boot):
             break
-        stay_start = entry
+        interval_start = entry
         if entry.pose:
             box, (x, y, _) = seal.bounds, entry.pose
             require(box and box[0] <= x <= box[2] and box[1] <= y <= box[3], message)
-    if stay_start is entries[0] and seal.zone_since_sequence < stay_start.sequence:
-        require(seal.zone_since_monotonic_time <= stay_start.monotonic_time, message)
+    if interval_start is entries[0] and seal.zone_since_sequence < interval_start.sequence:
+        require(seal.zone_since_monotonic_time <= interval_start.monotonic_time, message)
     else:
-        require(seal.zone_since_sequence == stay_start.sequence, message)
-        require(seal.zone_since_monotonic_time == stay_start.monotonic_time, message)
+        require(seal.zone_since_sequence == interval_start.sequence, message)
+        require(seal.zone_since_monotonic_time == interval_start.monotonic_time, message)
 
 
 def verify_segment(encoded: bytes, keys: list[bytes]) -> Segment:
@@ -1555,7 +1555,7 @@ class Region:
             return OUTSIDE
         return min(overlap, INSIDE)
 
-    def locate_stays(self, seals: list[Seal]) -> int:
+    def locate_zone_intervals(self, seals: list[Seal]) -> int:
         boxes = [seal.bounds for seal in seals if seal.bounds]
         if any(self.meets_boxes(*pair) for pair in pairwise(boxes[:1] + boxes)):
             return INSIDE
@@ -1772,12 +1772,14 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
         anchor = Anchor(seal.monotonic_time, seal.time_estimate or Interval())
         return anchor.carry_to(monotonic_time)
 
-    def locate(stays: list[Seal]) -> int:
+    def locate(zone_seals: list[Seal]) -> int:
         if header.version > 1:
-            return locate_in_area(header, lambda region: region.locate_stays(stays))
-        is_in_zones = not selection.zones or any(seal.zone in selection.zones for seal in stays)
+            return locate_in_area(header, lambda region: region.locate_zone_intervals(zone_seals))
+        is_in_zones = not selection.zones or any(
+            seal.zone in selection.zones for seal in zone_seals
+        )
         disc = selection.near
-        is_in_disc = disc is None or any(disc.meets_box(seal.bounds) for seal in stays)
+        is_in_disc = disc is None or any(disc.meets_box(seal.bounds) for seal in zone_seals)
         return INSIDE if is_in_zones and is_in_disc else OUTSIDE
 
     if find_fork_sequence(robot, chain) is not None:
@@ -1792,7 +1794,7 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
             )
             require(a.boot == b.boot or is_clean_restart, f"{subject} span an unclean restart")
             is_adjacent = b.zone_since_sequence == a.sequence + 1
-            require(is_adjacent, f"{subject} omit the stay after sequence {a.sequence}")
+            require(is_adjacent, f"{subject} omit the zone interval after sequence {a.sequence}")
         start = get_time(first, first.zone_since_monotonic_time)
         require(first.zone_since_sequence == 0 or start.is_before(window), f"{subject} start late")
         require(window.is_before(get_time(last, last.monotonic_time)), f"{subject} end early")
@@ -1814,10 +1816,10 @@ def assess_presence_seals(robot: Robot, header: Header) -> tuple[list[MissingSpa
         last=after.sequence - 1 if after else MAX_U64,
         default="backlog_pending" if after else "not_sealed",
     )
-    stays = [before] if before and (before.boot > 0 or header.version == 1) else []
-    if not stays and robot.record.name in header.attested_holes:
+    zone_seals = [before] if before and (before.boot > 0 or header.version == 1) else []
+    if not zone_seals and robot.record.name in header.attested_holes:
         return [MissingSpan(window, cause)], locate_in_area(header, lambda _: OUTSIDE)
-    return [MissingSpan(window, cause)], locate(stays)
+    return [MissingSpan(window, cause)], locate(zone_seals)
 
 
 def find_hole_cause(robot: Robot, hole: Hole) -> str:

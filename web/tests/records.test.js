@@ -78,7 +78,7 @@ describe("unusual records", () => {
       body: JSON.stringify({ selection: { site: "forked", from: startTime, to: new Date().toISOString() } }),
     });
     const timeline = new Timeline(await response.arrayBuffer());
-    assert.deepEqual(timeline.listEffects(0, EdgeKind.BRANCH), [timeline.lanes[1].start]);
+    assert.deepEqual(timeline.listEffects(0, EdgeKind.BRANCH), [timeline.tracks[1].start]);
     await page
       .getByRole("row", { name: /^original Fork/ })
       .first()
@@ -98,7 +98,7 @@ describe("unusual records", () => {
     await page.getByRole("row", { name: /^original .*offline/ }).waitFor();
   });
 
-  it("does not call the lanes of a revoked robot branches", async (test) => {
+  it("does not call the tracks of a revoked robot branches", async (test) => {
     createSite("revoked", ["stolen"]);
     workspace.recordEvents("stolen", [{ type: "before" }]);
     workspace.runCommand(["robot", "revoke", "stolen", "--reason", "theft"]);
@@ -183,7 +183,7 @@ describe("unusual records", () => {
     for (const tab of [page, shown, departed]) assert.doesNotMatch(await tab.content(), /badge-read|scanner/);
   });
 
-  it("draws a parked robot at its last pose, and gives every selected robot a lane", async (test) => {
+  it("draws a parked robot at its last pose, and gives every selected robot a track", async (test) => {
     createSite("parking", ["parked", "moving", "blind"]);
     const [from, near] = [await recordParking(), "0,0,10"];
     workspace.recordEvents("moving", [{ type: "bump", urgent: true, pose: { x: 2, y: 1, heading: 0 } }]);

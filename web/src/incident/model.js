@@ -1,5 +1,5 @@
 // The response of `POST /v1/timeline`. An event is an index into its columns, which are grouped by
-// lane and in chain order within a lane. Times are milliseconds from `origin`.
+// track and in chain order within a track. Times are milliseconds from `origin`.
 
 import { Flag, formatReference, HASH_PREFIX_LENGTH } from "../core/events.js";
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
@@ -11,7 +11,7 @@ import { isBounded, parseTime } from "../core/time.js";
  */
 
 /**
- * @typedef {object} LaneHeader
+ * @typedef {object} TrackHeader
  * @property {string} robot
  * @property {string} chain
  * @property {string | null} observed_subject
@@ -20,7 +20,7 @@ import { isBounded, parseTime } from "../core/time.js";
  */
 
 /**
- * @typedef {LaneHeader & {index: number, start: number, end: number, actor: string}} Lane
+ * @typedef {TrackHeader & {index: number, start: number, end: number, actor: string}} Track
  * @typedef {[start: number, end: number]} TimeRange
  */
 
@@ -30,7 +30,7 @@ import { isBounded, parseTime } from "../core/time.js";
  * @property {string} origin
  * @property {string[]} types
  * @property {string[]} time_bases
- * @property {LaneHeader[]} lanes
+ * @property {TrackHeader[]} lanes
  * @property {number[]} key_events
  * @property {string[]} schemas
  * @property {{chain: string, sequence: number, type: string, schema: number}[]} schema_entries
@@ -113,14 +113,14 @@ export class Timeline {
     this.edgeEffects = readColumn("edge_effect", Uint32Array);
     this.edgeKinds = readColumn("edge_kind", Uint8Array);
 
-    this.laneIndexes = new Uint32Array(this.flags.length);
+    this.trackIndexes = new Uint32Array(this.flags.length);
     let end = 0;
-    /** @type {Lane[]} */
-    this.lanes = header.lanes.map((lane, index) => {
+    /** @type {Track[]} */
+    this.tracks = header.lanes.map((track, index) => {
       const start = end;
-      end += lane.event_count;
-      this.laneIndexes.fill(index, start, end);
-      return { ...lane, index, start, end, actor: lane.observed_subject ?? lane.robot };
+      end += track.event_count;
+      this.trackIndexes.fill(index, start, end);
+      return { ...track, index, start, end, actor: track.observed_subject ?? track.robot };
     });
     /** @type {TimeRange} */
     this.window = [this.convertTime(this.summary.from), this.convertTime(this.summary.to)];
@@ -160,8 +160,8 @@ export class Timeline {
   }
 
   /** @param {number} index */
-  getLane(index) {
-    return this.lanes[this.laneIndexes[index]];
+  getTrack(index) {
+    return this.tracks[this.trackIndexes[index]];
   }
 
   /** @param {number} index */
@@ -172,7 +172,7 @@ export class Timeline {
   /** @param {number} index */
   getReference(index) {
     const hash = this.hashPrefixes[index].toString(16).padStart(HASH_PREFIX_LENGTH, "0");
-    return formatReference({ robot: this.getLane(index).robot, sequence: this.sequences[index], hash });
+    return formatReference({ robot: this.getTrack(index).robot, sequence: this.sequences[index], hash });
   }
 
   /**
@@ -180,7 +180,7 @@ export class Timeline {
    * @returns {EventLabel}
    */
   getLabel(index) {
-    const { robot, actor } = this.getLane(index);
+    const { robot, actor } = this.getTrack(index);
     const time = this.origin + this.times.causal[index];
     return {
       reference: this.getReference(index),
@@ -217,9 +217,9 @@ export class Timeline {
     if (!match) return null;
     const [robot, sequence, hash] = [match[1], BigInt(match[2]), match.at(3) ?? ""];
     const prefix = formatReference({ robot, sequence, hash });
-    const indexes = this.lanes
-      .filter((lane) => lane.robot === robot)
-      .map((lane) => findPartitionPoint(lane.start, lane.end - 1, (index) => this.sequences[index] < sequence))
+    const indexes = this.tracks
+      .filter((track) => track.robot === robot)
+      .map((track) => findPartitionPoint(track.start, track.end - 1, (index) => this.sequences[index] < sequence))
       .filter((index) => this.getReference(index).startsWith(prefix));
     return indexes.length === 1 ? indexes[0] : null;
   }
@@ -250,19 +250,19 @@ export class Timeline {
   }
 
   /**
-   * Returns, for each lane, the index after its last event with a drawn path to `index`.
+   * Returns, for each track, the index after its last event with a drawn path to `index`.
    * @param {number} index
    */
   findAncestorEnds(index) {
-    const ends = this.lanes.map((lane) => lane.start);
+    const ends = this.tracks.map((track) => track.start);
     const queue = [index];
     for (const ancestor of queue) {
-      const laneIndex = this.laneIndexes[ancestor];
-      if (ancestor < ends[laneIndex]) continue;
-      for (let edge = findLowerBound(this.edgeEffects, ends[laneIndex]); this.edgeEffects[edge] <= ancestor; edge++) {
+      const trackIndex = this.trackIndexes[ancestor];
+      if (ancestor < ends[trackIndex]) continue;
+      for (let edge = findLowerBound(this.edgeEffects, ends[trackIndex]); this.edgeEffects[edge] <= ancestor; edge++) {
         if (this.hasCause(edge)) queue.push(this.edgeCauses[edge]);
       }
-      ends[laneIndex] = ancestor + 1;
+      ends[trackIndex] = ancestor + 1;
     }
     return ends;
   }

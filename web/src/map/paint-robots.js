@@ -4,11 +4,11 @@ import { formatDuration } from "../core/format.js";
 import { LabelLayer } from "../ui/label-layer.js";
 
 /**
- * @import { Lane } from "../incident/model.js"
+ * @import { Track } from "../incident/model.js"
  * @import { IncidentState } from "../incident/state.js"
  * @import { Point } from "../ui/canvas-surface.js"
  * @import { MapView } from "./map-view.js"
- * @import { Track } from "./tracks.js"
+ * @import { Trajectory } from "./trajectories.js"
  */
 
 const TRAIL_DURATION_MS = 5000;
@@ -19,25 +19,25 @@ const STALE_POSE_MS = 2000;
 /**
  * @param {MapView} map
  * @param {IncidentState} state
- * @param {Track[]} tracks
- * @param {{keyLanes: Lane[], selectedLanes: Lane[]}} emphasis
+ * @param {Trajectory[]} trajectories
+ * @param {{keyTracks: Track[], selectedTracks: Track[]}} emphasis
  */
-export function paintRobots(map, { cursor, timeline }, tracks, { keyLanes, selectedLanes }) {
+export function paintRobots(map, { cursor, timeline }, trajectories, { keyTracks, selectedTracks }) {
   const { surface } = map;
-  const robots = tracks.flatMap((track) => {
-    const pose = track.findPose(cursor);
+  const robots = trajectories.flatMap((trajectory) => {
+    const pose = trajectory.findPose(cursor);
     if (!pose) return [];
     const [x, y] = map.project(pose.position);
-    const rank = selectedLanes.includes(track.lane) ? 2 : Number(keyLanes.includes(track.lane));
+    const rank = selectedTracks.includes(trajectory.track) ? 2 : Number(keyTracks.includes(trajectory.track));
     const isInView = x > -100 && y > -100 && x < surface.width + 100 && y < surface.height + 100;
-    return isInView ? { track, pose, x, y, rank, isStale: cursor - pose.time > STALE_POSE_MS } : [];
+    return isInView ? { trajectory, pose, x, y, rank, isStale: cursor - pose.time > STALE_POSE_MS } : [];
   });
   robots.sort((left, right) => left.rank - right.rank);
 
   const labels = new LabelLayer(surface);
-  for (const { track, pose, x, y, rank, isStale } of robots) {
+  for (const { trajectory, pose, x, y, rank, isStale } of robots) {
     const color = /** @type {const} */ (["mark", "text", "accent"])[rank];
-    const trail = track.samplePoses(cursor - TRAIL_DURATION_MS, cursor, TRAIL_POINT_COUNT);
+    const trail = trajectory.samplePoses(cursor - TRAIL_DURATION_MS, cursor, TRAIL_POINT_COUNT);
     surface.tracePoints(trail.map(({ position }) => map.project(position)));
     surface.context.globalAlpha = 0.45;
     surface.strokePath(color, rank > 0 ? 3 : 1.5);
@@ -68,16 +68,18 @@ export function paintRobots(map, { cursor, timeline }, tracks, { keyLanes, selec
     });
   }
   const isSparse = robots.length <= 8;
-  for (const { track, pose, x, y, rank, isStale } of robots.reverse()) {
-    const isObserved = track.lane.observed_subject !== null;
+  for (const { trajectory, pose, x, y, rank, isStale } of robots.reverse()) {
+    const isObserved = trajectory.track.observed_subject !== null;
     if (rank === 0 && !isSparse && !isObserved) continue;
-    const isForked = timeline.missingSpans.some((span) => span.reason === "fork" && span.robot === track.lane.robot);
+    const isForked = timeline.missingSpans.some(
+      (span) => span.reason === "fork" && span.robot === trajectory.track.robot,
+    );
     const notes = [
       isObserved && "observed",
       isForked && "forked",
       isStale && (pose.event === null ? "before the window" : `${formatDuration(cursor - pose.time)} ago`),
     ].filter(Boolean);
-    const text = notes.length > 0 ? `${track.lane.actor} (${notes.join(", ")})` : track.lane.actor;
+    const text = notes.length > 0 ? `${trajectory.track.actor} (${notes.join(", ")})` : trajectory.track.actor;
     /** @type {(width: number) => Point[]} */
     const listCandidates = (width) => [
       [x, y - 18],

@@ -5,14 +5,14 @@ import { tags } from "../ui/dom.js";
 import { renderState } from "../ui/widgets.js";
 import { MapView } from "./map-view.js";
 import { paintRobots } from "./paint-robots.js";
-import { listTracks } from "./tracks.js";
+import { listTrajectories } from "./trajectories.js";
 import { computeBounds } from "./zones.js";
 
 /**
- * @import { Lane } from "../incident/model.js"
+ * @import { Track } from "../incident/model.js"
  * @import { Incident } from "../incident/state.js"
  * @import { Point } from "../ui/canvas-surface.js"
- * @import { Track } from "./tracks.js"
+ * @import { Trajectory } from "./trajectories.js"
  * @import { Zone } from "./zones.js"
  */
 
@@ -25,10 +25,10 @@ const HIT_DISTANCE_PX = 14;
  * @param {Zone[]} zones
  */
 export function renderReplay({ store, selection, signal }, zones) {
-  /** @type {Track[]} */
-  let tracks = [];
-  /** @type {{keyLanes: Lane[], selectedLanes: Lane[]}} */
-  const emphasis = { keyLanes: [], selectedLanes: [] };
+  /** @type {Trajectory[]} */
+  let trajectories = [];
+  /** @type {{keyTracks: Track[], selectedTracks: Track[]}} */
+  const emphasis = { keyTracks: [], selectedTracks: [] };
   let bounds = computeBounds([]);
 
   /** @param {MapView} map */
@@ -40,7 +40,7 @@ export function renderReplay({ store, selection, signal }, zones) {
       );
       map.surface.strokePath("accent", 1.5);
     }
-    paintRobots(map, store.state, tracks, emphasis);
+    paintRobots(map, store.state, trajectories, emphasis);
   }
   /**
    * @param {Point} position
@@ -48,7 +48,7 @@ export function renderReplay({ store, selection, signal }, zones) {
    */
   function selectRobotAt([x, y], click) {
     const getDistance = (/** @type {{position: Point}} */ { position }) => Math.hypot(position[0] - x, position[1] - y);
-    const poses = tracks.flatMap((track) => track.findPose(store.state.cursor) ?? []);
+    const poses = trajectories.flatMap((trajectory) => trajectory.findPose(store.state.cursor) ?? []);
     const nearest = poses.sort((left, right) => getDistance(left) - getDistance(right)).at(0);
     if (nearest && nearest.event !== null && getDistance(nearest) * map.pixelsPerMetre <= HIT_DISTANCE_PX) {
       selectEvent(store, store.state.timeline.getReference(nearest.event), click.shiftKey);
@@ -71,23 +71,23 @@ export function renderReplay({ store, selection, signal }, zones) {
   const emptyState = renderState("No positions", "No robot of this answer has reported a pose.");
 
   store.subscribe(["timeline"], ({ timeline }) => {
-    tracks = listTracks(timeline);
-    map.element.hidden = tracks.length === 0;
-    emptyState.hidden = tracks.length > 0;
+    trajectories = listTrajectories(timeline);
+    map.element.hidden = trajectories.length === 0;
+    emptyState.hidden = trajectories.length > 0;
   });
   store.subscribe(["timeline", "pins", "event", "other"], (state) => {
     const { timeline, event, other } = state;
     const selectedEvents = [event, other].flatMap((reference) => timeline.findEvent(reference) ?? []);
-    emphasis.keyLanes = listKeyEvents(state).map((index) => timeline.getLane(index));
-    emphasis.selectedLanes = selectedEvents.map((index) => timeline.getLane(index));
-    const keyTracks = tracks.filter(({ lane }) => emphasis.keyLanes.includes(lane));
+    emphasis.keyTracks = listKeyEvents(state).map((index) => timeline.getTrack(index));
+    emphasis.selectedTracks = selectedEvents.map((index) => timeline.getTrack(index));
+    const keyTrajectories = trajectories.filter(({ track }) => emphasis.keyTracks.includes(track));
     const fitted =
-      keyTracks.length > 0
-        ? [...keyTracks, ...tracks.filter(({ lane }) => emphasis.selectedLanes.includes(lane))]
-        : tracks;
-    const poses = fitted.flatMap((track) => [
-      ...[track.findPose(-Infinity), track.findPose(Infinity)].filter((pose) => pose !== null),
-      ...track.samplePoses(...timeline.extent, FIT_SAMPLE_COUNT),
+      keyTrajectories.length > 0
+        ? [...keyTrajectories, ...trajectories.filter(({ track }) => emphasis.selectedTracks.includes(track))]
+        : trajectories;
+    const poses = fitted.flatMap((trajectory) => [
+      ...[trajectory.findPose(-Infinity), trajectory.findPose(Infinity)].filter((pose) => pose !== null),
+      ...trajectory.samplePoses(...timeline.extent, FIT_SAMPLE_COUNT),
     ]);
     bounds = computeBounds(
       poses.map(({ position }) => position),

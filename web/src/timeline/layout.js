@@ -8,7 +8,7 @@ import { arrangeRows, createSeriesCache } from "./rows.js";
 
 /**
  * @import { Store } from "../core/store.js"
- * @import { Lane } from "../incident/model.js"
+ * @import { Track } from "../incident/model.js"
  * @import { IncidentState } from "../incident/state.js"
  * @import { CanvasSurface, Point } from "../ui/canvas-surface.js"
  * @import { Row } from "./rows.js"
@@ -24,7 +24,7 @@ export class TimelineLayout {
   /** @type {Row[]} */
   rows = [];
   /** @type {Row[]} */
-  rowsByLane = [];
+  rowsByTrack = [];
   /** @type {number[]} */
   keyEvents = [];
   /** @type {Map<number, number>} */
@@ -33,7 +33,7 @@ export class TimelineLayout {
   unresolvedEvents = [];
   /** @type {number[]} */
   selectedEvents = [];
-  /** @type {number[] | null} For one selected event, the end of its ancestors in each lane. */
+  /** @type {number[] | null} For one selected event, the end of its ancestors in each track. */
   ancestorEnds = null;
   /** @type {ReturnType<typeof groupEdges> | null} */
   #edgeGroups = null;
@@ -60,7 +60,7 @@ export class TimelineLayout {
     store.subscribe(["timeline", "pins"], (state) => {
       this.keyEvents = listKeyEvents(state);
       this.rows = arrangeRows(state);
-      this.rows.forEach((row) => row.lane && (this.rowsByLane[row.lane.index] = row));
+      this.rows.forEach((row) => row.track && (this.rowsByTrack[row.track.index] = row));
       this.keyEventLabelSides = this.#chooseLabelSides();
     });
     store.subscribe(["timeline", "event", "other"], ({ timeline, event, other }) => {
@@ -127,7 +127,7 @@ export class TimelineLayout {
 
   /** @param {number} index */
   getRow(index) {
-    return this.rowsByLane[this.state.timeline.laneIndexes[index]];
+    return this.rowsByTrack[this.state.timeline.trackIndexes[index]];
   }
 
   /** @param {number} index */
@@ -169,12 +169,12 @@ export class TimelineLayout {
   }
 
   /**
-   * Returns the shown event of `lane` that is closest to `time`.
-   * @param {Lane} lane
+   * Returns the shown event of `track` that is closest to `time`.
+   * @param {Track} track
    * @param {number} time
    */
-  findNearestEvent(lane, time) {
-    const { indexes, times } = this.series.getSeries(lane);
+  findNearestEvent(track, time) {
+    const { indexes, times } = this.series.getSeries(track);
     const next = findLowerBound(times, time);
     return indexes.at(next === times.length || time - times[next - 1] < times[next] - time ? next - 1 : next) ?? null;
   }
@@ -184,17 +184,17 @@ export class TimelineLayout {
    * @param {Point} point
    */
   findEventAt([x, y]) {
-    const lane = this.rows.at(this.#findRowIndex(y))?.lane;
-    if (!lane || x < LABEL_WIDTH || y < AXIS_HEIGHT) return null;
+    const track = this.rows.at(this.#findRowIndex(y))?.track;
+    if (!track || x < LABEL_WIDTH || y < AXIS_HEIGHT) return null;
     const getDistance = (/** @type {number} */ index) => Math.abs(this.locateEvent(index)[0] - x);
     const isHit = (/** @type {number} */ index) =>
-      index >= lane.start && index < lane.end && getDistance(index) <= HIT_DISTANCE_PX;
+      index >= track.start && index < track.end && getDistance(index) <= HIT_DISTANCE_PX;
     const marked = [this.keyEvents, this.state.timeline.urgentEvents, this.unresolvedEvents].flatMap((indexes) =>
       indexes.filter(isHit),
     );
     const index =
       marked.sort((left, right) => getDistance(left) - getDistance(right)).at(0) ??
-      this.findNearestEvent(lane, this.getTime(x));
+      this.findNearestEvent(track, this.getTime(x));
     return index !== null && isHit(index) ? index : null;
   }
 }

@@ -23,7 +23,7 @@ function findNeighbor(layout, timeStep, rowStep) {
   const current = layout.selectedEvents.at(-1);
   const time = current === undefined ? layout.state.cursor : layout.getEventTime(current);
   if (current !== undefined && timeStep !== 0) {
-    const { indexes, times } = layout.series.getSeries(layout.state.timeline.getLane(current));
+    const { indexes, times } = layout.series.getSeries(layout.state.timeline.getTrack(current));
     const position = indexes.indexOf(current);
     // The selected event is not in the series if its type is hidden.
     return indexes[position >= 0 ? position + timeStep : findLowerBound(times, time) + Math.min(timeStep, 0)] ?? null;
@@ -31,8 +31,8 @@ function findNeighbor(layout, timeStep, rowStep) {
   const step = current === undefined ? 1 : rowStep;
   const firstRowIndex = current === undefined ? 0 : layout.rows.indexOf(layout.getRow(current)) + step;
   for (let rowIndex = firstRowIndex; layout.rows[rowIndex]; rowIndex += step) {
-    const { lane } = layout.rows[rowIndex];
-    const index = lane && layout.findNearestEvent(lane, time);
+    const { track } = layout.rows[rowIndex];
+    const index = track && layout.findNearestEvent(track, time);
     if (index !== null) return index;
   }
   return null;

@@ -17,7 +17,7 @@ export function renderTimelinePanel(incident) {
     "No robot recorded a matching event here in this window. Widen the window or the area.",
   );
   incident.store.subscribe(["timeline"], ({ timeline }) => {
-    view.hidden = timeline.lanes.length + timeline.missingSpans.length + timeline.summary.selected.length === 0;
+    view.hidden = timeline.tracks.length + timeline.missingSpans.length + timeline.summary.selected.length === 0;
     emptyState.hidden = !view.hidden;
   });
   return tags.section(

@@ -10,7 +10,7 @@ import { AXIS_HEIGHT, LABEL_WIDTH, TimelineLayout } from "./layout.js";
 import { handleKey, handleWheel } from "./navigation.js";
 import { paintAxis, paintCursor, paintGrid } from "./paint-axis.js";
 import { paintEdges } from "./paint-edges.js";
-import { paintLane, paintRowNames } from "./paint-lanes.js";
+import { paintTrack, paintRowNames } from "./paint-tracks.js";
 import { paintMarkers } from "./paint-markers.js";
 
 /**
@@ -28,7 +28,7 @@ function paintTimeline(layout, clock) {
   const [{ surface }, rows] = [layout, layout.listVisibleRows()];
   layout.separateKeyEvents();
   paintGrid(layout);
-  rows.forEach((row) => paintLane(layout, row));
+  rows.forEach((row) => paintTrack(layout, row));
   paintCursor(layout);
   const omittedCount = paintEdges(layout);
   paintMarkers(layout);
@@ -56,7 +56,7 @@ function describeEvent({ store, clock }, index) {
 /** @param {Incident} incident */
 export function renderTimelineView(incident) {
   const { store, clock, signal } = incident;
-  const description = "Timeline with one lane per robot. Arrow keys move between events; plus and minus zoom.";
+  const description = "Timeline with one track per robot. Arrow keys move between events; plus and minus zoom.";
   const element = canvas({ tabindex: 0, role: "application", "aria-label": description });
   const [content, tooltip, announcement] = [
     div(element),

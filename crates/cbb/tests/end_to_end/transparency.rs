@@ -298,7 +298,7 @@ async fn trust_root_with_one_witness_accepts_a_window_of_its_outage() {
     verify_bundle(&cluster, "later.cbb", "insurer.json").await.assert_success();
 }
 
-/// An export extends each run to the end of a leaf, which adds the events saved since its survey.
+/// An export extends each run to the end of a leaf, which adds the events saved since its index lookup.
 #[tokio::test]
 async fn bundle_resolves_the_citations_of_events_saved_during_the_export() {
     let cluster = TestCluster::start().await;

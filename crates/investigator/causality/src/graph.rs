@@ -2,21 +2,21 @@
 
 use crate::{ChainEntry, EntryTime};
 
-/// Identifies an entry in a list of lanes.
+/// Identifies an entry in a list of tracks.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct NodeId {
-    /// Index of the lane.
-    pub lane: u32,
-    /// Index of the entry in its lane.
+    /// Index of the track.
+    pub track: u32,
+    /// Index of the entry in its track.
     pub index: u32,
 }
 
-/// What an entry comes after, besides the preceding entry of its lane.
+/// What an entry comes after, besides the preceding entry of its track.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum DependencySource {
     /// A loaded entry that the entry cites.
     Citation(NodeId),
-    /// The entry's predecessor in its chain, which is in another lane because the chain forks.
+    /// The entry's predecessor in its chain, which is in another track because the chain forks.
     Predecessor(NodeId),
     /// An entry that is not loaded. Any loaded entry can be among its ancestors, unless that
     /// entry's `hlc` is larger or its time bounds are later.
@@ -31,7 +31,7 @@ pub enum DependencySource {
 /// An incoming edge of one entry.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dependency {
-    /// Index of the dependent entry in its lane.
+    /// Index of the dependent entry in its track.
     pub index: u32,
     /// What the entry comes after.
     pub source: DependencySource,
@@ -39,7 +39,7 @@ pub struct Dependency {
 
 /// The loaded entries of one branch of one chain, in ascending sequence.
 #[derive(Clone, Copy, Debug)]
-pub struct Lane<'a> {
+pub struct Track<'a> {
     /// The entries.
     pub entries: &'a [ChainEntry],
     /// The time bounds of each entry.

@@ -23,7 +23,7 @@ pub use clock::{Anchor, AnomalyCause, ClockAnomaly, ClockPolicy, Timeline, estim
 pub use coverage::{ChainStatus, Defect, MissingSpan, Reason, find_missing_spans};
 pub use entry::{ChainEntry, EntryKind};
 pub use geometry::{Circle, Point, Polygon};
-pub use graph::{Dependency, DependencySource, Lane, NodeId};
+pub use graph::{Dependency, DependencySource, NodeId, Track};
 pub use interval::{EntryTime, Interval, TimeBasis, Window, to_signed_time};
 pub use location::{Absence, FIRST_LOCATION_LEAD_NS, IndexedAbsence, LocationReport, Presence, Tracker};
 pub use narrowing::{

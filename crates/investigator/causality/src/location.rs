@@ -30,7 +30,7 @@ pub enum Presence {
 pub struct IndexedAbsence {
     /// The index of the region in [`Area::list_regions`].
     pub region_index: usize,
-    /// Whether that settles it. Otherwise the robot changed zones, and each of its stays needs a pose.
+    /// Whether that settles it. Otherwise the robot changed zones, and each of its zone intervals needs a pose.
     pub is_conclusive: bool,
 }
 
@@ -53,11 +53,11 @@ impl Area<'_> {
         regions.iter().enumerate().map(|(index, region)| locate(index, region)).min().unwrap_or(Presence::Inside)
     }
 
-    /// Locates a robot by the `seals` of consecutive stays.
+    /// Locates a robot by the `seals` of consecutive zone intervals.
     ///
-    /// A seal's box has all poses since its stay began, but not their times. So it cannot replace a
+    /// A seal's box has all poses since its zone interval began, but not their times. So it cannot replace a
     /// zone, except with an `indexed_absence`.
-    pub fn locate_stays(&self, seals: &[Seal], indexed_absence: Option<IndexedAbsence>) -> Presence {
+    pub fn locate_zone_intervals(&self, seals: &[Seal], indexed_absence: Option<IndexedAbsence>) -> Presence {
         self.locate(|index, region| {
             let indexed_absence = indexed_absence.filter(|absence| absence.region_index == index);
             let (is_indexed, is_conclusive) =
@@ -65,7 +65,7 @@ impl Area<'_> {
             if !is_indexed && region.meets_path(seals.iter().filter_map(|seal| seal.body.bounds)) {
                 return Presence::Inside;
             }
-            let locate_stay = |Seal { body, .. }: &Seal| match region.measure_zone(&body.zone) {
+            let locate_zone_interval = |Seal { body, .. }: &Seal| match region.measure_zone(&body.zone) {
                 Overlap::Unknown | Overlap::Partial
                     if is_indexed
                         && (is_conclusive || body.bounds.is_some())
@@ -75,7 +75,7 @@ impl Area<'_> {
                 }
                 overlap => overlap.into(),
             };
-            seals.iter().map(locate_stay).max().unwrap_or(Presence::Unknown)
+            seals.iter().map(locate_zone_interval).max().unwrap_or(Presence::Unknown)
         })
     }
 
@@ -89,7 +89,7 @@ impl Area<'_> {
     ) -> Presence {
         match before.filter(|seal| seal.body.boot > 0) {
             None if has_attested_holes => self.locate(|_, _| OUTSIDE),
-            before => self.locate_stays(before.map_or(&[], std::slice::from_ref), indexed_absence),
+            before => self.locate_zone_intervals(before.map_or(&[], std::slice::from_ref), indexed_absence),
         }
     }
 }

@@ -1,13 +1,13 @@
 //! The deterministic topological sort of loaded entries.
 //!
-//! This is Kahn's algorithm over the first remaining entry (the head) of each lane. Among the heads
-//! whose dependencies are all emitted, the smallest `(earliest, latest, lane)` is emitted next.
+//! This is Kahn's algorithm over the first remaining entry (the head) of each track. Among the heads
+//! whose dependencies are all emitted, the smallest `(earliest, latest, track)` is emitted next.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
 use crate::tournament::Tournament;
-use crate::{DependencySource, EntryTime, Interval, Lane, NodeId};
+use crate::{DependencySource, EntryTime, Interval, NodeId, Track};
 
 /// The result of [`sort_causally`].
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -19,77 +19,77 @@ pub struct CausalOrder {
     pub conflicts: Vec<NodeId>,
 }
 
-/// Sorts all entries of `lanes`. The index of a lane breaks ties.
-pub fn sort_causally(lanes: &[Lane<'_>]) -> CausalOrder {
+/// Sorts all entries of `tracks`. The index of a track breaks ties.
+pub fn sort_causally(tracks: &[Track<'_>]) -> CausalOrder {
     let mut sorter = Sorter {
-        lanes,
-        cursors: lanes.iter().map(|_| Cursor::default()).collect(),
-        head_hlcs: lanes.iter().map(|lane| lane.entries.first().map_or(u64::MAX, |entry| entry.hlc)).collect(),
-        ready: Tournament::new(lanes.len()),
-        unscheduled: (0..lanes.len()).rev().collect(),
+        tracks,
+        cursors: tracks.iter().map(|_| Cursor::default()).collect(),
+        head_hlcs: tracks.iter().map(|track| track.entries.first().map_or(u64::MAX, |entry| entry.hlc)).collect(),
+        ready: Tournament::new(tracks.len()),
+        unscheduled: (0..tracks.len()).rev().collect(),
         order: CausalOrder {
-            nodes: Vec::with_capacity(lanes.iter().map(|lane| lane.entries.len()).sum()),
+            nodes: Vec::with_capacity(tracks.iter().map(|track| track.entries.len()).sum()),
             conflicts: Vec::new(),
         },
     };
     loop {
-        while let Some(lane) = sorter.unscheduled.pop() {
-            sorter.schedule(lane);
+        while let Some(track) = sorter.unscheduled.pop() {
+            sorter.schedule(track);
         }
-        // The winner stays in the tree until its lane is scheduled again.
-        let Some(lane) = sorter.ready.get_winner() else {
+        // The winner stays in the tree until its track is scheduled again.
+        let Some(track) = sorter.ready.get_winner() else {
             break;
         };
-        sorter.emit(lane);
+        sorter.emit(track);
     }
     sorter.order.conflicts.sort_unstable();
     sorter.order.conflicts.dedup();
     sorter.order
 }
 
-/// The progress of one lane.
+/// The progress of one track.
 #[derive(Default)]
 struct Cursor {
     /// Index of the first entry that has not been emitted.
     head: usize,
     /// Index of the first dependency that is not known to be satisfied.
     dependency: usize,
-    /// For an `Omitted` dependency, the first lane that has not been checked.
-    scanned_lane: usize,
+    /// For an `Omitted` dependency, the first track that has not been checked.
+    scanned_track: usize,
     /// The entry that the head is blocked on.
     blocker: Option<NodeId>,
-    /// Blocked lanes, with the index in this lane that each is blocked on.
+    /// Blocked tracks, with the index in this track that each is blocked on.
     waiters: BinaryHeap<Reverse<(u32, usize)>>,
 }
 
 struct Sorter<'a> {
-    lanes: &'a [Lane<'a>],
+    tracks: &'a [Track<'a>],
     cursors: Vec<Cursor>,
-    /// The `hlc` of each lane's head, contiguous so that scanning all lanes is cheap.
+    /// The `hlc` of each track's head, contiguous so that scanning all tracks is cheap.
     head_hlcs: Vec<u64>,
     ready: Tournament,
-    /// Lanes that are neither ready nor blocked.
+    /// Tracks that are neither ready nor blocked.
     unscheduled: Vec<usize>,
     order: CausalOrder,
 }
 
 impl Sorter<'_> {
-    fn get_head(&self, lane: usize) -> NodeId {
-        NodeId { lane: lane as u32, index: self.cursors[lane].head as u32 }
+    fn get_head(&self, track: usize) -> NodeId {
+        NodeId { track: track as u32, index: self.cursors[track].head as u32 }
     }
 
-    fn emit(&mut self, lane: usize) {
-        let node = self.get_head(lane);
+    fn emit(&mut self, track: usize) {
+        let node = self.get_head(track);
         self.order.nodes.push(node);
-        self.cursors[lane].head += 1;
-        let next = self.lanes[lane].entries.get(self.cursors[lane].head);
-        self.head_hlcs[lane] = next.map_or(u64::MAX, |entry| entry.hlc);
-        self.unscheduled.push(lane);
-        while let Some(&Reverse((index, waiter))) = self.cursors[lane].waiters.peek() {
+        self.cursors[track].head += 1;
+        let next = self.tracks[track].entries.get(self.cursors[track].head);
+        self.head_hlcs[track] = next.map_or(u64::MAX, |entry| entry.hlc);
+        self.unscheduled.push(track);
+        while let Some(&Reverse((index, waiter))) = self.cursors[track].waiters.peek() {
             if index > node.index {
                 break;
             }
-            self.cursors[lane].waiters.pop();
+            self.cursors[track].waiters.pop();
             // A waiter that `break_cycle` released can have another blocker by now.
             if self.cursors[waiter].blocker == Some(node) {
                 self.cursors[waiter].blocker = None;
@@ -98,51 +98,51 @@ impl Sorter<'_> {
         }
     }
 
-    /// Marks the head of `lane` as ready, or as blocked on its first unsatisfied dependency.
-    fn schedule(&mut self, lane: usize) {
-        let Some(time) = self.lanes[lane].times.get(self.cursors[lane].head) else {
-            return self.ready.set_lane(lane, None);
+    /// Marks the head of `track` as ready, or as blocked on its first unsatisfied dependency.
+    fn schedule(&mut self, track: usize) {
+        let Some(time) = self.tracks[track].times.get(self.cursors[track].head) else {
+            return self.ready.set_track(track, None);
         };
-        match self.find_blocker(lane, time) {
-            None => self.ready.set_lane(lane, Some(time.interval)),
+        match self.find_blocker(track, time) {
+            None => self.ready.set_track(track, Some(time.interval)),
             Some(blocker) => {
-                self.ready.set_lane(lane, None);
-                self.cursors[lane].blocker = Some(blocker);
-                self.cursors[blocker.lane as usize].waiters.push(Reverse((blocker.index, lane)));
-                self.break_cycle(lane);
+                self.ready.set_track(track, None);
+                self.cursors[track].blocker = Some(blocker);
+                self.cursors[blocker.track as usize].waiters.push(Reverse((blocker.index, track)));
+                self.break_cycle(track);
             }
         }
     }
 
-    fn find_blocker(&mut self, lane: usize, time: &EntryTime) -> Option<NodeId> {
+    fn find_blocker(&mut self, track: usize, time: &EntryTime) -> Option<NodeId> {
         loop {
-            let cursor = &self.cursors[lane];
-            let dependency = self.lanes[lane].dependencies.get(cursor.dependency)?;
+            let cursor = &self.cursors[track];
+            let dependency = self.tracks[track].dependencies.get(cursor.dependency)?;
             if dependency.index as usize > cursor.head {
                 return None;
             }
             let blocker = match dependency.source {
                 DependencySource::Citation(node) | DependencySource::Predecessor(node) => {
-                    (self.cursors[node.lane as usize].head <= node.index as usize).then_some(node)
+                    (self.cursors[node.track as usize].head <= node.index as usize).then_some(node)
                 }
                 DependencySource::Omitted { hlc, trusts_wall_clock } => {
-                    self.find_possible_ancestor(lane, time, hlc, trusts_wall_clock)
+                    self.find_possible_ancestor(track, time, hlc, trusts_wall_clock)
                 }
             };
             if blocker.is_some() {
                 return blocker;
             }
-            self.cursors[lane].dependency += 1;
-            self.cursors[lane].scanned_lane = 0;
+            self.cursors[track].dependency += 1;
+            self.cursors[track].scanned_track = 0;
         }
     }
 
     /// Returns a remaining entry that can be an ancestor of an omitted entry with the given `hlc`.
     ///
-    /// The ancestors of any entry form a prefix of each lane, so only the heads need a check.
+    /// The ancestors of any entry form a prefix of each track, so only the heads need a check.
     fn find_possible_ancestor(
         &mut self,
-        lane: usize,
+        track: usize,
         time: &EntryTime,
         hlc: u64,
         trusts_wall_clock: bool,
@@ -151,47 +151,47 @@ impl Sorter<'_> {
             if trusts_wall_clock { time.interval } else { time.without_wall_clock() }
         };
         let latest = get_bounds(time).latest;
-        let other = (self.cursors[lane].scanned_lane..self.lanes.len()).find(|&other| {
+        let other = (self.cursors[track].scanned_track..self.tracks.len()).find(|&other| {
             self.head_hlcs[other] <= hlc
-                && other != lane
-                && self.lanes[other]
+                && other != track
+                && self.tracks[other]
                     .times
                     .get(self.cursors[other].head)
                     .is_some_and(|time| get_bounds(time).earliest <= latest)
         })?;
-        self.cursors[lane].scanned_lane = other;
+        self.cursors[track].scanned_track = other;
         Some(self.get_head(other))
     }
 
-    /// Drops one dependency if blocking `start` has closed a cycle of blocked lanes.
+    /// Drops one dependency if blocking `start` has closed a cycle of blocked tracks.
     ///
     /// Hash edges cannot form a cycle, so a cycle has an `Omitted` dependency on an entry that is
     /// not a true ancestor. The earliest head is released.
     fn break_cycle(&mut self, start: usize) {
-        let get_next = |lane: usize| self.cursors[lane].blocker.map(|blocker| blocker.lane as usize);
-        let mut lane = start;
+        let get_next = |track: usize| self.cursors[track].blocker.map(|blocker| blocker.track as usize);
+        let mut track = start;
         let mut released = (true, Interval::new(i64::MAX, i64::MAX), usize::MAX);
         loop {
-            let Some(next) = get_next(lane) else { return };
-            let cursor = &self.cursors[lane];
-            let source = self.lanes[lane].dependencies[cursor.dependency].source;
+            let Some(next) = get_next(track) else { return };
+            let cursor = &self.cursors[track];
+            let source = self.tracks[track].dependencies[cursor.dependency].source;
             let is_hash_edge = !matches!(source, DependencySource::Omitted { .. });
-            released = released.min((is_hash_edge, self.lanes[lane].times[cursor.head].interval, lane));
-            lane = next;
-            if lane == start {
+            released = released.min((is_hash_edge, self.tracks[track].times[cursor.head].interval, track));
+            track = next;
+            if track == start {
                 break;
             }
         }
-        let (is_hash_edge, _, lane) = released;
-        self.order.conflicts.push(self.get_head(lane));
-        let cursor = &mut self.cursors[lane];
+        let (is_hash_edge, _, track) = released;
+        self.order.conflicts.push(self.get_head(track));
+        let cursor = &mut self.cursors[track];
         cursor.blocker = None;
         if is_hash_edge {
-            // Only a robot that forked inside a hole can make lane order contradict hash edges.
+            // Only a robot that forked inside a hole can make track order contradict hash edges.
             cursor.dependency += 1;
         } else {
-            cursor.scanned_lane += 1;
+            cursor.scanned_track += 1;
         }
-        self.unscheduled.push(lane);
+        self.unscheduled.push(track);
     }
 }

@@ -44,14 +44,14 @@ impl SealClock<'_> {
         self.policy.carry(estimate, to_signed_time(source.monotonic_time), to_signed_time(monotonic_time))
     }
 
-    /// Returns the sequence of the last entry of the preceding stay, if a proof of absence that has
-    /// `seal` also needs that entry's seal, because the stay of `seal` can have begun in `window`.
-    pub fn get_previous_stay_end(&self, seal: &SealBody, window: Window) -> Option<u64> {
+    /// Returns the sequence of the last entry of the preceding zone interval, if a proof of absence that has
+    /// `seal` also needs that entry's seal, because the zone interval of `seal` can have begun in `window`.
+    pub fn get_previous_zone_interval_end(&self, seal: &SealBody, window: Window) -> Option<u64> {
         let has_begun_before = self.get_time_at(seal, seal.zone_since_monotonic_time).is_before(window);
         seal.zone_since_sequence.checked_sub(1).filter(|_| !has_begun_before)
     }
 
-    /// Returns whether `seals`, in ascending order, state contiguous stays that span all of `window`.
+    /// Returns whether `seals`, in ascending order, state contiguous zone intervals that span all of `window`.
     /// The caller checks their signatures, and [`list_boot_ends`].
     pub fn spans_window(&self, seals: &[Seal], window: Window) -> bool {
         let (Some(first), Some(last)) = (seals.first(), seals.last()) else {
@@ -64,7 +64,7 @@ impl SealClock<'_> {
                 && previous.sequence.checked_add(1) == Some(next.zone_since_sequence)
         });
         is_contiguous
-            && self.get_previous_stay_end(&first.body, window).is_none()
+            && self.get_previous_zone_interval_end(&first.body, window).is_none()
             && self.get_time(&last.body).is_after(window)
     }
 

@@ -16,10 +16,10 @@ const MAX_SEAL_CANDIDATES: usize = 8;
 /// The seals that can replace a robot's entries in the evidence.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct PresencePlan {
-    /// For an absence: the last seal, to which [`SealClock::get_previous_stay_end`] adds the others.
+    /// For an absence: the last seal, to which [`SealClock::get_previous_zone_interval_end`] adds the others.
     /// For a silence: the seals on each side of the window.
     ///
-    /// [`SealClock::get_previous_stay_end`]: crate::SealClock::get_previous_stay_end
+    /// [`SealClock::get_previous_zone_interval_end`]: crate::SealClock::get_previous_stay_end
     pub sequences: Vec<u64>,
     /// The seal that dates them, if they have no time estimate.
     pub reference: Option<u64>,
@@ -203,7 +203,7 @@ impl PresencePlanner<'_> {
             let is_conclusive = match zone_sets.map(|summaries| region.measure_zones(summaries[0])).max()? {
                 Overlap::Disjoint => true,
                 Overlap::Whole => return None,
-                // Only the seals show whether each of several stays has a pose.
+                // Only the seals show whether each of several zone intervals has a pose.
                 Overlap::Unknown | Overlap::Partial => {
                     let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked)?;
                     zones.len() == 1 && run.iter().all(|it| it.zones == *zones) && region.can_poses_exclude(last_zone)

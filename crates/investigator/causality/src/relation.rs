@@ -4,7 +4,7 @@ use std::collections::{BinaryHeap, VecDeque};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Dependency, DependencySource, Lane, NodeId, TimeBasis};
+use crate::{Dependency, DependencySource, NodeId, TimeBasis, Track};
 
 /// How a first entry relates to a second.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -57,18 +57,18 @@ pub struct Relation {
 }
 
 /// Returns the relation of `first` to `second`. An entry's relation to itself is `Unknown`.
-pub fn relate(lanes: &[Lane<'_>], first: NodeId, second: NodeId) -> Relation {
+pub fn relate(tracks: &[Track<'_>], first: NodeId, second: NodeId) -> Relation {
     let directions = [
         (first, second, RelationKind::HappenedBefore, RelationKind::EarlierByTime),
         (second, first, RelationKind::HappenedAfter, RelationKind::LaterByTime),
     ];
     for (earlier, later, kind, _) in directions {
-        if let Some(path) = find_path(lanes, earlier, later) {
+        if let Some(path) = find_path(tracks, earlier, later) {
             return Relation { kind, path, time_basis: None };
         }
     }
     for (earlier, later, _, kind) in directions {
-        let [earlier, later] = [earlier, later].map(|node| lanes[node.lane as usize].times[node.index as usize]);
+        let [earlier, later] = [earlier, later].map(|node| tracks[node.track as usize].times[node.index as usize]);
         if earlier.interval.latest < later.interval.earliest {
             let is_proven = earlier.proven.latest < later.proven.earliest;
             let basis = if is_proven { TimeBasis::Proven } else { earlier.basis.max(later.basis) };
@@ -80,8 +80,8 @@ pub fn relate(lanes: &[Lane<'_>], first: NodeId, second: NodeId) -> Relation {
 
 /// Calls `visit` with `node`, then with its ancestors, the latest first. It goes on to the entries
 /// that directly precede one only if `visit` returns true for that one.
-pub fn visit_ancestors(lanes: &[Lane<'_>], node: NodeId, mut visit: impl FnMut(NodeId) -> bool) {
-    let get_key = |node: NodeId| (lanes[node.lane as usize].times[node.index as usize].interval, node);
+pub fn visit_ancestors(tracks: &[Track<'_>], node: NodeId, mut visit: impl FnMut(NodeId) -> bool) {
+    let get_key = |node: NodeId| (tracks[node.track as usize].times[node.index as usize].interval, node);
     let mut visited = std::collections::BTreeSet::from([node]);
     let mut frontier = BinaryHeap::from([get_key(node)]);
     while let Some((_, current)) = frontier.pop() {
@@ -89,7 +89,7 @@ pub fn visit_ancestors(lanes: &[Lane<'_>], node: NodeId, mut visit: impl FnMut(N
             continue;
         }
         let predecessor = current.index.checked_sub(1).map(|index| NodeId { index, ..current });
-        let dependencies = get_dependencies(&lanes[current.lane as usize], current.index, current.index);
+        let dependencies = get_dependencies(&tracks[current.track as usize], current.index, current.index);
         for parent in
             dependencies.iter().filter_map(|dependency| get_edge(dependency).map(|edge| edge.0)).chain(predecessor)
         {
@@ -100,7 +100,7 @@ pub fn visit_ancestors(lanes: &[Lane<'_>], node: NodeId, mut visit: impl FnMut(N
     }
 }
 
-/// An entry that the backward search reached through an edge between lanes.
+/// An entry that the backward search reached through an edge between tracks.
 struct Visit {
     node: NodeId,
     /// The edge's kind and dependent entry, and the index of the visit that the edge was found from.
@@ -108,23 +108,23 @@ struct Visit {
 }
 
 /// Searches backwards from `later`, breadth first. Each dependency is followed at most once.
-fn find_path(lanes: &[Lane<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<PathStep>> {
+fn find_path(tracks: &[Track<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<PathStep>> {
     if earlier == later {
         return None;
     }
-    let mut searched_counts = vec![0; lanes.len()];
+    let mut searched_counts = vec![0; tracks.len()];
     let mut visits = vec![Visit { node: later, successor: None }];
     let mut queue = VecDeque::from([0]);
     while let Some(visit_index) = queue.pop_front() {
         let node = visits[visit_index].node;
-        if node.lane == earlier.lane && node.index >= earlier.index {
-            return Some(build_path(lanes, &visits, visit_index, earlier));
+        if node.track == earlier.track && node.index >= earlier.index {
+            return Some(build_path(tracks, &visits, visit_index, earlier));
         }
-        let searched_count = &mut searched_counts[node.lane as usize];
+        let searched_count = &mut searched_counts[node.track as usize];
         if node.index < *searched_count {
             continue;
         }
-        for dependency in get_dependencies(&lanes[node.lane as usize], *searched_count, node.index) {
+        for dependency in get_dependencies(&tracks[node.track as usize], *searched_count, node.index) {
             if let Some((source, edge)) = get_edge(dependency) {
                 let dependent = NodeId { index: dependency.index, ..node };
                 queue.push_back(visits.len());
@@ -136,13 +136,14 @@ fn find_path(lanes: &[Lane<'_>], earlier: NodeId, later: NodeId) -> Option<Vec<P
     None
 }
 
-fn build_path(lanes: &[Lane<'_>], visits: &[Visit], mut visit_index: usize, earlier: NodeId) -> Vec<PathStep> {
+fn build_path(tracks: &[Track<'_>], visits: &[Visit], mut visit_index: usize, earlier: NodeId) -> Vec<PathStep> {
     let mut path = vec![PathStep { node: earlier, edge: EdgeKind::Start }];
     let mut current = earlier;
     loop {
         let visit = &visits[visit_index];
         if visit.node != current {
-            let entries = &lanes[current.lane as usize].entries[current.index as usize + 1..=visit.node.index as usize];
+            let entries =
+                &tracks[current.track as usize].entries[current.index as usize + 1..=visit.node.index as usize];
             let is_linked = entries.iter().all(|entry| entry.is_linked);
             path.push(PathStep {
                 node: visit.node,
@@ -152,7 +153,7 @@ fn build_path(lanes: &[Lane<'_>], visits: &[Visit], mut visit_index: usize, earl
         let Some((edge, dependent, next_index)) = visit.successor else {
             return path;
         };
-        let is_linked = lanes[dependent.lane as usize].entries[dependent.index as usize].is_linked;
+        let is_linked = tracks[dependent.track as usize].entries[dependent.index as usize].is_linked;
         let edge = if edge == EdgeKind::Chain && !is_linked { EdgeKind::ChainWithOmissions } else { edge };
         path.push(PathStep { node: dependent, edge });
         (current, visit_index) = (dependent, next_index);
@@ -160,10 +161,10 @@ fn build_path(lanes: &[Lane<'_>], visits: &[Visit], mut visit_index: usize, earl
 }
 
 /// Returns the dependencies of the entries from `first_index` to `last_index`, inclusive.
-fn get_dependencies<'a>(lane: &Lane<'a>, first_index: u32, last_index: u32) -> &'a [Dependency] {
-    let start = lane.dependencies.partition_point(|dependency| dependency.index < first_index);
-    let end = lane.dependencies.partition_point(|dependency| dependency.index <= last_index);
-    &lane.dependencies[start..end]
+fn get_dependencies<'a>(track: &Track<'a>, first_index: u32, last_index: u32) -> &'a [Dependency] {
+    let start = track.dependencies.partition_point(|dependency| dependency.index < first_index);
+    let end = track.dependencies.partition_point(|dependency| dependency.index <= last_index);
+    &track.dependencies[start..end]
 }
 
 fn get_edge(dependency: &Dependency) -> Option<(NodeId, EdgeKind)> {

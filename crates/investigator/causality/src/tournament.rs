@@ -1,34 +1,34 @@
-//! Selects the ready lane with the earliest interval.
+//! Selects the ready track with the earliest interval.
 
 use crate::Interval;
 
 /// A winner tree. Unlike a binary heap, an update has no unpredictable branch.
 pub(crate) struct Tournament {
-    /// The smallest key and its lane below each node. Node 1 is the root, and the second half are the leaves.
+    /// The smallest key and its track below each node. Node 1 is the root, and the second half are the leaves.
     nodes: Vec<(u128, usize)>,
 }
 
 impl Tournament {
-    /// Greater than every ready lane's entry.
+    /// Greater than every ready track's entry.
     const EMPTY: (u128, usize) = (u128::MAX, usize::MAX);
 
-    pub fn new(lane_count: usize) -> Self {
-        Self { nodes: vec![Self::EMPTY; 2 * lane_count.next_power_of_two()] }
+    pub fn new(track_count: usize) -> Self {
+        Self { nodes: vec![Self::EMPTY; 2 * track_count.next_power_of_two()] }
     }
 
-    /// Returns the ready lane with the smallest `(earliest, latest, lane)`.
+    /// Returns the ready track with the smallest `(earliest, latest, track)`.
     #[inline]
     pub fn get_winner(&self) -> Option<usize> {
-        Some(self.nodes[1].1).filter(|&lane| lane != usize::MAX)
+        Some(self.nodes[1].1).filter(|&track| track != usize::MAX)
     }
 
-    /// Sets the interval of the head of `lane`, or `None` if the lane is not ready.
+    /// Sets the interval of the head of `track`, or `None` if the track is not ready.
     #[inline]
-    pub fn set_lane(&mut self, lane: usize, interval: Option<Interval>) {
+    pub fn set_track(&mut self, track: usize, interval: Option<Interval>) {
         let to_unsigned = |time: i64| u128::from(time.cast_unsigned() ^ 1 << 63);
         let mut entry =
-            interval.map_or(Self::EMPTY, |it| (to_unsigned(it.earliest) << 64 | to_unsigned(it.latest), lane));
-        let mut index = self.nodes.len() / 2 + lane;
+            interval.map_or(Self::EMPTY, |it| (to_unsigned(it.earliest) << 64 | to_unsigned(it.latest), track));
+        let mut index = self.nodes.len() / 2 + track;
         self.nodes[index] = entry;
         while index > 1 {
             let sibling = self.nodes[index ^ 1];

@@ -115,7 +115,7 @@ impl FileEncoder for McapEncoder {
                 None if is_json_object(payload) => Encoding::Json,
                 None => Encoding::Opaque,
             };
-            let key = (event.id().lane, event.event_type(), encoding, list_labels(&event).map(|(_, is_set)| is_set));
+            let key = (event.id().track, event.event_type(), encoding, list_labels(&event).map(|(_, is_set)| is_set));
             let channel_index = *channel_indexes.entry(key).or_insert_with(|| {
                 part.channels.push(self.describe_channel(&event, encoding, schema.map(|(_, schema)| schema)));
                 part.channels.len() - 1

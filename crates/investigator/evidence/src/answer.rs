@@ -2,11 +2,11 @@
 
 use std::sync::{Arc, Mutex, OnceLock};
 
-use cbb_causality::{Dependency, DependencySource, Lane, sort_causally};
+use cbb_causality::{Dependency, DependencySource, Track, sort_causally};
 
-use crate::citation::LaneTable;
+use crate::citation::TrackTable;
 use crate::listing::{Listing, Listings};
-use crate::payload::LanePayloads;
+use crate::payload::TrackPayloads;
 use crate::{
     AnswerSummary, DecodeOptions, DecodedRobot, Event, EventId, Evidence, EvidenceError, EvidenceHeader, Executor,
     PayloadReader, Relation, Selection,
@@ -18,9 +18,9 @@ pub struct Answer {
     pub(crate) header: EvidenceHeader,
     /// Sorted by name.
     pub(crate) robots: Vec<DecodedRobot>,
-    pub(crate) table: LaneTable,
+    pub(crate) table: TrackTable,
     pub(crate) listings: Listings,
-    /// One element per lane.
+    /// One element per track.
     dependencies: Vec<Vec<Dependency>>,
     /// Every loaded entry, in causal order.
     loaded: Vec<EventId>,
@@ -29,8 +29,8 @@ pub struct Answer {
     pub(crate) summary: AnswerSummary,
     /// For each robot: whether a bundle holds it as excerpts. Computed at the first export.
     pub(crate) excerpted_robots: OnceLock<Vec<bool>>,
-    /// One element per lane.
-    pub(crate) payloads: Arc<[Mutex<LanePayloads>]>,
+    /// One element per track.
+    pub(crate) payloads: Arc<[Mutex<TrackPayloads>]>,
     /// The entries whose payload is outside the caller's [`SiteScope`](crate::SiteScope), sorted.
     pub(crate) withheld: Vec<EventId>,
     /// The entries whose header is outside it too, sorted.
@@ -50,8 +50,8 @@ pub fn evaluate(evidence: Evidence, options: DecodeOptions, executor: &impl Exec
 pub fn assemble(header: EvidenceHeader, robots: Vec<DecodedRobot>) -> Result<Answer, EvidenceError> {
     let mut answer = assemble_unordered(header, robots)?;
     let (robots, table, listings) = (&answer.robots, &answer.table, &answer.listings);
-    answer.dependencies = (0..table.get_lane_count()).map(|lane| list_dependencies(robots, table, lane)).collect();
-    let order = sort_causally(&list_lanes(robots, &answer.dependencies));
+    answer.dependencies = (0..table.get_track_count()).map(|track| list_dependencies(robots, table, track)).collect();
+    let order = sort_causally(&list_tracks(robots, &answer.dependencies));
     answer.listed = order.nodes.iter().copied().filter(|&id| listings.get(id) != Listing::Omitted).collect();
     (answer.loaded, answer.summary.is_order_confirmed) = (order.nodes, order.conflicts.is_empty());
     Ok(answer)
@@ -64,7 +64,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     if let Some(pair) = robots.windows(2).find(|pair| pair[0].record.name == pair[1].record.name) {
         return Err(EvidenceError::Duplicate(format!("robot {:?}", pair[0].record.name)));
     }
-    let table = LaneTable::new(&robots)?;
+    let table = TrackTable::new(&robots)?;
     let listings = Listings::new(&header, &robots, &table);
     for &(robot_index, sequence) in &listings.outlined.unlisted {
         robots[robot_index].outline.iter_mut().for_each(|outline| outline.list_as_context(sequence));
@@ -74,7 +74,7 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
         ..AnswerSummary::new(&header, &robots)
     };
     let (dependencies, loaded, listed, excerpted_robots) = Default::default();
-    let payloads = (0..table.get_lane_count()).map(|_| Mutex::default()).collect();
+    let payloads = (0..table.get_track_count()).map(|_| Mutex::default()).collect();
     let mut answer = Answer {
         header,
         robots,
@@ -104,20 +104,20 @@ pub fn assemble_unordered(header: EvidenceHeader, mut robots: Vec<DecodedRobot>)
     Ok(answer)
 }
 
-fn list_lanes<'a>(robots: &'a [DecodedRobot], dependencies: &'a [Vec<Dependency>]) -> Vec<Lane<'a>> {
+fn list_tracks<'a>(robots: &'a [DecodedRobot], dependencies: &'a [Vec<Dependency>]) -> Vec<Track<'a>> {
     let branches = robots.iter().flat_map(|robot| &robot.branches).zip(dependencies);
     branches
-        .map(|(branch, dependencies)| Lane { entries: &branch.entries, times: &branch.timeline.times, dependencies })
+        .map(|(branch, dependencies)| Track { entries: &branch.entries, times: &branch.timeline.times, dependencies })
         .collect()
 }
 
-/// Returns the edges into the entries of `lane`, and the points at which omitted entries precede them.
-fn list_dependencies(robots: &[DecodedRobot], table: &LaneTable, lane: u32) -> Vec<Dependency> {
-    let (robot_index, branch_index) = table.get_indexes(lane);
-    let (robot, branch) = table.get_branch(robots, lane);
+/// Returns the edges into the entries of `track`, and the points at which omitted entries precede them.
+fn list_dependencies(robots: &[DecodedRobot], table: &TrackTable, track: u32) -> Vec<Dependency> {
+    let (robot_index, branch_index) = table.get_indexes(track);
+    let (robot, branch) = table.get_branch(robots, track);
     let mut dependencies = Vec::new();
     if let Some(parent) = branch.parent {
-        let parent = EventId { lane: table.get_lane(robot_index, parent.branch), index: parent.index as u32 };
+        let parent = EventId { track: table.get_track(robot_index, parent.branch), index: parent.index as u32 };
         dependencies.push(Dependency { index: 0, source: DependencySource::Predecessor(parent) });
     }
     // The entries that a selected robot omits are those outside the window. The same time bounds
@@ -215,7 +215,7 @@ impl Answer {
         let branches = self.robots[robot_index].branches.iter().enumerate();
         let ids = branches.filter_map(|(branch_index, branch)| {
             Some(EventId {
-                lane: self.table.get_lane(robot_index, branch_index),
+                track: self.table.get_track(robot_index, branch_index),
                 index: branch.search(sequence)? as u32,
             })
         });
@@ -224,13 +224,13 @@ impl Answer {
 
     /// Returns how `first` relates to `second`, along the loaded edges.
     pub fn relate(&self, first: EventId, second: EventId) -> Relation {
-        cbb_causality::relate(&list_lanes(&self.robots, &self.dependencies), first, second)
+        cbb_causality::relate(&list_tracks(&self.robots, &self.dependencies), first, second)
     }
 
     /// As [`cbb_causality::visit_ancestors`], for the loaded entries.
     pub fn visit_ancestors<'a>(&'a self, id: EventId, mut visit: impl FnMut(Event<'a>) -> bool) {
-        let lanes = list_lanes(&self.robots, &self.dependencies);
-        cbb_causality::visit_ancestors(&lanes, id, |id| visit(self.get_event_by_id(id)));
+        let tracks = list_tracks(&self.robots, &self.dependencies);
+        cbb_causality::visit_ancestors(&tracks, id, |id| visit(self.get_event_by_id(id)));
     }
 
     /// Notes that the targets of the citations of `ids` were looked up, so that a missing one is

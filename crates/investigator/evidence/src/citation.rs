@@ -110,13 +110,13 @@ impl OmittedTargets {
     }
 }
 
-/// Numbers the branches of all robots as lanes, and finds the robot of a chain.
+/// Numbers the branches of all robots as tracks, and finds the robot of a chain.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct LaneTable {
-    /// For each lane: the index of its robot, and of its branch in that robot.
-    lanes: Vec<(u32, u32)>,
-    /// For each robot: its first lane.
-    first_lanes: Vec<u32>,
+pub(crate) struct TrackTable {
+    /// For each track: the index of its robot, and of its branch in that robot.
+    tracks: Vec<(u32, u32)>,
+    /// For each robot: its first track.
+    first_tracks: Vec<u32>,
     robots_by_chain: BTreeMap<ChainKey, u32>,
 }
 
@@ -129,12 +129,12 @@ fn get_chain_key(chain: &ChainId) -> ChainKey {
     (u128::from_be_bytes(halves[0]), u128::from_be_bytes(halves[1]))
 }
 
-impl LaneTable {
+impl TrackTable {
     pub fn new(robots: &[DecodedRobot]) -> Result<Self, EvidenceError> {
         let mut table = Self::default();
         for (robot_index, robot) in (0..).zip(robots) {
-            table.first_lanes.push(table.lanes.len() as u32);
-            table.lanes.extend((0..robot.branches.len() as u32).map(|branch_index| (robot_index, branch_index)));
+            table.first_tracks.push(table.tracks.len() as u32);
+            table.tracks.extend((0..robot.branches.len() as u32).map(|branch_index| (robot_index, branch_index)));
             for chain in &robot.record.chains {
                 if table.robots_by_chain.insert(get_chain_key(&chain.id), robot_index).is_some() {
                     return Err(EvidenceError::Duplicate(format!("chain {}", chain.id)));
@@ -144,25 +144,25 @@ impl LaneTable {
         Ok(table)
     }
 
-    pub fn get_lane_count(&self) -> u32 {
-        self.lanes.len() as u32
+    pub fn get_track_count(&self) -> u32 {
+        self.tracks.len() as u32
     }
 
-    /// Returns the indexes of the robot and the branch of `lane`.
+    /// Returns the indexes of the robot and the branch of `track`.
     #[inline]
-    pub fn get_indexes(&self, lane: u32) -> (usize, usize) {
-        let (robot_index, branch_index) = self.lanes[lane as usize];
+    pub fn get_indexes(&self, track: u32) -> (usize, usize) {
+        let (robot_index, branch_index) = self.tracks[track as usize];
         (robot_index as usize, branch_index as usize)
     }
 
     #[inline]
-    pub fn get_branch<'a>(&self, robots: &'a [DecodedRobot], lane: u32) -> (&'a DecodedRobot, &'a Branch) {
-        let (robot_index, branch_index) = self.get_indexes(lane);
+    pub fn get_branch<'a>(&self, robots: &'a [DecodedRobot], track: u32) -> (&'a DecodedRobot, &'a Branch) {
+        let (robot_index, branch_index) = self.get_indexes(track);
         (&robots[robot_index], &robots[robot_index].branches[branch_index])
     }
 
-    pub fn get_lane(&self, robot_index: usize, branch_index: usize) -> u32 {
-        self.first_lanes[robot_index] + branch_index as u32
+    pub fn get_track(&self, robot_index: usize, branch_index: usize) -> u32 {
+        self.first_tracks[robot_index] + branch_index as u32
     }
 
     /// Returns the index of the robot that has `chain`.
@@ -177,7 +177,7 @@ impl LaneTable {
         };
         let robot = &robots[robot_index as usize];
         let target = robot.find_target(token).map(|position| EventId {
-            lane: self.get_lane(robot_index as usize, position.branch),
+            track: self.get_track(robot_index as usize, position.branch),
             index: position.index as u32,
         });
         let status = if target.is_some() { CitationStatus::Resolved } else { classify_unresolved(robot, token) };

@@ -150,7 +150,7 @@ impl Assessor<'_> {
         if status.defects.iter().any(|defect| defect.reason == Reason::Fork) {
             // The seals show nothing about the other branch.
             self.add_missing_span(MissingSpan { reason: Reason::Fork, span: self.window, previous_index: None }, "");
-            self.coverage.location = locate(area.locate_stays(&[], None), &[]);
+            self.coverage.location = locate(area.locate_zone_intervals(&[], None), &[]);
             return Ok(());
         }
         self.coverage.basis = TimeBasis::Estimated;
@@ -158,7 +158,7 @@ impl Assessor<'_> {
             if !list_boot_ends(seals).all(|seal| self.is_on_shutdown(seal)) {
                 return Err("they span a restart without its shutdown entry");
             }
-            self.coverage.location = locate(area.locate_stays(seals, indexed_absence), seals);
+            self.coverage.location = locate(area.locate_zone_intervals(seals, indexed_absence), seals);
             let is_proven = clock.spans_window(seals, self.window) && !self.coverage.location.is_selected;
             return is_proven
                 .then_some(())

@@ -27,7 +27,7 @@ impl std::fmt::Debug for Event<'_> {
 impl<'a> Event<'a> {
     #[inline]
     pub(crate) fn new(answer: &'a Answer, id: EventId) -> Self {
-        let (robot, branch) = answer.table.get_branch(&answer.robots, id.lane);
+        let (robot, branch) = answer.table.get_branch(&answer.robots, id.track);
         let location = branch.locations[id.index as usize];
         Self {
             answer,
@@ -237,8 +237,8 @@ impl<'a> Event<'a> {
         let id = match self.id.index.checked_sub(1) {
             Some(index) => EventId { index, ..self.id },
             None => {
-                let (parent, (robot_index, _)) = (self.branch.parent?, self.answer.table.get_indexes(self.id.lane));
-                EventId { lane: self.answer.table.get_lane(robot_index, parent.branch), index: parent.index as u32 }
+                let (parent, (robot_index, _)) = (self.branch.parent?, self.answer.table.get_indexes(self.id.track));
+                EventId { track: self.answer.table.get_track(robot_index, parent.branch), index: parent.index as u32 }
             }
         };
         Some(Self::new(self.answer, id))

@@ -181,8 +181,8 @@ impl Answer {
 
     pub(crate) fn list_entry_ids(&self, robot_index: usize) -> impl Iterator<Item = EventId> {
         self.robots[robot_index].branches.iter().enumerate().flat_map(move |(branch_index, branch)| {
-            let lane = self.table.get_lane(robot_index, branch_index);
-            (0..branch.entries.len() as u32).map(move |index| EventId { lane, index })
+            let track = self.table.get_track(robot_index, branch_index);
+            (0..branch.entries.len() as u32).map(move |index| EventId { track, index })
         })
     }
 }

@@ -50,14 +50,14 @@ pub struct EventWriter<'a> {
     pub marks_context: bool,
     payloads: PayloadReader<'a>,
     interval_writer: TimeWriter,
-    /// One element per lane, because each robot's wall clock can be in another minute.
+    /// One element per track, because each robot's wall clock can be in another minute.
     wall_time_writers: Vec<TimeWriter>,
 }
 
 impl<'a> EventWriter<'a> {
     /// Creates a writer for the events of `answer`.
     pub fn new(answer: &'a Answer) -> Self {
-        let wall_time_writers = (0..answer.table.get_lane_count()).map(|_| TimeWriter::default()).collect();
+        let wall_time_writers = (0..answer.table.get_track_count()).map(|_| TimeWriter::default()).collect();
         Self {
             marks_context: true,
             payloads: answer.payload_reader(),
@@ -88,7 +88,7 @@ impl<'a> EventWriter<'a> {
         self.interval_writer.write(event.interval().latest, output);
         write_string(b",\"time_basis\":", Some(event.time_basis().as_str()), output);
         output.extend_from_slice(b",\"wall_time\":");
-        self.wall_time_writers[event.id().lane as usize].write(entry.header.wall_time, output);
+        self.wall_time_writers[event.id().track as usize].write(entry.header.wall_time, output);
 
         let flags: [(bool, &[u8]); 7] = [
             (event.is_forked(), b",\"forked\":true"),

@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use cbb_format::system::is_system_type;
 use cbb_format::{Entry, Token};
 
-use crate::citation::LaneTable;
+use crate::citation::TrackTable;
 use crate::outlined_citation::OutlinedTargets;
 use crate::robot::IndexedCitation;
 use crate::{CitedEntry, DecodedRobot, EventId, EvidenceError, EvidenceHeader, OmittedTargets};
@@ -26,7 +26,7 @@ pub(crate) enum Listing {
 /// The role of every loaded entry.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Listings {
-    lanes: Vec<Vec<Listing>>,
+    tracks: Vec<Vec<Listing>>,
     /// The tokens within the context depth whose target is not loaded, and whether an urgent entry holds each.
     missing_targets: Vec<(Token, bool)>,
     /// The tokens within the context depth that loaded entries contradict.
@@ -54,7 +54,7 @@ pub fn list_missing_targets(
     robots: &[DecodedRobot],
     digest_secret: u64,
 ) -> Result<MissingTargets, EvidenceError> {
-    let table = LaneTable::new(robots)?;
+    let table = TrackTable::new(robots)?;
     let Listings { missing_targets, contradicted_tokens: mut tokens, outlined, .. } =
         Listings::new(header, robots, &table);
     for robot in robots {
@@ -85,7 +85,7 @@ fn sort_entries(entries: impl Iterator<Item = CitedEntry>) -> Vec<CitedEntry> {
 }
 
 impl Listings {
-    pub fn new(header: &EvidenceHeader, robots: &[DecodedRobot], table: &LaneTable) -> Self {
+    pub fn new(header: &EvidenceHeader, robots: &[DecodedRobot], table: &TrackTable) -> Self {
         let mut builder = Builder { header, robots, table, listings: Self::default(), frontier: Vec::new() };
         builder.list_results();
         let mut citations = builder.list_result_citations();
@@ -97,7 +97,7 @@ impl Listings {
             citations.clear();
             for id in std::mem::take(&mut builder.frontier).into_iter().filter(|_| depth < header.context_depth) {
                 builder.listings.set(id, Listing::Context);
-                let (robot_index, branch_index) = table.get_indexes(id.lane);
+                let (robot_index, branch_index) = table.get_indexes(id.track);
                 citations.extend(robots[robot_index].indexes[branch_index].get_citations(id.index));
             }
         }
@@ -106,7 +106,7 @@ impl Listings {
 
     /// Returns the number of entries that have `listing`.
     pub fn count(&self, listing: Listing) -> usize {
-        self.lanes.iter().map(|lane| lane.iter().filter(|&&other| other == listing).count()).sum()
+        self.tracks.iter().map(|track| track.iter().filter(|&&other| other == listing).count()).sum()
     }
 
     /// Returns the number of citations within the context depth whose target is among `omitted`.
@@ -121,18 +121,18 @@ impl Listings {
 
     #[inline]
     pub fn get(&self, id: EventId) -> Listing {
-        self.lanes[id.lane as usize][id.index as usize]
+        self.tracks[id.track as usize][id.index as usize]
     }
 
     pub fn set(&mut self, id: EventId, listing: Listing) {
-        self.lanes[id.lane as usize][id.index as usize] = listing;
+        self.tracks[id.track as usize][id.index as usize] = listing;
     }
 }
 
 struct Builder<'a> {
     header: &'a EvidenceHeader,
     robots: &'a [DecodedRobot],
-    table: &'a LaneTable,
+    table: &'a TrackTable,
     listings: Listings,
     /// The context entries that the last step added.
     frontier: Vec<EventId>,
@@ -140,7 +140,7 @@ struct Builder<'a> {
 
 impl<'a> Builder<'a> {
     fn get_entry(&self, id: EventId) -> Entry<'a> {
-        let (robot, branch) = self.table.get_branch(self.robots, id.lane);
+        let (robot, branch) = self.table.get_branch(self.robots, id.track);
         robot.get_entry(branch.locations[id.index as usize])
     }
 
@@ -153,7 +153,7 @@ impl<'a> Builder<'a> {
                 let get_listing = |&is_matching: &bool| {
                     if is_matching && is_selected { Listing::Result } else { Listing::Omitted }
                 };
-                let mut lane: Vec<Listing> = index.is_matching.iter().map(get_listing).collect();
+                let mut track: Vec<Listing> = index.is_matching.iter().map(get_listing).collect();
                 let locate = |entry_index: u32| branch.locations[entry_index as usize];
                 let runs = index.with_subjects.chunk_by(|&left, &right| locate(left).segment == locate(right).segment);
                 for run in runs.filter(|_| !is_selected) {
@@ -161,28 +161,28 @@ impl<'a> Builder<'a> {
                     for &entry_index in run {
                         let subjects = headers.get_entry(locate(entry_index).row as usize).subjects;
                         if subjects.iter().any(|subject| selected.contains(subject.as_str())) {
-                            lane[entry_index as usize] = Listing::Result;
+                            track[entry_index as usize] = Listing::Result;
                         }
                     }
                 }
-                self.listings.lanes.push(lane);
+                self.listings.tracks.push(track);
             }
         }
     }
 
     fn list_result_citations(&self) -> Vec<&'a IndexedCitation> {
-        let lanes = self.robots.iter().flat_map(|robot| &robot.indexes).zip(&self.listings.lanes);
-        let citations = lanes.flat_map(|(index, listings)| {
+        let tracks = self.robots.iter().flat_map(|robot| &robot.indexes).zip(&self.listings.tracks);
+        let citations = tracks.flat_map(|(index, listings)| {
             index.citations.iter().filter(|citation| listings[citation.index as usize] == Listing::Result)
         });
         citations.collect()
     }
 
     fn list_retained(&mut self) {
-        for lane in 0..self.table.get_lane_count() {
-            let (robot_index, branch_index) = self.table.get_indexes(lane);
+        for track in 0..self.table.get_track_count() {
+            let (robot_index, branch_index) = self.table.get_indexes(track);
             for index in self.robots[robot_index].list_retained_context(self.header, branch_index) {
-                self.add_context(EventId { lane, index });
+                self.add_context(EventId { track, index });
             }
         }
     }

@@ -8,7 +8,7 @@ use cbb_format::{BoundingBox, Seal};
 use crate::chain::Branch;
 use crate::{DecodedRobot, Selection};
 
-/// Returns whether the stays of `seals` select their robot.
+/// Returns whether the zone intervals of `seals` select their robot.
 pub(crate) fn is_selected_by_seals(seals: &[Seal], selection: &Selection) -> bool {
     let is_in_zone = selection.zones.is_empty() || seals.iter().any(|seal| lists_zone(selection, &seal.body.zone));
     let mut boxes = seals.iter().filter_map(|seal| seal.body.bounds);
@@ -30,7 +30,7 @@ fn lists_zone(selection: &Selection, zone: &str) -> bool {
     selection.zones.iter().any(|listed| listed == zone)
 }
 
-/// A pose stays in force until the next pose or the end of its stay. If the pose that is in
+/// A pose stays in force until the next pose or the end of its zone interval. If the pose that is in
 /// force at the start of the window is not loaded, a seal's bounding box stands for it.
 fn was_in_circle(robot: &DecodedRobot, branch: &Branch, selection: &Selection) -> bool {
     let range = find_presence_range(&branch.timeline.times, selection.window());
@@ -55,8 +55,8 @@ fn was_in_circle(robot: &DecodedRobot, branch: &Branch, selection: &Selection) -
     }
     let seals = robot.segments.iter().flat_map(|loaded| &loaded.segment.seals).map(|seal| &seal.body);
     let sequence = first.header.sequence;
-    let stay_seals = seals
+    let zone_interval_seals = seals
         .filter(|seal| seal.chain == branch.chain && (seal.zone_since_sequence..=seal.sequence).contains(&sequence));
     list_poses().next().is_none()
-        && stay_seals.max_by_key(|seal| seal.sequence).and_then(|seal| seal.bounds).is_some_and(is_inside)
+        && zone_interval_seals.max_by_key(|seal| seal.sequence).and_then(|seal| seal.bounds).is_some_and(is_inside)
 }

@@ -93,9 +93,10 @@ impl Outline {
             return None;
         };
         // Whether an entry of another site may be disclosed depends on who exports it.
-        let stays = robot.list_event_windows(header, Window { from: i64::MIN, to: i64::MAX });
+        let site_intervals = robot.list_event_windows(header, Window { from: i64::MIN, to: i64::MAX });
         let ends = [trunk.timeline.times.first()?, trunk.timeline.times.last()?];
-        let is_in_site = stays.iter().any(|&stay| ends.iter().all(|time| time.interval.overlaps(stay)));
+        let is_in_site =
+            site_intervals.iter().any(|&site_interval| ends.iter().all(|time| time.interval.overlaps(site_interval)));
         let Coverage { location, missing, basis } = coverage.clone();
         let is_selected = location.is_selected;
         if trunk.class != StreamClass::Sealed || !is_in_site || !(is_selected || index.with_subjects.is_empty()) {

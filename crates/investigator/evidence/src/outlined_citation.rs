@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use cbb_format::{ChainId, CitationDigest, SequenceRange, Token};
 use serde::{Deserialize, Serialize};
 
-use crate::citation::LaneTable;
+use crate::citation::TrackTable;
 use crate::{DecodedRobot, EventId};
 
 /// A token in the short form that nodes compare.
@@ -61,7 +61,7 @@ pub(crate) struct OutlinedTargets {
 }
 
 impl OutlinedTargets {
-    pub fn new(robots: &[DecodedRobot], table: &LaneTable) -> Self {
+    pub fn new(robots: &[DecodedRobot], table: &TrackTable) -> Self {
         let mut targets = Self::default();
         let with_entries = robots.iter().enumerate().filter(|(_, it)| it.outline.is_some() || !it.branches.is_empty());
         let chains: BTreeMap<u64, (usize, ChainId)> = with_entries
@@ -83,7 +83,7 @@ impl OutlinedTargets {
                     let target = branches.clone().find_map(|(branch_index, branch)| {
                         let index = branch.search(cited.sequence)?;
                         (CitedEntry::new(&robot.get_token(branch.locations[index]), outline.digest_secret) == cited)
-                            .then(|| EventId { lane: table.get_lane(robot_index, branch_index), index: index as u32 })
+                            .then(|| EventId { track: table.get_track(robot_index, branch_index), index: index as u32 })
                     });
                     let is_contradicted = branches.any(|(_, branch)| {
                         let next_boot = branch.entries.get(branch.entries.partition_point(|it| it.boot <= cited.boot));

@@ -50,7 +50,7 @@ impl Answer {
                 event.predecessor().filter(|event| start.is_some_and(|start| start != event.id()))
             });
             for event in chain_entries {
-                let (robot_index, _) = self.table.get_indexes(event.id().lane);
+                let (robot_index, _) = self.table.get_indexes(event.id().track);
                 let robot_segments = segments.entry(robot_index).or_default();
                 robot_segments.entry(event.get_segment_index()).or_insert_with(|| event.segment.to_evidence());
             }

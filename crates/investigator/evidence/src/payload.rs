@@ -14,16 +14,16 @@ struct SharedSegment {
     decoded: OnceLock<Result<DecodedSegment, FormatError>>,
 }
 
-/// The decompressed segments of one lane.
+/// The decompressed segments of one track.
 #[derive(Debug, Default)]
-pub(crate) struct LanePayloads {
+pub(crate) struct TrackPayloads {
     /// Those that a reader may still hold.
     open: Vec<Weak<SharedSegment>>,
     /// The latest one in the chain, at which the reader of the next part of the answer starts.
     latest: Option<Arc<SharedSegment>>,
 }
 
-impl LanePayloads {
+impl TrackPayloads {
     fn open_segment(&mut self, event: &Event<'_>) -> Arc<SharedSegment> {
         let (segment_index, first_sequence) = (event.get_segment_index(), event.segment.segment.sequences.first);
         self.open.retain(|segment| segment.strong_count() > 0);
@@ -43,8 +43,8 @@ impl LanePayloads {
 /// in causal order, on any number of threads, decompresses each segment about once.
 #[derive(Debug)]
 pub struct PayloadReader<'a> {
-    shared: &'a [Mutex<LanePayloads>],
-    /// One element per lane.
+    shared: &'a [Mutex<TrackPayloads>],
+    /// One element per track.
     current: Vec<Option<Arc<SharedSegment>>>,
 }
 
@@ -74,11 +74,11 @@ impl<'a> PayloadReader<'a> {
         if event.segment.has_payloads {
             return Ok(event.get_entry());
         }
-        let lane = event.id().lane as usize;
-        let current = &mut self.current[lane];
+        let track = event.id().track as usize;
+        let current = &mut self.current[track];
         current.take_if(|segment| segment.segment_index != event.get_segment_index());
         let segment =
-            current.get_or_insert_with(|| self.shared[lane].lock().expect("no holder panics").open_segment(event));
+            current.get_or_insert_with(|| self.shared[track].lock().expect("no holder panics").open_segment(event));
         // These immutable bytes were hashed when the answer was evaluated.
         let decode = || {
             let mut decoded = DecodedSegment::default();

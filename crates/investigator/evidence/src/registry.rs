@@ -45,9 +45,9 @@ impl RobotRecord {
     /// Describes only where `robot` has been.
     pub fn from_placements(state: &ControlState, robot: &Robot) -> Self {
         let ends = robot.site_history.iter().skip(1).map(|next| Some(next.since)).chain([robot.retired_at]);
-        let placements = robot.site_history.iter().zip(ends).map(|(stay, to)| Placement {
-            site: state.sites.get(stay.site).map(|site| site.name.clone()).unwrap_or_default(),
-            from: stay.since,
+        let placements = robot.site_history.iter().zip(ends).map(|(site_interval, to)| Placement {
+            site: state.sites.get(site_interval.site).map(|site| site.name.clone()).unwrap_or_default(),
+            from: site_interval.since,
             to,
         });
         Self { placements: placements.collect(), ..Self::default() }

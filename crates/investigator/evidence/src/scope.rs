@@ -26,7 +26,7 @@ impl RobotRecord {
     /// Returns each site of the robot with the period whose events belong to it.
     ///
     /// Only a move bounds a period. Events from before an enrolment or after a retirement are evidence.
-    pub fn iter_stays(&self) -> impl Iterator<Item = (&str, Window)> {
+    pub fn iter_site_intervals(&self) -> impl Iterator<Item = (&str, Window)> {
         self.placements.iter().enumerate().map(|(index, placement)| {
             let from = if index == 0 { i64::MIN } else { placement.from };
             (&*placement.site, Window { from, to: self.placements.get(index + 1).map_or(i64::MAX, |next| next.from) })
@@ -35,7 +35,9 @@ impl RobotRecord {
 
     /// Returns the sites to which what the robot recorded at some time of `interval` belongs.
     pub fn iter_sites(&self, interval: Interval) -> impl Iterator<Item = &str> {
-        self.iter_stays().filter(move |(_, stay)| interval.overlaps(*stay)).map(|(site, _)| site)
+        self.iter_site_intervals()
+            .filter(move |(_, site_interval)| interval.overlaps(*site_interval))
+            .map(|(site, _)| site)
     }
 }
 
@@ -60,8 +62,11 @@ impl SiteScope {
 
     /// Returns the parts of `window` in which the robot of `record` was in the scope.
     pub fn list_windows(&self, record: &RobotRecord, window: Window) -> Vec<Window> {
-        let stays = record.iter_stays().filter(|(site, _)| self.contains(site));
-        let parts = stays.map(|(_, stay)| Window { from: stay.from.max(window.from), to: stay.to.min(window.to) });
+        let site_intervals = record.iter_site_intervals().filter(|(site, _)| self.contains(site));
+        let parts = site_intervals.map(|(_, site_interval)| Window {
+            from: site_interval.from.max(window.from),
+            to: site_interval.to.min(window.to),
+        });
         parts.filter(|part| part.from <= part.to).collect()
     }
 

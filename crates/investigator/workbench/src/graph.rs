@@ -14,13 +14,13 @@ impl<T> Index<EventId> for EntryTable<T> {
     type Output = T;
 
     fn index(&self, id: EventId) -> &T {
-        &self.0[id.lane as usize][id.index as usize]
+        &self.0[id.track as usize][id.index as usize]
     }
 }
 
 impl<T> IndexMut<EventId> for EntryTable<T> {
     fn index_mut(&mut self, id: EventId) -> &mut T {
-        &mut self.0[id.lane as usize][id.index as usize]
+        &mut self.0[id.track as usize][id.index as usize]
     }
 }
 
@@ -59,8 +59,8 @@ pub struct Graph<'a> {
 impl<'a> Graph<'a> {
     pub fn new(answer: &'a Answer) -> Self {
         let causal_order: Vec<EventId> = answer.loaded_events().map(|event| event.id()).collect();
-        let mut lengths = vec![0; causal_order.iter().map(|id| id.lane as usize + 1).max().unwrap_or(0)];
-        causal_order.iter().for_each(|id| lengths[id.lane as usize] += 1);
+        let mut lengths = vec![0; causal_order.iter().map(|id| id.track as usize + 1).max().unwrap_or(0)];
+        causal_order.iter().for_each(|id| lengths[id.track as usize] += 1);
         let mut edges = Vec::new();
         let mut create_vertex = |id| {
             let (event, first_edge) = (answer.get_event_by_id(id), edges.len() as u32);
@@ -68,8 +68,8 @@ impl<'a> Graph<'a> {
             let time = get_midpoint(event.interval()).unwrap_or_else(|| event.wall_time());
             Vertex { time, latest: event.interval().latest, edges: first_edge..edges.len() as u32 }
         };
-        let create_lane = |(lane, length)| (0..length).map(|index| create_vertex(EventId { lane, index })).collect();
-        let mut vertices = EntryTable((0..).zip(lengths).map(create_lane).collect());
+        let create_track = |(track, length)| (0..length).map(|index| create_vertex(EventId { track, index })).collect();
+        let mut vertices = EntryTable((0..).zip(lengths).map(create_track).collect());
         order_times(&mut vertices, &edges, &causal_order);
         Self { answer, vertices, edges }
     }
@@ -87,9 +87,9 @@ impl<'a> Graph<'a> {
 
     /// Returns every loaded entry, chain by chain.
     pub fn iter_events(&self) -> impl Iterator<Item = Event<'a>> {
-        let lanes = (0..).zip(&self.vertices.0);
+        let tracks = (0..).zip(&self.vertices.0);
         let ids =
-            lanes.flat_map(|(lane, vertices)| (0..vertices.len() as u32).map(move |index| EventId { lane, index }));
+            tracks.flat_map(|(track, vertices)| (0..vertices.len() as u32).map(move |index| EventId { track, index }));
         ids.map(|id| self.answer.get_event_by_id(id))
     }
 
@@ -101,7 +101,7 @@ impl<'a> Graph<'a> {
     }
 
     pub fn create_table<T: Clone>(&self, value: T) -> EntryTable<T> {
-        EntryTable(self.vertices.0.iter().map(|lane| vec![value.clone(); lane.len()]).collect())
+        EntryTable(self.vertices.0.iter().map(|track| vec![value.clone(); track.len()]).collect())
     }
 }
 
@@ -159,10 +159,10 @@ mod tests {
 
     /// Returns the times of a cause and of an effect that cites it.
     fn order_pair(cause: Interval, effect: Interval) -> [i64; 2] {
-        let create_lane =
+        let create_track =
             |interval, edges| vec![Vertex { time: get_midpoint(interval).unwrap(), latest: interval.latest, edges }];
-        let mut vertices = EntryTable(vec![create_lane(cause, 0..0), create_lane(effect, 0..1)]);
-        let ids = [0, 1].map(|lane| EventId { lane, index: 0 });
+        let mut vertices = EntryTable(vec![create_track(cause, 0..0), create_track(effect, 0..1)]);
+        let ids = [0, 1].map(|track| EventId { track, index: 0 });
         order_times(&mut vertices, &[Edge { cause: Some(ids[0]), kind: EdgeKind::Cited }], &ids);
         ids.map(|id| vertices[id].time)
     }

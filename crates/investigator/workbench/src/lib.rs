@@ -6,10 +6,10 @@ mod assets;
 mod compression;
 mod graph;
 mod key_events;
-mod lanes;
 mod linker;
 mod report;
 mod timeline;
+mod tracks;
 
 pub use assets::build_page_routes;
 pub use compression::accepts_zstd;

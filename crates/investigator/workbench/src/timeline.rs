@@ -9,7 +9,7 @@ use serde::Serialize;
 use crate::compression::apply_byte_delta;
 use crate::graph::{EdgeKind, EntryTable, Graph};
 use crate::key_events::suggest_key_events;
-use crate::lanes::group_by_lane;
+use crate::tracks::group_by_track;
 
 /// The alignment of each column, which is that of the widest element.
 const ALIGNMENT: usize = 8;
@@ -23,7 +23,8 @@ struct Header<'a> {
     origin: String,
     types: IndexSet<&'a str>,
     time_bases: Vec<TimeBasis>,
-    lanes: Vec<Lane<'a>>,
+    #[serde(rename = "lanes")]
+    tracks: Vec<Track<'a>>,
     key_events: Vec<u32>,
     #[serde(flatten)]
     schemas: Schemas<'a>,
@@ -34,7 +35,7 @@ struct Header<'a> {
 }
 
 #[derive(Serialize)]
-struct Lane<'a> {
+struct Track<'a> {
     robot: &'a str,
     chain: ChainId,
     observed_subject: Option<&'a str>,
@@ -137,17 +138,17 @@ impl Columns {
     }
 }
 
-/// Encodes the listed events of `answer`, lane by lane, and returns the consecutive parts of the response.
+/// Encodes the listed events of `answer`, track by track, and returns the consecutive parts of the response.
 pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Vec<u8>>, EvidenceError> {
     let graph = Graph::new(answer);
-    let (lanes, mut indexes) = (group_by_lane(&graph), graph.create_table(NO_EVENT));
-    (0..).zip(lanes.values().flatten()).for_each(|(index, &id)| indexes[id] = index);
+    let (tracks, mut indexes) = (group_by_track(&graph), graph.create_table(NO_EVENT));
+    (0..).zip(tracks.values().flatten()).for_each(|(index, &id)| indexes[id] = index);
     // The proof of a path has no window.
     let first_step = answer.events().next().filter(|_| !answer.get_header().path.is_empty());
     let origin = first_step.map_or(answer.get_summary().from, |event| graph.get_time(event.id()));
 
     let (mut columns, mut types, mut time_bases) = (Columns::default(), IndexSet::new(), Vec::new());
-    for ids in lanes.values() {
+    for ids in tracks.values() {
         if let Some(cause) = find_branch_point(&graph, &indexes, ids[0]) {
             columns.push_edge(cause, indexes[ids[0]], EdgeKind::Branch);
         }
@@ -163,10 +164,10 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Vec<u
         }
     }
     let columns = columns.into_named();
-    let lanes = lanes.iter().map(|(key, ids)| {
+    let tracks = tracks.iter().map(|(key, ids)| {
         let event = answer.get_event_by_id(ids[0]);
         let (robot, chain) = (event.robot(), event.chain());
-        Lane {
+        Track {
             robot,
             chain,
             observed_subject: key.observed_subject,
@@ -179,7 +180,7 @@ pub fn encode_timeline(answer: &Answer, is_byte_delta: bool) -> Result<Vec<Vec<u
         origin: format_time(origin),
         types,
         time_bases,
-        lanes: lanes.collect(),
+        tracks: tracks.collect(),
         key_events: suggest_key_events(&graph).iter().map(|event| indexes[event.id()]).collect(),
         schemas: collect_schemas(&graph)?,
         byte_delta: is_byte_delta,

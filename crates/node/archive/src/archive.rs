@@ -145,7 +145,7 @@ impl Context {
     /// Returns the shards whose objects this node writes.
     pub fn list_written_shards(&self) -> Vec<ShardView> {
         let mut shards = self.cluster.list_shards();
-        shards.retain(|shard| shard.is_steward || !self.is_shared);
+        shards.retain(|shard| shard.is_primary || !self.is_shared);
         shards
     }
 

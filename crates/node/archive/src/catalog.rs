@@ -1,7 +1,7 @@
 //! The catalogue: for each shard, numbered immutable entries that name verified extents.
 //!
 //! Writing an entry commits its objects. Entries commute, because generations decide which extent
-//! replaces which, so two stewards need no lock and the store needs no conditional write. An
+//! replaces which, so two primaries need no lock and the store needs no conditional write. An
 //! object does not say where its extents are, so each entry is stored twice.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +19,7 @@ use crate::envelope::decode_envelope;
 use crate::objects::parse_object_id;
 use crate::{ArchiveError, ShardView};
 
-/// A listing starts this many numbers back, to find the entry of a second, slower steward.
+/// A listing starts this many numbers back, to find the entry of a second, slower primary.
 const LISTING_OVERLAP: u64 = 16;
 /// The prefixes of the two copies, in the order in which they are written.
 pub(crate) const COPY_PREFIXES: [&str; 2] = ["catalog", "mirror"];

@@ -17,7 +17,7 @@ pub struct ShardView {
     /// Every shard with the same first ancestor, this one included. They can share objects.
     pub relatives: Vec<ShardId>,
     /// Whether this node writes the shard's objects. Two nodes may believe that at the same time.
-    pub is_steward: bool,
+    pub is_primary: bool,
 }
 
 /// A catalogue entry that deletes data.

@@ -23,7 +23,7 @@ pub(crate) struct ObjectUsage {
     /// The objects with an extent that is not.
     pub needed: BTreeSet<u64>,
     /// The other extents of the objects in which higher generations cover an extent. The index lacks
-    /// those that duplicate another steward's, so they are identified by their sequences.
+    /// those that duplicate another primary's, so they are identified by their sequences.
     pub remainders: BTreeMap<StreamKey, SequenceSet>,
     /// The ends of the catalogues that were read.
     cursors: BTreeMap<ShardId, Cursor>,

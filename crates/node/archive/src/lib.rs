@@ -1,6 +1,6 @@
 //! The cold tier of a node: old records, recompressed into large objects.
 //!
-//! A shard's steward encodes its old records, uploads them, reads them back, and then names them in
+//! A shard's primary encodes its old records, uploads them, reads them back, and then names them in
 //! a catalogue entry. Every replica imports the catalogue into its [`cbb_storage::Store`], which
 //! makes the local copies garbage. Retention rewrites extents in the same way. Without a shared
 //! archive, each node does all of this for itself on its own disk. `docs/storage.md` has the details.

@@ -112,7 +112,7 @@ impl Context {
         for shard in written_shards.iter().filter(|_| !self.objects.is_unused()) {
             progress.damage.extend(self.repair_entries(shard, true).await?);
         }
-        // The steward may be the replica that has lost its index.
+        // The primary may be the replica that has lost its index.
         for shard in &shards {
             progress.damage.extend(self.relist_extents(shard).await?);
         }

@@ -224,7 +224,7 @@ impl ShardWriter<'_> {
             }
         }
         // Without a shared archive every replica deletes the same events, and one counts them.
-        let expiry = if self.shard.is_steward { report.expiry } else { ExpiryCounts::default() };
+        let expiry = if self.shard.is_primary { report.expiry } else { ExpiryCounts::default() };
         (self.add_progress)(PassReport { expiry, ..report });
         Ok(())
     }

@@ -99,10 +99,10 @@ fn complete_copies(state: &mut ControlState) -> usize {
 fn print_balance(state: &ControlState, label: &str) {
     let live_nodes = state.nodes.iter().filter(|node| node.down_since.is_none());
     let loads = live_nodes.map(|node| state.shards.get_node_load(node.id));
-    let loads: (Vec<u64>, Vec<u64>) = loads.map(|load| (load.replica_load, load.steward_load)).unzip();
-    let [replica, steward] = [loads.0, loads.1]
+    let loads: (Vec<u64>, Vec<u64>) = loads.map(|load| (load.replica_load, load.primary_load)).unzip();
+    let [replica, primary] = [loads.0, loads.1]
         .map(|loads| (loads.iter().max().unwrap() * loads.len() as u64) as f64 / loads.iter().sum::<u64>() as f64);
-    println!("max/mean load {label}: replica {replica:.2}, steward {steward:.2}");
+    println!("max/mean load {label}: replica {replica:.2}, primary {primary:.2}");
 }
 
 fn measure_placement(state: &mut ControlState) {
@@ -130,7 +130,7 @@ async fn prepare_round(platform: &Platform, sequencer: &mut Sequencer, state: Ar
     let mut inbox = Inbox::default();
     for shard in state.shards.iter().skip(round_count as usize % 2).step_by(2).map(|shard| shard.id) {
         let root = ShardRoot { shard: shard.0, time_ns: 0, leaf_count: 256, root: platform.generate_random() };
-        // The sequence number is that of a steward that has run for a day.
+        // The sequence number is that of a primary that has run for a day.
         let address = RecordAddress { shard, chain: ChainId([1; 32]), sequence: 43_200 + round_count / 2 };
         let previous = state.transparency.get_trees(shard).get_latest();
         inbox.submissions.insert(shard, Submission { previous, address, root });

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use cbb_format::NodeId;
-use cbb_protocol::{Mesh, MeshLane, Peer, Rpc};
+use cbb_protocol::{Mesh, Peer, Rpc, TrafficClass};
 use futures::future::BoxFuture;
 use serde::{Deserialize, Serialize};
 
@@ -31,7 +31,7 @@ struct ControlRpc(Bytes);
 
 impl Rpc for ControlRpc {
     const METHOD: &'static str = "control";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Bytes;
 }
 

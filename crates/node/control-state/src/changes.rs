@@ -18,7 +18,7 @@ impl ControlState {
             .filter_map(|id| self.robots.get(id?))
             .chain(self.robots.iter_changed(&earlier.robots));
         let updated_sites = self.sites.iter().filter(|site| earlier.sites.get(site.id) != Some(site));
-        let robot_sites = robots.flat_map(|robot| &robot.site_history).map(|stay| stay.site);
+        let robot_sites = robots.flat_map(|robot| &robot.site_history).map(|site_interval| site_interval.site);
         robot_sites.chain(updated_sites.map(|site| site.id)).collect()
     }
 }

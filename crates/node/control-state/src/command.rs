@@ -51,7 +51,7 @@ pub enum Command {
     /// Replaces the parameters of shard placement.
     SetPlacementSettings(PlacementSettings),
     /// Sets the replicas of a shard whose epoch is `expected_epoch`. A different set starts a new
-    /// epoch; the same set in another order only changes the steward.
+    /// epoch; the same set in another order only changes the primary.
     SetShardReplicas { shard: ShardId, expected_epoch: u64, replicas: ReplicaSet },
     /// Reports that `node` holds everything that was saved before `epoch`. A stale report is ignored.
     ShardCopied { shard: ShardId, epoch: u64, node: NodeId },

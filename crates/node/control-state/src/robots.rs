@@ -24,7 +24,7 @@ const SHARD_PAGE_LENGTH: u32 = 512;
 
 /// The start of a robot's placement in a site. It lasts until the next one, or until retirement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct SiteStay {
+pub struct SiteInterval {
     pub site: SiteId,
     pub since: i64,
 }
@@ -63,7 +63,7 @@ pub struct Robot {
     /// The expected events per second, which placement balances.
     pub load: u32,
     /// The sites of the robot, ordered by `since`.
-    pub site_history: Vec<SiteStay>,
+    pub site_history: Vec<SiteInterval>,
     /// The keys, oldest first.
     pub keys: Vec<RobotKey>,
     /// The chains, in the order of their registration.
@@ -82,7 +82,7 @@ fn compute_shard_load(event_rate: u32) -> u64 {
 impl Robot {
     /// Returns the robot's latest site, or `None` for a recorder robot.
     pub fn get_site(&self) -> Option<SiteId> {
-        self.site_history.last().map(|stay| stay.site)
+        self.site_history.last().map(|site_interval| site_interval.site)
     }
 
     /// Returns the key with `id`.
@@ -94,14 +94,17 @@ impl Robot {
     pub fn was_in_site(&self, site: SiteId, from: i64, to: i64) -> bool {
         let ends = self.site_history.iter().skip(1).map(|next| next.since);
         let ends = ends.chain([self.retired_at.unwrap_or(i64::MAX)]);
-        self.site_history.iter().zip(ends).any(|(stay, end)| stay.site == site && stay.since <= to && from <= end)
+        self.site_history
+            .iter()
+            .zip(ends)
+            .any(|(site_interval, end)| site_interval.site == site && site_interval.since <= to && from <= end)
     }
 
     /// Whether the events that the robot recorded from `from` to `to` can belong to `site`. Those from
     /// before its enrolment belong to its first site, and those from after its retirement to its last.
     pub fn can_have_events_in(&self, site: SiteId, from: i64, to: i64) -> bool {
         let service_end = self.retired_at.unwrap_or(i64::MAX);
-        let service_start = self.site_history.first().map_or(i64::MIN, |stay| stay.since);
+        let service_start = self.site_history.first().map_or(i64::MIN, |site_interval| site_interval.since);
         self.was_in_site(site, from.min(service_end), to.max(service_start))
     }
 
@@ -113,9 +116,9 @@ impl Robot {
     fn check_not_before_last_move(&self, time: i64) -> Result<(), CommandError> {
         match self.site_history.last() {
             None => Err(CommandError::Conflict(format!("{} is a recorder robot", self.name))),
-            Some(stay) if time < stay.since => Err(CommandError::invalid(
+            Some(site_interval) if time < site_interval.since => Err(CommandError::invalid(
                 "time",
-                format!("{time} is before {}, when robot {} entered its current site", stay.since, self.name),
+                format!("{time} is before {}, when robot {} entered its current site", site_interval.since, self.name),
             )),
             Some(_) => Ok(()),
         }
@@ -239,7 +242,7 @@ impl Robots {
         self.by_key.extend(robot.keys.iter().map(|key| (key.id, id)));
         self.by_chain.extend(robot.chains.iter().map(|chain| (chain.id, id)));
         self.index_shard(id, robot.shard);
-        robot.site_history.iter().for_each(|stay| self.by_site.insert(stay.site, id));
+        robot.site_history.iter().for_each(|site_interval| self.by_site.insert(site_interval.site, id));
         self.by_id.insert(id, Arc::new(robot));
     }
 
@@ -359,7 +362,7 @@ impl ControlState {
                     is_recorder: false,
                     shard,
                     load,
-                    site_history: vec![SiteStay { site, since: time }],
+                    site_history: vec![SiteInterval { site, since: time }],
                     keys: Vec::with_capacity(1),
                     chains: Vec::with_capacity(1),
                     enrolled_at: time,
@@ -384,7 +387,7 @@ impl ControlState {
         }
         if robot.get_site() != Some(site) {
             robot.check_not_before_last_move(time)?;
-            robot.site_history.push(SiteStay { site, since: time });
+            robot.site_history.push(SiteInterval { site, since: time });
             self.robots.by_site.insert(site, id);
         }
         Ok(())

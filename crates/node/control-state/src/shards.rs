@@ -15,7 +15,7 @@ pub const REPLICA_COUNT: usize = 3;
 /// The number of replicas in a read or write quorum.
 pub const QUORUM_SIZE: usize = 2;
 
-/// The nodes that store a shard. The first live one is the shard's steward.
+/// The nodes that store a shard. The first live one is the shard's primary.
 pub type ReplicaSet = [NodeId; REPLICA_COUNT];
 
 /// A group of robots that are stored on the same nodes.
@@ -61,9 +61,9 @@ pub struct NodeLoad {
     /// The load of those shards.
     pub replica_load: u64,
     /// The number of shards of which the node is the first replica.
-    pub steward_count: u64,
+    pub primary_count: u64,
     /// The load of those shards.
-    pub steward_load: u64,
+    pub primary_load: u64,
 }
 
 /// The table of shards.
@@ -141,8 +141,8 @@ impl Shards {
             load.shard_count = operation(load.shard_count, 1);
             load.replica_load = operation(load.replica_load, shard.load);
             if index == 0 {
-                load.steward_count = operation(load.steward_count, 1);
-                load.steward_load = operation(load.steward_load, shard.load);
+                load.primary_count = operation(load.primary_count, 1);
+                load.primary_load = operation(load.primary_load, shard.load);
             }
         }
     }

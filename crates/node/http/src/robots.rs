@@ -93,7 +93,7 @@ async fn change_robot(
     let site = get_site_name(&registry, robot.get_site());
     principal.authorize_owner(Permission::ManageRobots, site, &format!("robot {name:?}"))?;
     // Another node, with a slightly faster clock, may have made the previous change.
-    let last_change = robot.site_history.last().map_or(i64::MIN, |stay| stay.since);
+    let last_change = robot.site_history.last().map_or(i64::MIN, |site_interval| site_interval.since);
     let command = build_command(&registry, robot, state.node.get_wall_time().max(last_change))?;
     let new_site = match &command {
         Command::MoveRobot { site, .. } => Some(get_site_name(&registry, Some(*site))),

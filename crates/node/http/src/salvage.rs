@@ -30,7 +30,7 @@ async fn salvage_segments(
     principal.authorize_any_site(Permission::ManageRobots)?;
     let registry = state.get_recent_state().await;
     let robot = find_robot(&registry, &request.robot)?;
-    let site = get_site_name(&registry, robot.site_history.last().map(|stay| stay.site));
+    let site = get_site_name(&registry, robot.site_history.last().map(|site_interval| site_interval.site));
     principal.authorize_owner(Permission::ManageRobots, site, &format!("robot {:?}", request.robot))?;
     let segment_count = request.segments_base64.len();
     if segment_count > MAX_SALVAGED_SEGMENTS {

@@ -38,7 +38,7 @@ pub(crate) struct ProofSource {
 
 /// Returns the proofs of the loaded evidence, once every citation of its result has been looked up.
 ///
-/// Alignment can add entries to the result, such as those saved since the survey. Their citations
+/// Alignment can add entries to the result, such as those saved since the index lookup. Their citations
 /// can need more entries, which need proofs in turn.
 pub(crate) async fn prove_evidence(
     loader: &mut Loader<'_>,
@@ -198,7 +198,7 @@ async fn align_outlines(
         let ranges = robot.list_runs(&loader.header).into_iter().chain(added);
         let (sequences, mut plan) = (SequenceSet::from_iter(ranges.map(|range| range.sequences)), source.plan.clone());
         remainders.get(&id).into_iter().for_each(|remainder| plan.extend(remainder.clone()));
-        // The survey adds the time anchors around a remainder, which the run has already.
+        // The index lookup adds the time anchors around a remainder, which the run has already.
         plan.portions.retain_mut(|(_, portion)| {
             portion.sequences = portion.sequences.intersect(&sequences);
             !portion.sequences.is_empty()

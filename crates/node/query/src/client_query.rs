@@ -53,7 +53,7 @@ impl Session {
     ) -> Result<(Answer, Evaluator), QueryError> {
         let is_decoded = can_render || selection.include_all_context;
         let entry_bytes = if is_decoded { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
-        let (mut loader, plans) = self.survey_selection(selection, entry_bytes, false).await?;
+        let (mut loader, plans) = self.look_up_selection(selection, entry_bytes, false).await?;
         let is_permitted = |record: &RobotRecord| self.sites.covers(record, Interval::UNBOUNDED);
         // A client holds all entries at once, so a node streams what would not fit its own memory.
         let suits_client = || {

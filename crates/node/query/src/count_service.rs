@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use cbb_causality::{ClockPolicy, Window};
 use cbb_format::{SequenceRange, SequenceSet, StreamKey};
 use cbb_platform::WorkClass;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use futures::{StreamExt, TryStreamExt};
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
@@ -40,7 +40,7 @@ pub(crate) struct CountMatches {
 
 impl Rpc for CountMatches {
     const METHOD: &'static str = "query.count_matches";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<Vec<(Tally, SequenceSet)>, String>;
 }
 

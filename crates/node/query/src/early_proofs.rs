@@ -1,6 +1,6 @@
 //! Log proofs that are requested from the read plans, before any record is read.
 //!
-//! Each run of a bundle must end where a leaf ends. Knowing the leaves first saves a second survey,
+//! Each run of a bundle must end where a leaf ends. Knowing the leaves first saves a second index lookup,
 //! a second read and a second evaluation of every robot.
 
 use std::collections::BTreeMap;

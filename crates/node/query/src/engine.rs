@@ -274,7 +274,7 @@ impl ScopedEngine {
 
     /// Returns those of `types` that no robot of any site has ever recorded, as far as quorums confirm.
     pub async fn list_unrecorded_types(&self, mut types: Vec<String>) -> Result<Vec<String>, QueryError> {
-        let session = self.start_survey_session().await;
+        let session = self.start_lookup_session().await;
         for site in session.state.sites.iter() {
             types = session.list_unknown_names(site, crate::messages::NameField::Type, types).await?;
         }
@@ -369,7 +369,7 @@ impl ScopedEngine {
     }
 
     /// Starts a session that reads only indexes, and takes whatever replicas answer.
-    pub(crate) async fn start_survey_session(&self) -> Session {
+    pub(crate) async fn start_lookup_session(&self) -> Session {
         self.start_session(Reservation::new(self.0.responder.budget.clone()), true).await
     }
 

@@ -144,7 +144,7 @@ async fn export_selection(
     log: &ProofSource,
 ) -> Result<(Answer, BundleSources), QueryError> {
     let entry_bytes = if selection.include_all_context { DECODED_ENTRY_BYTES } else { OUTLINED_ENTRY_BYTES[0] };
-    let (mut loader, mut plans) = session.survey_selection(selection, entry_bytes, true).await?;
+    let (mut loader, mut plans) = session.look_up_selection(selection, entry_bytes, true).await?;
     let entry_count: u64 = plans.iter().map(RobotPlan::count_entries).sum();
     session.reservation.check_limit(entry_count.saturating_mul(entry_bytes))?;
     let timeout = get_log_timeout(session, log);
@@ -173,7 +173,7 @@ fn get_log_timeout(session: &Session, log: &ProofSource) -> Duration {
 async fn load_path(session: &Session, evidence: Evidence) -> Result<Loader<'_>, QueryError> {
     let Evidence { header, robots } = evidence;
     let first_robot = session.find_robot(robots.first().map_or("", |robot| &robot.record.name))?;
-    let site = first_robot.site_history.last().and_then(|stay| session.state.sites.get(stay.site));
+    let site = first_robot.site_history.last().and_then(|site_interval| session.state.sites.get(site_interval.site));
     let site = site.ok_or_else(|| QueryError::NotFound(format!("robot {:?} has no site", first_robot.name)))?;
     let mut loader = Loader::new(session, site, header.selection.clone());
     loader.header = Arc::new(header);

@@ -35,7 +35,7 @@ pub(crate) struct Fetched {
     pub(crate) expired: Vec<StoredRecord>,
     /// The records that are saved as sealed, but arrived after their key's revocation.
     pub(crate) revoked: Vec<DefectRecord>,
-    /// Whether a quorum was surveyed and everything that it holds was read.
+    /// Whether a quorum answered the index lookup and everything that it holds was read.
     pub(crate) is_available: bool,
 }
 
@@ -133,7 +133,7 @@ impl Session {
         let parse = process_page(&self.engine.platform, bytes.len(), move || StoredRecord::parse_all(&bytes));
         let records = parse.await.map_err(|error| error.to_string())?;
 
-        // A replica that lost the range after the survey must not make it look absent.
+        // A replica that lost the range after the index lookup must not make it look absent.
         let received: SequenceSet = records.iter().map(|record| record.get_summary().range.sequences).collect();
         let later = [SequenceRange::new(next_sequence, u64::MAX)].into_iter().collect();
         let remainder = request.sequences.intersect(&later);

@@ -32,7 +32,7 @@ impl Session {
         let site = site.ok_or_else(|| QueryError::NotFound(format!("unknown site {:?}", selection.site)))?;
         for name in &selection.robots {
             let robot = self.find_robot(name)?;
-            if !robot.site_history.iter().any(|stay| stay.site == site.id) {
+            if !robot.site_history.iter().any(|site_interval| site_interval.site == site.id) {
                 return Err(QueryError::NotFound(format!("robot {name:?} has never been in site {:?}", site.name)));
             }
         }
@@ -92,7 +92,7 @@ impl Session {
 
     /// Answers `selection`.
     pub(crate) async fn gather_answer(&self, selection: &Selection) -> Result<Answer, QueryError> {
-        let (loader, plans) = self.survey_selection(selection, DECODED_ENTRY_BYTES, false).await?;
+        let (loader, plans) = self.look_up_selection(selection, DECODED_ENTRY_BYTES, false).await?;
         let answer = self.load_evidence(loader, plans).await?.finish(cbb_evidence::assemble).await?;
         self.prioritize_backlog(&answer);
         Ok(answer)
@@ -100,7 +100,7 @@ impl Session {
 
     /// Returns an empty loader, and the plans for the window of `selection`, unless its entries
     /// exceed the query memory at `entry_bytes` each. `needs_proofs` is as [`Scope::needs_proofs`].
-    pub(crate) async fn survey_selection(
+    pub(crate) async fn look_up_selection(
         &self,
         selection: &Selection,
         entry_bytes: u64,
@@ -143,7 +143,7 @@ impl Session {
         loader.load_window(plans).await?;
 
         // Summaries show only some clock readings, and the replica that was read can have later receipts
-        // than the one that was surveyed. So decoding can widen the intervals past the chosen brackets.
+        // than the one that was looked up. So decoding can widen the intervals past the chosen brackets.
         let widened = loader.robots.iter().filter(|(id, robot)| {
             (robot.has_clock_anomaly() && !(robot.is_covered() && robot.get_skipped_entries().is_empty()))
                 || (robot.is_incomplete() && spanning_robots.contains(id))

@@ -1,6 +1,6 @@
 //! Answers investigations from the replicas.
 //!
-//! The node that receives a query *surveys* a quorum of each shard's replicas for what they hold,
+//! The node that receives a query does an *index lookup* on a quorum of each shard's replicas,
 //! reads the data from one of them, saves what only one holds, and evaluates the result with
 //! `cbb-evidence`, as the offline verifier does.
 
@@ -25,6 +25,7 @@ mod filter;
 mod gather;
 mod hedge;
 mod holders;
+mod index_lookup;
 mod loader;
 mod memory;
 mod messages;
@@ -47,7 +48,6 @@ mod service;
 mod session;
 mod site_scan;
 mod slices;
-mod survey;
 mod targets;
 #[cfg(test)]
 mod testing;

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use cbb_causality::{Area, Circle, ClockPolicy, PresencePlan, Window, ZoneMap};
 use cbb_evidence::SkippedEntries;
 use cbb_format::{ChainId, ChainRange, Hash, NameHash, NodeId, RobotId, SequenceSet, ShardId, StreamKey};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -45,7 +45,7 @@ pub(crate) enum ShardResponse<T> {
 
 impl<R: QuorumRead> Rpc for ShardRequest<R> {
     const METHOD: &'static str = R::METHOD;
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = ShardResponse<R::Reply>;
 }
 
@@ -116,19 +116,19 @@ pub(crate) struct RobotNeed {
     pub(crate) moved_at: i64,
     pub(crate) need: Need,
     /// If set, every other replica states only its ranges, unless it knows of a fork or a loss.
-    pub(crate) surveyor: Option<NodeId>,
+    pub(crate) lookup_node: Option<NodeId>,
 }
 
 /// Asks what a replica holds of some robots, and which of it a query needs.
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Survey {
+pub(crate) struct IndexLookup {
     pub(crate) scope: Scope,
     pub(crate) robots: Vec<RobotNeed>,
 }
 
 /// One replica's view of one stream.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct StreamSurvey {
+pub(crate) struct StreamLookup {
     /// Whether the replica holds one unbroken run from before the window to after it.
     pub(crate) spans_window: bool,
     pub(crate) stream: StreamKey,
@@ -150,10 +150,10 @@ pub(crate) struct StreamSurvey {
     pub(crate) presence: Option<PresencePlan>,
 }
 
-impl QuorumRead for Survey {
-    const METHOD: &'static str = "query.survey";
+impl QuorumRead for IndexLookup {
+    const METHOD: &'static str = "query.index_lookup";
     /// The streams of each robot, in the order of the request.
-    type Reply = Vec<Vec<StreamSurvey>>;
+    type Reply = Vec<Vec<StreamLookup>>;
 
     fn list_robots(&self) -> Vec<RobotId> {
         self.robots.iter().map(|need| need.robot).collect()
@@ -190,11 +190,11 @@ pub(crate) struct ContainsEntries(pub(crate) Vec<(StreamKey, u64, Hash)>);
 
 impl Rpc for ContainsEntries {
     const METHOD: &'static str = "query.contains_entries";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<Vec<bool>, String>;
 }
 
-/// Asks for the seals that a survey proposed, each with its robot's enrolment time and revocations.
+/// Asks for the seals that an index lookup proposed, each with its robot's enrolment time and revocations.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct ReadPresence {
     pub(crate) scope: Scope,
@@ -203,7 +203,7 @@ pub(crate) struct ReadPresence {
 
 impl Rpc for ReadPresence {
     const METHOD: &'static str = "query.read_presence";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     /// `None` where the seals turn out to prove nothing.
     type Response = Result<Vec<Option<Box<PresenceProof>>>, String>;
 }
@@ -217,7 +217,7 @@ pub(crate) struct ReadRecords {
 
 impl Rpc for ReadRecords {
     const METHOD: &'static str = "query.read_records";
-    const LANE: MeshLane = MeshLane::QueryData;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::QueryData;
     /// The sequence at which the next page starts.
     type Response = Result<Option<u64>, String>;
 }

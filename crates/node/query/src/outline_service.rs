@@ -5,7 +5,7 @@ use cbb_evidence::{EvidenceHeader, Outline, PageSection, RobotRecord};
 use cbb_format::{FormatError, Hash, SequenceSet, StreamKey};
 use cbb_merkle::RangeLeaf;
 use cbb_platform::WorkClass;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::revocation::Revocations;
@@ -27,7 +27,7 @@ pub(crate) struct OutlineRobot {
 
 impl Rpc for OutlineRobot {
     const METHOD: &'static str = "query.outline_robot";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     /// `None` if the coordinator must decode the robot itself.
     type Response = Result<Option<Outline>, String>;
 }
@@ -38,7 +38,7 @@ pub(crate) struct EncodeSection(pub(crate) PageSection);
 
 impl Rpc for EncodeSection {
     const METHOD: &'static str = "query.encode_section";
-    const LANE: MeshLane = MeshLane::QueryData;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::QueryData;
     /// The section's digest.
     type Response = Result<Hash, String>;
 }
@@ -57,7 +57,7 @@ impl Service {
             let header: EvidenceHeader =
                 serde_json::from_slice(&header_json).map_err(|error| FormatError::malformed("header_json", error))?;
             let held: SequenceSet = records.iter().map(|record| record.get_summary().range.sequences).collect();
-            // A replica that lost a range after the survey must not make it look absent.
+            // A replica that lost a range after the index lookup must not make it look absent.
             if let [missing, ..] = sequences.subtract(&held).get_ranges() {
                 return Err(FormatError::malformed("the stored records", format!("they lack sequences {missing}")));
             }

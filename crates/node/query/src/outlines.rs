@@ -120,7 +120,7 @@ impl Loader<'_> {
         Some(node)
     }
 
-    /// Returns whether one of `holders` has the entries of `outline`. A replica that the survey did not
+    /// Returns whether one of `holders` has the entries of `outline`. A replica that the index lookup did not
     /// ask can have another branch.
     async fn is_held_by(&self, holders: &[NodeId], stream: StreamKey, outline: &Outline) -> bool {
         let pages = Vec::from_iter(outline.iter_page_ranges());

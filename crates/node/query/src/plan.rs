@@ -1,4 +1,4 @@
-//! Turns the replicas' surveys of each shard into read plans.
+//! Turns the replicas' index lookups of each shard into read plans.
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -11,7 +11,9 @@ use futures::StreamExt;
 use futures::future::{join_all, try_join_all};
 
 use crate::QueryError;
-use crate::messages::{ContainsEntries, Need, ReadPresence, RobotNeed, Scope, ShardResponse, StreamSurvey, Survey};
+use crate::messages::{
+    ContainsEntries, IndexLookup, Need, ReadPresence, RobotNeed, Scope, ShardResponse, StreamLookup,
+};
 use crate::presence::PresenceProof;
 use crate::reconcile::{Portion, list_branch_checks};
 use crate::revocation::Revocations;
@@ -21,10 +23,10 @@ use crate::views::{StreamViews, group_by_stream};
 
 /// The timeout of a comparison of branches. Past it, both replicas are read.
 const BRANCH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
-/// The timeout of the survey of a third replica. Past it, the query saves what only one replica was seen to hold.
-const SPARE_SURVEY_TIMEOUT: Duration = Duration::from_millis(300);
+/// The timeout of the index lookup of a third replica. Past it, the query saves what only one replica was seen to hold.
+const SPARE_LOOKUP_TIMEOUT: Duration = Duration::from_millis(300);
 const MAX_CONCURRENT_REPAIRS: usize = 32;
-/// With this many robots in a shard, dividing an area's survey between two replicas saves more than its second round costs.
+/// With this many robots in a shard, dividing an area's index lookup between two replicas saves more than its second round costs.
 const MIN_DIVIDED_ROBOTS: usize = 32;
 
 type Streams = BTreeMap<StreamKey, StreamViews>;
@@ -47,7 +49,7 @@ pub(crate) struct RobotPlan {
     pub(crate) skipped: Vec<(ChainId, SkippedEntries)>,
 }
 
-/// What the surveys of one robot left out because of a limit.
+/// What the index lookups of one robot left out because of a limit.
 #[derive(Clone, Default)]
 pub(crate) struct Omissions {
     /// The entries that can be in the window, and are too many to read.
@@ -61,15 +63,15 @@ impl Omissions {
         self.undated.is_empty() && self.last_retained.is_empty()
     }
 
-    fn add_survey(&mut self, chain: ChainId, views: &StreamViews) {
-        let undated: SequenceSet = views.iter_surveys().flat_map(|view| view.undated.get_ranges()).copied().collect();
+    fn add_lookup(&mut self, chain: ChainId, views: &StreamViews) {
+        let undated: SequenceSet = views.iter_lookups().flat_map(|view| view.undated.get_ranges()).copied().collect();
         self.undated.extend(undated.get_ranges().iter().map(|range| DefectRecord {
             chain,
             reason: Reason::TimeUnknown,
             first_sequence: range.first,
             last_sequence: range.last,
         }));
-        let last_retained = views.iter_surveys().filter_map(|view| view.last_omitted_retained).max();
+        let last_retained = views.iter_lookups().filter_map(|view| view.last_omitted_retained).max();
         self.last_retained.extend(last_retained.map(|sequence| (chain, sequence)));
     }
 
@@ -125,15 +127,15 @@ impl RobotPlan {
     }
 }
 
-fn create_survey(scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> Survey {
+fn create_lookup(scope: &Scope, needs: &[(Arc<Robot>, Need)]) -> IndexLookup {
     let describe = |(robot, need): &(Arc<Robot>, Need)| {
-        let mut moves = robot.site_history.iter().skip(1).map(|stay| stay.since);
+        let mut moves = robot.site_history.iter().skip(1).map(|site_interval| site_interval.since);
         let moved_at = moves.rfind(|&time| time <= scope.window.from).unwrap_or(i64::MIN);
-        RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, moved_at, need: need.clone(), surveyor: None }
+        RobotNeed { robot: robot.id, enrolled_at: robot.enrolled_at, moved_at, need: need.clone(), lookup_node: None }
     };
     let needs_maps = needs.iter().any(|(_, need)| matches!(need, Need::Window { .. }));
     let maps = if needs_maps { scope.maps.clone() } else { Vec::new() };
-    Survey { scope: Scope { maps, ..scope.clone() }, robots: needs.iter().map(describe).collect() }
+    IndexLookup { scope: Scope { maps, ..scope.clone() }, robots: needs.iter().map(describe).collect() }
 }
 
 fn retain_by_flags<T>(items: &mut Vec<T>, flags: &[bool]) {
@@ -201,11 +203,11 @@ impl Session {
         }
         // Most robots were elsewhere, which one replica's index and the ranges of a quorum show.
         let (divided, mut others): (Vec<_>, Vec<_>) = needs.into_iter().partition(|(_, need)| is_divided(need));
-        let mut survey = create_survey(scope, &divided);
-        for (need, &node) in survey.robots.iter_mut().zip(nodes[..QUORUM_SIZE].iter().cycle()) {
-            need.surveyor = Some(node);
+        let mut lookup = create_lookup(scope, &divided);
+        for (need, &node) in lookup.robots.iter_mut().zip(nodes[..QUORUM_SIZE].iter().cycle()) {
+            need.lookup_node = Some(node);
         }
-        let mut quorum = self.read_quorum(shard, survey.clone()).await?;
+        let mut quorum = self.read_quorum(shard, lookup.clone()).await?;
         let has_presence = Vec::from_iter((0..divided.len()).map(|index| {
             quorum.replies.iter().flat_map(|(_, robots)| &robots[index]).any(|view| view.presence.is_some())
         }));
@@ -213,10 +215,10 @@ impl Session {
         for ((robot, need), &has_presence) in divided.into_iter().zip(&has_presence) {
             if has_presence { robots.push(robot) } else { others.push((robot, need)) }
         }
-        retain_by_flags(&mut survey.robots, &has_presence);
+        retain_by_flags(&mut lookup.robots, &has_presence);
         quorum.replies.iter_mut().for_each(|(_, robots)| retain_by_flags(robots, &has_presence));
         let absent = async {
-            let mut plans = self.reconcile_surveys(shard, survey, quorum, robots).await;
+            let mut plans = self.reconcile_lookups(shard, lookup, quorum, robots).await;
             let unproven = plans.extract_if(.., |plan| plan.presence.is_none());
             let needs = unproven.map(|plan| (plan.robot, Need::Window { accepts_seals: true })).collect();
             plans.extend(self.plan_robots(scope, shard, needs).await?);
@@ -227,7 +229,7 @@ impl Session {
         Ok(plans)
     }
 
-    /// Plans `needs` from a full survey by each replica of a quorum.
+    /// Plans `needs` from a full index lookup by each replica of a quorum.
     async fn plan_robots(
         &self,
         scope: &Scope,
@@ -237,27 +239,27 @@ impl Session {
         if needs.is_empty() {
             return Ok(Vec::new());
         }
-        let survey = create_survey(scope, &needs);
-        let quorum = self.read_quorum(shard, survey.clone()).await?;
-        Ok(self.reconcile_surveys(shard, survey, quorum, needs.into_iter().map(|(robot, _)| robot).collect()).await)
+        let lookup = create_lookup(scope, &needs);
+        let quorum = self.read_quorum(shard, lookup.clone()).await?;
+        Ok(self.reconcile_lookups(shard, lookup, quorum, needs.into_iter().map(|(robot, _)| robot).collect()).await)
     }
 
-    /// Turns the replies of `quorum` to `survey` into a plan for each of its `robots`.
-    async fn reconcile_surveys(
+    /// Turns the replies of `quorum` to `lookup` into a plan for each of its `robots`.
+    async fn reconcile_lookups(
         &self,
         shard: &Shard,
-        survey: Survey,
-        quorum: QuorumReplies<Vec<Vec<StreamSurvey>>>,
+        lookup: IndexLookup,
+        quorum: QuorumReplies<Vec<Vec<StreamLookup>>>,
         robots: Vec<Arc<Robot>>,
     ) -> Vec<RobotPlan> {
-        let scope = &survey.scope.clone();
+        let scope = &lookup.scope.clone();
         let is_spare = |node: &NodeId| {
             quorum.replies.iter().all(|(sender, _)| sender != node) && self.engine.control.is_node_live(*node)
         };
         let spare_node = shard.replicas.into_iter().find(is_spare);
         let mut streams = group_by_stream(quorum.replies);
         if let Some(node) = spare_node {
-            self.survey_spare_replica(shard, node, survey, &mut streams).await;
+            self.look_up_spare_replica(shard, node, lookup, &mut streams).await;
         }
         self.compare_branches(&mut streams).await;
 
@@ -276,10 +278,10 @@ impl Session {
                     views.choose_skippable().filter(|_| stream.class == StreamClass::Sealed && has_one_class());
                 plan.skipped.extend(skippable.map(|skipped| (stream.chain, skipped.clone())));
                 plan.common_sequences.extend(views.get_common_sequences().map(|it| (*stream, it)));
-                plan.spans_window |= views.iter_surveys().any(|view| view.spans_window);
-                plan.omissions.add_survey(stream.chain, views);
-                plan.has_subjects |= views.iter_surveys().any(|view| view.has_subjects);
-                plan.payload_bytes += views.iter_surveys().map(|view| view.payload_bytes).max().unwrap_or(0);
+                plan.spans_window |= views.iter_lookups().any(|view| view.spans_window);
+                plan.omissions.add_lookup(stream.chain, views);
+                plan.has_subjects |= views.iter_lookups().any(|view| view.has_subjects);
+                plan.payload_bytes += views.iter_lookups().map(|view| view.payload_bytes).max().unwrap_or(0);
             }
         }
         plans
@@ -310,16 +312,16 @@ impl Session {
 
     /// Adds the views of a replica outside the quorum to the streams of which only a part of the
     /// quorum holds something needed. That is usually on the other replica too, and needs no saving.
-    async fn survey_spare_replica(&self, shard: &Shard, node: NodeId, mut survey: Survey, streams: &mut Streams) {
+    async fn look_up_spare_replica(&self, shard: &Shard, node: NodeId, mut lookup: IndexLookup, streams: &mut Streams) {
         let differing = streams.values().filter(|views| views.has_needed_difference());
-        survey.robots = differing.map(|views| survey.robots[views.robot_index].clone()).collect();
-        survey.robots.dedup_by_key(|need| need.robot);
-        if !survey.robots.is_empty()
+        lookup.robots = differing.map(|views| lookup.robots[views.robot_index].clone()).collect();
+        lookup.robots.dedup_by_key(|need| need.robot);
+        if !lookup.robots.is_empty()
             && let Ok(ShardResponse::Answered { reply, .. }) =
-                self.engine.mesh.call(node, &self.address_shard(shard, survey), SPARE_SURVEY_TIMEOUT).await
+                self.engine.mesh.call(node, &self.address_shard(shard, lookup), SPARE_LOOKUP_TIMEOUT).await
         {
-            for survey in reply.into_iter().flatten() {
-                streams.entry(survey.stream).and_modify(|views| views.add_spare_view(node, survey));
+            for lookup in reply.into_iter().flatten() {
+                streams.entry(lookup.stream).and_modify(|views| views.add_spare_view(node, lookup));
             }
         }
     }

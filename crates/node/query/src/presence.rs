@@ -17,8 +17,8 @@ use crate::messages::{ReadPresence, Scope};
 use crate::revocation::Revocations;
 use crate::service::{Service, ServiceError};
 
-/// A robot with more stays in the window is read in full.
-const MAX_STAYS: usize = 1024;
+/// A robot with more zone intervals in the window is read in full.
+const MAX_ZONE_INTERVALS: usize = 1024;
 const MAX_CONCURRENT_SHUTDOWN_READS: usize = 16;
 
 /// The seals of a [`PresencePlan`].
@@ -61,7 +61,7 @@ struct SealSearch {
     enrolled_at: i64,
     revocations: Revocations,
     plan: PresencePlan,
-    /// The reference seal, the seals of `plan.sequences` and the ends of earlier stays, the latest first.
+    /// The reference seal, the seals of `plan.sequences` and the ends of earlier zone intervals, the latest first.
     seals: Vec<Seal>,
 }
 
@@ -74,7 +74,7 @@ enum SearchStep {
 impl SealSearch {
     fn advance(mut self, index: &StreamIndex<'_>, scope: &Scope) -> Result<SearchStep, SearchInterrupt> {
         while let Some(sequence) = self.get_next_sequence(scope) {
-            if self.seals.len() > MAX_STAYS {
+            if self.seals.len() > MAX_ZONE_INTERVALS {
                 return Ok(SearchStep::Finished(None));
             }
             match index.find_seal(sequence)? {
@@ -96,7 +96,7 @@ impl SealSearch {
         let clock = self.create_clock(scope, reference.as_ref());
         let (area, indexed_absence) = (scope.get_area(), self.plan.indexed_absence.filter(|_| !scope.needs_proofs));
         let presence = if is_continuous {
-            clock.spans_window(&seals, scope.window).then(|| area.locate_stays(&seals, indexed_absence))
+            clock.spans_window(&seals, scope.window).then(|| area.locate_zone_intervals(&seals, indexed_absence))
         } else {
             let sides = clock.split_silence(&seals, scope.window);
             sides.map(|[before, _]| {
@@ -115,7 +115,7 @@ impl SealSearch {
         planned.nth(self.seals.len()).copied().or_else(|| {
             let earliest = self.seals.last().filter(|_| self.plan.is_continuous)?;
             let clock = self.create_clock(scope, self.plan.reference.and(self.seals.first()));
-            clock.get_previous_stay_end(&earliest.body, scope.window)
+            clock.get_previous_zone_interval_end(&earliest.body, scope.window)
         })
     }
 

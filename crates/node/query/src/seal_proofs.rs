@@ -11,7 +11,7 @@ use cbb_evidence::DecodedRobot;
 use cbb_format::{ChainId, RobotId, Seal, SequenceRange, StreamClass, StreamKey};
 use cbb_merkle::{LogProofs, RangeLeaf};
 use cbb_platform::WorkClass;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_transparency::RangeRequest;
 use futures::future::{RemoteHandle, join_all};
 use serde::{Deserialize, Serialize};
@@ -36,7 +36,7 @@ pub(crate) struct ReadSeals(pub(crate) Vec<(StreamKey, u64)>);
 
 impl Rpc for ReadSeals {
     const METHOD: &'static str = "query.read_seals";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<Vec<Option<Seal>>, String>;
 }
 

@@ -15,7 +15,8 @@ use tokio::sync::Semaphore;
 use crate::count_service::CountMatches;
 use crate::memory::MemoryBudget;
 use crate::messages::{
-    ContainsEntries, FindNames, NameField, QuorumRead, ReadPresence, ReadRecords, ShardRequest, ShardResponse, Survey,
+    ContainsEntries, FindNames, IndexLookup, NameField, QuorumRead, ReadPresence, ReadRecords, ShardRequest,
+    ShardResponse,
 };
 use crate::outline_service::{EncodeSection, OutlineRobot};
 use crate::page_cache::PageCache;
@@ -98,7 +99,8 @@ impl Service {
             replica,
             read_slots: Semaphore::new(MAX_CONCURRENT_READS),
         });
-        service.register_quorum_read(mesh, |service, read: Survey| async move { service.survey(read).await });
+        service
+            .register_quorum_read(mesh, |service, read: IndexLookup| async move { service.look_up_index(read).await });
         service.register_quorum_read(mesh, |service, read: FindNames| async move { service.find_names(read).await });
         service.register_quorum_read(mesh, |service, read: ReadEdges| async move { service.read_edges(read).await });
         service.register_quorum_read(mesh, |service, read: Scan| async move { service.scan(read).await });

@@ -30,17 +30,17 @@ const MAX_SLICED_ENTRIES: u64 = 100_000_000;
 const MIN_SLICE_NS: i64 = NANOSECONDS_PER_SECOND / 100;
 
 /// A chain, and whether the entries are unsealed, or sealed after a revocation.
-type LaneKey = (ChainId, bool, bool);
+type TrackKey = (ChainId, bool, bool);
 
-fn get_lane_key(event: &Event<'_>) -> LaneKey {
+fn get_track_key(event: &Event<'_>) -> TrackKey {
     (event.chain(), event.is_unsealed(), event.is_after_revocation())
 }
 
 /// One part of the result.
 struct Slice {
     window: Window,
-    /// The first and the last listed entry of each lane.
-    ranges: BTreeMap<LaneKey, SequenceRange>,
+    /// The first and the last listed entry of each track.
+    ranges: BTreeMap<TrackKey, SequenceRange>,
 }
 
 /// A result whose coverage is known, and whose events are read when they are sent.
@@ -79,7 +79,7 @@ impl ScopedEngine {
     }
 
     async fn evaluate_slices(&self, selection: &Selection) -> Result<Slicer, QueryError> {
-        if self.start_survey_session().await.estimate_memory(selection).await?.is_none() {
+        if self.start_lookup_session().await.estimate_memory(selection).await?.is_none() {
             return Err(QueryError::Unsliceable(format!("it reads more than {MAX_SLICED_ENTRIES} entries")));
         }
         let (mut slicer, mut next_start, mut duration) = (Slicer::default(), Some(selection.from), MIN_SLICE_NS);
@@ -87,7 +87,7 @@ impl ScopedEngine {
         let mut target_bytes = self.0.options.memory_bytes / 3 * 2;
         while let Some(from) = next_start {
             let rest = Selection { from, ..selection.clone() };
-            duration = self.start_survey_session().await.find_slice_duration(&rest, duration, target_bytes).await?;
+            duration = self.start_lookup_session().await.find_slice_duration(&rest, duration, target_bytes).await?;
             let to = from.saturating_add(duration).min(selection.to);
             let result = match self.list_events(Selection { to, ..rest }).await {
                 // The estimate knows neither the citations nor the compression ratio.
@@ -155,9 +155,9 @@ fn list_candidates(answer: &Answer) -> impl Iterator<Item = Event<'_>> {
     answer.events().filter(move |event| !event.is_context() || (event.is_retained() && is_selected(event.robot())))
 }
 
-/// The progress of one lane over the slices so far.
+/// The progress of one track over the slices so far.
 #[derive(Clone, Copy, Default)]
-struct LaneProgress {
+struct TrackProgress {
     /// From the first listed entry to the last.
     listed: Option<SequenceRange>,
     /// The last entry that a listed event is known to cite.
@@ -169,7 +169,7 @@ struct LaneProgress {
 struct Slicer {
     summary: Option<AnswerSummary>,
     slices: Vec<Slice>,
-    lanes: BTreeMap<LaneKey, LaneProgress>,
+    tracks: BTreeMap<TrackKey, TrackProgress>,
     /// The targets that had not arrived when the previous slice listed their citations.
     pending_targets: BTreeSet<(u64, ChainId)>,
 }
@@ -192,13 +192,13 @@ impl Slicer {
         if !summary.is_fork_absence_confirmed {
             return Err(QueryError::Unavailable("too few replicas answered for a result that is read twice".into()));
         }
-        // For each lane of the answer: its key, its earlier progress, and what this slice lists of it.
-        let mut lanes: BTreeMap<u32, (LaneKey, LaneProgress, Option<SequenceRange>)> = BTreeMap::new();
+        // For each track of the answer: its key, its earlier progress, and what this slice lists of it.
+        let mut tracks: BTreeMap<u32, (TrackKey, TrackProgress, Option<SequenceRange>)> = BTreeMap::new();
         let (mut citations, mut earliest_left) = (Vec::new(), None);
         for event in list_candidates(answer) {
-            let (_, earlier, range) = lanes.entry(event.id().lane).or_insert_with(|| {
-                let key = get_lane_key(&event);
-                (key, self.lanes.get(&key).copied().unwrap_or_default(), None)
+            let (_, earlier, range) = tracks.entry(event.id().track).or_insert_with(|| {
+                let key = get_track_key(&event);
+                (key, self.tracks.get(&key).copied().unwrap_or_default(), None)
             });
             let (sequence, interval) = (event.sequence(), event.interval());
             if earlier.listed.is_some_and(|listed| sequence <= listed.last) {
@@ -221,17 +221,17 @@ impl Slicer {
             *if event.is_context() { &mut summary.context_count } else { &mut summary.event_count } += 1;
             citations.extend(event.citations());
         }
-        let ranges: BTreeMap<_, _> = lanes.into_values().filter_map(|(key, _, range)| Some((key, range?))).collect();
+        let ranges: BTreeMap<_, _> = tracks.into_values().filter_map(|(key, _, range)| Some((key, range?))).collect();
         for (key, range) in &ranges {
-            self.lanes.entry(*key).or_default().listed.get_or_insert(*range).last = range.last;
+            self.tracks.entry(*key).or_default().listed.get_or_insert(*range).last = range.last;
         }
         self.pending_targets.clear();
         for citation in citations {
             let (sequence, chain) = (citation.token.sequence, citation.token.chain);
             if citation.status == CitationStatus::Resolved {
-                let lane = self.lanes.entry((chain, false, false)).or_default();
-                lane.last_cited = lane.last_cited.max(Some(sequence));
-                summary.omitted_context_count += usize::from(!lane.listed.is_some_and(|it| it.contains(sequence)));
+                let track = self.tracks.entry((chain, false, false)).or_default();
+                track.last_cited = track.last_cited.max(Some(sequence));
+                summary.omitted_context_count += usize::from(!track.listed.is_some_and(|it| it.contains(sequence)));
             } else if citation.status == CitationStatus::Pending {
                 self.pending_targets.insert((sequence, chain));
             }
@@ -305,9 +305,10 @@ impl SlicedResult {
         }
         let platform = self.engine.0.platform.clone();
         let reduce = move || {
-            let (ranges, mut lanes) = (&self.slices[index].ranges, BTreeMap::new());
+            let (ranges, mut tracks) = (&self.slices[index].ranges, BTreeMap::new());
             let is_listed = |event: &Event<'_>| {
-                let range = lanes.entry(event.id().lane).or_insert_with(|| ranges.get(&get_lane_key(event)).copied());
+                let range =
+                    tracks.entry(event.id().track).or_insert_with(|| ranges.get(&get_track_key(event)).copied());
                 range.is_some_and(|range| range.contains(event.sequence()))
             };
             let ids = list_candidates(result.get_answer()).filter(is_listed).map(|event| event.id()).collect();

@@ -10,7 +10,7 @@ use cbb_format::{
     SummaryFlags,
 };
 use cbb_platform::WorkClass;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{DigestMatch, StreamIndex};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt};
@@ -56,7 +56,7 @@ pub(crate) struct CheckTargets(Vec<CitedChain>);
 
 impl Rpc for CheckTargets {
     const METHOD: &'static str = "query.confirm_targets";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<Vec<Vec<TargetStatus>>, String>;
 }
 

@@ -1,4 +1,4 @@
-//! Combines the replicas' surveys of one stream.
+//! Combines the replicas' index lookups of one stream.
 
 use std::collections::BTreeMap;
 
@@ -7,14 +7,14 @@ use cbb_control_state::ReplicaSet;
 use cbb_evidence::SkippedEntries;
 use cbb_format::{NodeId, SequenceRange, SequenceSet, StreamKey};
 
-use crate::messages::StreamSurvey;
+use crate::messages::StreamLookup;
 use crate::reconcile::{Holding, Portion, split_by_holders};
 
 /// The replicas' views of one stream.
 pub(crate) struct StreamViews {
     pub(crate) robot_index: usize,
     pub(crate) is_same_branch: bool,
-    views: Vec<(NodeId, StreamSurvey)>,
+    views: Vec<(NodeId, StreamLookup)>,
     /// The number of leading `views` that are from the quorum. They hold everything that was
     /// acknowledged before the query, so later views only add holders.
     quorum_count: usize,
@@ -30,19 +30,19 @@ pub(crate) struct PresenceChoice<'a> {
 }
 
 /// Groups the `replies` of a quorum, each of which has the streams of the same robots.
-pub(crate) fn group_by_stream(replies: Vec<(NodeId, Vec<Vec<StreamSurvey>>)>) -> BTreeMap<StreamKey, StreamViews> {
+pub(crate) fn group_by_stream(replies: Vec<(NodeId, Vec<Vec<StreamLookup>>)>) -> BTreeMap<StreamKey, StreamViews> {
     let mut streams = BTreeMap::new();
     for (node, robots) in replies {
-        for (robot_index, surveys) in robots.into_iter().enumerate() {
-            for survey in surveys {
+        for (robot_index, lookups) in robots.into_iter().enumerate() {
+            for lookup in lookups {
                 let create = || StreamViews {
                     robot_index,
                     is_same_branch: false,
                     views: Vec::with_capacity(2),
                     quorum_count: 0,
                 };
-                let views = streams.entry(survey.stream).or_insert_with(create);
-                views.views.push((node, survey));
+                let views = streams.entry(lookup.stream).or_insert_with(create);
+                views.views.push((node, lookup));
                 views.quorum_count += 1;
             }
         }
@@ -50,18 +50,18 @@ pub(crate) fn group_by_stream(replies: Vec<(NodeId, Vec<Vec<StreamSurvey>>)>) ->
     streams
 }
 
-fn get_held_sequences(survey: &StreamSurvey) -> SequenceSet {
-    survey.ranges.iter().map(|range| range.sequences).collect()
+fn get_held_sequences(lookup: &StreamLookup) -> SequenceSet {
+    lookup.ranges.iter().map(|range| range.sequences).collect()
 }
 
 impl StreamViews {
-    pub(crate) fn add_spare_view(&mut self, node: NodeId, survey: StreamSurvey) {
-        self.views.push((node, survey));
+    pub(crate) fn add_spare_view(&mut self, node: NodeId, lookup: StreamLookup) {
+        self.views.push((node, lookup));
     }
 
-    /// Returns the surveys of the quorum.
-    pub(crate) fn iter_surveys(&self) -> impl Iterator<Item = &StreamSurvey> {
-        self.views[..self.quorum_count].iter().map(|(_, survey)| survey)
+    /// Returns the index lookups of the quorum.
+    pub(crate) fn iter_lookups(&self) -> impl Iterator<Item = &StreamLookup> {
+        self.views[..self.quorum_count].iter().map(|(_, lookup)| lookup)
     }
 
     pub(crate) fn list_holdings(&self) -> Vec<Holding<'_>> {
@@ -69,32 +69,32 @@ impl StreamViews {
     }
 
     pub(crate) fn get_needed_sequences(&self) -> SequenceSet {
-        self.iter_surveys().flat_map(|view| view.needed.get_ranges()).copied().collect()
+        self.iter_lookups().flat_map(|view| view.needed.get_ranges()).copied().collect()
     }
 
-    /// Returns the entries that every surveyed replica holds, if they are on one branch.
+    /// Returns the entries that every replica of the quorum holds, if they are on one branch.
     pub(crate) fn get_common_sequences(&self) -> Option<SequenceSet> {
-        let held = self.iter_surveys().filter(|_| self.is_same_branch).map(get_held_sequences);
+        let held = self.iter_lookups().filter(|_| self.is_same_branch).map(get_held_sequences);
         held.reduce(|left, right| left.intersect(&right))
     }
 
     /// Whether one replica's verdict holds for all. One that lags can lack the entry that declares a loss.
     fn can_use_one_view(&self) -> bool {
-        self.is_same_branch && !self.iter_surveys().any(|view| view.has_loss)
+        self.is_same_branch && !self.iter_lookups().any(|view| view.has_loss)
     }
 
     /// Returns the most entries that one replica can skip. Each replica's choice depends on the entries that it keeps.
     pub(crate) fn choose_skippable(&self) -> Option<&SkippedEntries> {
-        let sets = self.iter_surveys().filter(|_| self.can_use_one_view()).map(|view| &view.skippable);
+        let sets = self.iter_lookups().filter(|_| self.can_use_one_view()).map(|view| &view.skippable);
         sets.filter(|set| !set.sequences.is_empty()).max_by_key(|set| set.sequences.get_count())
     }
 
     /// Whether a replica of the quorum lacks an entry that another found to be needed.
     pub(crate) fn has_needed_difference(&self) -> bool {
         let lacks_needed =
-            |view: &StreamSurvey| !self.get_needed_sequences().subtract(&get_held_sequences(view)).is_empty();
-        let has_equal_ranges = self.iter_surveys().all(|view| view.ranges == self.views[0].1.ranges);
-        self.quorum_count == 1 || (!has_equal_ranges && self.iter_surveys().any(lacks_needed))
+            |view: &StreamLookup| !self.get_needed_sequences().subtract(&get_held_sequences(view)).is_empty();
+        let has_equal_ranges = self.iter_lookups().all(|view| view.ranges == self.views[0].1.ranges);
+        self.quorum_count == 1 || (!has_equal_ranges && self.iter_lookups().any(lacks_needed))
     }
 
     pub(crate) fn split(&self, needed: &SequenceSet, replica_sets: &[ReplicaSet]) -> Vec<Portion> {
@@ -107,7 +107,7 @@ impl StreamViews {
         let is_usable = self.can_use_one_view();
         let choices = self.views.iter().filter(|_| is_usable).filter_map(|(_, view)| {
             let plan = view.presence.as_ref()?;
-            let mut held = self.iter_surveys().flat_map(|other| &other.ranges);
+            let mut held = self.iter_lookups().flat_map(|other| &other.ranges);
             if held.any(|range| plan.missing.overlaps(range.sequences)) {
                 return None;
             }
@@ -132,11 +132,11 @@ mod tests {
 
     use super::*;
 
-    /// Returns the survey of a replica that holds the entries up to `head`, for a window that ends at entry 50.
-    fn create_survey(head: u64) -> StreamSurvey {
+    /// Returns the index lookup of a replica that holds the entries up to `head`, for a window that ends at entry 50.
+    fn create_lookup(head: u64) -> StreamLookup {
         let (chain, last) = (TestChain::generate(1, 100), head.min(50));
         let missing = (head < 50).then_some(SequenceRange::new(head + 1, u64::MAX));
-        StreamSurvey {
+        StreamLookup {
             undated: SequenceSet::default(),
             last_omitted_retained: None,
             skippable: SkippedEntries::default(),
@@ -158,10 +158,10 @@ mod tests {
 
     /// Returns the chosen seal, its holders and the number of unsaved entries.
     fn choose_presence(heads: [u64; 2], spare_head: Option<u64>) -> (u64, Vec<u32>, u64) {
-        let replies = (1..).zip(heads).map(|(id, head)| (NodeId(id), vec![vec![create_survey(head)]]));
+        let replies = (1..).zip(heads).map(|(id, head)| (NodeId(id), vec![vec![create_lookup(head)]]));
         let mut views = group_by_stream(replies.collect()).pop_first().unwrap().1;
         assert_eq!(views.has_needed_difference(), heads[0].min(50) != heads[1].min(50));
-        spare_head.into_iter().for_each(|head| views.add_spare_view(NodeId(3), create_survey(head)));
+        spare_head.into_iter().for_each(|head| views.add_spare_view(NodeId(3), create_lookup(head)));
         views.is_same_branch = true;
         let choice = views.choose_presence(&[[1, 2, 3].map(NodeId)]).unwrap();
         let unsaved_count = choice.unsaved_portions.iter().map(|portion| portion.sequences.get_count()).sum();
@@ -170,8 +170,8 @@ mod tests {
 
     #[test]
     fn uses_no_seals_of_a_replica_that_lacks_a_declared_loss() {
-        let ahead = StreamSurvey { has_loss: true, presence: None, ..create_survey(70) };
-        let replies = vec![(NodeId(1), vec![vec![create_survey(60)]]), (NodeId(2), vec![vec![ahead]])];
+        let ahead = StreamLookup { has_loss: true, presence: None, ..create_lookup(70) };
+        let replies = vec![(NodeId(1), vec![vec![create_lookup(60)]]), (NodeId(2), vec![vec![ahead]])];
         let mut views = group_by_stream(replies).pop_first().unwrap().1;
         views.is_same_branch = true;
         assert!(views.choose_presence(&[[1, 2, 3].map(NodeId)]).is_none());

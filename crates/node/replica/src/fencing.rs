@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use cbb_control_state::{ControlState, QUORUM_SIZE, Shard};
 use cbb_format::{NodeId, RobotId, StoredRecord};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{InsertOutcome, Priority, StoreError};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
@@ -30,7 +30,7 @@ struct Fence {
 
 impl Rpc for Fence {
     const METHOD: &'static str = "replica.fence";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     /// The node's durable version.
     type Response = u64;
 }

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use cbb_control_state::{ControlState, QUORUM_SIZE, ReplicaSet};
 use cbb_format::{NodeId, StoredRecord};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::Priority;
 use futures::FutureExt;
 use futures::future::BoxFuture;
@@ -46,7 +46,7 @@ struct Confirmation {
 
 impl<const IS_LIVE: bool> Rpc for Replicate<IS_LIVE> {
     const METHOD: &'static str = if IS_LIVE { "replica.live" } else { "replica.bulk" };
-    const LANE: MeshLane = if IS_LIVE { MeshLane::Live } else { MeshLane::Backlog };
+    const TRAFFIC_CLASS: TrafficClass = if IS_LIVE { TrafficClass::Live } else { TrafficClass::Backlog };
     type Response = Result<Confirmation, String>;
 }
 
@@ -58,7 +58,7 @@ struct Coordinate {
 
 impl Rpc for Coordinate {
     const METHOD: &'static str = "replica.coordinate";
-    const LANE: MeshLane = MeshLane::Repair;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Repair;
     type Response = Result<(), WriteError>;
 }
 

@@ -92,7 +92,7 @@ impl Replica {
 
     /// Whether this node is the first live replica of `shard`, which does its deferred work. Two
     /// nodes can believe this at the same time, so that work must be idempotent.
-    pub fn is_steward(&self, shard: ShardId) -> bool {
+    pub fn is_primary(&self, shard: ShardId) -> bool {
         let Context { control, node_id, .. } = &*self.0;
         let state = control.get_state();
         let mut replicas = state.shards.get(shard).into_iter().flat_map(|shard| shard.replicas);

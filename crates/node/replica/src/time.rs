@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use cbb_control_state::ControlState;
 use cbb_format::{Beacon, NodeId, TimeInterval, Timestamp};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use futures::stream::{FuturesUnordered, StreamExt};
 use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
@@ -35,7 +35,7 @@ struct ReadWallClock;
 
 impl Rpc for ReadWallClock {
     const METHOD: &'static str = "replica.clock";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Timestamp;
 }
 

@@ -12,7 +12,7 @@ use cbb_consensus::Control;
 use cbb_control_state::{ControlState, NodeStatus};
 use cbb_format::{Hash, NodeId, PublicKey};
 use cbb_platform::TaskGroup;
-use cbb_protocol::{Mesh, MeshLane, Rpc};
+use cbb_protocol::{Mesh, Rpc, TrafficClass};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -65,7 +65,7 @@ struct VoterAnswer {
 
 impl Rpc for GetRevocation {
     const METHOD: &'static str = "access.get_revocation";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     /// `None` while the voter stops.
     type Response = Option<VoterAnswer>;
 }

@@ -12,7 +12,7 @@ use crate::stitcher::{CALL_TIMEOUT, Shared};
 
 impl Shared {
     /// Decodes both ends of the citation `row` of `source`, and durably reports what is wrong.
-    /// `node` is the steward of `target`.
+    /// `node` is the primary of `target`.
     pub(crate) async fn report_exception(
         &self,
         row: Row,

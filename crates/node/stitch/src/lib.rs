@@ -1,8 +1,8 @@
 //! Checks every citation against its target, off the acknowledgement path.
 //!
-//! The steward of a shard *examines* new records by their metadata alone, which lists a short keyed
+//! The primary of a shard *examines* new records by their metadata alone, which lists a short keyed
 //! digest of each entry's token and of each cited token. It queues the citations by target chain.
-//! Once the target's steward has examined the cited entries, the two digests are compared there,
+//! Once the target's primary has examined the cited entries, the two digests are compared there,
 //! in sorted runs. Only a difference costs the decoding of a segment.
 
 mod clock;

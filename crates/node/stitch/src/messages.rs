@@ -1,7 +1,7 @@
-//! Requests from the steward of a citing robot to the steward of the cited one.
+//! Requests from the primary of a citing robot to the primary of the cited one.
 
 use cbb_format::{Seal, StreamKey, Token};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::pending::Arrival;
@@ -13,7 +13,7 @@ pub(crate) struct ListArrivals(pub(crate) Vec<StreamKey>);
 
 impl Rpc for ListArrivals {
     const METHOD: &'static str = "stitch.list_arrivals";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Vec<Arrival>;
 }
 
@@ -33,7 +33,7 @@ pub(crate) enum Comparison {
 
 impl Rpc for CompareDigests {
     const METHOD: &'static str = "stitch.compare_digests";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     /// One element per digest, in the order of the request.
     type Response = Vec<Comparison>;
 }
@@ -62,7 +62,7 @@ pub(crate) enum Inspection {
 
 impl Rpc for InspectTarget {
     const METHOD: &'static str = "stitch.inspect_target";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Result<Inspection, String>;
 }
 
@@ -72,6 +72,6 @@ pub(crate) struct ExchangeCheckpoints(pub(crate) Checkpoint);
 
 impl Rpc for ExchangeCheckpoints {
     const METHOD: &'static str = "stitch.exchange_checkpoints";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Checkpoint;
 }

@@ -1,7 +1,7 @@
 //! Which entries have been examined, and which of those still have pending citations.
 //!
 //! Only *settled* entries, which are examined and have no pending citation, are saved and shared
-//! with the other replicas. After a restart or a change of steward, the rest is examined again.
+//! with the other replicas. After a restart or a change of primary, the rest is examined again.
 
 use std::collections::BTreeMap;
 

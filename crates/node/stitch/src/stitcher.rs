@@ -22,9 +22,9 @@ use crate::messages::{CompareDigests, ExchangeCheckpoints, InspectTarget, ListAr
 use crate::progress::{Checkpoint, Progress};
 use crate::worker::run_worker;
 
-/// The timeout of a request to another steward.
+/// The timeout of a request to another primary.
 pub(crate) const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-/// Without a peer's checkpoint, a new steward only repeats work.
+/// Without a peer's checkpoint, a new primary only repeats work.
 const EXCHANGE_TIMEOUT: Duration = Duration::from_secs(1);
 const CHECKPOINT_FILE_NAME: &str = "checkpoint";
 
@@ -66,7 +66,7 @@ pub struct StitcherStatus {
     pub pending_count: u64,
     /// The part of `pending_count` that is on disk.
     pub spilled_count: u64,
-    /// Held entries of this steward's shards whose citations have not had their first check.
+    /// Held entries of this primary's shards whose citations have not had their first check.
     pub unstitched_entry_count: u64,
 }
 
@@ -102,7 +102,7 @@ pub struct Stitcher {
 }
 
 impl Stitcher {
-    /// Starts stitching the shards that this node is the steward of.
+    /// Starts stitching the shards that this node is the primary of.
     pub fn start(
         platform: Platform,
         mesh: Mesh,
@@ -139,7 +139,7 @@ impl Stitcher {
     pub fn get_status(&self) -> StitcherStatus {
         let shared = &self.shared;
         let (state, counters) = (shared.control.get_state(), &shared.counters);
-        let shards = shared.list_stewarded_shards(&state);
+        let shards = shared.list_primary_shards(&state);
         let (_, mut streams) = shared.store.list_changed_streams(0);
         streams.retain(|status| is_stitched(&state, &shards, &status.key));
         let unexamined_count: u64 = streams.iter().map(|status| shared.find_unexamined(status).get_count()).sum();
@@ -182,10 +182,10 @@ pub(crate) fn is_stitched(state: &ControlState, shards: &[ShardId], stream: &Str
 }
 
 impl Shared {
-    /// Returns, in ascending order, the shards that this node is the steward of.
-    pub(crate) fn list_stewarded_shards(&self, state: &ControlState) -> Vec<ShardId> {
+    /// Returns, in ascending order, the shards that this node is the primary of.
+    pub(crate) fn list_primary_shards(&self, state: &ControlState) -> Vec<ShardId> {
         let shards = state.shards.iter_node(self.mesh.get_node_id()).map(|shard| shard.id);
-        shards.filter(|shard| self.replica.is_steward(*shard)).collect()
+        shards.filter(|shard| self.replica.is_primary(*shard)).collect()
     }
 
     pub(crate) fn find_unexamined(&self, status: &StreamStatus) -> SequenceSet {

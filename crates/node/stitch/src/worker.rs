@@ -25,7 +25,7 @@ use crate::stitcher::{CALL_TIMEOUT, Shared, is_stitched};
 /// The pause after a round with little work.
 const MIN_ROUND_INTERVAL: Duration = Duration::from_millis(500);
 /// A round has a fixed cost per stream, so rounds become rarer as streams are added. A defect
-/// takes up to two rounds to report, one on each steward.
+/// takes up to two rounds to report, one on each primary.
 const MAX_ROUND_INTERVAL: Duration = Duration::from_secs(2);
 const ROUND_INTERVAL_PER_STREAM: Duration = Duration::from_millis(4);
 const CHECKPOINT_INTERVAL: Duration = Duration::from_secs(30);
@@ -156,7 +156,7 @@ impl Worker {
     /// Updates `changed_streams`, and returns the control state that it used.
     async fn list_changes(&mut self) -> Arc<ControlState> {
         let state = self.shared.control.get_state();
-        let shards = self.shared.list_stewarded_shards(&state);
+        let shards = self.shared.list_primary_shards(&state);
         if shards != self.shards {
             self.shared.exchange_checkpoints(&shards).await;
             (self.shards, self.store_version) = (shards, 0);
@@ -244,8 +244,8 @@ impl Worker {
     async fn check_citations(&mut self, state: &Arc<ControlState>) -> io::Result<()> {
         self.reclassify_unregistered(state).await?;
         self.exception_counts.clear();
-        let mut stewards: BTreeMap<ShardId, Option<NodeId>> = BTreeMap::new();
-        let mut targets_by_steward: BTreeMap<NodeId, Vec<(Target, StreamKey)>> = BTreeMap::new();
+        let mut primaries: BTreeMap<ShardId, Option<NodeId>> = BTreeMap::new();
+        let mut targets_by_primary: BTreeMap<NodeId, Vec<(Target, StreamKey)>> = BTreeMap::new();
         for target in self.pending.lock().list_targets() {
             let Target::Chain(prefix) = target else {
                 continue;
@@ -253,14 +253,14 @@ impl Worker {
             if let Some(stream) = find_stream(state, prefix)
                 && let Some(shard) = state.get_robot_shard(stream.robot)
             {
-                let find_steward = || shard.replicas.into_iter().find(|node| self.shared.control.is_node_live(*node));
-                if let Some(steward) = *stewards.entry(shard.id).or_insert_with(find_steward) {
-                    targets_by_steward.entry(steward).or_default().push((target, stream));
+                let find_primary = || shard.replicas.into_iter().find(|node| self.shared.control.is_node_live(*node));
+                if let Some(primary) = *primaries.entry(shard.id).or_insert_with(find_primary) {
+                    targets_by_primary.entry(primary).or_default().push((target, stream));
                 }
             }
         }
-        for (steward, targets) in targets_by_steward {
-            self.check_with_steward(steward, targets).await?;
+        for (primary, targets) in targets_by_primary {
+            self.check_with_primary(primary, targets).await?;
         }
         if self.pending.lock().count_spilled_rows() > 0 {
             self.update_pending(PendingCitations::compact_one_file).await?;
@@ -268,7 +268,7 @@ impl Worker {
         Ok(())
     }
 
-    async fn check_with_steward(&mut self, node: NodeId, targets: Vec<(Target, StreamKey)>) -> io::Result<()> {
+    async fn check_with_primary(&mut self, node: NodeId, targets: Vec<(Target, StreamKey)>) -> io::Result<()> {
         let request = ListArrivals(targets.iter().map(|(_, stream)| *stream).collect());
         // A short timeout, so that a paused node does not delay the findings about others.
         let Ok(arrivals) = self.shared.mesh.call(node, &request, MAX_ROUND_INTERVAL).await else {

@@ -88,15 +88,15 @@ impl Block {
         (self.records.iter()).for_each(|record| output.extend_from_slice(&record.segment));
     }
 
-    /// Returns the encoded seals of the last entry and of each entry that ends a stay, the latest first.
+    /// Returns the encoded seals of the last entry and of each entry that ends a zone interval, the latest first.
     pub fn encode_indexed_seals(&self) -> Bytes {
-        let has_one_stay = self.summary.zones.len() == 1 && self.summary.first.boot == self.summary.last.boot;
-        let records = self.records.iter().rev().take(if has_one_stay { 1 } else { usize::MAX });
+        let has_one_zone_interval = self.summary.zones.len() == 1 && self.summary.first.boot == self.summary.last.boot;
+        let records = self.records.iter().rev().take(if has_one_zone_interval { 1 } else { usize::MAX });
         let segments = records.filter_map(|record| Segment::parse_prefix(record.segment.clone()).ok());
-        let (mut output, mut stay_start) = (Vec::with_capacity(256), u64::MAX);
+        let (mut output, mut zone_interval_start) = (Vec::with_capacity(256), u64::MAX);
         for seal in segments.flat_map(|segment| segment.seals.into_iter().rev()) {
-            if seal.body.sequence < stay_start {
-                stay_start = seal.body.zone_since_sequence;
+            if seal.body.sequence < zone_interval_start {
+                zone_interval_start = seal.body.zone_since_sequence;
                 seal.write(&mut output);
             }
         }

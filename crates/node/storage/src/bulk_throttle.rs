@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-/// Bulk lanes write for at least a quarter of the time, also if another tenant delays the disk.
+/// Bulk writers write for at least a quarter of the time, also if another tenant delays the disk.
 const MAX_PAUSE_RATIO: f64 = 3.0;
 /// Each timely commit multiplies `pause_ratio` by this.
 const RECOVERY_FACTOR: f64 = 0.97;
@@ -13,7 +13,7 @@ const RECOVERY_FACTOR: f64 = 0.97;
 const AGING_FACTOR: f64 = 1.002;
 const MAX_PAUSE: Duration = Duration::from_millis(250);
 
-/// Derives the pauses of the bulk lanes from the durations of live commits.
+/// Derives the pauses of the bulk writers from the durations of live commits.
 #[derive(Debug, Default)]
 pub(crate) struct BulkThrottle {
     best_duration: Option<Duration>,

@@ -237,7 +237,7 @@ impl Shared {
             state.flush_through = state.last_file_id;
             state.last_file_id
         };
-        self.lane_wakeups.iter().for_each(|wakeup| wakeup.notify_one());
+        self.writer_wakeups.iter().for_each(|wakeup| wakeup.notify_one());
         (self.wait_until(|state| state.open_logs.range(..=last_id).next().is_none())).await?;
         Ok(last_id)
     }

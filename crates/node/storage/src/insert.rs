@@ -6,7 +6,7 @@ use cbb_format::StoredRecord;
 use futures::{StreamExt, stream};
 
 use crate::branching::{Candidate, Decision, InteriorComparisons, choose_branch, find_conflict};
-use crate::log_writer::{LANE_COUNT, choose_lane};
+use crate::log_writer::{WRITER_COUNT, choose_writer};
 use crate::ranges::Layer;
 use crate::shared::{Shared, State};
 use crate::{Fork, StoreError};
@@ -34,12 +34,12 @@ pub enum InsertOutcome {
     Fork(Box<Fork>),
 }
 
-/// For each lane, how many records must be durable.
-type Tickets = [u64; LANE_COUNT];
+/// For each writer, how many records must be durable.
+type Tickets = [u64; WRITER_COUNT];
 
 impl State {
     fn get_all_tickets(&self) -> Tickets {
-        std::array::from_fn(|lane| self.lanes[lane].submitted_count)
+        std::array::from_fn(|writer_index| self.writer_queues[writer_index].submitted_count)
     }
 
     /// Queues `record` unless it is a duplicate, and raises `tickets` to cover its entries.
@@ -49,7 +49,7 @@ impl State {
         slot: usize,
         record: StoredRecord,
         decision: Decision,
-        lane: usize,
+        writer_index: usize,
         tickets: &mut Tickets,
     ) -> InsertOutcome {
         let (stream, summary) = (&mut self.streams.slots[slot], record.get_summary());
@@ -62,9 +62,9 @@ impl State {
             return InsertOutcome::Duplicate;
         }
         stream.accept(decision.branch, summary.range);
-        self.pending_bytes[lane.min(1)] += record.get_length() as u64;
-        self.lanes[lane].push(slot, layer, record);
-        tickets[lane] = self.lanes[lane].submitted_count;
+        self.pending_bytes[writer_index.min(1)] += record.get_length() as u64;
+        self.writer_queues[writer_index].push(slot, layer, record);
+        tickets[writer_index] = self.writer_queues[writer_index].submitted_count;
         InsertOutcome::Stored
     }
 }
@@ -126,19 +126,19 @@ impl Shared {
         let no_comparisons = InteriorComparisons::default();
         let mut state = self.state.lock();
         (self.admit(&state, priority)).inspect_err(|_| state.stats.refused_inserts += 1)?;
-        let lane = choose_lane(&state.lanes, priority);
-        let was_idle = state.lanes[lane].is_empty();
+        let writer_index = choose_writer(&state.writer_queues, priority);
+        let was_idle = state.writer_queues[writer_index].is_empty();
         for (index, record) in records.into_iter().enumerate() {
             let summary = record.get_summary();
             let slot = state.streams.get_or_create_slot(&summary.stream);
             match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &no_comparisons) {
                 Ok(decision) if decision.conflict.is_none() => {
-                    outcomes[index] = state.apply_decision(slot, record, decision, lane, &mut tickets);
+                    outcomes[index] = state.apply_decision(slot, record, decision, writer_index, &mut tickets);
                 }
                 _ => deferred.push((index, record)),
             }
         }
-        let needs_wakeup = was_idle || state.lanes[lane].is_due();
+        let needs_wakeup = was_idle || state.writer_queues[writer_index].is_due();
         let deferred = (!deferred.is_empty()).then(|| {
             let lengths = deferred.iter().map(|(_, record)| record.get_length() as u64);
             let insert = DeferredInsert {
@@ -154,7 +154,7 @@ impl Shared {
         });
         drop(state);
         if needs_wakeup {
-            self.lane_wakeups[lane].notify_one();
+            self.writer_wakeups[writer_index].notify_one();
         }
         Ok(Submission { outcomes, tickets, deferred })
     }
@@ -196,7 +196,7 @@ impl Shared {
     }
 
     async fn wait_for_tickets(&self, tickets: Tickets) -> Result<(), StoreError> {
-        for (progress, ticket) in self.lane_progress.iter().zip(tickets) {
+        for (progress, ticket) in self.writer_progress.iter().zip(tickets) {
             if ticket == 0 {
                 continue;
             }
@@ -222,9 +222,9 @@ impl Shared {
     ) -> Result<(InsertOutcome, Tickets), StoreError> {
         let mut tickets = Tickets::default();
         let queue = |state: &mut State, slot, decision: Decision| {
-            let lane = choose_lane(&state.lanes, priority);
-            let outcome = state.apply_decision(slot, record.clone(), decision, lane, &mut tickets);
-            self.lane_wakeups[lane].notify_one();
+            let writer_index = choose_writer(&state.writer_queues, priority);
+            let outcome = state.apply_decision(slot, record.clone(), decision, writer_index, &mut tickets);
+            self.writer_wakeups[writer_index].notify_one();
             (outcome, decision.conflict)
         };
         let (outcome, conflict) = self.decide_branch(Candidate::Record(&record), queue).await?;

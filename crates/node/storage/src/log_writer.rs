@@ -1,4 +1,4 @@
-//! Group commit. Lane 0 writes the write-ahead log, and the others write bulk files.
+//! Group commit. Writer 0 writes the write-ahead log, and the others write bulk files.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -19,9 +19,9 @@ use crate::ranges::Layer;
 use crate::shared::{OpenLog, Shared, State};
 use crate::{Priority, StoreError};
 
-/// Two bulk lanes keep the disk busy while one of them copies or syncs.
-pub(crate) const LANE_COUNT: usize = 3;
-const LIVE_LANE: usize = 0;
+/// Two bulk writers keep the disk busy while one of them copies or syncs.
+pub(crate) const WRITER_COUNT: usize = 3;
+const LIVE_WRITER: usize = 0;
 /// Bulk records wait this many commit intervals for a full frame.
 const BULK_INTERVAL_FACTOR: u32 = 6;
 /// A write-ahead log of this age has two full blocks of each stream. It is then closed at a sixth of
@@ -39,9 +39,9 @@ struct Batch {
     byte_count: usize,
 }
 
-/// The records that wait for one lane's writer.
+/// The records that wait for one writer.
 #[derive(Default)]
-pub(crate) struct LaneQueue {
+pub(crate) struct WriterQueue {
     batches: VecDeque<Batch>,
     /// A written batch, kept for its allocations.
     spare_batch: Batch,
@@ -51,7 +51,7 @@ pub(crate) struct LaneQueue {
     is_urgent: bool,
 }
 
-impl LaneQueue {
+impl WriterQueue {
     pub fn is_empty(&self) -> bool {
         self.batches.is_empty()
     }
@@ -85,18 +85,18 @@ impl LaneQueue {
     }
 }
 
-/// Returns the lane for an insert. The second bulk lane takes only what overflows the first, so
+/// Returns the writer for an insert. The second bulk writer takes only what overflows the first, so
 /// that frames stay large.
-pub(crate) fn choose_lane(lanes: &[LaneQueue; LANE_COUNT], priority: Priority) -> usize {
-    let first_bytes = lanes[1].queued_bytes;
+pub(crate) fn choose_writer(writer_queues: &[WriterQueue; WRITER_COUNT], priority: Priority) -> usize {
+    let first_bytes = writer_queues[1].queued_bytes;
     match priority {
-        Priority::Live => LIVE_LANE,
-        Priority::Bulk if first_bytes >= TARGET_FRAME_BYTES && lanes[2].queued_bytes < first_bytes => 2,
+        Priority::Live => LIVE_WRITER,
+        Priority::Bulk if first_bytes >= TARGET_FRAME_BYTES && writer_queues[2].queued_bytes < first_bytes => 2,
         Priority::Bulk => 1,
     }
 }
 
-/// The file that a lane appends to.
+/// The file that a writer appends to.
 struct CurrentLog {
     file: Arc<WritableFile>,
     length: u64,
@@ -105,7 +105,7 @@ struct CurrentLog {
 
 struct LogWriter {
     shared: Arc<Shared>,
-    lane: usize,
+    writer_index: usize,
     kind: FileKind,
     log: Option<CurrentLog>,
     pool: Arc<Mutex<BufferPool>>,
@@ -114,17 +114,18 @@ struct LogWriter {
 
 pub(crate) fn start_log_writers(shared: &Arc<Shared>) {
     let event_loop = shared.platform.executor.get_event_loop(EventLoopKind::Live, 0);
-    shared.tasks.spawn_on(&event_loop, run_log_writer(shared.clone(), LIVE_LANE));
+    shared.tasks.spawn_on(&event_loop, run_log_writer(shared.clone(), LIVE_WRITER));
     // On an event loop, a delayed wake-up would leave the disk idle.
-    (LIVE_LANE + 1..LANE_COUNT).for_each(|lane| shared.tasks.spawn(run_log_writer(shared.clone(), lane)));
+    (LIVE_WRITER + 1..WRITER_COUNT)
+        .for_each(|writer_index| shared.tasks.spawn(run_log_writer(shared.clone(), writer_index)));
 }
 
-/// Writes the records of `lane` until the store fails or closes.
-async fn run_log_writer(shared: Arc<Shared>, lane: usize) {
+/// Writes the records of `writer_index` until the store fails or closes.
+async fn run_log_writer(shared: Arc<Shared>, writer_index: usize) {
     let mut writer = LogWriter {
         shared,
-        lane,
-        kind: if lane == LIVE_LANE { FileKind::Log } else { FileKind::Data },
+        writer_index,
+        kind: if writer_index == LIVE_WRITER { FileKind::Log } else { FileKind::Data },
         log: None,
         pool: Arc::default(),
         next_commit: Instant::now(),
@@ -140,14 +141,14 @@ impl LogWriter {
     async fn run_step(&mut self) -> Result<(), StoreError> {
         let (is_empty, is_due, flush_through) = {
             let state = self.shared.state.lock();
-            let queue = &state.lanes[self.lane];
+            let queue = &state.writer_queues[self.writer_index];
             (queue.is_empty(), queue.is_due(), state.flush_through)
         };
         let (now, config) = (Instant::now(), &self.shared.config);
         let age = self.log.as_ref().map_or(Duration::ZERO, |log| now - log.created_at);
-        let (max_length, interval) = match self.lane {
-            LIVE_LANE if age >= FULL_BLOCKS_AGE => (config.memtable_bytes / 6, config.commit_interval),
-            LIVE_LANE => (config.memtable_bytes, config.commit_interval),
+        let (max_length, interval) = match self.writer_index {
+            LIVE_WRITER if age >= FULL_BLOCKS_AGE => (config.memtable_bytes / 6, config.commit_interval),
+            LIVE_WRITER => (config.memtable_bytes, config.commit_interval),
             _ => (config.bulk_file_bytes, config.commit_interval * BULK_INTERVAL_FACTOR),
         };
         let is_finished = |log: &mut CurrentLog| {
@@ -160,7 +161,7 @@ impl LogWriter {
             self.next_commit = now + interval;
             return self.commit_batch().await;
         }
-        let wakeup = self.shared.lane_wakeups[self.lane].notified();
+        let wakeup = self.shared.writer_wakeups[self.writer_index].notified();
         match (is_empty, &self.log) {
             (true, None) => wakeup.await,
             (true, Some(log)) => drop(tokio::time::timeout_at(log.created_at + config.max_log_age, wakeup).await),
@@ -169,16 +170,16 @@ impl LogWriter {
         Ok(())
     }
 
-    /// Bounds memory and restart time. Bulk lanes yield the disk to a memtable flush that is late.
+    /// Bounds memory and restart time. Bulk writers yield the disk to a memtable flush that is late.
     fn can_write(&self, state: &State) -> bool {
         let iter_logs = |kind| state.open_logs.values().filter(move |log| log.kind == kind);
         let live_bytes: u64 = iter_logs(FileKind::Log).map(|log| log.length).sum();
         let memtable_bytes = self.shared.config.memtable_bytes;
-        match self.lane {
-            LIVE_LANE => self.log.is_some() || iter_logs(FileKind::Log).count() < 2,
+        match self.writer_index {
+            LIVE_WRITER => self.log.is_some() || iter_logs(FileKind::Log).count() < 2,
             _ => {
                 (iter_logs(FileKind::Log).count() < 2 || live_bytes < memtable_bytes * 8 / 5)
-                    && (self.log.is_some() || iter_logs(FileKind::Data).count() < 2 * LANE_COUNT)
+                    && (self.log.is_some() || iter_logs(FileKind::Data).count() < 2 * WRITER_COUNT)
             }
         }
     }
@@ -216,8 +217,8 @@ impl LogWriter {
             Some(log) => log,
             None => self.create_log().await?,
         };
-        let mut batch = shared.state.lock().lanes[self.lane].take_batch();
-        if self.lane != LIVE_LANE {
+        let mut batch = shared.state.lock().writer_queues[self.writer_index].take_batch();
+        if self.writer_index != LIVE_WRITER {
             batch.join_blocks();
         }
         let batch = Arc::new(batch);
@@ -237,10 +238,10 @@ impl LogWriter {
         log.length += frame.bytes.len() as u64;
         let batch = Arc::into_inner(batch).expect("the finished job has dropped its reference");
         let record_count = batch.ranges.len() as u64;
-        batch.publish(&shared, self.lane, log.file.id, offset, frame);
-        shared.lane_progress[self.lane].send_modify(|count| *count += record_count);
+        batch.publish(&shared, self.writer_index, log.file.id, offset, frame);
+        shared.writer_progress[self.writer_index].send_modify(|count| *count += record_count);
         self.log = Some(log);
-        if self.lane == LIVE_LANE {
+        if self.writer_index == LIVE_WRITER {
             shared.state.lock().bulk_throttle.add_live_commit(write_duration, shared.config.tolerated_commit_delay);
             if wait_duration + write_duration >= SLOW_COMMIT_DURATION {
                 tracing::warn!(?wait_duration, ?write_duration, "the disk delayed a commit of live records");
@@ -263,10 +264,10 @@ impl Batch {
     }
 
     /// Makes the records visible to readers, now that `frame` is synced at `offset` of `log`.
-    fn publish(mut self, shared: &Shared, lane: usize, log: FileId, offset: u64, frame: Frame) {
+    fn publish(mut self, shared: &Shared, writer_index: usize, log: FileId, offset: u64, frame: Frame) {
         let mut bulk_entries = Vec::new();
         for (block, location) in self.blocks.iter_mut().zip(frame.locations) {
-            if lane == LIVE_LANE {
+            if writer_index == LIVE_WRITER {
                 // The memtable refers to the frame, and so releases the caller's buffers.
                 let start = (location.offset - offset) as usize;
                 let middle = start + block.metadata_length;
@@ -286,7 +287,7 @@ impl Batch {
         for (index, (slot, layer, range)) in self.ranges.iter().enumerate() {
             let stream = &mut state.streams.slots[*slot];
             stream.confirm(layer.branch, range);
-            if lane == LIVE_LANE {
+            if writer_index == LIVE_WRITER {
                 stream.add_live_block(log, &mut self.blocks[index], state.version);
             }
             state.stats.inserted_entries += range.sequences.get_count();
@@ -296,13 +297,13 @@ impl Batch {
         }
         let length = offset + frame.bytes.len() as u64;
         state.open_logs.entry(log).and_modify(|log| log.length = length);
-        state.pending_bytes[lane.min(1)] -= self.byte_count as u64;
+        state.pending_bytes[writer_index.min(1)] -= self.byte_count as u64;
         state.stats.inserted_records += self.ranges.len() as u64;
         state.stats.inserted_bytes += self.byte_count as u64;
         state.stats.commit_count += 1;
         drop(guard);
         self.blocks.clear();
         self.ranges.clear();
-        shared.state.lock().lanes[lane].spare_batch = Self { byte_count: 0, ..self };
+        shared.state.lock().writer_queues[writer_index].spare_batch = Self { byte_count: 0, ..self };
     }
 }

@@ -51,7 +51,7 @@ impl StreamIndex<'_> {
 
 impl Store {
     /// Returns the seal at each stream and sequence number of `requests`, if one is stored. A seal
-    /// that ends a block or a stay comes from the index; any other costs a small read.
+    /// that ends a block or a zone interval comes from the index; any other costs a small read.
     pub async fn read_seals(&self, requests: Vec<(StreamKey, u64)>) -> Result<Vec<Option<Seal>>, StoreError> {
         if requests.len() <= MAX_INLINE_REQUESTS {
             let find_in_memory = |(stream, sequence): &(StreamKey, u64)| {

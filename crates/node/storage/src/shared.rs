@@ -16,7 +16,7 @@ use crate::catalog::Catalog;
 use crate::cold::ColdTier;
 use crate::directory::{Directory, FileId, FileKind, Location};
 use crate::index::{Page, Snapshot};
-use crate::log_writer::{LANE_COUNT, LaneQueue};
+use crate::log_writer::{WRITER_COUNT, WriterQueue};
 use crate::memtable::RewriteBackoff;
 use crate::stats::Counter;
 use crate::streams::Streams;
@@ -44,7 +44,7 @@ pub(crate) struct State {
     pub streams: Streams,
     /// Increases whenever a stream's durable ranges change.
     pub version: u64,
-    pub lanes: [LaneQueue; LANE_COUNT],
+    pub writer_queues: [WriterQueue; WRITER_COUNT],
     pub bulk_throttle: BulkThrottle,
     pub rewrite_backoff: RewriteBackoff,
     /// The bytes that are accepted and not yet durable, by priority.
@@ -98,10 +98,10 @@ pub(crate) struct Shared {
     pub config: StoreConfig,
     pub directory: Directory,
     pub state: Mutex<State>,
-    /// Wakes the writer of each lane.
-    pub lane_wakeups: [Notify; LANE_COUNT],
-    /// The number of each lane's records that are durable. It is also signalled on a failure.
-    pub lane_progress: [watch::Sender<u64>; LANE_COUNT],
+    /// Wakes each writer.
+    pub writer_wakeups: [Notify; WRITER_COUNT],
+    /// The number of each writer's records that are durable. It is also signalled on a failure.
+    pub writer_progress: [watch::Sender<u64>; WRITER_COUNT],
     /// Signalled when a log is indexed or a deferred insert ends, and on a failure.
     pub changes: watch::Sender<()>,
     /// Held from reading the catalog until its successor is published.
@@ -126,8 +126,8 @@ impl Shared {
         Self {
             directory: Directory::new(platform.file_system.clone(), &config),
             state: Mutex::default(),
-            lane_wakeups: Default::default(),
-            lane_progress: Default::default(),
+            writer_wakeups: Default::default(),
+            writer_progress: Default::default(),
             changes: watch::Sender::default(),
             catalog_lock: tokio::sync::Mutex::default(),
             rewrite_lock: tokio::sync::Mutex::default(),
@@ -176,7 +176,7 @@ impl Shared {
     }
 
     fn wake_waiters(&self) {
-        (self.lane_progress.iter()).for_each(|progress| progress.send_modify(|_| ()));
+        (self.writer_progress.iter()).for_each(|progress| progress.send_modify(|_| ()));
         self.changes.send_replace(());
     }
 

@@ -44,7 +44,7 @@ pub(crate) struct Context {
     pub http: Arc<dyn HttpClient>,
     pub cache: RecordCache,
     pub inbox: Mutex<Inbox>,
-    /// For each shard of which this node is the steward, the entries that wait for a tree.
+    /// For each shard of which this node is the primary, the entries that wait for a tree.
     pub unlogged_counts: Mutex<BTreeMap<ShardId, u64>>,
     /// Since when too few witnesses have cosigned what this node sent them as the leader.
     pub witness_outage_start: Mutex<Option<Instant>>,

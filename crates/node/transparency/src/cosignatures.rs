@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_control_state::{AttestationKind, ControlState, History};
 use cbb_merkle::Note;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -58,7 +58,7 @@ struct GetWitnessOutage;
 
 impl Rpc for GetWitnessOutage {
     const METHOD: &'static str = "log.get_witness_outage";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Option<Duration>;
 }
 

@@ -1,6 +1,6 @@
 //! The transparency log of a cluster.
 //!
-//! - The steward of each shard builds a Merkle tree over the ranges that it has not logged yet
+//! - The primary of each shard builds a Merkle tree over the ranges that it has not logged yet
 //!   (`tree_builder`).
 //! - The Raft leader appends the roots, the findings, the registry's changes and the sites' rosters
 //!   to one log (`sequencer`), and has its checkpoints cosigned and timestamped (`attestation`).

@@ -12,7 +12,7 @@ use cbb_merkle::{
     TimestampedCheckpoint,
 };
 use cbb_platform::WorkClass;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
@@ -75,7 +75,7 @@ struct ProveShard {
 
 impl Rpc for ProveShard {
     const METHOD: &'static str = "log.prove_shard";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<Vec<ShardProof>, String>;
 }
 

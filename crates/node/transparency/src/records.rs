@@ -11,7 +11,7 @@ use bytes::Bytes;
 use cbb_control_state::{History, RecordAddress, RecordLink};
 use cbb_format::{DecodedSegment, RobotId, Segment, SequenceRange, ShardId, StreamClass, StreamKey};
 use cbb_platform::WorkClass;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -58,7 +58,7 @@ struct ReadSegment {
 
 impl Rpc for ReadSegment {
     const METHOD: &'static str = "log.read_segment";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Result<Option<Bytes>, String>;
 }
 

@@ -14,7 +14,7 @@ use cbb_control_state::{
 use cbb_format::ShardId;
 use cbb_merkle::{Extension, Frontier, LogEntry, ShardRoot};
 use cbb_platform::Platform;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
@@ -23,7 +23,7 @@ use crate::context::{Context, create_timer};
 use crate::records::RecordBody;
 use crate::rosters::{RosterLogger, RosterSource};
 
-/// When a steward dies, its data waits this long twice (`journal/transparency-log.md`). A tick without entries costs nothing.
+/// When a primary dies, its data waits this long twice (`journal/transparency-log.md`). A tick without entries costs nothing.
 const ROUND_INTERVAL: Duration = Duration::from_millis(250);
 /// Bounds the findings of one round, and likewise its registry changes.
 const MAX_DESCRIPTION_BYTES_PER_ROUND: usize = 1 << 20;
@@ -65,7 +65,7 @@ pub struct Submission {
 
 impl Rpc for Submission {
     const METHOD: &'static str = "log.submit_tree";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = ();
 }
 
@@ -75,7 +75,7 @@ pub(crate) struct RequestRosters;
 
 impl Rpc for RequestRosters {
     const METHOD: &'static str = "log.request_rosters";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = ();
 }
 

@@ -133,7 +133,7 @@ impl ShardTree {
 }
 
 /// Merges consecutive segments into leaves, whose `seal_digest` is still zero. A leaf ends wherever
-/// the zone or the boot changes, so that the log binds the seal that ends each stay. Where `held`
+/// the zone or the boot changes, so that the log binds the seal that ends each zone interval. Where `held`
 /// has a fork, each segment is a leaf, because an exporter finds the end of a leaf by sequence alone.
 pub(crate) fn merge_segments(summaries: &[Summary], held: &BranchLevels) -> Vec<StreamLeaf> {
     let mut leaves: Vec<StreamLeaf> = Vec::new();

@@ -1,7 +1,7 @@
-//! Builds the trees of the shards of which this node is the steward.
+//! Builds the trees of the shards of which this node is the primary.
 //!
 //! The work is the difference between what the store holds and what the shard's latest tree lists
-//! as logged, so a new steward continues exactly where the last committed tree ends.
+//! as logged, so a new primary continues exactly where the last committed tree ends.
 
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
@@ -22,21 +22,21 @@ use crate::shard_tree::{BranchLevels, ShardTree, StreamLeaf, StreamLeaves, merge
 
 /// With the sequencer's interval, this bounds the time from saving data to its checkpoint.
 const TREE_INTERVAL: Duration = Duration::from_secs(2);
-/// If a shard has no new tree for this long, every replica logs what it holds. A steward whose disk is
+/// If a shard has no new tree for this long, every replica logs what it holds. A primary whose disk is
 /// full or has failed stays live, but holds nothing new.
 const TAKEOVER_DELAY: Duration = Duration::from_secs(6);
 const RESUBMISSION_INTERVAL: Duration = Duration::from_millis(250);
-const STEWARD_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const PRIMARY_CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Bounds the size of a record. A shard with more work builds the next tree without a pause.
 const MAX_TREE_LEAVES: usize = 16_384;
 const MAX_METADATA_BYTES_PER_STREAM: usize = 1 << 20;
-/// Bounds the reads for a robot that changes zones constantly. Its earlier stays share one leaf.
-const MAX_STAYS_PER_LEAF: usize = 16;
+/// Bounds the reads for a robot that changes zones constantly. Its earlier zone intervals share one leaf.
+const MAX_ZONE_INTERVALS_PER_LEAF: usize = 16;
 const MAX_CONCURRENT_READS: usize = 8;
 
-/// Keeps one task running for each shard of which this node is the steward, or whose log has stalled.
+/// Keeps one task running for each shard of which this node is the primary, or whose log has stalled.
 pub(crate) async fn supervise_shards(context: Arc<Context>) {
-    let mut timer = create_timer(STEWARD_CHECK_INTERVAL);
+    let mut timer = create_timer(PRIMARY_CHECK_INTERVAL);
     // For each shard: its latest tree, and when this node first saw that tree or last took over.
     let mut latest_trees = BTreeMap::new();
     loop {
@@ -50,7 +50,7 @@ pub(crate) async fn supervise_shards(context: Arc<Context>) {
             };
             let is_stalled = now >= since + TAKEOVER_DELAY;
             latest_trees.insert(shard.id, (latest, if is_stalled { now } else { since }));
-            if (is_stalled || context.replica.is_steward(shard.id))
+            if (is_stalled || context.replica.is_primary(shard.id))
                 && let Entry::Vacant(entry) = context.unlogged_counts.lock().entry(shard.id)
             {
                 entry.insert(0);
@@ -77,7 +77,7 @@ struct StreamProgress {
 }
 
 impl TreeBuilder {
-    /// Logs what is saved, and repeats that while this node is the steward.
+    /// Logs what is saved, and repeats that while this node is the primary.
     async fn run(self) {
         let mut timer = create_timer(TREE_INTERVAL);
         loop {
@@ -92,7 +92,7 @@ impl TreeBuilder {
                     tracing::warn!(shard = %self.shard, %error, "cannot build a shard tree")
                 }
             }
-            if !self.context.replica.is_steward(self.shard) {
+            if !self.context.replica.is_primary(self.shard) {
                 break;
             }
         }
@@ -247,7 +247,7 @@ async fn read_branch_seal(
     Ok(seals.find(|seal| seal.body.hash.0 == leaf.last_hash))
 }
 
-/// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a stay ends inside one of
+/// Sets the `seal_digest` of each of `leaves`, and splits a leaf where a zone interval ends inside one of
 /// its segments. A proof of absence needs that seal, and only a leaf's last seal is logged.
 async fn bind_seals(
     context: &Context,
@@ -256,7 +256,7 @@ async fn bind_seals(
 ) -> Result<Vec<StreamLeaf>, StoreError> {
     // Each request is the index of a leaf, and the sequence of its last seal or of an earlier one.
     let mut requests: Vec<(usize, u64)> = leaves.iter().map(|leaf| leaf.sequences.last).enumerate().collect();
-    for _ in 0..MAX_STAYS_PER_LEAF {
+    for _ in 0..MAX_ZONE_INTERVALS_PER_LEAF {
         if requests.is_empty() {
             break;
         }

@@ -421,7 +421,7 @@ impl ChainWriter {
     fn push_entry(&mut self, entry: &Entry<'_>, hash: Hash) {
         let header = &entry.header;
         if header.sequence == 0 || entry.zone != self.head.zone || header.boot != self.head.boot {
-            // Each stay ends with a seal that covers it.
+            // Each zone interval ends with a seal that covers it.
             self.seal_head();
             self.head.zone = entry.zone.into();
             self.head.boot = header.boot;

@@ -68,7 +68,7 @@ impl BoundingBox {
 
 /// What a seal states. `sequence`, `hash`, `boot`, `monotonic_time` and `zone` are those of the head entry.
 ///
-/// A *stay* is a maximal run of entries with the same zone and boot.
+/// A *zone interval* is a maximal run of entries with the same zone and boot.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SealBody {
     pub chain: ChainId,
@@ -79,11 +79,11 @@ pub struct SealBody {
     /// The robot's estimate of the true time at `monotonic_time`, if this boot has an anchor.
     pub time_estimate: Option<TimeInterval>,
     pub zone: Name,
-    /// The first entry of the stay that contains the head.
+    /// The first entry of the zone interval that contains the head.
     pub zone_since_sequence: u64,
     /// That entry's monotonic time.
     pub zone_since_monotonic_time: u64,
-    /// Contains every pose of the stay, up to the head.
+    /// Contains every pose of the zone interval, up to the head.
     pub bounds: Option<BoundingBox>,
 }
 

@@ -6,5 +6,5 @@ pub mod robot;
 mod tls;
 
 pub use frame::{Frame, FrameReader, FrameWriter};
-pub use mesh::{Mesh, MeshLane, Peer, RobotConnection, Rpc, RpcError};
+pub use mesh::{Mesh, Peer, RobotConnection, Rpc, RpcError, TrafficClass};
 pub use tls::{TlsIdentity, TlsStream};

@@ -62,7 +62,7 @@ async fn replicas_archive_their_copies_again_if_a_committed_object_is_missing() 
 }
 
 #[tokio::test]
-async fn expiry_deletes_the_duplicate_of_a_second_steward_and_a_partial_upload() {
+async fn expiry_deletes_the_duplicate_of_a_second_primary_and_a_partial_upload() {
     let cluster = start_with_robots(DIRECTORY_ARCHIVE, &["cart"]).await;
     let incident = Incident::record(&cluster, &[create_events("lidar"), vec![json!({"type": "brake"})]].concat()).await;
     // The first entry appears only after a second pass has archived the same records.

@@ -99,7 +99,7 @@ async fn resent_entries_and_forks_are_compared_with_the_archive() {
     assert_eq!(count_events().await, 23);
     let is_replicated =
         async || (cluster.nodes.get_status().await.unwrap().under_replicated_segments == 0).then_some(());
-    wait_until("the steward has both branches", is_replicated).await;
+    wait_until("the primary has both branches", is_replicated).await;
     archive_everything(&cluster).await;
     erase_stores(&cluster).await;
     assert_eq!(count_events().await, 23);

@@ -1,7 +1,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use cbb_causality::{
-    ChainEntry, Dependency, DependencySource, EdgeKind, EntryTime, Interval, Lane, NodeId, RelationKind, TimeBasis,
+    ChainEntry, Dependency, DependencySource, EdgeKind, EntryTime, Interval, NodeId, RelationKind, TimeBasis, Track,
     relate, sort_causally, visit_ancestors,
 };
 use rand::Rng;
@@ -53,15 +53,15 @@ fn generate_history(random: &mut StdRng, unmerged_share: f64) -> Vec<TrueEvent> 
 /// The loaded subset of a history.
 #[derive(Default)]
 struct Graph {
-    lanes: Vec<(Vec<ChainEntry>, Vec<EntryTime>, Vec<Dependency>)>,
+    tracks: Vec<(Vec<ChainEntry>, Vec<EntryTime>, Vec<Dependency>)>,
     nodes: BTreeMap<usize, NodeId>,
 }
 
 impl Graph {
     fn new(events: &[TrueEvent], mut is_loaded: impl FnMut(&TrueEvent) -> bool) -> Self {
-        let mut graph = Self { lanes: vec![Default::default(); 7], ..Self::default() };
+        let mut graph = Self { tracks: vec![Default::default(); 7], ..Self::default() };
         for (time, event) in events.iter().enumerate().filter(|(_, event)| is_loaded(event)) {
-            let (entries, times, dependencies) = &mut graph.lanes[event.robot];
+            let (entries, times, dependencies) = &mut graph.tracks[event.robot];
             let index = entries.len() as u32;
             let is_linked = entries.last().is_some_and(|previous| previous.sequence + 1 == event.entry.sequence);
             let omit = |hlc| DependencySource::Omitted { hlc, trusts_wall_clock: false };
@@ -80,13 +80,13 @@ impl Graph {
                 proven: Interval::UNBOUNDED,
                 basis: TimeBasis::Estimated,
             });
-            graph.nodes.insert(time, NodeId { lane: event.robot as u32, index });
+            graph.nodes.insert(time, NodeId { track: event.robot as u32, index });
         }
         graph
     }
 
-    fn list_lanes(&self) -> Vec<Lane<'_>> {
-        self.lanes.iter().map(|(entries, times, dependencies)| Lane { entries, times, dependencies }).collect()
+    fn list_tracks(&self) -> Vec<Track<'_>> {
+        self.tracks.iter().map(|(entries, times, dependencies)| Track { entries, times, dependencies }).collect()
     }
 
     fn get_time(&self, node: NodeId) -> usize {
@@ -95,7 +95,7 @@ impl Graph {
 
     /// Returns the true time of each event in the computed order, and whether it had conflicts.
     fn sort(&self) -> (Vec<usize>, bool) {
-        let order = sort_causally(&self.list_lanes());
+        let order = sort_causally(&self.list_tracks());
         let times: Vec<usize> = order.nodes.iter().map(|&node| self.get_time(node)).collect();
         assert_eq!(times.iter().collect::<BTreeSet<_>>().len(), self.nodes.len());
         assert_eq!(times.len(), self.nodes.len());
@@ -169,7 +169,7 @@ fn relation_and_ancestors_match_the_transitive_closure() {
     check_seeds(300, |random| {
         let events = generate_history(random, 0.3);
         let graph = Graph::new(&events, |_| true);
-        let lanes = graph.list_lanes();
+        let tracks = graph.list_tracks();
         for _ in 0..40 {
             let [first, second] = [(); 2].map(|()| random.random_range(0..events.len()));
             let expected = match (&events[first], &events[second]) {
@@ -179,7 +179,7 @@ fn relation_and_ancestors_match_the_transitive_closure() {
                 (left, right) if right.interval.latest < left.interval.earliest => RelationKind::LaterByTime,
                 _ => RelationKind::Unknown,
             };
-            let relation = relate(&lanes, graph.nodes[&first], graph.nodes[&second]);
+            let relation = relate(&tracks, graph.nodes[&first], graph.nodes[&second]);
             assert_eq!(relation.kind, expected);
             let steps: Vec<_> = relation.path.iter().map(|step| (graph.get_time(step.node), step.edge)).collect();
             if matches!(expected, RelationKind::HappenedBefore | RelationKind::HappenedAfter) {
@@ -195,7 +195,7 @@ fn relation_and_ancestors_match_the_transitive_closure() {
                 });
             }
             let mut ancestors = Vec::new();
-            visit_ancestors(&lanes, graph.nodes[&first], |node| {
+            visit_ancestors(&tracks, graph.nodes[&first], |node| {
                 ancestors.extend(Some(node).filter(|node| *node != graph.nodes[&first]));
                 true
             });

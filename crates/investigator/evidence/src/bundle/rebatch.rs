@@ -107,7 +107,7 @@ fn list_withheld(answer: &Answer, robot_index: usize, loaded: &LoadedSegment, re
             find_entry(&robot.branches, &robot.segments, loaded.segment.chain, entry.header.sequence, hash)
         });
         let position = previous.expect("every entry is in a branch");
-        let id = EventId { lane: answer.table.get_lane(robot_index, position.branch), index: position.index as u32 };
+        let id = EventId { track: answer.table.get_track(robot_index, position.branch), index: position.index as u32 };
         let is_unlisted = answer.listings.get(id) == Listing::Omitted && !is_system_type(entry.event_type);
         is_unlisted
             || matches!(entry.payload, Payload::Redacted { .. })
@@ -210,7 +210,7 @@ impl GroupWriter {
                 self.builder.push_entry(&Entry { payload, ..entry });
             }
         }
-        // The last seal of each stay is kept: its bounding box can decide a radius selection.
+        // The last seal of each zone interval is kept: its bounding box can decide a radius selection.
         let mut seals = group.iter().flat_map(|part| &part.segment.seals).peekable();
         while let Some(seal) = seals.next() {
             if seals.peek().is_none_or(|next| next.body.zone_since_sequence != seal.body.zone_since_sequence) {

@@ -138,7 +138,7 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         let mut seals: Vec<Seal> = plan.sequences.iter().filter_map(|&sequence| read_seal(robot, sequence)).collect();
         while plan.is_continuous
             && let Some(seal) =
-                clock.get_previous_stay_end(&seals[0].body, window).and_then(|end| read_seal(robot, end))
+                clock.get_previous_zone_interval_end(&seals[0].body, window).and_then(|end| read_seal(robot, end))
         {
             seals.insert(0, seal);
         }
@@ -149,7 +149,7 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
         };
         let presence = if plan.is_continuous {
             let spans_window = clock.spans_window(&seals, window) && list_boot_ends(&seals).all(is_on_shutdown);
-            spans_window.then(|| area.locate_stays(&seals, None))
+            spans_window.then(|| area.locate_zone_intervals(&seals, None))
         } else {
             let sides = clock.split_silence(&seals, window);
             sides.map(|[before, _]| area.locate_silence(before.and(seals.first()), false, None))
@@ -206,12 +206,13 @@ pub fn query_with_header(robots: &[Robot], header: EvidenceHeader) -> Answer {
     assemble(header, decoded).unwrap()
 }
 
-/// Returns leaves of up to three segments, which also end at each hole and at the end of each stay.
+/// Returns leaves of up to three segments, which also end at each hole and at the end of each zone interval.
 pub fn list_leaves(robot: &Robot) -> Vec<RangeLeaf> {
-    let get_stay =
+    let get_zone_interval =
         |segment: &EvidenceSegment| parse(segment).get_final_seal().map(|seal| seal.body.zone_since_sequence);
     let is_same_leaf = |left: &EvidenceSegment, right: &EvidenceSegment| {
-        parse(left).sequences.last + 1 == parse(right).sequences.first && get_stay(left) == get_stay(right)
+        parse(left).sequences.last + 1 == parse(right).sequences.first
+            && get_zone_interval(left) == get_zone_interval(right)
     };
     let groups = robot.segments.chunk_by(is_same_leaf).flat_map(|run| run.chunks(3));
     let create_leaf = |group: &[EvidenceSegment]| {

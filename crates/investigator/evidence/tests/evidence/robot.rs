@@ -135,8 +135,8 @@ impl Robot {
     pub fn record(&mut self, time: i64, input: Input<'_>) -> Token {
         let is_genesis = self.record.chains.is_empty();
         let zone = input.zone.map_or(self.head.zone.clone(), Name::from);
-        let is_new_stay = zone != self.head.zone || self.header.boot != self.head.boot;
-        if is_new_stay {
+        let is_new_zone_interval = zone != self.head.zone || self.header.boot != self.head.boot;
+        if is_new_zone_interval {
             self.seal();
         }
         self.time = time;
@@ -174,7 +174,7 @@ impl Robot {
         self.builder.push_entry(&entry);
 
         let Header { boot, monotonic_time, .. } = self.header;
-        if is_new_stay {
+        if is_new_zone_interval {
             (self.head.zone_since_sequence, self.head.zone_since_monotonic_time, self.head.bounds) =
                 (sequence, monotonic_time, None);
         }

@@ -12,7 +12,7 @@ use serde_json::Value;
 use super::order_figure::{FIGURE_WIDTH, MARKER_RADIUS, render_marker};
 use super::text::{Untrusted, format_actor, name_actor};
 use crate::graph::Graph;
-use crate::lanes::{LaneKey, group_by_lane};
+use crate::tracks::{TrackKey, group_by_track};
 
 const FIGURE_HEIGHT: f64 = 380.0;
 /// The space around the paths that the figure is fitted to, in metres.
@@ -73,18 +73,18 @@ fn convert_pose(pose: Pose) -> Point {
     [x, y]
 }
 
-/// Returns the path of each lane. It starts at the last pose before the window, which is all that a parked robot has.
+/// Returns the path of each track. It starts at the last pose before the window, which is all that a parked robot has.
 fn list_trails(graph: &Graph<'_>, key_events: &[Event<'_>]) -> Vec<Trail> {
     let last_poses = graph.answer.get_summary().last_poses.iter();
     let mut starts =
         BTreeMap::from_iter(last_poses.map(|it| ((&*it.robot, it.vehicle.as_deref()), convert_pose(it.pose))));
-    let mut trails = Vec::from_iter(group_by_lane(graph).into_iter().map(|(key, ids)| {
+    let mut trails = Vec::from_iter(group_by_track(graph).into_iter().map(|(key, ids)| {
         let events = ids.iter().map(|&id| graph.answer.get_event_by_id(id)).filter(|event| !event.is_context());
         let first = graph.answer.get_event_by_id(ids[0]);
         let start = starts.remove(&(first.robot(), key.observed_subject));
         Trail {
             name: name_actor(&first),
-            has_key_event: key_events.iter().any(|event| LaneKey::new(event) == key),
+            has_key_event: key_events.iter().any(|event| TrackKey::new(event) == key),
             points: start.into_iter().chain(events.filter_map(|event| get_position(&event))).collect(),
         }
     }));

@@ -1,4 +1,4 @@
-//! The key events in lanes, with their citations: once in causal order and once by the signers' clocks.
+//! The key events in tracks, with their citations: once in causal order and once by the signers' clocks.
 
 use cbb_evidence::Event;
 use indexmap::IndexMap;
@@ -6,14 +6,14 @@ use maud::{Markup, html};
 
 use super::text::{SiteClock, Untrusted, name_actor};
 use crate::graph::Graph;
-use crate::lanes::LaneKey;
+use crate::tracks::TrackKey;
 
 /// The width of every figure, in SVG units.
 pub const FIGURE_WIDTH: f64 = 720.0;
 pub const MARKER_RADIUS: f64 = 8.0;
 const LABEL_WIDTH: f64 = 150.0;
 const PLOT_MARGIN: f64 = 40.0;
-const LANE_HEIGHT: f64 = 36.0;
+const TRACK_HEIGHT: f64 = 36.0;
 const TICK_COUNT: i32 = 4;
 
 pub fn render_figures(events: &[Event<'_>], graph: &Graph<'_>, clock: &SiteClock) -> Markup {
@@ -21,7 +21,7 @@ pub fn render_figures(events: &[Event<'_>], graph: &Graph<'_>, clock: &SiteClock
     let reversed_count = edges.iter().filter(|&&(cause, effect)| is_reversed(&events[cause], &events[effect])).count();
     html! {
         figure {
-            (render_lanes(events, &edges, clock, |event| graph.get_time(event.id())))
+            (render_tracks(events, &edges, clock, |event| graph.get_time(event.id())))
             figcaption {
                 strong { "In causal order. " }
                 "A solid arrow leads from an event to the one that cites its hash. "
@@ -32,7 +32,7 @@ pub fn render_figures(events: &[Event<'_>], graph: &Graph<'_>, clock: &SiteClock
             }
         }
         figure {
-            (render_lanes(events, &edges, clock, Event::wall_time))
+            (render_tracks(events, &edges, clock, Event::wall_time))
             figcaption {
                 strong { "By the robots' own clocks, " } "which prove nothing. "
                 "Reactions that they put before their cause, drawn dashed: " (reversed_count) "."
@@ -65,26 +65,26 @@ pub fn render_marker(index: usize, event: &Event<'_>, [x, y]: [f64; 2]) -> Marku
     }
 }
 
-fn render_lanes<'a>(
+fn render_tracks<'a>(
     events: &[Event<'a>],
     edges: &[(usize, usize)],
     clock: &SiteClock,
     get_time: impl Fn(&Event<'a>) -> i64,
 ) -> Markup {
-    let lanes: IndexMap<_, _> = events.iter().map(|event| (LaneKey::new(event), name_actor(event))).collect();
+    let tracks: IndexMap<_, _> = events.iter().map(|event| (TrackKey::new(event), name_actor(event))).collect();
     let start = events.iter().map(&get_time).min().unwrap_or_default();
     let get_offset = |event: &Event<'a>| get_time(event).abs_diff(start) as f64;
     let duration = events.iter().map(get_offset).fold(1e6, f64::max);
     let get_x = |offset: f64| {
         (LABEL_WIDTH + PLOT_MARGIN + offset / duration * (FIGURE_WIDTH - LABEL_WIDTH - 2.0 * PLOT_MARGIN)).round()
     };
-    let get_y = |lane_index: usize| (lane_index as f64 + 0.5) * LANE_HEIGHT;
+    let get_y = |track_index: usize| (track_index as f64 + 0.5) * TRACK_HEIGHT;
     let locate = |event: &Event<'a>| {
-        [get_x(get_offset(event)), get_y(lanes.get_index_of(&LaneKey::new(event)).expect("every event has a lane"))]
+        [get_x(get_offset(event)), get_y(tracks.get_index_of(&TrackKey::new(event)).expect("every event has a lane"))]
     };
     let points = separate_markers(events.iter().map(locate).collect());
     let width = points.iter().map(|[x, _]| x + PLOT_MARGIN).fold(FIGURE_WIDTH, f64::max);
-    let height = lanes.len() as f64 * LANE_HEIGHT;
+    let height = tracks.len() as f64 * TRACK_HEIGHT;
     html! {
         svg viewBox=(format!("0 0 {width} {}", height + 20.0)) role="img" aria-label="Key events by robot and time" {
             @for offset in (0..=TICK_COUNT).map(|tick| duration * f64::from(tick) / f64::from(TICK_COUNT)) {
@@ -93,9 +93,9 @@ fn render_lanes<'a>(
                     (clock.format_time_of_day(start.saturating_add_unsigned(offset as u64)))
                 }
             }
-            @for (lane_index, name) in lanes.values().enumerate() {
-                line.grid x1=(LABEL_WIDTH) x2=(width) y1=(get_y(lane_index)) y2=(get_y(lane_index)) {}
-                text x="8" y=(get_y(lane_index) + 4.0) { (Untrusted(name)) }
+            @for (track_index, name) in tracks.values().enumerate() {
+                line.grid x1=(LABEL_WIDTH) x2=(width) y1=(get_y(track_index)) y2=(get_y(track_index)) {}
+                text x="8" y=(get_y(track_index) + 4.0) { (Untrusted(name)) }
             }
             @for &(cause, effect) in edges {
                 @let is_reversed = get_time(&events[effect]) < get_time(&events[cause]);
@@ -108,7 +108,7 @@ fn render_lanes<'a>(
     }
 }
 
-/// Moves `points` to the right where the markers of one lane would overlap, and keeps their order.
+/// Moves `points` to the right where the markers of one track would overlap, and keeps their order.
 fn separate_markers(mut points: Vec<[f64; 2]>) -> Vec<[f64; 2]> {
     let mut sorted: Vec<&mut [f64; 2]> = points.iter_mut().collect();
     sorted.sort_by(|left, right| left[0].total_cmp(&right[0]));

@@ -23,7 +23,7 @@ const FIELD: &str = "cold block";
 const KIND_VERBATIM: u8 = 0;
 const KIND_COLUMNAR: u8 = 1;
 /// A smaller block continues across a zone change.
-const MIN_STAY_BLOCK_BYTES: usize = 16 << 10;
+const MIN_ZONE_INTERVAL_BLOCK_BYTES: usize = 16 << 10;
 /// The configured level is used if it saves this share of a sample, which is taken only if it is a
 /// small part of the records.
 const MIN_SAVING_PERCENT: usize = 2;
@@ -69,12 +69,12 @@ impl BlockCodec {
             (byte_count, entry_count) = (byte_count + length, entry_count + count);
             let can_follow = |previous: &StoredRecord| {
                 // The index proves that a robot was elsewhere only from blocks of one boot, and it
-                // has the seal that ends a stay only if a block ends there.
+                // has the seal that ends a zone interval only if a block ends there.
                 let is_same_boot = previous.get_summary().first.boot == summary.last.boot;
-                let is_same_stay = previous.get_summary().last_zone == summary.last_zone;
+                let is_same_zone_interval = previous.get_summary().last_zone == summary.last_zone;
                 previous.get_summary().range.is_continued_by(&summary.range)
                     && is_same_boot
-                    && (is_same_stay || byte_count - length < MIN_STAY_BLOCK_BYTES)
+                    && (is_same_zone_interval || byte_count - length < MIN_ZONE_INTERVAL_BLOCK_BYTES)
                     && !(previous.is_tombstone() || record.is_tombstone())
                     && byte_count <= self.block_bytes
                     && entry_count <= MAX_SEGMENT_ENTRIES

@@ -26,7 +26,7 @@ async fn open_lagging_node(object_bytes: usize) -> (Store, Archive, Vec<StoredRe
         open_node(platform, StoreConfig::new("/store"), Backend::new_shared(objects.clone(), ""), options)
     };
     let (store, archive) = open(1, ArchiveOptions::default()).await;
-    let (steward_store, steward) = open(2, ArchiveOptions { object_bytes, ..ArchiveOptions::default() }).await;
+    let (primary_store, primary) = open(2, ArchiveOptions { object_bytes, ..ArchiveOptions::default() }).await;
     // The records exceed one page of a pass, so that small objects split their extent.
     let mut chain = TestChain::new(0);
     chain.append_event("note", b"expires".to_vec());
@@ -37,8 +37,8 @@ async fn open_lagging_node(object_bytes: usize) -> (Store, Archive, Vec<StoredRe
     let records = chain.build_records(1).into_iter().map(|record| set_receipt(record, 1));
     archive_records(&store, &archive, records.collect()).await;
     let plan = RetentionPlan { type_cutoffs: [("note".into(), 2)].into(), ..RetentionPlan::default() };
-    assert_eq!(steward.apply_retention(plan, false, |_| ()).await.unwrap().deleted_objects, 1);
-    (store, archive, read_stream(&steward_store, &chain.stream).await.unwrap(), chain)
+    assert_eq!(primary.apply_retention(plan, false, |_| ()).await.unwrap().deleted_objects, 1);
+    (store, archive, read_stream(&primary_store, &chain.stream).await.unwrap(), chain)
 }
 
 #[tokio::test(start_paused = true)]

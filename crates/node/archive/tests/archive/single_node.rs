@@ -22,7 +22,7 @@ pub struct SingleShard {
 impl Cluster for SingleShard {
     fn list_shards(&self) -> Vec<ShardView> {
         let (id, robots) = (ShardId(1), (0..ROBOT_COUNT).map(RobotId).collect());
-        vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_steward: true }]
+        vec![ShardView { id, robots, ancestors: Vec::new(), relatives: vec![id], is_primary: true }]
     }
 
     fn get_archive_id(&self) -> Option<u64> {

@@ -44,7 +44,7 @@ impl ControlState {
         let limit = self.get_shard_load_limit();
         replicas.sort_by_key(|node| {
             let load = self.shards.get_node_load(*node);
-            load.steward_load + load.steward_count * limit
+            load.primary_load + load.primary_count * limit
         });
         Ok(std::array::from_fn(|index| replicas[index]))
     }

@@ -39,7 +39,7 @@ pub fn plan_changes(state: &ControlState, health: &ClusterHealth) -> Vec<Command
     state.shards.iter().for_each(|shard| planner.move_misplaced_replica(shard));
     state.shards.iter().for_each(|shard| planner.split_overloaded_shard(shard));
     planner.balance_replicas();
-    state.shards.iter().for_each(|shard| planner.balance_steward(shard));
+    state.shards.iter().for_each(|shard| planner.balance_primary(shard));
     planner.commands
 }
 
@@ -134,11 +134,11 @@ impl Planner<'_> {
     }
 
     /// Hands the deferred work of a shard to a replica that has clearly less of it. No data moves.
-    fn balance_steward(&mut self, shard: &Shard) {
-        let get_steward_load = |index: &usize| self.state.shards.get_node_load(shard.replicas[*index]).steward_load;
-        let lightest = (0..shard.replicas.len()).min_by_key(get_steward_load).unwrap_or(0);
+    fn balance_primary(&mut self, shard: &Shard) {
+        let get_primary_load = |index: &usize| self.state.shards.get_node_load(shard.replicas[*index]).primary_load;
+        let lightest = (0..shard.replicas.len()).min_by_key(get_primary_load).unwrap_or(0);
         if shard.load > 0
-            && get_steward_load(&0) > get_steward_load(&lightest) + shard.load + shard.load / 2
+            && get_primary_load(&0) > get_primary_load(&lightest) + shard.load + shard.load / 2
             && self.is_settled(shard)
         {
             let mut replicas = shard.replicas;
@@ -170,7 +170,7 @@ impl Planner<'_> {
     }
 
     fn replace_replica(&mut self, shard: &Shard, source: NodeId, target: NodeId) {
-        // The new replica goes last, so that the steward is a node that already has the data.
+        // The new replica goes last, so that the primary is a node that already has the data.
         let mut replicas = shard.replicas;
         replicas.sort_by_key(|node| *node == source);
         let replicas = replicas.map(|node| if node == source { target } else { node });

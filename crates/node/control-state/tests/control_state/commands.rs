@@ -63,7 +63,7 @@ fn indexes_survive_serialization() {
 }
 
 #[test]
-fn site_history_bounds_the_stays() {
+fn site_history_bounds_the_site_intervals() {
     let mut state = create_state(3, 3);
     let (first_site, second_site) = (populate_site(&mut state, 0), populate_site(&mut state, 0));
     let robot = enroll_robot(&mut state, first_site);

@@ -77,9 +77,9 @@ fn uneven_sites_load_any_number_of_nodes_evenly() {
         let copy_count = settle(&mut state, &[]);
         assert_valid_layout(&state);
         let replica_imbalance = compute_imbalance(&state, |load| load.replica_load);
-        let steward_imbalance = compute_imbalance(&state, |load| load.steward_load);
-        let summary = format!("{node_count} nodes: {replica_imbalance}, {steward_imbalance}, {copy_count} copies");
-        assert!(replica_imbalance < 1.2 && steward_imbalance < 1.7, "{summary}");
+        let primary_imbalance = compute_imbalance(&state, |load| load.primary_load);
+        let summary = format!("{node_count} nodes: {replica_imbalance}, {primary_imbalance}, {copy_count} copies");
+        assert!(replica_imbalance < 1.2 && primary_imbalance < 1.7, "{summary}");
         assert!(copy_count <= state.shards.iter().len() / 10, "{summary}");
         let storm_nodes: BTreeSet<_> = state.shards.iter_site(sites[0]).flat_map(|shard| shard.replicas).collect();
         assert_eq!(storm_nodes.len(), node_count as usize);

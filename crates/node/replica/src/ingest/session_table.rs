@@ -8,7 +8,7 @@ use std::time::Duration;
 use cbb_control_state::ControlState;
 use cbb_format::{NodeId, RobotId, TimeInterval};
 use cbb_protocol::robot::{Lane, NodeMessage};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
@@ -163,7 +163,7 @@ struct Prioritize {
 
 impl Rpc for Prioritize {
     const METHOD: &'static str = "replica.prioritize";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = ();
 }
 

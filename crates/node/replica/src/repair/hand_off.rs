@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_control_state::{ControlState, Shard};
 use cbb_format::{RobotId, ShardId};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use super::inventory::Inventory;
@@ -23,7 +23,7 @@ struct Adopt {
 
 impl Rpc for Adopt {
     const METHOD: &'static str = "replica.adopt";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Result<(), String>;
 }
 

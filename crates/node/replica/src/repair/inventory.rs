@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_control_state::{ControlState, Shard};
 use cbb_format::{ChainRange, NodeId, RobotId, SequenceSet, StreamKey};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::context::Context;
@@ -53,7 +53,7 @@ struct ListInventory {
 
 impl Rpc for ListInventory {
     const METHOD: &'static str = "replica.inventory";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Result<Inventory, String>;
 }
 

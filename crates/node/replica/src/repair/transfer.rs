@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::{ChainRange, Hash, NodeId, SequenceRange, StoredRecord, StreamKey};
-use cbb_protocol::{MeshLane, Rpc, RpcError};
+use cbb_protocol::{Rpc, RpcError, TrafficClass};
 use cbb_storage::{InsertOutcome, StoreError};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use parking_lot::Mutex;
@@ -43,7 +43,7 @@ struct FetchRecords {
 
 impl Rpc for FetchRecords {
     const METHOD: &'static str = "replica.fetch";
-    const LANE: MeshLane = MeshLane::Repair;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Repair;
     /// The spans that did not fit.
     type Response = Result<VecDeque<Span>, String>;
 }

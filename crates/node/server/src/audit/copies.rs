@@ -13,7 +13,7 @@ use cbb_control_state::{AuditHead, ControlState};
 use cbb_crypto::sha256;
 use cbb_format::{Hash, NodeId};
 use cbb_platform::{FileSystem, OpenMode, Platform, WorkClass};
-use cbb_protocol::{Mesh, MeshLane, Rpc};
+use cbb_protocol::{Mesh, Rpc, TrafficClass};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
@@ -34,7 +34,7 @@ pub(super) struct AppendToChain {
 
 impl Rpc for AppendToChain {
     const METHOD: &'static str = "audit.append";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Result<u64, String>;
 }
 
@@ -44,7 +44,7 @@ struct ReadChain(Hash);
 
 impl Rpc for ReadChain {
     const METHOD: &'static str = "audit.read";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = Bytes;
 }
 
@@ -54,7 +54,7 @@ pub(super) struct ListUncommittedHeads;
 
 impl Rpc for ListUncommittedHeads {
     const METHOD: &'static str = "audit.list_uncommitted";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Vec<AuditHead>;
 }
 

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use cbb_archive::ArchiveError;
 use cbb_control_state::Command;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -19,7 +19,7 @@ struct ConfirmArchive(u64);
 
 impl Rpc for ConfirmArchive {
     const METHOD: &'static str = "history.confirm_archive";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Result<Option<String>, String>;
 }
 

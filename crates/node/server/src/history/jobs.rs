@@ -8,7 +8,7 @@ use cbb_api::history::{DamageInfo, JobKind, JobStatus, NodeJobStatus};
 use cbb_archive::{ArchiveError, PassReport};
 use cbb_control_state::{NodeStatus, RetentionChange};
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceSet};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::{DamageKind, DamageReport, ScrubProgress};
 use futures::future::join_all;
 use parking_lot::Mutex;
@@ -42,7 +42,7 @@ struct PollJob {
 
 impl Rpc for PollJob {
     const METHOD: &'static str = "history.poll_job";
-    const LANE: MeshLane = MeshLane::Background;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Background;
     type Response = Result<NodeJobStatus, String>;
 }
 

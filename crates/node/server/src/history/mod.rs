@@ -96,7 +96,7 @@ impl Cluster for NodeCluster {
                 robots,
                 ancestors: list_ancestors(&state, shard.id),
                 relatives: site_shards.filter(|other| get_root(*other) == get_root(shard.id)).collect(),
-                is_steward: node.as_ref().is_ok_and(|node| node.replica.is_steward(shard.id)),
+                is_primary: node.as_ref().is_ok_and(|node| node.replica.is_primary(shard.id)),
             }
         };
         state.shards.iter_node(node_id).map(create_view).collect()

@@ -12,7 +12,7 @@ use cbb_control_state::{Command, CommandError, ControlState, Restoration, Versio
 use cbb_crypto::sha256;
 use cbb_format::{Hash, NodeId, PublicKey, SigningKey};
 use cbb_platform::{Platform, WorkClass};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,7 @@ struct ReadKeys;
 
 impl Rpc for ReadKeys {
     const METHOD: &'static str = "operations.read_keys";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Result<NodeKeys, String>;
 }
 

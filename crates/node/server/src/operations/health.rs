@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use cbb_api::operations::NodeHealth;
 use cbb_format::NodeId;
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::DiskHealth;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -23,7 +23,7 @@ struct GetHealth {
 
 impl Rpc for GetHealth {
     const METHOD: &'static str = "operations.health";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Result<NodeHealth, String>;
 }
 

@@ -9,7 +9,7 @@ use std::time::Duration;
 use cbb_consensus::Control;
 use cbb_control_state::Command;
 use cbb_format::{Hash, NodeId, PublicKey, SigningKey};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 use crate::Node;
@@ -25,7 +25,7 @@ struct RotateKey {
 
 impl Rpc for RotateKey {
     const METHOD: &'static str = "operations.rotate_key";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     type Response = Result<PublicKey, String>;
 }
 

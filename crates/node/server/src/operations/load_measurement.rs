@@ -42,13 +42,13 @@ impl RateEstimator {
     }
 }
 
-/// Proposes the measured loads of the robots whose steward this node is.
+/// Proposes the measured loads of the robots whose primary this node is.
 pub(super) async fn report_loads(control: Control, store: Store, replica: Replica) {
     let mut estimators = BTreeMap::<RobotId, RateEstimator>::new();
     loop {
         tokio::time::sleep(SAMPLE_INTERVAL).await;
         let state = control.get_state();
-        let shards = state.shards.iter_node(control.get_node_id()).filter(|shard| replica.is_steward(shard.id));
+        let shards = state.shards.iter_node(control.get_node_id()).filter(|shard| replica.is_primary(shard.id));
         let mut previous = std::mem::take(&mut estimators);
         let mut commands = Vec::new();
         for robot in shards.flat_map(|shard| state.robots.iter_shard(shard.id)).filter(|robot| !robot.is_recorder) {

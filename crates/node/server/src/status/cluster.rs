@@ -8,7 +8,7 @@ use cbb_api::status::{ClusterStatus, MemberStatus, MissingCopies, NodeState, Nod
 use cbb_control_state::{ControlState, Site, StateArchive};
 use cbb_evidence::SiteScope;
 use cbb_format::{NANOSECONDS_PER_SECOND, RobotId};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
 
@@ -36,7 +36,7 @@ struct GetStatus;
 
 impl Rpc for GetStatus {
     const METHOD: &'static str = "status.get";
-    const LANE: MeshLane = MeshLane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     /// The node's status and its connected robots, or `None` while it stops.
     type Response = Option<(NodeStatus, Vec<(RobotId, Backlog)>)>;
 }

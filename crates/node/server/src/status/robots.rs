@@ -9,7 +9,7 @@ use cbb_api::workbench::{RobotStatus, RobotStatusList};
 use cbb_control_state::{ControlState, Robot, Site};
 use cbb_evidence::SiteScope;
 use cbb_format::{NodeId, RobotId, SequenceRange, StreamClass};
-use cbb_protocol::{MeshLane, Rpc};
+use cbb_protocol::{Rpc, TrafficClass};
 use cbb_storage::StoreError;
 use futures::future::join_all;
 use serde::{Deserialize, Serialize};
@@ -38,7 +38,7 @@ struct ViewRobots(Vec<RobotId>);
 
 impl Rpc for ViewRobots {
     const METHOD: &'static str = "status.view_robots";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     /// In the order of the request; `None` if the node cannot read its store.
     type Response = Option<Vec<RobotView>>;
 }

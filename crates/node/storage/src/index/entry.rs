@@ -37,7 +37,7 @@ pub(crate) enum Target {
 pub(crate) struct Entry {
     pub summary: Summary,
     pub times: TimeBounds,
-    /// The encoded seals that end a block or a stay in it. They prove where a robot was, so a
+    /// The encoded seals that end a block or a zone interval in it. They prove where a robot was, so a
     /// query reads no block of the robots that were elsewhere.
     pub seals: Bytes,
     pub target: Target,

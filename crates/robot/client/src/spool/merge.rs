@@ -42,7 +42,7 @@ fn parse_mergeable_prefix(segments: &[EncodedSegment]) -> Vec<Segment> {
 }
 
 /// Returns `None` unless at least two segments can be merged. An inner seal is kept only if it ends
-/// a stay in a zone or covers an urgent event.
+/// a zone interval or covers an urgent event.
 fn merge_prefix(segments: &[EncodedSegment], compression: Compression) -> Option<(EncodedSegment, usize)> {
     let [first, _, ..] = segments else { return None };
     let parsed = Some(parse_mergeable_prefix(segments)).filter(|parsed| parsed.len() > 1)?;

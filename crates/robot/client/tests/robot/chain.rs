@@ -149,7 +149,7 @@ async fn declares_a_stall_before_the_heartbeat_that_would_cover_it() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn ends_each_stay_with_a_seal_and_keeps_the_zone_across_boots() {
+async fn ends_each_zone_interval_with_a_seal_and_keeps_the_zone_across_boots() {
     let cluster = FakeCluster::start().await;
     let machine = TestRobot::enroll(&cluster, 1);
     let mut robot = machine.open();

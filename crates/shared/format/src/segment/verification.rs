@@ -128,19 +128,20 @@ impl DecodedSegment {
         Ok(())
     }
 
-    /// Checks each seal's statement about its stay against the entries that this segment holds.
+    /// Checks each seal's statement about its zone interval against the entries that this segment holds.
     fn check_seal_claims(&self, segment: &Segment) -> Result<(), FormatError> {
         let mut seals = segment.seals.iter().map(|seal| &seal.body).peekable();
-        let (mut stay_index, mut bounds) = (0, None);
+        let (mut zone_interval_index, mut bounds) = (0, None);
         for (index, row) in self.rows.iter().enumerate() {
-            let stay = &self.rows[stay_index];
-            let is_same_zone = row.zone == stay.zone || self.names[row.zone as usize] == self.names[stay.zone as usize];
-            if !is_same_zone || row.header.boot != stay.header.boot {
-                (stay_index, bounds) = (index, None);
+            let zone_interval = &self.rows[zone_interval_index];
+            let is_same_zone = row.zone == zone_interval.zone
+                || self.names[row.zone as usize] == self.names[zone_interval.zone as usize];
+            if !is_same_zone || row.header.boot != zone_interval.header.boot {
+                (zone_interval_index, bounds) = (index, None);
             }
             bounds = BoundingBox::union(bounds, row.header.pose.map(BoundingBox::from));
             if let Some(seal) = seals.next_if(|seal| seal.sequence == row.header.sequence)
-                && let Some(reason) = self.find_false_claim(seal, index, stay_index, bounds)
+                && let Some(reason) = self.find_false_claim(seal, index, zone_interval_index, bounds)
             {
                 return Err(FormatError::BadSeal { sequence: seal.sequence, reason });
             }
@@ -152,25 +153,25 @@ impl DecodedSegment {
         &self,
         seal: &SealBody,
         index: usize,
-        stay_index: usize,
+        zone_interval_index: usize,
         bounds: Option<BoundingBox>,
     ) -> Option<&'static str> {
-        let (row, stay) = (&self.rows[index], &self.rows[stay_index].header);
-        let is_stay_start_valid = if seal.zone_since_sequence == stay.sequence {
-            seal.zone_since_monotonic_time == stay.monotonic_time
+        let (row, zone_interval) = (&self.rows[index], &self.rows[zone_interval_index].header);
+        let is_zone_interval_start_valid = if seal.zone_since_sequence == zone_interval.sequence {
+            seal.zone_since_monotonic_time == zone_interval.monotonic_time
         } else {
-            stay_index == 0
-                && seal.zone_since_sequence < stay.sequence
-                && seal.zone_since_monotonic_time <= stay.monotonic_time
+            zone_interval_index == 0
+                && seal.zone_since_sequence < zone_interval.sequence
+                && seal.zone_since_monotonic_time <= zone_interval.monotonic_time
         };
         if (seal.boot, seal.monotonic_time) != (row.header.boot, row.header.monotonic_time) {
             Some("boot or monotonic_time differs from the head entry")
         } else if seal.zone != self.names[row.zone as usize] {
             Some("zone differs from the head entry")
-        } else if !is_stay_start_valid {
-            Some("zone_since does not name the first entry of the stay")
+        } else if !is_zone_interval_start_valid {
+            Some("zone_since does not name the first entry of the zone interval")
         } else if BoundingBox::union(seal.bounds, bounds) != seal.bounds {
-            Some("bounds exclude a pose of the stay")
+            Some("bounds exclude a pose of the zone interval")
         } else {
             None
         }

@@ -114,7 +114,7 @@ impl Chain {
     /// Returns the true statement about the entry at `index`.
     pub fn describe_head(&self, index: usize) -> SealBody {
         let (head, token) = (&self.0[index], self.get_token(index));
-        let stay = self.0[..=index]
+        let zone_interval = self.0[..=index]
             .chunk_by(|left, right| (&left.zone, left.header.boot) == (&right.zone, right.header.boot))
             .next_back()
             .unwrap();
@@ -127,9 +127,12 @@ impl Chain {
             time_estimate: (index > 0)
                 .then_some(TimeInterval { earliest: token.hlc as i64, latest: token.hlc as i64 + 5_000_000 }),
             zone: head.zone.as_str().into(),
-            zone_since_sequence: stay[0].header.sequence,
-            zone_since_monotonic_time: stay[0].header.monotonic_time,
-            bounds: stay.iter().map(|entry| entry.header.pose.map(BoundingBox::from)).fold(None, BoundingBox::union),
+            zone_since_sequence: zone_interval[0].header.sequence,
+            zone_since_monotonic_time: zone_interval[0].header.monotonic_time,
+            bounds: zone_interval
+                .iter()
+                .map(|entry| entry.header.pose.map(BoundingBox::from))
+                .fold(None, BoundingBox::union),
         }
     }
 

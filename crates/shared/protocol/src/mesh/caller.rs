@@ -14,7 +14,7 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::{
-    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MeshLane, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared,
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RpcError, Shared, TrafficClass,
 };
 use crate::{FrameReader, FrameWriter};
 
@@ -56,13 +56,13 @@ pub(super) struct Link {
 }
 
 /// Forgets a call when its caller stops waiting.
-struct PendingCall(Arc<Link>, u64, MeshLane);
+struct PendingCall(Arc<Link>, u64, TrafficClass);
 
 impl Drop for PendingCall {
     fn drop(&mut self) {
-        let Self(link, id, lane) = self;
+        let Self(link, id, traffic_class) = self;
         let mut state = link.state.lock();
-        if state.pending.remove(id).is_some() && lane.is_cancellable() {
+        if state.pending.remove(id).is_some() && traffic_class.is_cancellable() {
             state.queue.push(Call { id: *id, method: CANCEL_METHOD, body: Bytes::new(), attachment: Vec::new() });
             link.has_calls.notify_one();
         }
@@ -98,7 +98,7 @@ pub(super) fn start_call(
     drop(state);
     link.has_calls.notify_one();
 
-    let pending_call = PendingCall(link, id, channel.lane);
+    let pending_call = PendingCall(link, id, channel.traffic_class);
     let receiving = tokio::time::timeout(timeout, receiver);
     Box::pin(async move {
         if let Ok(Ok(reply)) = receiving.await {

@@ -14,7 +14,8 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::handshakes::PendingHandshakes;
 use super::{
-    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, MeshLane, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared,
+    CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared,
+    TrafficClass,
 };
 use crate::tls::Acceptor;
 use crate::{FrameReader, FrameWriter, robot};
@@ -86,7 +87,8 @@ async fn route_connection(
     let (input, output) = tokio::io::split(stream);
     let mut reader = FrameReader::new(input, MAX_FRAME_BYTES);
     let channel: Channel = tokio::time::timeout(HANDSHAKE_TIMEOUT, reader.read_frame()).await??.decode()?;
-    let serving = serve_calls(shared.clone(), caller, public_key, channel.lane, reader, FrameWriter::new(output));
+    let serving =
+        serve_calls(shared.clone(), caller, public_key, channel.traffic_class, reader, FrameWriter::new(output));
     shared.spawn_connection(channel, async move {
         let Err(error) = serving.await;
         tracing::debug!(%error, %caller, "connection from a peer ended");
@@ -98,7 +100,7 @@ async fn serve_calls(
     shared: Arc<Shared>,
     caller: NodeId,
     public_key: PublicKey,
-    lane: MeshLane,
+    traffic_class: TrafficClass,
     mut reader: robot::Reader,
     mut writer: robot::Writer,
 ) -> io::Result<Infallible> {
@@ -122,7 +124,7 @@ async fn serve_calls(
                 continue;
             }
             let mut handling = shared.dispatch(caller, method, body, frame.attachment);
-            if lane.is_cancellable() {
+            if traffic_class.is_cancellable() {
                 let (result, call) = abortable(handling);
                 cancellable_calls.lock().insert(call_id, call);
                 handling = Box::pin(async { result.await.unwrap_or_else(|_| Err("the call was cancelled".into())) });

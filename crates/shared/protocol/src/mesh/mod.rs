@@ -1,6 +1,6 @@
 //! Typed RPC between nodes, and the listener that nodes and robots share.
 //!
-//! Connections are opened on demand, one per peer and lane, so a node talks only to the peers that it needs.
+//! Connections are opened on demand, one per peer and traffic class, so a node talks only to the peers that it needs.
 
 mod caller;
 mod handshakes;
@@ -38,7 +38,7 @@ pub type Peer = crate::robot::NodeContact;
 
 /// Selects a connection, so that large transfers do not delay small, urgent ones.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub enum MeshLane {
+pub enum TrafficClass {
     Control,
     Live,
     Backlog,
@@ -49,8 +49,8 @@ pub enum MeshLane {
     Background,
 }
 
-impl MeshLane {
-    /// Whether a handler is dropped when its caller stops waiting. On other lanes it runs to completion.
+impl TrafficClass {
+    /// Whether a handler is dropped when its caller stops waiting. On other traffic classes it runs to completion.
     fn is_cancellable(self) -> bool {
         matches!(self, Self::Query | Self::QueryData)
     }
@@ -59,15 +59,18 @@ impl MeshLane {
 /// Names one of the connections to a peer, and is its first frame.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 struct Channel {
-    lane: MeshLane,
+    traffic_class: TrafficClass,
     /// Each live event loop has its own connections, so that its segments change threads on neither node.
     event_loop_index: usize,
 }
 
 impl Channel {
-    /// Returns the calling thread's channel for `lane`.
-    fn new(lane: MeshLane) -> Self {
-        Self { lane, event_loop_index: get_event_loop_index().filter(|_| lane == MeshLane::Live).unwrap_or(0) }
+    /// Returns the calling thread's channel for `traffic_class`.
+    fn new(traffic_class: TrafficClass) -> Self {
+        Self {
+            traffic_class,
+            event_loop_index: get_event_loop_index().filter(|_| traffic_class == TrafficClass::Live).unwrap_or(0),
+        }
     }
 }
 
@@ -76,7 +79,7 @@ pub trait Rpc: Serialize + DeserializeOwned + Send + 'static {
     /// Unique among all request types.
     const METHOD: &'static str;
     /// The connection that carries the request and its response.
-    const LANE: MeshLane;
+    const TRAFFIC_CLASS: TrafficClass;
     /// The handler's result.
     type Response: Serialize + DeserializeOwned + Send + 'static;
 }
@@ -138,9 +141,9 @@ struct Shared {
 impl Shared {
     /// Starts the task of the connection of `channel`. The handlers of its calls run beside it.
     fn spawn_connection(&self, channel: Channel, task: impl Future<Output = ()> + Send + 'static) {
-        let runtime = match channel.lane {
-            MeshLane::Live => self.platform.executor.get_event_loop(EventLoopKind::Live, channel.event_loop_index),
-            MeshLane::Backlog => self.platform.executor.select_event_loop(EventLoopKind::BulkWrites),
+        let runtime = match channel.traffic_class {
+            TrafficClass::Live => self.platform.executor.get_event_loop(EventLoopKind::Live, channel.event_loop_index),
+            TrafficClass::Backlog => self.platform.executor.select_event_loop(EventLoopKind::BulkWrites),
             _ => self.runtime.clone(),
         };
         self.tasks.spawn_on(&runtime, task);
@@ -273,9 +276,9 @@ impl Mesh {
     ) -> impl Future<Output = Result<(R::Response, Bytes), RpcError>> + Send + use<R> {
         let body = encode_body(request);
         let reply = if node == self.0.node_id {
-            self.call_locally(R::LANE, R::METHOD, &body, attachment, timeout)
+            self.call_locally(R::TRAFFIC_CLASS, R::METHOD, &body, attachment, timeout)
         } else {
-            caller::start_call(&self.0, node, Channel::new(R::LANE), R::METHOD, body, attachment, timeout)
+            caller::start_call(&self.0, node, Channel::new(R::TRAFFIC_CLASS), R::METHOD, body, attachment, timeout)
         };
         async move {
             let (body, attachment) = reply.await?;
@@ -289,7 +292,7 @@ impl Mesh {
 
     fn call_locally(
         &self,
-        lane: MeshLane,
+        traffic_class: TrafficClass,
         method: &str,
         body: &[u8],
         attachment: Vec<Bytes>,
@@ -301,7 +304,7 @@ impl Mesh {
         self.0.tasks.spawn(async move {
             tokio::select! {
                 biased;
-                () = sender.closed(), if lane.is_cancellable() => {}
+                () = sender.closed(), if traffic_class.is_cancellable() => {}
                 result = handling => drop(sender.send(result)),
             }
         });

@@ -6,7 +6,7 @@ use bytes::Bytes;
 use cbb_format::{FleetId, NodeId, SigningKey};
 use cbb_platform::Platform;
 use cbb_protocol::robot::{self, Lane, RobotMessage};
-use cbb_protocol::{FrameReader, Mesh, MeshLane, Peer, Rpc, RpcError, TlsIdentity};
+use cbb_protocol::{FrameReader, Mesh, Peer, Rpc, RpcError, TlsIdentity, TrafficClass};
 use serde::{Deserialize, Serialize};
 
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -16,7 +16,7 @@ struct Echo(u32);
 
 impl Rpc for Echo {
     const METHOD: &'static str = "test.echo";
-    const LANE: MeshLane = MeshLane::Query;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Query;
     type Response = (NodeId, u32);
 }
 

@@ -179,9 +179,11 @@ impl<'a> AnswerAudit<'a> {
         let expected_type = &profile
             .generate_event(plan.get_content_seed(robot_index), event.event_index, &mut self.expected_payload)
             .name;
-        let expected_zone = (robot.get_stay(event.event_index))
+        let expected_zone = (robot.get_zone_interval(event.event_index))
             .filter(|_| plan.robots[robot_index].profile.settings.movement.reports_zone)
-            .map_or("", |stay| &plan.sites[stay.site_index as usize].layout.zones[stay.zone_index as usize].name);
+            .map_or("", |zone_interval| {
+                &plan.sites[zone_interval.site_index as usize].layout.zones[zone_interval.zone_index as usize].name
+            });
         let message = if listed.event_type != expected_type {
             format!("type={:?}, expected={expected_type:?}", listed.event_type)
         } else if listed.zone != expected_zone {

@@ -8,7 +8,7 @@ use super::answer::AuditContext;
 use super::region::{MARGIN_M, Region, list_regions};
 use crate::plan::RobotPlan;
 use crate::truth::track::find_overlapping;
-use crate::truth::{RobotTruth, Stay};
+use crate::truth::{RobotTruth, ZoneInterval};
 
 /// What a robot's events say about its location.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -95,18 +95,19 @@ fn is_visit_reported(context: AuditContext, robot_index: usize, robot: &RobotTru
         let times_ns = from_ns.max(*window_ns.start())..=to_ns.unwrap_or(i64::MAX).min(*window_ns.end());
         track.iter_lines(site_index, times_ns).any(|line| interior.intersects_line(line))
     };
-    let stays = if plan.robots[robot_index].profile.settings.movement.reports_zone { &robot.stays[..] } else { &[] };
+    let zone_intervals =
+        if plan.robots[robot_index].profile.settings.movement.reports_zone { &robot.zone_intervals[..] } else { &[] };
 
     // A location in a robot's first event also stands for its start.
-    let is_inside_unlocated = stays.is_empty()
+    let is_inside_unlocated = zone_intervals.is_empty()
         && track.first_pose.is_none_or(|(_, event_index)| event_index > 0)
         && was_inside(i64::MIN, track.first_pose.map(|(time_ns, _)| time_ns - 1));
     let is_shown_by_zone = |index: usize| {
-        let stay = &stays[index];
-        stay.site_index as usize == site_index && saved.find_range(&stay.first_event).is_some() && {
-            let bounds = plan.sites[site_index].layout.zones[stay.zone_index as usize].bounds;
+        let zone_interval = &zone_intervals[index];
+        zone_interval.site_index as usize == site_index && saved.find_range(&zone_interval.first_event).is_some() && {
+            let bounds = plan.sites[site_index].layout.zones[zone_interval.zone_index as usize].bounds;
             (region.contains_rectangle(bounds) || track.poses.is_empty() && interior.intersects_rectangle(bounds))
-                && was_inside(stay.time_ns, stays.get(index + 1).map(|next| next.time_ns - 1))
+                && was_inside(zone_interval.time_ns, zone_intervals.get(index + 1).map(|next| next.time_ns - 1))
         }
     };
     let is_shown_by_poses = |index: usize| {
@@ -118,14 +119,17 @@ fn is_visit_reported(context: AuditContext, robot_index: usize, robot: &RobotTru
         let ((waypoint, id), next_point) = (&track.poses[index], get_point(index + 1));
         let next_pose_ns = track.poses.get(index + 1).map(|(next, _)| next.time_ns);
         // Until the next pose is known, a later zone replaces this one.
-        let is_earlier =
-            |stay: &Stay| (stay.first_event.boot_index, stay.first_event.sequence) <= (id.boot_index, id.sequence);
-        let next_stay = stays.get(stays.partition_point(is_earlier)).filter(|_| next_point.is_none());
-        let end_ns = next_pose_ns.into_iter().chain(next_stay.map(|stay| stay.time_ns - 1)).min();
+        let is_earlier = |zone_interval: &ZoneInterval| {
+            (zone_interval.first_event.boot_index, zone_interval.first_event.sequence) <= (id.boot_index, id.sequence)
+        };
+        let next_zone_interval =
+            zone_intervals.get(zone_intervals.partition_point(is_earlier)).filter(|_| next_point.is_none());
+        let end_ns =
+            next_pose_ns.into_iter().chain(next_zone_interval.map(|zone_interval| zone_interval.time_ns - 1)).min();
         get_point(index).is_some_and(|start| interior.intersects_line([start, next_point.unwrap_or(start)]))
             && was_inside(waypoint.time_ns, end_ns)
     };
     is_inside_unlocated
-        || find_overlapping(stays, &window_ns, |stay| stay.time_ns).any(is_shown_by_zone)
+        || find_overlapping(zone_intervals, &window_ns, |zone_interval| zone_interval.time_ns).any(is_shown_by_zone)
         || find_overlapping(&track.poses, &window_ns, |(waypoint, _)| waypoint.time_ns).any(is_shown_by_poses)
 }

@@ -134,14 +134,15 @@ fn compare_events(
         let listed = listings.get(&(robot_index as u32, boot_index as u32));
         let mut listed_sequences = listed.into_iter().flatten().map(|(sequence, _)| *sequence).peekable();
         for event in boot.events.iter_times(selection.window_ns.clone()) {
-            let Some(stay) =
-                robot.get_stay(event.event_index).filter(|stay| stay.site_index as usize == selection.site_index)
+            let Some(zone_interval) = robot
+                .get_zone_interval(event.event_index)
+                .filter(|zone_interval| zone_interval.site_index as usize == selection.site_index)
             else {
                 continue;
             };
             let is_saved = saved.is_some_and(|saved| find_range(saved, event.sequence).is_some());
             let is_in_area =
-                is_required || reports_zone && selection.zone_indexes.contains(&(stay.zone_index as usize));
+                is_required || reports_zone && selection.zone_indexes.contains(&(zone_interval.zone_index as usize));
             while listed_sequences.next_if(|&sequence| sequence < event.sequence).is_some() {}
             comparison.is_in_site = true;
             comparison.is_selected |= is_in_area;

@@ -74,7 +74,10 @@ pub fn audit_search(context: AuditContext, limit: usize, response: &SearchRespon
 fn is_certain_match(context: AuditContext, robot: &RobotTruth, id: EventId, event_index: u64) -> bool {
     let AuditContext { plan, selection, .. } = context;
     let robot_plan = &plan.robots[id.robot_index as usize];
-    let Some(stay) = robot.get_stay(event_index).filter(|stay| stay.site_index as usize == selection.site_index) else {
+    let Some(zone_interval) = robot
+        .get_zone_interval(event_index)
+        .filter(|zone_interval| zone_interval.site_index as usize == selection.site_index)
+    else {
         return false;
     };
     let content_seed = plan.get_content_seed(id.robot_index as usize);
@@ -83,7 +86,7 @@ fn is_certain_match(context: AuditContext, robot: &RobotTruth, id: EventId, even
     {
         return false;
     }
-    let zone_bounds = plan.sites[selection.site_index].layout.zones[stay.zone_index as usize].bounds;
+    let zone_bounds = plan.sites[selection.site_index].layout.zones[zone_interval.zone_index as usize].bounds;
     let (poses, regions) = (&robot.track.poses, list_regions(plan, selection));
     let pose_index = poses.binary_search_by_key(&(id.boot_index, id.sequence), |(_, id)| (id.boot_index, id.sequence));
     let point = pose_index.ok().map(|index| poses[index].0.point.map(f64::from));

@@ -20,7 +20,7 @@ use crate::plan::Plan;
 use crate::scenario::Scenario;
 use crate::truth::event_log::{CitationTruth, EventId, EventLog};
 use crate::truth::track::Waypoint;
-use crate::truth::{BootTruth, ExpectedFinding, FleetTruth, Stay};
+use crate::truth::{BootTruth, ExpectedFinding, FleetTruth, ZoneInterval};
 
 const SECOND: i64 = 1_000_000_000;
 const EVENT_COUNT: u64 = 20;
@@ -71,7 +71,7 @@ impl Fixture {
                 events,
                 saved,
             });
-            robot.stays.push(Stay {
+            robot.zone_intervals.push(ZoneInterval {
                 first_event: get_event_id(robot_index, 0),
                 first_event_index: 0,
                 time_ns: 0,
@@ -227,7 +227,7 @@ fn zone_query_must_return_the_robots_that_were_in_the_zone() {
     let mut fixture = Fixture::new();
     fixture.selection.zone_indexes = vec![0];
     assert_eq!(list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))), [Check::LostEvent]);
-    fixture.truth.lock_robot(2).stays[0].zone_index = 1;
+    fixture.truth.lock_robot(2).zone_intervals[0].zone_index = 1;
     assert_eq!(list_failed_checks(fixture.audit_events(&fixture.list_events(&[0, 1]))), []);
 }
 
@@ -248,7 +248,7 @@ fn create_area_fixture(zone_index: Option<u32>, path: &[(u64, [f32; 2], bool)], 
         zone_index.is_some()
     ));
     let mut robot = fixture.truth.lock_robot(0);
-    robot.stays[0].zone_index = zone_index.unwrap_or(0);
+    robot.zone_intervals[0].zone_index = zone_index.unwrap_or(0);
     for &(second, point, has_pose) in path {
         let waypoint = Waypoint { time_ns: get_time_ns(0, second), site_index: 0, point };
         robot.track.start_leg(waypoint);
@@ -305,14 +305,14 @@ fn needless_selections_and_unreported_visits_are_counted() {
     assert_eq!(audit(&fixture), one_robot, "it left before the window");
     let fixture =
         create_area_fixture(Some(1), &[(0, corner, true), (5, [25.0, 15.0], false), (10, corner, false)], None);
-    let stay = Stay {
+    let zone_interval = ZoneInterval {
         first_event: get_event_id(0, 5),
         first_event_index: 5,
         time_ns: 5 * SECOND,
         site_index: 0,
         zone_index: 0,
     };
-    fixture.truth.lock_robot(0).stays.push(stay);
+    fixture.truth.lock_robot(0).zone_intervals.push(zone_interval);
     assert_eq!(audit(&fixture), AreaCounts { unreported: 1, ..one_robot }, "it named another zone, and returned");
     let mut fixture = create_area_fixture(Some(1), &[(0, west, false)], None);
     fixture.coverage.selected = std::mem::take(&mut fixture.coverage.elsewhere);

@@ -12,7 +12,7 @@ use crate::scenario::settings::TargetKind;
 use crate::scenario::timeline::Defect;
 use crate::truth::event_log::{CitationTruth, EventId};
 use crate::truth::track::{Track, Waypoint};
-use crate::truth::{ExpectedFinding, Stay};
+use crate::truth::{ExpectedFinding, ZoneInterval};
 use crate::workload::movement::Movement;
 use crate::world::World;
 
@@ -187,8 +187,16 @@ impl SimulatedRobot {
         robot.boots[boot_index].events.append_event(receipt.sequence, event_index, time_ns, citations);
         let id = EventId { robot_index: self.index as u32, boot_index: boot_index as u32, sequence: receipt.sequence };
         let (site_index, zone_index) = (location.site_index as u32, location.zone_index as u32);
-        if robot.stays.last().is_none_or(|stay| (stay.site_index, stay.zone_index) != (site_index, zone_index)) {
-            robot.stays.push(Stay { first_event: id, first_event_index: event_index, time_ns, site_index, zone_index });
+        if robot.zone_intervals.last().is_none_or(|zone_interval| {
+            (zone_interval.site_index, zone_interval.zone_index) != (site_index, zone_index)
+        }) {
+            robot.zone_intervals.push(ZoneInterval {
+                first_event: id,
+                first_event_index: event_index,
+                time_ns,
+                site_index,
+                zone_index,
+            });
         }
         write_corners(&self.world, self.site_index, &mut self.movement, &mut robot.track);
         let waypoint = create_waypoint(&self.world, self.site_index, run_time_ns, point);

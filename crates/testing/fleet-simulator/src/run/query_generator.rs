@@ -141,12 +141,12 @@ fn choose_zones(world: &World, selection: &Selection, robot_count: usize, rng: &
     for robot_index in site.iter_robot_indexes() {
         let robot = world.truth.lock_robot(robot_index);
         if robot.get_saved_frontier_ns().is_some_and(|frontier_ns| frontier_ns >= *selection.window_ns.start()) {
-            for stay in robot
-                .list_stays(&selection.window_ns)
+            for zone_interval in robot
+                .list_zone_intervals(&selection.window_ns)
                 .iter()
-                .filter(|stay| stay.site_index as usize == selection.site_index)
+                .filter(|zone_interval| zone_interval.site_index as usize == selection.site_index)
             {
-                visitors[stay.zone_index as usize].1.insert(robot_index);
+                visitors[zone_interval.zone_index as usize].1.insert(robot_index);
             }
         }
     }

@@ -44,7 +44,7 @@ impl BootTruth {
 
 /// A robot's stay in one zone, from the first event that it recorded there.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Stay {
+pub struct ZoneInterval {
     /// That event.
     pub first_event: EventId,
     /// Index of that event.
@@ -71,8 +71,8 @@ pub struct ExpectedFinding {
 pub struct RobotTruth {
     /// Its boots, in order. Empty for a robot of another partition.
     pub boots: Vec<BootTruth>,
-    /// Its stays, in order.
-    pub stays: Vec<Stay>,
+    /// Its zone intervals, in order.
+    pub zone_intervals: Vec<ZoneInterval>,
     /// Its true path, and its poses.
     pub track: Track,
     /// From which event index each profile applies. A profile is named by the index of the action
@@ -97,14 +97,16 @@ impl RobotTruth {
         plan.get_profile(self.profile_changes[..end].last().and_then(|(_, action_index)| *action_index))
     }
 
-    /// Returns the stay in which the event `event_index` was recorded.
-    pub fn get_stay(&self, event_index: u64) -> Option<&Stay> {
-        self.stays[..self.stays.partition_point(|stay| stay.first_event_index <= event_index)].last()
+    /// Returns the zone interval in which the event `event_index` was recorded.
+    pub fn get_zone_interval(&self, event_index: u64) -> Option<&ZoneInterval> {
+        self.zone_intervals
+            [..self.zone_intervals.partition_point(|zone_interval| zone_interval.first_event_index <= event_index)]
+            .last()
     }
 
-    /// Returns the stays that overlap `times_ns`.
-    pub fn list_stays(&self, times_ns: &RangeInclusive<i64>) -> &[Stay] {
-        &self.stays[find_overlapping(&self.stays, times_ns, |stay| stay.time_ns)]
+    /// Returns the zone intervals that overlap `times_ns`.
+    pub fn list_zone_intervals(&self, times_ns: &RangeInclusive<i64>) -> &[ZoneInterval] {
+        &self.zone_intervals[find_overlapping(&self.zone_intervals, times_ns, |zone_interval| zone_interval.time_ns)]
     }
 
     /// Returns what the audit of findings needs, which is small.

@@ -7,25 +7,25 @@ import { MISSING_REASONS } from "../core/terms.js";
 import { LABEL_WIDTH } from "./layout.js";
 
 /**
- * @import { Lane } from "../incident/model.js"
+ * @import { Track } from "../incident/model.js"
  * @import { TimelineLayout } from "./layout.js"
  * @import { Row } from "./rows.js"
  */
 
-/** The width of one bar of a lane that has too many events to draw each. */
+/** The width of one bar of a track that has too many events to draw each. */
 const BIN_WIDTH_PX = 3;
 const TICK_HEIGHT = 8;
 const MAX_BAR_HEIGHT = 13;
 const HATCH_SPACING_PX = 8;
 
 /**
- * Returns the bounds of the wall clock's error in the middle of `lane`.
+ * Returns the bounds of the wall clock's error in the middle of `track`.
  * @param {TimelineLayout} layout
- * @param {Lane} lane
+ * @param {Track} track
  * @returns {[number, number]}
  */
-function getClockError({ state: { timeline } }, lane) {
-  const index = (lane.start + lane.end) >>> 1;
+function getClockError({ state: { timeline } }, track) {
+  const index = (track.start + track.end) >>> 1;
   const offset = timeline.times.robot[index] - timeline.times.causal[index];
   return [offset - timeline.latestOffsets[index], offset - timeline.earliestOffsets[index]];
 }
@@ -62,7 +62,7 @@ function paintMissingSpans(layout, row) {
 }
 
 /**
- * Draws a bar per bin, whose height shows the number of events relative to the lane's mean. Bins
+ * Draws a bar per bin, whose height shows the number of events relative to the track's mean. Bins
  * are aligned to time, so that they do not flicker while the view pans.
  * @param {TimelineLayout} layout
  * @param {Float64Array} times The visible events.
@@ -104,25 +104,25 @@ function paintTicks(layout, indexes, y) {
  * @param {TimelineLayout} layout
  * @param {Row} row
  */
-export function paintLane(layout, row) {
-  const [{ surface, ancestorEnds }, { range, axis }, { lane }] = [layout, layout.state, row];
+export function paintTrack(layout, row) {
+  const [{ surface, ancestorEnds }, { range, axis }, { track }] = [layout, layout.state, row];
   paintMissingSpans(layout, row);
-  if (!lane) return;
+  if (!track) return;
   const y = layout.getBaseline(row);
-  if (ancestorEnds && ancestorEnds[lane.index] > lane.start) {
-    const [left, right] = [lane.start, ancestorEnds[lane.index] - 1].map((index) =>
+  if (ancestorEnds && ancestorEnds[track.index] > track.start) {
+    const [left, right] = [track.start, ancestorEnds[track.index] - 1].map((index) =>
       layout.getClampedX(layout.getEventTime(index)),
     );
     surface.context.globalAlpha = 0.16;
     surface.fillRectangle("accent", left, y - 7, right - left, 14);
     surface.context.globalAlpha = 1;
   }
-  const { indexes, times } = layout.series.getSeries(lane);
+  const { indexes, times } = layout.series.getSeries(track);
   const [start, end] = range.map((time) => findLowerBound(times, time));
   if (end - start > surface.width / (2 * BIN_WIDTH_PX)) paintDensity(layout, times.subarray(start, end), y);
   else paintTicks(layout, indexes.subarray(start, end), y);
 
-  const clockError = getClockError(layout, lane);
+  const clockError = getClockError(layout, track);
   if (axis === "robot" && start === end && Math.abs(clockError[0] + clockError[1]) / 2 > range[1] - range[0]) {
     const text = `Out of view: its clock is ${describeClockError(clockError)}`;
     surface.drawText(text, [LABEL_WIDTH + 8, y], { color: "danger" });
@@ -141,7 +141,7 @@ export function paintRowNames(layout, rows) {
     const y = row.note ? layout.getTop(row) + row.height / 2 - 6 : layout.getBaseline(row);
     const isSelected = layout.selectedEvents.some((index) => layout.getRow(index) === row);
     const isIncomplete = row.missingSpans.length > 0;
-    const clockError = state.axis === "robot" && row.lane ? formatClockError(getClockError(layout, row.lane)) : "";
+    const clockError = state.axis === "robot" && row.track ? formatClockError(getClockError(layout, row.track)) : "";
     const suffix = `${isIncomplete ? "▲ " : ""}${clockError || (row.isPartial ? "partial" : "")}`.trim();
     const maxWidth = LABEL_WIDTH - 26 - surface.measureText(suffix, {}).width;
     const color = isSelected ? "accent" : row.hasKeyEvent ? "text" : "muted";

@@ -1,40 +1,40 @@
-// Each lane's reported poses over time.
+// Each track's reported poses over time.
 
 import { Flag } from "../core/events.js";
 import { findLowerBound, findPartitionPoint } from "../core/math.js";
 
 /**
  * @import { LastPose } from "../core/api-types.js"
- * @import { Lane, Timeline } from "../incident/model.js"
+ * @import { Track, Timeline } from "../incident/model.js"
  * @import { Point } from "../ui/canvas-surface.js"
  */
 
 /**
- * @typedef {object} TrackPose
+ * @typedef {object} TrajectoryPose
  * @property {Point} position
  * @property {number} heading
  * @property {number | null} event `null` for the last pose before the window, whose time is minus infinity.
  * @property {number} time
  */
 
-export class Track {
+export class Trajectory {
   #timeline;
 
   /**
    * @param {Timeline} timeline
-   * @param {Lane} lane
+   * @param {Track} track
    * @param {LastPose} [lastPose] The pose that is in force at the start of the window.
    */
-  constructor(timeline, lane, lastPose) {
+  constructor(timeline, track, lastPose) {
     const pose = lastPose?.pose;
-    /** @type {TrackPose | null} */
+    /** @type {TrajectoryPose | null} */
     this.initialPose = pose
       ? { position: [pose.x, pose.y], heading: pose.heading, event: null, time: -Infinity }
       : null;
     this.#timeline = timeline;
-    this.lane = lane;
-    this.start = findLowerBound(timeline.poseEvents, lane.start);
-    this.end = findLowerBound(timeline.poseEvents, lane.end);
+    this.track = track;
+    this.start = findLowerBound(timeline.poseEvents, track.start);
+    this.end = findLowerBound(timeline.poseEvents, track.end);
   }
 
   /** @param {number} poseIndex */
@@ -84,20 +84,22 @@ export class Track {
 }
 
 /** @param {Timeline} timeline */
-export function listTracks(timeline) {
+export function listTrajectories(timeline) {
   const getKey = (/** @type {string} */ robot, /** @type {string | null} */ vehicle) =>
     JSON.stringify([robot, vehicle]);
   const lastPoses = new Map(timeline.summary.last_poses.map((last) => [getKey(last.robot, last.vehicle), last]));
-  const tracks = timeline.lanes.map((lane) => {
-    const key = getKey(lane.robot, lane.observed_subject);
-    const track = new Track(timeline, lane, lastPoses.get(key));
+  const trajectories = timeline.tracks.map((track) => {
+    const key = getKey(track.robot, track.observed_subject);
+    const trajectory = new Trajectory(timeline, track, lastPoses.get(key));
     lastPoses.delete(key);
-    return track;
+    return trajectory;
   });
-  const emptyLane = { index: -1, start: 0, end: 0, event_count: 0, chain: "", fork_branch: null };
+  const emptyTrack = { index: -1, start: 0, end: 0, event_count: 0, chain: "", fork_branch: null };
   for (const last of lastPoses.values()) {
     const { robot, vehicle } = last;
-    tracks.push(new Track(timeline, { ...emptyLane, robot, observed_subject: vehicle, actor: vehicle ?? robot }, last));
+    trajectories.push(
+      new Trajectory(timeline, { ...emptyTrack, robot, observed_subject: vehicle, actor: vehicle ?? robot }, last),
+    );
   }
-  return tracks.filter((track) => track.start < track.end || track.initialPose);
+  return trajectories.filter((trajectory) => trajectory.start < trajectory.end || trajectory.initialPose);
 }

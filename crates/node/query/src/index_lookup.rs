@@ -8,7 +8,7 @@ use cbb_evidence::SkippedEntries;
 use cbb_format::{NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, StreamClass, Summary, SummaryFlags};
 use cbb_storage::{SearchInterrupt, StreamIndex, StreamStatus};
 
-use crate::messages::{ChainNeed, Need, Scope, StreamSurvey, Survey};
+use crate::messages::{ChainNeed, IndexLookup, Need, Scope, StreamLookup};
 use crate::pose_search::PoseSearch;
 use crate::service::{Service, ServiceError};
 use crate::type_filter::TypeFilter;
@@ -19,7 +19,7 @@ const MAX_UNCHECKED_WINDOW_NS: i64 = 600 * NANOSECONDS_PER_SECOND;
 /// The most earlier records of one stream that are read for their retained entries.
 const MAX_RETAINED_RECORDS: usize = 4096;
 
-/// One stream of a surveyed robot.
+/// One stream of a robot in an index lookup.
 struct Subject {
     robot_index: usize,
     enrolled_at: i64,
@@ -31,19 +31,19 @@ struct Subject {
 }
 
 /// What the index alone tells of a [`Subject`].
-struct WindowSurvey {
+struct WindowLookup {
     robot_index: usize,
-    survey: StreamSurvey,
+    lookup: StreamLookup,
     /// The first sequence of the window's run, if retained entries precede it and are needed.
     retained_end: Option<u64>,
     is_forked: bool,
 }
 
 impl Service {
-    pub(crate) async fn survey(&self, request: Survey) -> Result<Vec<Vec<StreamSurvey>>, ServiceError> {
+    pub(crate) async fn look_up_index(&self, request: IndexLookup) -> Result<Vec<Vec<StreamLookup>>, ServiceError> {
         let scope = Arc::new(request.scope);
         let is_long = scope.window.to.saturating_sub(scope.window.from) > MAX_UNCHECKED_WINDOW_NS;
-        let mut reply: Vec<Vec<StreamSurvey>> = request.robots.iter().map(|_| Vec::new()).collect();
+        let mut reply: Vec<Vec<StreamLookup>> = request.robots.iter().map(|_| Vec::new()).collect();
         // The ranges are read before the indexes, so every entry that they name is considered.
         let (mut subjects, mut entry_needs) = (Vec::new(), Vec::new());
         for (robot_index, robot) in request.robots.into_iter().enumerate() {
@@ -57,40 +57,40 @@ impl Service {
                     check_entry_count(self.count_entries(&status, scope.window).await?, &scope)?;
                 }
                 let (enrolled_at, moved_at, need) = (robot.enrolled_at, robot.moved_at, robot.need.clone());
-                let is_delegated = robot.surveyor.is_some_and(|node| node != self.node) && !status.is_forked;
+                let is_delegated = robot.lookup_node.is_some_and(|node| node != self.node) && !status.is_forked;
                 subjects.push((status.key, Subject { robot_index, enrolled_at, moved_at, need, is_delegated, status }));
             }
         }
 
         let search = |index: &StreamIndex<'_>, (robot_index, status, need): &(usize, StreamStatus, ChainNeed)| {
-            Ok((*robot_index, status.is_forked, survey_entries(index, status, need)?))
+            Ok((*robot_index, status.is_forked, look_up_entries(index, status, need)?))
         };
-        for (robot_index, is_forked, mut survey) in self.store.search_streams(entry_needs, search).await? {
+        for (robot_index, is_forked, mut lookup) in self.store.search_streams(entry_needs, search).await? {
             if is_forked {
-                self.add_fork(&mut survey).await?;
+                self.add_fork(&mut lookup).await?;
             }
-            reply[robot_index].push(survey);
+            reply[robot_index].push(lookup);
         }
 
         let shared_scope = scope.clone();
         let caches: [OverlapCache; 2] = Default::default();
         let search =
-            move |index: &StreamIndex<'_>, subject: &Subject| survey_window(index, &shared_scope, &caches, subject);
+            move |index: &StreamIndex<'_>, subject: &Subject| look_up_window(index, &shared_scope, &caches, subject);
         let mut entry_count = 0;
         for found in self.store.search_streams(subjects, search).await?.into_iter().flatten() {
-            let WindowSurvey { robot_index, mut survey, retained_end, is_forked } = found;
+            let WindowLookup { robot_index, mut lookup, retained_end, is_forked } = found;
             if let Some(end) = retained_end {
-                self.add_retained(&mut survey, end).await?;
+                self.add_retained(&mut lookup, end).await?;
             }
             if is_forked {
-                self.add_fork(&mut survey).await?;
+                self.add_fork(&mut lookup).await?;
             }
-            entry_count += if survey.presence.is_none() {
-                survey.needed.get_count() - survey.skippable.sequences.get_count()
+            entry_count += if lookup.presence.is_none() {
+                lookup.needed.get_count() - lookup.skippable.sequences.get_count()
             } else {
                 0
             };
-            reply[robot_index].push(survey);
+            reply[robot_index].push(lookup);
         }
         check_entry_count(entry_count, &scope)?;
         Ok(reply)
@@ -98,11 +98,11 @@ impl Service {
 
     /// Adds the records at which the stream forks. They show the fork before its finding has reached
     /// the registry, and keep later entries of different branches from being taken for one chain.
-    async fn add_fork(&self, survey: &mut StreamSurvey) -> Result<(), ServiceError> {
-        if let Some(fork) = self.store.find_fork(&survey.stream).await? {
+    async fn add_fork(&self, lookup: &mut StreamLookup) -> Result<(), ServiceError> {
+        if let Some(fork) = self.store.find_fork(&lookup.stream).await? {
             for record in [fork.held, fork.inserted] {
                 let SequenceRange { first, last } = record.get_summary().range.sequences;
-                survey.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
+                lookup.needed.insert(SequenceRange::new(first, if record.is_tombstone() { first } else { last }));
             }
         }
         Ok(())
@@ -116,8 +116,8 @@ impl Service {
     }
 
     /// Adds the records before `end` that hold the latest retained entry of some type and source.
-    async fn add_retained(&self, survey: &mut StreamSurvey, mut end: u64) -> Result<(), ServiceError> {
-        let (stream, mut ranges, mut seen_types) = (&survey.stream, Vec::new(), BTreeSet::new());
+    async fn add_retained(&self, lookup: &mut StreamLookup, mut end: u64) -> Result<(), ServiceError> {
+        let (stream, mut ranges, mut seen_types) = (&lookup.stream, Vec::new(), BTreeSet::new());
         while end > 0 && ranges.len() <= MAX_RETAINED_RECORDS {
             let known_types = seen_types.clone();
             let has_new_type =
@@ -134,22 +134,22 @@ impl Service {
                 ranges.extend((seen_types.len() > seen_count).then_some(record.range.sequences));
             }
         }
-        survey.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
+        lookup.last_omitted_retained = ranges.get(MAX_RETAINED_RECORDS).map(|range| range.last);
         ranges.truncate(MAX_RETAINED_RECORDS);
         let anchors = self.store.search_streams(vec![(*stream, ranges.clone())], |index, ranges| {
             index.find_anchors(SequenceSet::from(ranges.clone()).get_ranges())
         });
         ranges.extend(anchors.await?.into_iter().flatten());
-        ranges.into_iter().for_each(|range| survey.needed.insert(range));
+        ranges.into_iter().for_each(|range| lookup.needed.insert(range));
         Ok(())
     }
 }
 
-fn survey_entries(
+fn look_up_entries(
     index: &StreamIndex<'_>,
     status: &StreamStatus,
     need: &ChainNeed,
-) -> Result<StreamSurvey, SearchInterrupt> {
+) -> Result<StreamLookup, SearchInterrupt> {
     let held: SequenceSet = status.ranges.iter().map(|range| range.sequences).collect();
     let mut needed = need.sequences.intersect(&held);
     let mut extra_ranges = index.find_anchors(needed.get_ranges())?;
@@ -159,12 +159,12 @@ fn survey_entries(
         extra_ranges.extend(head.map(|head| SequenceRange::new(head.range.sequences.last, head.range.sequences.last)));
     }
     extra_ranges.into_iter().for_each(|range| needed.insert(range));
-    Ok(StreamSurvey { needed, ..survey_ranges(status) })
+    Ok(StreamLookup { needed, ..look_up_ranges(status) })
 }
 
-/// Returns a survey that needs nothing.
-fn survey_ranges(status: &StreamStatus) -> StreamSurvey {
-    StreamSurvey {
+/// Returns an index lookup that needs nothing.
+fn look_up_ranges(status: &StreamStatus) -> StreamLookup {
+    StreamLookup {
         stream: status.key,
         ranges: status.ranges.clone(),
         needed: SequenceSet::default(),
@@ -201,17 +201,17 @@ fn contradicts_service(summaries: &[&Summary], window: Window, policy: &ClockPol
 }
 
 /// Returns what `subject` needs of the window, or nothing for a bystander that does not concern the result.
-fn survey_window(
+fn look_up_window(
     index: &StreamIndex<'_>,
     scope: &Scope,
     caches: &[OverlapCache],
     subject: &Subject,
-) -> Result<Option<WindowSurvey>, SearchInterrupt> {
+) -> Result<Option<WindowLookup>, SearchInterrupt> {
     if subject.is_delegated && index.find_last_block(SequenceRange::ALL, cbb_format::loss::is_declared)?.is_none() {
-        let survey = survey_ranges(&subject.status);
-        return Ok(Some(WindowSurvey {
+        let lookup = look_up_ranges(&subject.status);
+        return Ok(Some(WindowLookup {
             robot_index: subject.robot_index,
-            survey,
+            lookup,
             retained_end: None,
             is_forked: false,
         }));
@@ -305,7 +305,7 @@ fn survey_window(
         summary.payload_bytes / sequences.get_count() * needed_parts.map(|part| part.get_count()).sum::<u64>()
     };
     let payload_bytes = summaries.iter().map(estimate_payload_bytes).sum();
-    let survey = StreamSurvey {
+    let lookup = StreamLookup {
         stream: status.key,
         ranges: status.ranges.clone(),
         payload_bytes,
@@ -324,9 +324,9 @@ fn survey_window(
         && !is_outside
         && start > 0
         && index.find_last_block(SequenceRange::new(0, start - 1), has_retained)?.is_some();
-    Ok(Some(WindowSurvey {
+    Ok(Some(WindowLookup {
         robot_index: subject.robot_index,
-        survey,
+        lookup,
         retained_end: needs_retained.then_some(start),
         is_forked: status.is_forked,
     }))
