@@ -43,13 +43,18 @@ fn parse_page(markdown: &str) -> Page {
     page
 }
 
-/// Returns every page by its canonical path.
-fn read_pages() -> BTreeMap<PathBuf, Page> {
+/// Iterates over the canonical paths of the repository's files and directories.
+fn iter_source_paths() -> impl Iterator<Item = PathBuf> {
     let is_source = |name: &str| !name.starts_with('.') && !["target", "node_modules"].contains(&name);
     let entries = WalkDir::new(Path::new(REPOSITORY).canonicalize().unwrap()).min_depth(1).into_iter();
     entries
-        .filter_entry(|entry| is_source(&entry.file_name().to_string_lossy()))
+        .filter_entry(move |entry| is_source(&entry.file_name().to_string_lossy()))
         .map(|entry| entry.unwrap().into_path())
+}
+
+/// Returns every page by its canonical path.
+fn read_pages() -> BTreeMap<PathBuf, Page> {
+    iter_source_paths()
         .filter(|path| path.extension().is_some_and(|extension| extension == "md"))
         .map(|path| (path.clone(), parse_page(&std::fs::read_to_string(path).unwrap())))
         .collect()
@@ -89,6 +94,26 @@ fn every_relative_link_resolves() {
         }
     }
     assert!(broken_links.is_empty(), "{broken_links:#?}");
+}
+
+#[test]
+fn every_page_that_a_file_cites_exists() {
+    let (mut missing_pages, mut citation_count) = (Vec::new(), 0);
+    for path in iter_source_paths() {
+        // Directories and binary files cite nothing.
+        let text = std::fs::read_to_string(&path).unwrap_or_default();
+        let words = text.split(|character: char| !character.is_ascii_alphanumeric() && !"-_./".contains(character));
+        for word in words.map(|word| word.trim_matches(['.', '/'])) {
+            if (word.starts_with("journal/") || word.starts_with("docs/")) && word.ends_with(".md") {
+                citation_count += 1;
+                if !Path::new(REPOSITORY).join(word).is_file() {
+                    missing_pages.push(format!("{}: {word}", path.display()));
+                }
+            }
+        }
+    }
+    assert!(citation_count > 50, "citation_count={citation_count}");
+    assert!(missing_pages.is_empty(), "{missing_pages:#?}");
 }
 
 #[test]
