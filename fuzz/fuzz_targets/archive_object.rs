@@ -53,7 +53,7 @@ fn encode_object(records: Vec<StoredRecord>) -> Vec<u8> {
     codec.encode_records(records).into_iter().for_each(|block| builder.push_block(block));
     builder.finish_extent(1, |_| 0);
     let (object, extents) = builder.finish();
-    join_parts([postcard::to_stdvec(&extents).unwrap(), object.into()])
+    join_parts([postcard::to_stdvec(&extents).unwrap(), object.read_range(0..object.get_length()).into()])
 }
 
 fn list_seeds() -> Vec<Vec<u8>> {
