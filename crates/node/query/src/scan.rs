@@ -30,6 +30,8 @@ pub(crate) struct Match {
     pub(crate) time: i64,
     pub(crate) stream: StreamKey,
     pub(crate) sequence: u64,
+    /// Whether the stream's sequences are out of the order of time.
+    pub(crate) is_forked: bool,
 }
 
 /// The first or last matches in time, as many as a search returns.
@@ -46,6 +48,20 @@ impl BestMatches {
         // Two replicas can estimate slightly different times for one entry.
         self.matches.sort_unstable_by_key(|found| (found.stream, found.sequence, found.time));
         self.matches.dedup_by_key(|found| (found.stream, found.sequence));
+        // Each block has its own error, which must not put an entry before its predecessor.
+        let is_same_chain =
+            |left: &Match, right: &Match| left.stream == right.stream && !left.is_forked && !right.is_forked;
+        for chain in self.matches.chunk_by_mut(is_same_chain) {
+            for index in 1..chain.len() {
+                match self.is_newest_first {
+                    false => chain[index].time = chain[index].time.max(chain[index - 1].time),
+                    true => {
+                        let index = chain.len() - index;
+                        chain[index - 1].time = chain[index - 1].time.min(chain[index].time);
+                    }
+                }
+            }
+        }
         self.matches.sort_unstable();
         if self.is_newest_first {
             self.matches.reverse();
@@ -227,7 +243,7 @@ impl Service {
         };
         let (candidates, rest) = self.read_next_block(filter, sequences, narrowed, is_newest_first).await?;
         if let Some(candidates) = candidates {
-            let (stream, window) = (filter.stream, filter.window);
+            let (stream, window, is_forked) = (filter.stream, filter.window, filter.is_forked);
             let find = move || {
                 let mut matches = Vec::new();
                 candidates.visit_matches(|entry, interval| {
@@ -235,6 +251,7 @@ impl Service {
                         time: find_midpoint(interval, window),
                         stream,
                         sequence: entry.header.sequence,
+                        is_forked,
                     });
                 })?;
                 Ok::<_, ServiceError>(matches)
@@ -349,5 +366,29 @@ impl Candidates {
         let [from, to] = [block.last.monotonic_time, monotonic_time].map(to_signed_time);
         let carried = self.filter.policy.carry(last_time, from, to).intersect(span);
         if boot == block.last.boot && !carried.is_empty() { carried } else { span }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use cbb_format::{ChainId, StreamClass};
+
+    use super::*;
+
+    #[test]
+    fn keeps_the_order_of_a_chain_whose_estimates_decrease_unless_it_is_forked() {
+        let stream = StreamKey { robot: RobotId(1), chain: ChainId([1; 32]), class: StreamClass::Sealed };
+        let find_best = |is_newest_first, is_forked| {
+            let mut best = BestMatches { matches: Vec::new(), limit: 1, is_newest_first };
+            best.add([(1, 20), (2, 10), (3, 40), (4, 30)].map(|(sequence, time)| Match {
+                time,
+                stream,
+                sequence,
+                is_forked,
+            }));
+            best.matches[0].sequence
+        };
+        assert_eq!([find_best(false, false), find_best(true, false)], [1, 4]);
+        assert_eq!([find_best(false, true), find_best(true, true)], [2, 3]);
     }
 }
