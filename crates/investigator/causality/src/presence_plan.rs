@@ -19,7 +19,7 @@ pub struct PresencePlan {
     /// For an absence: the last seal, to which [`SealClock::get_previous_zone_interval_end`] adds the others.
     /// For a silence: the seals on each side of the window.
     ///
-    /// [`SealClock::get_previous_zone_interval_end`]: crate::SealClock::get_previous_stay_end
+    /// [`SealClock::get_previous_zone_interval_end`]: crate::SealClock::get_previous_zone_interval_end
     pub sequences: Vec<u64>,
     /// The seal that dates them, if they have no time estimate.
     pub reference: Option<u64>,
@@ -30,7 +30,9 @@ pub struct PresencePlan {
     pub holes: Vec<Hole>,
     /// The entries whose absence makes the robot incomplete.
     pub missing: SequenceSet,
-    /// If it is set, the seals must place the robot outside.
+    /// Whether the plan holds only if the seals place the robot outside.
+    pub needs_absence: bool,
+    /// What the index adds to the seals.
     pub indexed_absence: Option<IndexedAbsence>,
 }
 
@@ -115,7 +117,8 @@ impl PresencePlanner<'_> {
     }
 
     fn plan_absence(&self) -> Option<PresencePlan> {
-        let absence = self.find_absence(&self.summaries[self.narrowed.bracketed.clone()])?;
+        let run = &self.summaries[self.narrowed.bracketed.clone()];
+        let absence = self.find_absence(run).or_else(|| self.find_sealed_absence(run))?;
         Some(PresencePlan { is_continuous: true, ..self.select_seals(absence, [self.find_seal_after()?]) })
     }
 
@@ -188,30 +191,42 @@ impl PresencePlanner<'_> {
         (self.narrowed.bracketed.end - 1..self.summaries.len()).take(MAX_SEAL_CANDIDATES).find(is_after)
     }
 
-    /// Returns a plan without seals if `run` can be outside a region, and has no entry that a result can need.
+    /// Returns a plan without seals if the index shows that `run` can be outside a region.
     fn find_absence(&self, run: &[&Summary]) -> Option<PresencePlan> {
-        let PoseNeighbours { previous, next, is_previous_linked, can_be_bridge } = self.neighbours;
-        let is_needed =
-            |summary: &&Summary| !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED);
-        if can_be_bridge || run.iter().any(is_needed) {
-            return None;
-        }
-        let bracketed = self.summaries[self.narrowed.bracketed.clone()].iter().copied();
-        let path = previous.into_iter().chain(bracketed).chain(next).filter_map(|summary| summary.bounds);
-        self.regions.iter().enumerate().find_map(|(region_index, region)| {
-            let zone_sets = run.chunk_by(|left, right| left.zones == right.zones);
-            let is_conclusive = match zone_sets.map(|summaries| region.measure_zones(summaries[0])).max()? {
-                Overlap::Disjoint => true,
-                Overlap::Whole => return None,
-                // Only the seals show whether each of several zone intervals has a pose.
-                Overlap::Unknown | Overlap::Partial => {
-                    let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked)?;
-                    zones.len() == 1 && run.iter().all(|it| it.zones == *zones) && region.can_poses_exclude(last_zone)
-                }
+        let PoseNeighbours { previous, is_previous_linked, .. } = self.neighbours;
+        self.iter_missed_regions(run).find_map(|(region_index, region, overlap)| {
+            // Only the seals show whether each of several zone intervals has a pose.
+            let is_conclusive = overlap == Overlap::Disjoint || {
+                let Summary { zones, last_zone, .. } = previous.filter(|_| is_previous_linked)?;
+                zones.len() == 1 && run.iter().all(|it| it.zones == *zones) && region.can_poses_exclude(last_zone)
             };
             let indexed_absence = Some(IndexedAbsence { region_index, is_conclusive });
-            let plan = PresencePlan { indexed_absence, ..PresencePlan::default() };
-            (!region.meets_path(path.clone())).then_some(plan)
+            Some(PresencePlan { needs_absence: true, indexed_absence, ..PresencePlan::default() })
+        })
+    }
+
+    /// Returns a plan without seals if the zones in the seals alone can place `run` outside a region.
+    /// A summary also has zones from before the window, such as the empty one of a boot's first entries.
+    fn find_sealed_absence(&self, run: &[&Summary]) -> Option<PresencePlan> {
+        let last_zone = &run.last()?.last_zone;
+        self.iter_missed_regions(run)
+            .any(|(_, region, _)| region.measure_zone(last_zone) == Overlap::Disjoint)
+            .then(|| PresencePlan { needs_absence: true, ..PresencePlan::default() })
+    }
+
+    /// Returns each region that the poses around the window miss and that encloses no zone of `run`, with its
+    /// index and the largest overlap of those zones. There is none if a result can need an entry of `run`.
+    fn iter_missed_regions(&self, run: &[&Summary]) -> impl Iterator<Item = (usize, &Region<'_>, Overlap)> {
+        let PoseNeighbours { previous, next, can_be_bridge, .. } = self.neighbours;
+        let is_needed =
+            |summary: &&Summary| !summary.subjects.is_empty() || summary.flags.intersects(SummaryFlags::UNMERGED);
+        let regions = if can_be_bridge || run.iter().any(is_needed) { &[] } else { self.regions };
+        let bracketed = self.summaries[self.narrowed.bracketed.clone()].iter().copied();
+        let path = previous.into_iter().chain(bracketed).chain(next).filter_map(|summary| summary.bounds);
+        regions.iter().enumerate().filter_map(move |(region_index, region)| {
+            let zone_sets = run.chunk_by(|left, right| left.zones == right.zones);
+            let overlap = zone_sets.map(|summaries| region.measure_zones(summaries[0])).max()?;
+            (overlap != Overlap::Whole && !region.meets_path(path.clone())).then_some((region_index, region, overlap))
         })
     }
 

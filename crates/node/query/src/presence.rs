@@ -103,8 +103,7 @@ impl SealSearch {
                 area.locate_silence(before.and(seals.first()), !self.plan.holes.is_empty(), indexed_absence)
             })
         };
-        let is_proven =
-            presence.is_some_and(|it| self.plan.indexed_absence.is_none() || matches!(it, Presence::Outside(_)));
+        let is_proven = presence.is_some_and(|it| !self.plan.needs_absence || matches!(it, Presence::Outside(_)));
         let (shutdown_segments, holes) = (Vec::new(), self.plan.holes);
         let proof = PresenceProof { seals, reference, is_continuous, indexed_absence, shutdown_segments, holes };
         Ok(SearchStep::Finished(is_proven.then(|| Box::new(proof))))

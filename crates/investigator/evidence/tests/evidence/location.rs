@@ -182,6 +182,31 @@ fn index_excludes_a_robot_with_only_poses_unless_its_path_meets_the_area() {
 }
 
 #[test]
+fn seals_alone_decide_for_a_block_with_the_first_entries_of_a_boot() {
+    let header = evaluate_all(&[], select_dock()).get_header().clone();
+    let (window, policy, regions) =
+        (header.selection.window(), ClockPolicy::new(0, START), header.get_area().list_regions());
+    for (zone, first_x, has_plan) in [("office", 65, true), ("office", -30, false), ("undrawn", 65, false)] {
+        let reports = [(1000, Some(zone), Some(first_x)), (12_000, None, Some(66))];
+        let robot = create_robot("cart", |robot| record_reports(robot, &reports, &[]));
+        let mut block = summarize(&robot.segments[1]);
+        robot.segments[2..].iter().for_each(|segment| block.merge(&summarize(segment)));
+        assert!(regions[0].needs_poses(&block));
+        let planner = PresencePlanner {
+            summaries: &[&block],
+            narrowed: &narrow_window(&[&block], window, &policy),
+            window,
+            policy: &policy,
+            regions: &regions,
+            neighbours: PoseNeighbours::default(),
+            min_attested_entries: 0,
+        };
+        let plan = planner.plan_presence().map(|plan| (plan.is_continuous, plan.needs_absence, plan.indexed_absence));
+        assert_eq!(plan, has_plan.then_some((true, true, None)), "zone={zone} first_x={first_x}");
+    }
+}
+
+#[test]
 fn version_1_bundle_proves_no_absence() {
     let bundle = verify(include_bytes!("../../../../../test-vectors/bundles-version-1/zone.cbb"), 0).unwrap();
     let (summary, report) = (bundle.answer.get_summary(), bundle.create_report());

@@ -154,7 +154,7 @@ fn gather_robot(header: &EvidenceHeader, robot: &Robot) -> RobotEvidence {
             let sides = clock.split_silence(&seals, window);
             sides.map(|[before, _]| area.locate_silence(before.and(seals.first()), false, None))
         };
-        if presence.is_some_and(|it| plan.indexed_absence.is_none() || matches!(it, Presence::Outside(_))) {
+        if presence.is_some_and(|it| !plan.needs_absence || matches!(it, Presence::Outside(_))) {
             let shutdowns =
                 list_boot_ends(&seals).map(|seal| SequenceRange::new(seal.body.sequence, seal.body.sequence));
             return RobotEvidence {
