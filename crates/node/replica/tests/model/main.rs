@@ -5,7 +5,7 @@ mod state;
 
 use protocol::{Defect, IS_DURABLE, IS_VISIBLE, Protocol};
 use state::NodeSet;
-use stateright::{Checker, HasDiscoveries, Model};
+use stateright::{Checker, CheckerBuilder, HasDiscoveries, Model};
 
 const NO_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2])];
 const ONE_MOVE: &[NodeSet] = &[NodeSet::new([0, 1, 2]), NodeSet::new([0, 1, 3])];
@@ -29,9 +29,13 @@ fn create_rollback_model(replica_sets: &'static [NodeSet]) -> Protocol {
     Protocol { max_restart_count: 1, has_slow_sync: false, ..create_model(replica_sets) }
 }
 
-fn check_model(model: Protocol) {
+fn build_checker(model: Protocol) -> CheckerBuilder<Protocol> {
     let thread_count = std::thread::available_parallelism().map_or(1, usize::from).min(8);
-    let checker = model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures).spawn_dfs().join();
+    model.checker().threads(thread_count).finish_when(HasDiscoveries::AnyFailures)
+}
+
+fn check_model(model: Protocol) {
+    let checker = build_checker(model).spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
@@ -77,7 +81,7 @@ fn finds_every_planted_defect() {
     ];
     for (defect, model) in cases {
         let model = Protocol { defect: Some(defect), ..model };
-        let checker = model.checker().finish_when(HasDiscoveries::AnyFailures).spawn_bfs().join();
+        let checker = build_checker(model).spawn_dfs().join();
         let path = checker.discovery(IS_DURABLE).or_else(|| checker.discovery(IS_VISIBLE));
         println!("{defect:?}: {:?}", path.unwrap_or_else(|| panic!("{defect:?} violates no property")).into_actions());
     }

@@ -490,6 +490,9 @@ impl Model for Protocol {
             node.is_version_recovered |= node.version == next.latest_version;
             if node.is_version_recovered {
                 node.probed_peers = Default::default();
+            } else if node.probed_peers.1 <= node.version {
+                // States that differ only in a version that the node has reached behave alike.
+                node.probed_peers.1 = 0;
             }
         }
         let recovery_count = next.nodes.iter().filter(|node| node.recovery != Recovery::Idle).count();
