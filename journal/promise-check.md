@@ -214,3 +214,23 @@ verdicts, and 61 bundles, of which 23 were of one site's users and 9 had a redac
 **V4** was an export that gave up after 2.3 s while a fork's second branch arrived. The log counts progress by sequence number, so the
 branch looked logged, and five immediate retries ended before the next tree. Those retries now wait 6 s in all. The cause is from
 reading the code; the case was seen once and has no regression test.
+
+### The last runs
+
+These ran on a release build of 9ef5f2e, beside a full test run.
+
+| Seed | Nodes | Options | Node faults | Events | Defects |
+|---|---|---|---|---|---|
+| 207 | 3 | Archive, retention, rotation | 15 | 28,586 | None |
+| 208 | 3 | Retention | 7 | 14,715 | None |
+| 202 | 4 | | 18 | 21,758 | One answer named a robot `replicas_unavailable` during one fault |
+| 209 | 5 | Small limits, retention, rotation | 15 | 29,596 | 27 expired payloads remained on a fork's branch |
+
+Both are open, and neither lost data or gave a false answer.
+
+- **202.** The logs show that the leader moved a shard to a joining node 2 s after another of its replicas had died, and so still
+  counted that one as live. The query came 22 ms later, before the new node served. A move should wait until its target has started.
+- **209.** The cause is not established. A fork's branch that was received while no two clocks agreed, and has no confirmed
+  descendant, never gets a date; that would explain it. Dating such an extent by the time of its archiving would close that case.
+
+The deterministic simulation passed 10,200 seeds at 9535722 (0 to 3,399, from 10,000 and from 40,000).
