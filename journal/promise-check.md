@@ -211,7 +211,12 @@ verdicts, and 61 bundles, of which 23 were of one site's users and 9 had a redac
 - It expected an `expired` span for an event that a site listed only because its bounds included a move. Spans end at the move,
   so the checker requires one for the events that were certainly in the site, as the other checkers of coverage do.
 
-**V4** was an export that gave up after 2.3 s while a fork's second branch arrived. The log counts progress by sequence number, so the
+## Fixes of the fourth series
+
+**I** is avoided by exiting without shutting the runtime down. **J** is in [archive-evidence.md](archive-evidence.md), **K** in
+[transparency-log.md](transparency-log.md) and **M** in [retention.md](retention.md).
+
+**L** was an export that gave up after 2.3 s while a fork's second branch arrived. The log counts progress by sequence number, so the
 branch looked logged, and five immediate retries ended before the next tree. Those retries now wait 6 s in all. The cause is from
 reading the code; the case was seen once and has no regression test.
 
