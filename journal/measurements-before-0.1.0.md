@@ -190,3 +190,25 @@ servers: a 30 MB bundle then crosses two links instead of one.
 | Open files of a node | 221 to 239, flat |
 | Disk of a node | 0.94 to 1.26 GB, flat |
 | Highest resident memory in ten minutes | From 0.94 GiB to between 1.15 and 1.31: **not flat** |
+
+## Archive
+
+Three nodes with a directory archive on a shared, loaded 32-core AMD EPYC machine, `--profile fast`, one run each.
+
+| `cbb bench scenarios/steady-archive.toml --scale 0.1 --set run.duration_s=30` | Without its `archive` table | As it is |
+|---|---|---|
+| Events per core-second | 63,900 | 34,000 |
+| Live acknowledgement p99 | 166 ms | 145 ms |
+| One node's disk | Grows to 1,342 MB | Stays below 985 MB |
+
+The histories of the [cold queries](../docs/performance.md#storage-and-archive) are shorter than one pass, so their extents grow with them. Beyond an hour, only the number of extents
+does. `cargo run --release -p cbb-archive --example long_history` measures that on one store, with 8 robots, one real
+pass and four entries per hour, and the same 30 ms. It has no log proofs, and full extents need one more request per search.
+
+| History | 40 days | 396 days |
+|---|---|---|
+| Opening the store | 1.1 to 1.6 ms | 1.3 to 2.8 ms |
+| Peak memory | 11.8 MB | 11.5 MB |
+| All five events of one robot's rare type | 0.32 s | 0.32 s |
+| One window of all robots | 0.14 s | 0.14 s |
+| Local index | 2.4 MB | 24.2 MB |

@@ -1,0 +1,37 @@
+# Alternating runs against release 0.1.0
+
+Each change had been measured alone, mostly on 8 cores. These runs compare ce7bf18 (old) with 22ba75a (new), with the commands and
+machine of [the ingest table](../docs/performance.md#ingest). A round ran the four scenarios in turn, old before new. Later commits,
+among them the store's new caches, were not measured. Each cell lists rounds 1 to 3, and every audit was clean.
+
+| Load | Measure | Old | New |
+|---|---|---|---|
+| All | Seconds that the virtual CPUs waited for the host | 2; 1,046; 256 | 30; 525; 137 |
+| Peak | Events per core-second | 338,604; 240,471; 243,006 | 338,563; 252,355; 320,228 |
+| | Server cores | 7.30; 5.40; 4.56 | 4.32; 4.65; 7.55 |
+| | Drain, s | 15.0; 29.8; 35.3 | 26.1; 33.2; 15.4 |
+| | Live p99, ms | 1,343; 2,556; 2,523 | 1,376; 2,195; 918 |
+| | Query median, ms | 147; 340; 209 | 197; 283; 160 |
+| | Query p99, ms | 1,220; 2,527; 1,407 | 1,313; 1,699; 1,121 |
+| | Simulator lag p99, ms | 3.7; 43.0; 3.7 | 3.5; 7.3; 4.4 |
+| | Bytes per event | 160.1; 162.5; 163.5 | 161.8; 162.6; 160.1 |
+| | Peak RSS, MB | 819; 930; 953 | 808; 945; 817 |
+| Steady | Events per core-second | 109,410; 130,341; 109,529 | 107,340; 135,626; 96,592 |
+| | Events per second | 900,817; 874,098; 872,476 | 814,677; 950,193; 807,942 |
+| | Server cores | 8.23; 6.71; 7.97 | 7.59; 7.01; 8.36 |
+| | Live p99, ms | 152; 918; 2,064 | 2,490; 1,278; 1,917 |
+| | Simulator lag p99, ms | 3.0; 19.5; 11.3 | 3.3; 8.1; 3.2 |
+| | Bytes per event | 240.6; 198.4; 211.9 | 233.7; 207.4; 237.6 |
+| | Peak RSS, MB | 937; 1,034; 1,102 | 1,087; 1,023; 1,067 |
+| Archive | Events per core-second | 57,170; 46,563; 45,844 | 71,579; 56,698; 60,181 |
+| | Server cores | 3.90; 4.80; 4.87 | 3.12; 3.94; 3.71 |
+| | Live p99, ms | 127; 137; 133 | 143; 158; 154 |
+| | Simulator lag p99, ms | 3.2; 4.4; 3.7 | 3.0; 4.0; 3.3 |
+| | Bytes per event | 163.6; 163.6; 163.6 | 165.7; 165.6; 165.6 |
+| | Peak RSS, MB | 956; 1,012; 961 | 859; 867; 843 |
+| Idle | Server cores | 1.25; 1.60; 1.48 | 0.94; 1.03; 0.94 |
+| | Peak RSS, MB | 384; 371; 376 | 370; 373; 371 |
+
+The peak's median rose by 32%, but it lies within the old range, and the quietest round shows no difference. The 7 to 10% of
+[live writes](live-writes.md) did not show at the full steady load, and the new version never met the live limit there. That may be
+a regression, or the shared disk just after the peak's writes; neither was tested. With the archive, the live p99 is about 20 ms higher in every pair.
