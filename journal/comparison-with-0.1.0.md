@@ -35,3 +35,19 @@ among them the store's new caches, were not measured. Each cell lists rounds 1 t
 The peak's median rose by 32%, but it lies within the old range, and the quietest round shows no difference. The 7 to 10% of
 [live writes](live-writes.md) did not show at the full steady load, and the new version never met the live limit there. That may be
 a regression, or the shared disk just after the peak's writes; neither was tested. With the archive, the live p99 is about 20 ms higher in every pair.
+
+## The steady load alone
+
+To test for that regression, release builds of 9ef5f2e (new) and ce7bf18 (old) ran only the steady scenario, new before old, on an
+otherwise idle 32-core Intel Xeon. Every audit was clean.
+
+| Measure | Old | New |
+|---|---|---|
+| Seconds that the virtual CPUs waited for the host | 0; 0; 77; 1 | 8; 0; 22; 0 |
+| Events per core-second | 160,488; 175,696; 141,431; 162,550 | 159,730; 173,091; 239,199; 184,184 |
+| Events per second | 904,651; 897,511; 882,873; 903,041 | 906,132; 902,291; 921,908; 896,628 |
+| Server cores | 5.64; 5.11; 6.24; 5.56 | 5.67; 5.21; 3.85; 4.87 |
+| Live p99, ms | 244; 217; 475; 223 | 209; 209; 958; 231 |
+
+The regression did not reproduce. The machine, build profile and commit differ from the runs above, so their cause remains unknown.
+The new version's third run is no gain: it fell behind and stored 187 bytes per event instead of 240, which suggests larger segments.
