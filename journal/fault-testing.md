@@ -107,4 +107,6 @@ library's power-loss test caught it; the cluster simulation did not.
 Under load, a cloned image was sometimes reported at sequences 8 and 7. The store compares a branch's records concurrently, so
 the later one could be decided first. A node now waits for its pending inserts and reports the earliest divergence that it holds.
 A divergence that only later backlog shows is still a second finding, because the first is in the transparency log and must not
-change. The storm test, whose fork arrives over both lanes while a node loses power, therefore accepts one finding per replica.
+change. The storm test, whose fork arrives over both lanes while a node loses power, failed on such a second finding. For a while it
+accepted one finding per replica, which would also have accepted duplicates, so it requires exactly one again. It then passed 20 of
+20 runs, five at a time, without a further fix. **The defect is open**: one fork can be listed twice, and the test can fail under load.

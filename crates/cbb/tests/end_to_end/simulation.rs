@@ -82,9 +82,7 @@ async fn bench_audits_every_event_of_a_storm_with_defects_and_a_power_loss() {
     assert!(output.assert_success().stdout.starts_with("scenario: audit passed events_per_core_second="));
     assert_eq!(report["violations"], serde_json::json!([]));
     assert_eq!(report["events_audited"], report["events_saved"]);
-    assert_eq!(report["findings"]["invalid_segment"], 1);
-    // A replica that first sees a later part of the branch reports that, and another then reports the earlier entry.
-    assert!((1..=3).contains(&report["findings"]["fork"].as_u64().unwrap()), "{}", report["findings"]);
+    assert_eq!((&report["findings"]["fork"], &report["findings"]["invalid_segment"]), (&1.into(), &1.into()));
     for field in [
         "events_saved",
         "server_cpu_seconds",
