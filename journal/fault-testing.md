@@ -104,9 +104,12 @@ library's power-loss test caught it; the cluster simulation did not.
 
 ## One fork, two findings
 
-Under load, a cloned image was sometimes reported at sequences 8 and 7. The store compares a branch's records concurrently, so
-the later one could be decided first. A node now waits for its pending inserts and reports the earliest divergence that it holds.
-A divergence that only later backlog shows is still a second finding, because the first is in the transparency log and must not
-change. The storm test, whose fork arrives over both lanes while a node loses power, failed on such a second finding. For a while it
-accepted one finding per replica, which would also have accepted duplicates, so it requires exactly one again. It then passed 20 of
-20 runs, five at a time, without a further fix. **The defect is open**: one fork can be listed twice, and the test can fail under load.
+Under load, a cloned image was sometimes reported at sequences 8 and 7, because a finding's id included the sequence at which a
+node first saw the branches differ. Waiting for pending inserts and reporting the earliest held divergence only narrowed the
+race: later backlog, or another node, still made a second finding, and the storm test failed on it.
+
+Now all reports about one chain's fork, the stitcher's included, have one id, and the control state merges them: the earliest
+sequence, and the evidence that blames the robot if any does. Dropping later reports would be wrong, since coverage ends at the
+earliest divergence. The logged record must not change, so a revision is a further record that replaces the first in lists.
+A robot's defects keep every revision, because logged rosters have them. The store also reports a record that extends a branch
+backwards, which it used to accept silently.

@@ -53,7 +53,7 @@ impl RobotRecord {
         Self { placements: placements.collect(), ..Self::default() }
     }
 
-    /// Describes `robot`, with the defects that its recorded findings report.
+    /// Describes `robot`, with the defects that its findings have ever reported, as logged rosters do.
     pub fn from_registry(state: &ControlState, robot: &Robot) -> Self {
         Self {
             name: robot.name.clone(),
@@ -67,7 +67,7 @@ impl RobotRecord {
             fixed_locations: state.get_fixed_locations(robot.id).to_vec(),
             defects: state
                 .findings
-                .iter_robot(robot.id)
+                .iter_robot_revisions(robot.id)
                 .filter_map(|record| DefectRecord::from_finding(&record.finding))
                 .collect(),
         }

@@ -99,7 +99,7 @@ impl JournalState for Outbox {
         match record {
             OutboxRecord::AddFinding(finding) => {
                 let key = (finding.robot, finding.kind);
-                if self.findings.insert(finding.get_id(), finding).is_none() {
+                if self.findings.insert(finding.get_report_id(), finding).is_none() {
                     *self.finding_counts.entry(key).or_default() += 1;
                 }
             }
@@ -126,9 +126,9 @@ impl Member {
             text.truncate(text.floor_char_boundary(MAX_NOTE_BYTES));
         }
         finding.evidence.truncate(Finding::MAX_EVIDENCE_BYTES);
-        let id = finding.get_id();
+        let (id, report_id) = (finding.get_id(), finding.get_report_id());
         // A finding enters the state before it leaves the outbox, so read in this order.
-        if self.outbox.lock().findings.contains_key(&id) || self.get_state().findings.get(&id).is_some() {
+        if self.outbox.lock().findings.contains_key(&report_id) || self.get_state().findings.contains(&finding) {
             return;
         }
         if !self.outbox.lock().has_room_for(&finding) || !self.get_state().findings.has_room_for(&finding) {
@@ -165,7 +165,7 @@ impl Member {
                 }
             }
             pending.extend(findings.into_iter().map(|finding| {
-                let removal = OutboxRecord::RemoveFinding(finding.get_id());
+                let removal = OutboxRecord::RemoveFinding(finding.get_report_id());
                 (Command::ReportFinding(Box::new(finding)), removal)
             }));
             if !self.has_leader() {
@@ -205,7 +205,10 @@ impl Member {
                 continue;
             };
             version = version.max(node_version);
-            pending.extend(findings.into_iter().map(|finding| (finding.get_id(), finding)));
+            for report in findings {
+                let known = pending.entry(report.get_id()).or_insert_with(|| report.clone());
+                *known = known.revise(&report).unwrap_or_else(|| known.clone());
+            }
             node_versions.insert(node, node_version);
         }
         // A finding that has just left a peer's outbox is in that peer's version of the state.

@@ -31,14 +31,15 @@ pub struct Annotation {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct FindingRecord {
     pub id: FindingId,
-    /// The first report of the defect.
+    /// The first report of the defect, with the revisions until `version`.
     pub finding: Finding,
     /// The version that recorded it.
     pub version: u64,
     pub annotations: Vec<Annotation>,
 }
 
-/// The table of findings. It only grows.
+/// The table of findings. It only grows: a revision is a further record with the same id, so that the
+/// transparency log and the webhook receive it too.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Findings {
     records: Vector<Arc<FindingRecord>>,
@@ -55,12 +56,12 @@ impl Findings {
         self.get_by_index(*self.by_id.get(id)?)
     }
 
-    /// Returns the finding that was recorded as number `index`, counting from 0.
+    /// Returns the finding or revision that was recorded as number `index`, counting from 0.
     pub fn get_by_index(&self, index: usize) -> Option<&Arc<FindingRecord>> {
         self.records.get(index)
     }
 
-    /// Returns the number of recorded findings.
+    /// Returns the number of recorded findings and revisions.
     pub fn len(&self) -> usize {
         self.records.len()
     }
@@ -72,12 +73,26 @@ impl Findings {
 
     /// Iterates over all findings, oldest first.
     pub fn iter(&self) -> impl Iterator<Item = &Arc<FindingRecord>> {
-        self.records.iter()
+        self.records.iter().filter(|record| self.is_current(record))
     }
 
     /// Iterates, oldest first, over the findings that have `robot` as `robot` or `other_robot`.
     pub fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Arc<FindingRecord>> {
+        self.iter_robot_revisions(robot).filter(|record| self.is_current(record))
+    }
+
+    /// Like [`Self::iter_robot`], including the records that a revision has replaced.
+    pub fn iter_robot_revisions(&self, robot: RobotId) -> impl Iterator<Item = &Arc<FindingRecord>> {
         self.by_robot.iter(robot).filter_map(|index| self.get_by_index(index))
+    }
+
+    fn is_current(&self, record: &Arc<FindingRecord>) -> bool {
+        self.get(&record.id).is_some_and(|current| Arc::ptr_eq(current, record))
+    }
+
+    /// Whether everything that `report` states is recorded.
+    pub fn contains(&self, report: &Finding) -> bool {
+        self.get(&report.get_id()).is_some_and(|record| record.finding.revise(report).is_none())
     }
 
     /// Whether the quota admits another finding with the robot and kind of `finding`.
@@ -95,25 +110,23 @@ impl Findings {
         if self.len() < FINDING_COUNT_SOFT_LIMIT { MAX_FINDINGS_PER_ROBOT_AND_KIND } else { 1 }
     }
 
-    /// Records `finding` unless it is known or over the quota.
+    /// Records `finding` or the revision that it causes, unless it is known or over the quota.
     pub(crate) fn insert(&mut self, finding: Finding, version: u64) -> Result<(), CommandError> {
         validate_length("finding evidence", finding.evidence.len(), Finding::MAX_EVIDENCE_BYTES)?;
         validate_length("finding detail", finding.detail.len(), MAX_NOTE_BYTES)?;
         validate_length("finding submitter", finding.submitted_by.len(), MAX_NOTE_BYTES)?;
-        let id = finding.get_id();
-        if self.by_id.contains_key(&id) {
+        if self.contains(&finding) || !self.has_room_for(&finding) {
             return Ok(());
         }
-        let index = self.records.len();
-        if !self.has_room_for(&finding) {
-            return Ok(());
-        }
+        let (id, index) = (finding.get_id(), self.records.len());
+        let revise = |known: &Arc<FindingRecord>| Some((known.finding.revise(&finding)?, known.annotations.clone()));
+        let (finding, annotations) = self.get(&id).and_then(revise).unwrap_or((finding, Vec::new()));
         *self.counts.entry((finding.robot, finding.kind)).or_default() += 1;
         self.by_id.insert(id, index);
         for robot in finding.robot.into_iter().chain(finding.other_robot) {
             self.by_robot.insert(robot, index);
         }
-        self.records.push_back(Arc::new(FindingRecord { id, finding, version, annotations: Vec::new() }));
+        self.records.push_back(Arc::new(FindingRecord { id, finding, version, annotations }));
         Ok(())
     }
 

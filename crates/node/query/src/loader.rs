@@ -105,7 +105,7 @@ impl<'a> Loader<'a> {
             ..EvidenceHeader::from_registry(&session.state, site, selection)
         };
         let mut pending_findings = session.engine.control.list_pending_findings(None);
-        pending_findings.retain(|finding| session.state.findings.get(&finding.get_id()).is_none());
+        pending_findings.retain(|finding| !session.state.findings.contains(finding));
         Self {
             session,
             header: Arc::new(header),
@@ -322,11 +322,10 @@ impl<'a> Loader<'a> {
         }
         for finding in self.pending_findings.iter().filter(|finding| finding.robot == Some(robot.id)) {
             let other_robot = finding.other_robot.and_then(|id| state.robots.get(id));
-            evidence.findings.push(FindingRecord::new(
-                finding,
-                &robot.name,
-                other_robot.map(|other| other.name.as_str()),
-            ));
+            let record = FindingRecord::new(finding, &robot.name, other_robot.map(|other| other.name.as_str()));
+            if evidence.findings.iter().all(|known| known.id != record.id) {
+                evidence.findings.push(record);
+            }
             evidence.record.defects.extend(DefectRecord::from_finding(finding));
         }
         evidence

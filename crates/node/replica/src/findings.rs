@@ -1,6 +1,6 @@
 //! Reports the defects that the data plane sees.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -19,8 +19,8 @@ const CONFIRMATION_INTERVAL: Duration = Duration::from_millis(500);
 pub(crate) struct Reporter {
     /// Spares the outbox the repetitions of a defect that a robot keeps sending.
     reported: Mutex<BTreeSet<FindingId>>,
-    /// The lowest sequence number at which each forked chain has been reported.
-    forks: RwLock<BTreeMap<ChainId, u64>>,
+    /// The chains whose fork has been reported.
+    forks: RwLock<BTreeSet<ChainId>>,
     /// The findings that wait for a leader.
     unconfirmed: Mutex<BTreeSet<FindingId>>,
     pub quarantine_lock: tokio::sync::Mutex<()>,
@@ -28,7 +28,7 @@ pub(crate) struct Reporter {
 
 impl Reporter {
     pub fn is_chain_forked(&self, chain: &ChainId) -> bool {
-        self.forks.read().contains_key(chain)
+        self.forks.read().contains(chain)
     }
 }
 
@@ -62,7 +62,7 @@ impl Context {
 
     /// Makes `finding` durable in the outbox. Returns false if that failed.
     pub async fn report_finding(&self, finding: Finding) -> bool {
-        let id = finding.get_id();
+        let id = finding.get_report_id();
         if self.reporter.reported.lock().contains(&id) {
             return true;
         }
@@ -101,36 +101,17 @@ impl Context {
     pub async fn report_forks(&self, outcomes: &[InsertOutcome]) {
         for outcome in outcomes {
             if let InsertOutcome::Fork(fork) = outcome {
-                self.report_fork(self.find_earlier_fork(fork).await.as_ref().unwrap_or(fork)).await;
+                self.report_fork(fork).await;
             }
         }
     }
 
-    /// Returns where the stream of a new `fork` diverges before it. The store compares records
-    /// concurrently, so a later record of a branch can be decided before the one that starts it.
-    async fn find_earlier_fork(&self, fork: &Fork) -> Option<Fork> {
-        let stream = fork.inserted.get_summary().stream;
-        if self.reporter.is_chain_forked(&stream.chain) {
-            return None;
-        }
-        self.store.barrier().await.ok()?;
-        self.store.find_fork(&stream).await.ok()?.filter(|earlier| earlier.sequence < fork.sequence)
-    }
-
-    /// Reports `fork`, unless its chain is already known to fork at or before that entry.
+    /// Reports `fork`. The control state merges the reports about one chain into one finding.
     pub async fn report_fork(&self, fork: &Fork) {
         let (stream, sequence) = (fork.inserted.get_summary().stream, fork.sequence);
-        if stream.class == StreamClass::Unsealed
-            || self.reporter.forks.read().get(&stream.chain).is_some_and(|known| *known <= sequence)
-        {
+        if stream.class == StreamClass::Unsealed {
             return;
         }
-        let is_recorded =
-            self.control.get_state().findings.iter_robot(stream.robot).map(|record| &record.finding).any(|finding| {
-                finding.kind == FindingKind::Fork
-                    && finding.chain == Some(stream.chain)
-                    && finding.sequences.is_some_and(|known| known.first <= sequence)
-            });
         let detail = match fork.is_signed() {
             true => format!("two sealed branches of the chain differ at sequence {sequence}"),
             false => format!("a sealed branch differs from the expired entries of the chain from sequence {sequence}"),
@@ -138,11 +119,18 @@ impl Context {
         let finding = Finding {
             // A revoked key may be in someone else's hands.
             blames_robot: stream.class == StreamClass::Sealed && fork.is_signed(),
+            discriminator: Finding::REVISABLE,
             evidence: encode_fork_evidence(fork),
             ..self.create_chain_finding(FindingKind::Fork, stream, Some(SequenceRange::new(sequence, sequence)), detail)
         };
+        // A finding of release 0.1.0 has another id.
+        let is_recorded = (self.control.get_state().findings.iter_robot(stream.robot)).any(|record| {
+            let known = &record.finding;
+            (known.kind, known.chain, known.discriminator) == (FindingKind::Fork, Some(stream.chain), 0)
+                && known.sequences.is_some_and(|known| known.first <= sequence)
+        });
         if is_recorded || self.report_finding(finding).await {
-            self.reporter.forks.write().insert(stream.chain, sequence);
+            self.reporter.forks.write().insert(stream.chain);
         }
     }
 }

@@ -60,6 +60,7 @@ impl Shared {
                     sequences: Some(SequenceRange::new(token.sequence, token.sequence)),
                     other_robot: Some(source.robot),
                     blames_robot: true,
+                    discriminator: Finding::REVISABLE,
                     submitted_by: format!("robot {}", citing_robot.name),
                     evidence: evidence.into(),
                     ..self.create_finding(FindingKind::Fork, target, detail)
@@ -100,7 +101,7 @@ impl Shared {
     }
 
     pub(crate) async fn report_new_finding(&self, state: &ControlState, finding: Finding) -> Result<(), StitchError> {
-        if state.findings.get(&finding.get_id()).is_none() {
+        if !state.findings.contains(&finding) {
             self.control.report_finding(finding).await?;
         }
         Ok(())

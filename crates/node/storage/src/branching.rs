@@ -149,7 +149,7 @@ pub(crate) fn choose_branch(
             (_, []) => unrelated = unrelated.or(Some(branch)),
             (_, [other, ..]) => {
                 let is_covered = other.sequences.intersect(&range.sequences) == Some(range.sequences);
-                let starts_range = is_covered && other.sequences.first == range.sequences.first;
+                let starts_range = range.sequences.first <= other.sequences.first;
                 let choice = ((agreement, !is_covered), branch, starts_range);
                 best = Some(best.map_or(choice, |best| best.min(choice)));
             }

@@ -74,6 +74,8 @@ impl Finding {
     /// The `discriminator` of a defect of a whole chain. Its `sequences` are only where the reporting
     /// node first saw it, so they are not part of the id.
     pub const ONCE_PER_CHAIN: u64 = u64::MAX;
+    /// The `discriminator` of a fork. All reports about one chain are one finding, which [`Finding::revise`] updates.
+    pub const REVISABLE: u64 = u64::MAX - 1;
 
     /// Creates a finding that concerns no robot and has no evidence; set other fields as needed.
     pub fn new(kind: FindingKind, reported_by: NodeId, reported_at: Timestamp, detail: String) -> Self {
@@ -103,8 +105,29 @@ impl Finding {
         }
     }
 
+    /// Returns this finding with what `report`, which has the same id, adds: an earlier entry, or the robot's signatures.
+    /// `sequences` then runs from the earliest report to the one whose evidence is kept, in any order of the reports.
+    pub fn revise(&self, report: &Self) -> Option<Self> {
+        let get_rank = |finding: &&Self| (!finding.blames_robot, finding.sequences.map(|sequences| sequences.last));
+        let stronger = std::cmp::min_by_key(self, report, get_rank);
+        let first = self.sequences?.first.min(report.sequences?.first);
+        let revision =
+            Self { sequences: Some(SequenceRange::new(first, stronger.sequences?.last)), ..stronger.clone() };
+        (self.discriminator == Self::REVISABLE && revision != *self).then_some(revision)
+    }
+
     /// Returns the id by which reports are deduplicated.
     pub fn get_id(&self) -> FindingId {
+        match self.discriminator {
+            Self::REVISABLE => {
+                Self { sequences: None, other_robot: None, blames_robot: false, ..self.clone() }.get_report_id()
+            }
+            _ => self.get_report_id(),
+        }
+    }
+
+    /// Returns an id that, unlike [`Finding::get_id`], differs between the reports that revise one finding.
+    pub fn get_report_id(&self) -> FindingId {
         let identity = (
             self.kind,
             self.robot,

@@ -83,6 +83,28 @@ async fn saves_both_branches_that_reach_different_nodes_at_once() {
 }
 
 #[tokio::test]
+async fn revises_one_fork_finding_as_earlier_divergences_arrive() {
+    let (cluster, mut robot) = start_robot("").await;
+    robot.record_events(3, "common");
+    let mut clone = robot.clone();
+    robot.record_events(10, "left");
+    clone.record_events(10, "right");
+    robot.connect(0).await.upload(robot.build_segment(BOOT, 15)).await.unwrap();
+    let mut first_id = None;
+    // The second segment is adjacent to the first, and the third is not.
+    for (node_index, (first, last, expected)) in [(14, 15, 13), (11, 13, 10), (5, 7, 6)].into_iter().enumerate() {
+        clone.connect(node_index).await.upload(clone.build_segment(first, last)).await.unwrap();
+        let find_revision = async || {
+            let findings = list_findings(&cluster).await;
+            assert!(findings.as_array().unwrap().len() <= 1, "{findings}");
+            (findings[0]["sequence"] == expected).then(|| findings[0]["id"].clone())
+        };
+        let id = wait_until("the finding names the earliest divergence", find_revision).await;
+        assert_eq!(first_id.get_or_insert(id.clone()), &id);
+    }
+}
+
+#[tokio::test]
 async fn refuses_and_quarantines_invalid_segments_and_accepts_later_ones() {
     let (cluster, mut robot) = start_robot("").await;
     robot.record_events(8, "a");

@@ -3,7 +3,7 @@
 use std::sync::atomic::Ordering;
 
 use cbb_control_state::MAX_FINDINGS_PER_ROBOT_AND_KIND;
-use cbb_format::{Finding, FindingKind, NodeId, RobotId};
+use cbb_format::{Finding, FindingKind, NodeId, RobotId, SequenceRange};
 
 use crate::cluster::*;
 
@@ -30,6 +30,34 @@ async fn finding_without_a_majority_is_durable_listed_and_recorded_later() {
     let list = cluster.get_control(5).list_findings(None).await;
     assert_eq!((list.pending.len(), list.recorded.len(), list.unreachable_nodes.len()), (0, 1, 0));
     assert!(cluster.iter_controls().all(|control| control.get_status().pending_finding_count == 0));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_of_one_fork_are_one_finding_in_every_order() {
+    let build_report = |(sequence, blames_robot)| Finding {
+        sequences: Some(SequenceRange::new(sequence, sequence)),
+        blames_robot,
+        evidence: vec![sequence as u8].into(),
+        ..build_finding(FindingKind::Fork, 7, Finding::REVISABLE)
+    };
+    let reports = [(9, true), (8, true), (5, false)].map(build_report);
+    let expected = Finding { sequences: Some(SequenceRange::new(5, 8)), ..reports[1].clone() };
+    for order in [[0, 1, 2], [0, 2, 1], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0]] {
+        // Without a delay, a report reaches an outbox whose earlier report is still being proposed.
+        for (nodes, delay_s) in [([1, 1, 1], 0), ([1, 2, 3], 0), ([1, 2, 3], 3)] {
+            let cluster = Cluster::start(3, 3).await;
+            for (node, index) in nodes.into_iter().zip(order) {
+                cluster.get_control(node).report_finding(reports[index].clone()).await.unwrap();
+                sleep_seconds(delay_s).await;
+                let list = cluster.get_control(1).list_findings(None).await;
+                assert_eq!(list.pending.len() + list.recorded.len(), 1, "order={order:?}");
+            }
+            sleep_seconds(5).await;
+            let list = cluster.get_control(1).list_findings(Some(RobotId(7))).await;
+            assert_eq!(Vec::from_iter(list.recorded.iter().map(|it| &it.finding)), [&expected], "order={order:?}");
+            assert!(cluster.iter_controls().all(|control| control.get_status().pending_finding_count == 0));
+        }
+    }
 }
 
 #[tokio::test(start_paused = true)]
