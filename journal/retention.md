@@ -34,6 +34,17 @@ A record without a confirmed receipt ages from a later extent's, but a forked st
 promise check (seed 208) found 26 payloads that never expired. Using the extents of the same branch would not have helped, because the
 successor had arrived first and was on the other branch; an extent of a forked stream now dates those that it descends from by hash.
 
+Seed 209 then left 27 payloads. An extent takes the latest receipt of its blocks, so one unconfirmed block made the whole extent undated, and
+the last extent of a branch, or of a robot that was retired, has no descendant. A unit test showed that with and without a fork. Such an extent
+now gets the confirmed time of the pass that writes it, and keeps that date through every rewrite. An extent that has none is rewritten once.
+
+| Where the date is | Outcome |
+|---|---|
+| In the records, in place of `MAX` | Rejected: the log has `MAX` for them, so their bundles would not verify |
+| In the extent's summary | Rejected: searches would skip blocks by a bound that no verifier has |
+| The store's modification time | Rejected: that is one clock |
+| The 29 unused bits of the policy tag, in steps of 2 s | Chosen; no format changes |
+
 ## The entry before the cutoff
 
 Coverage needs the entry before a window, to see that its boot ended cleanly. Ending the `expired` span at the tombstone's

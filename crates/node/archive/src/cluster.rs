@@ -1,7 +1,7 @@
 //! What the archive needs to know of the cluster.
 
 use async_trait::async_trait;
-use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp};
+use cbb_format::{Hash, RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_storage::DamageReport;
 
 use crate::{ArchiveError, ExpiryCounts, RetentionPlan};
@@ -63,8 +63,8 @@ pub trait Cluster: Send + Sync {
         Ok(())
     }
 
-    /// Returns a lower bound on the time, if two nodes' clocks agree.
-    fn get_confirmed_time(&self) -> Option<Timestamp>;
+    /// Returns an interval that contains the present time, if two nodes' clocks agree.
+    fn get_confirmed_time(&self) -> Option<TimeInterval>;
 
     /// Returns the confirmed rules and what the holds protect, or nothing if there is no rule.
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String>;

@@ -68,7 +68,7 @@ impl Context {
         };
         let mut markers = Vec::new();
         for source in [vec![shard.id], self.list_forgotten_shards().await?].concat() {
-            markers.extend(self.list_old_markers(source, now.saturating_sub(MIN_ORPHAN_AGE_NS)).await?);
+            markers.extend(self.list_old_markers(source, now.earliest.saturating_sub(MIN_ORPHAN_AGE_NS)).await?);
         }
         if markers.is_empty() {
             return Ok(0);

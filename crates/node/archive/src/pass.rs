@@ -91,13 +91,15 @@ impl Context {
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::default(),
             receipts: LaterReceipts::new(extents.iter().map(|(_, extent)| &extent.summary).collect(), status.is_forked),
+            can_date: self.cluster.get_confirmed_time().is_some(),
         };
-        let summaries = extents.iter().map(|(_, extent)| &extent.summary);
-        let expiring = summaries.filter(|it| stream_plan.is_expiring(it)).map(|it| &it.range.sequences);
+        let expiring = extents.iter().filter(|(_, it)| stream_plan.is_expiring(&it.summary, it.policy_tag));
+        let expiring = expiring.map(|(_, extent)| &extent.summary.range.sequences);
         let hot_ranges = self.store.list_hot_ranges(&stream, plan.get_latest_cutoff()).await?;
         stream_plan.expiring_runs = widen_to_salt_runs(expiring.chain(hot_ranges.iter().map(|(_, range)| range)));
         let (cutoff, mut branches) = (plan.get_earliest_cutoff(), BTreeMap::<u32, SequenceSet>::new());
-        let cold = extents.iter().filter(|(_, extent)| stream_plan.receipts.get_receipt(&extent.summary) < cutoff);
+        let cold =
+            extents.iter().filter(|(_, it)| stream_plan.receipts.get_receipt(&it.summary, it.policy_tag) < cutoff);
         let cold = Vec::from_iter(cold.map(|(branch, extent)| (*branch, extent.summary.range.sequences)));
         for (branch, sequences) in cold.into_iter().chain(self.store.list_hot_ranges(&stream, cutoff).await?) {
             branches.entry(branch).or_default().insert(sequences);
@@ -135,11 +137,11 @@ impl Context {
         extents.sort_by_key(|(branch, extent)| (*branch, extent.summary.range.sequences));
         let mut units: Vec<(Unit, bool)> = Vec::new();
         for (branch, extent) in extents {
-            let (id, Extent { summary, generation, .. }) = (get_extent_id(&extent), extent);
+            let (id, Extent { summary, generation, policy_tag, .. }) = (get_extent_id(&extent), extent);
             let sequences = summary.range.sequences;
             let overlaps = |set: &SequenceSet| !SequenceSet::from_iter([sequences]).intersect(set).is_empty();
             let is_due = rewrites.objects.contains(&id.0) || rewrites.remainders.get(&stream).is_some_and(overlaps);
-            let receipt = plan.map_or(Timestamp::MAX, |plan| plan.receipts.get_receipt(&summary));
+            let receipt = plan.map_or(Timestamp::MAX, |plan| plan.receipts.get_receipt(&summary, policy_tag));
             match units.last_mut() {
                 Some((unit, is_any_due)) if unit.branch == branch && sequences.first <= unit.sequences.last => {
                     unit.sequences.last = unit.sequences.last.max(sequences.last);

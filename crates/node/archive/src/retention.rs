@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::boundary::split_last_entry;
 use crate::holds::HeldEntries;
-use crate::receipts::LaterReceipts;
+use crate::receipts::{DATE_SHIFT, LaterReceipts};
 use crate::salts::CONCEALED_SEEDS_TAG;
 
 /// Set in the tag of an extent that keeps headers for which every rule has expired.
@@ -79,6 +79,8 @@ pub(crate) struct StreamPlan {
     /// The salt runs in which a payload has expired or may expire in this pass.
     pub expiring_runs: SequenceSet,
     pub receipts: LaterReceipts,
+    /// Whether a rewrite gives a date to an extent that has none, which needs a confirmed time.
+    pub can_date: bool,
 }
 
 impl RetentionPlan {
@@ -131,8 +133,8 @@ impl StreamPlan {
     /// Returns the time from which each of `records` ages. A later receipt bounds an unconfirmed one,
     /// and `unit_receipt` bounds all of them.
     pub fn list_receipts(&self, records: &[StoredRecord], unit_receipt: Timestamp) -> Vec<Timestamp> {
-        let last_receipt = records.last().map(|record| self.receipts.get_receipt(record.get_summary()));
-        let mut later_receipt = last_receipt.filter(|time| *time != Timestamp::MAX).unwrap_or(unit_receipt);
+        let last_receipt = records.last().map(|record| self.receipts.get_receipt(record.get_summary(), 0));
+        let mut later_receipt = last_receipt.unwrap_or(Timestamp::MAX).min(unit_receipt);
         let mut receipts: Vec<Timestamp> = records.iter().map(|record| record.get_summary().received_at).collect();
         for receipt in receipts.iter_mut().rev() {
             if *receipt == Timestamp::MAX {
@@ -169,14 +171,16 @@ impl StreamPlan {
             && policy_tag & KEPT_HEADERS_TAG == 0;
         let has_exposed_seed =
             policy_tag & CONCEALED_SEEDS_TAG == 0 && self.expiring_runs.overlaps(summary.range.sequences);
-        let expected_tag = self.compute_tag(summary, self.receipts.get_receipt(summary));
-        !is_deleted && (has_exposed_seed || ![0, policy_tag & !CONCEALED_SEEDS_TAG].contains(&expected_tag))
+        let receipt = self.receipts.get_receipt(summary, policy_tag);
+        let applied_tag = (policy_tag % (1 << DATE_SHIFT)) & !CONCEALED_SEEDS_TAG;
+        let is_outdated = ![0, applied_tag].contains(&self.compute_tag(summary, receipt));
+        !is_deleted && (has_exposed_seed || is_outdated || (receipt == Timestamp::MAX && self.can_date))
     }
 
-    /// Whether a payload of an extent with `summary` has expired, or may expire in this pass.
-    pub fn is_expiring(&self, summary: &Summary) -> bool {
+    /// Whether a payload of an extent with `summary` and `policy_tag` has expired, or may expire in this pass.
+    pub fn is_expiring(&self, summary: &Summary, policy_tag: u64) -> bool {
         summary.flags.intersects(SummaryFlags::REDACTED)
-            || self.plan.may_have_expired(summary, self.receipts.get_receipt(summary))
+            || self.plan.may_have_expired(summary, self.receipts.get_receipt(summary, policy_tag))
     }
 
     /// Whether a tombstone can replace the range of `summary`, whatever its records are.
@@ -312,6 +316,7 @@ mod tests {
             boundaries: SequenceSet::default(),
             expiring_runs: SequenceSet::from_iter([SequenceRange::new(0, 255)]),
             receipts: LaterReceipts::new(Vec::new(), false),
+            can_date: false,
         };
         let chain = TestChain::generate(1, 300);
         let is_due = |first, policy_tag| plan.is_due(chain.build_record(first, 299).get_summary(), policy_tag);

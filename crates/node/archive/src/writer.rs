@@ -15,6 +15,7 @@ use crate::envelope::encode_envelope;
 use crate::objects::get_object_path;
 use crate::orphans::{COMMIT_TIMEOUT_NS, UploadMarker};
 use crate::pass::{Page, Pass};
+use crate::receipts::encode_date;
 use crate::salts::{CONCEALED_SEEDS_TAG, conceal_seeds};
 use crate::{ArchiveError, ExpiryBatch, ExpiryCounts, PassReport, ShardView};
 
@@ -150,9 +151,11 @@ impl ShardWriter<'_> {
         }
         let is_full = self.object.get_length() >= object_bytes;
         if page.is_last || is_full {
-            let retention = unit.plan.as_ref().zip(self.extent_receipt.take());
+            let receipt = self.extent_receipt.take().unwrap_or(Timestamp::MAX);
+            let now = self.context.cluster.get_confirmed_time().map_or(Timestamp::MAX, |time| time.latest);
             let compute_tag = |summary: &Summary| {
-                CONCEALED_SEEDS_TAG | retention.map_or(0, |(plan, time)| plan.compute_tag(summary, time))
+                let date = if summary.received_at == Timestamp::MAX { encode_date(receipt.min(now)) } else { 0 };
+                date | CONCEALED_SEEDS_TAG | unit.plan.as_ref().map_or(0, |plan| plan.compute_tag(summary, receipt))
             };
             self.object.finish_extent(unit.generation, compute_tag);
         }

@@ -15,7 +15,7 @@ use object_store::memory::InMemory;
 use object_store::{ObjectStore, ObjectStoreExt};
 
 use crate::passes::{archive_records, open_memory_node};
-use crate::single_node::open_node;
+use crate::single_node::{SingleShard, open_node, open_node_in};
 
 const DAY_NS: i64 = 86_400 * NANOSECONDS_PER_SECOND;
 
@@ -40,6 +40,10 @@ async fn open_expired_node() -> (Store, Archive, Arc<InMemory>, TestChain) {
 
 async fn insert_record(store: &Store, record: StoredRecord) -> InsertOutcome {
     store.insert(vec![record], Priority::Live).await.unwrap().remove(0)
+}
+
+fn has_payloads(record: &StoredRecord) -> bool {
+    record.get_summary().payload_bytes > 0 && record.get_summary().flags.0 == 0
 }
 
 /// Returns the first and the last sequence of each run of records that satisfy `predicate`.
@@ -100,12 +104,38 @@ async fn unconfirmed_records_of_a_fork_expire_with_their_descendants_only() {
     for record in records {
         archive_records(&store, &archive, vec![record]).await;
     }
-    let has_payloads =
-        |record: &StoredRecord| record.get_summary().payload_bytes > 0 && record.get_summary().flags.0 == 0;
     for (cutoff, expected) in [(chain.get_time(0), (0, 79)), (dated.time + DAY_NS, (20, 59))] {
         archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap();
         assert_eq!(list_runs(&store, &chain, has_payloads).await, [expected]);
         assert_eq!(archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap(), Default::default());
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn unconfirmed_records_without_a_descendant_expire_from_their_first_confirmed_pass() {
+    for (is_forked, is_archived_unconfirmed) in [(false, false), (false, true), (true, false), (true, true)] {
+        let (cluster, chain) = (SingleShard::default(), TestChain::generate(0, 40));
+        let (confirmed_time, date) = (cluster.confirmed_time.clone(), chain.time + 10 * DAY_NS);
+        let platform = create_memory_platform(&MemoryFileSystem::default(), 1);
+        let backend = Backend::new_shared(Arc::new(InMemory::new()), "");
+        let (store, archive) =
+            open_node_in(cluster, platform, StoreConfig::new("/store"), backend, ArchiveOptions::default()).await;
+        let mut branch = if is_forked { chain.fork_at(20) } else { chain.clone() };
+        branch.extend_to(70);
+        // The unconfirmed record leaves the whole extent without a receipt, also the record before it.
+        let unconfirmed = set_receipt(branch.build_record(50, 69), Timestamp::MAX);
+        let records = vec![chain.build_record(0, 39), branch.build_record(20, 49), unconfirmed];
+        if is_archived_unconfirmed {
+            archive_records(&store, &archive, records).await;
+        } else {
+            store.insert(records, Priority::Bulk).await.unwrap();
+        }
+        confirmed_time.set(date).unwrap();
+        for (cutoff, expected) in [(date - DAY_NS, &[(50, 69)][..]), (date, &[(50, 69)]), (date + DAY_NS, &[])] {
+            archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap();
+            assert_eq!(list_runs(&store, &chain, has_payloads).await, expected, "{is_forked}, cutoff={cutoff}");
+            assert_eq!(archive.apply_retention(create_plan(cutoff), false, |_| ()).await.unwrap(), Default::default());
+        }
     }
 }
 

@@ -3,7 +3,7 @@
 use std::sync::{Arc, OnceLock};
 
 use cbb_archive::{Archive, ArchiveError, ArchiveOptions, Backend, Cluster, ExpiryBatch, RetentionPlan, ShardView};
-use cbb_format::{RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp};
+use cbb_format::{RobotId, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval, Timestamp};
 use cbb_platform::Platform;
 use cbb_storage::testing::DIGEST_SECRET;
 use cbb_storage::{DamageKind, DamageReport, Store, StoreConfig};
@@ -16,6 +16,8 @@ pub struct SingleShard {
     pub archive_id: OnceLock<u64>,
     /// Whether repaired damage is no failure.
     pub expects_repairs: bool,
+    /// No two clocks agree until this is set.
+    pub confirmed_time: Arc<OnceLock<Timestamp>>,
 }
 
 #[async_trait::async_trait]
@@ -34,8 +36,8 @@ impl Cluster for SingleShard {
         Ok(())
     }
 
-    fn get_confirmed_time(&self) -> Option<Timestamp> {
-        None
+    fn get_confirmed_time(&self) -> Option<TimeInterval> {
+        self.confirmed_time.get().map(|&time| TimeInterval { earliest: time, latest: time })
     }
 
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {

@@ -11,7 +11,8 @@ use cbb_consensus::Control;
 use cbb_control_state::{Command, ControlState, Expiry, RetentionChange, RetentionCommand};
 use cbb_format::codec::compute_checksum;
 use cbb_format::{
-    Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey, Timestamp,
+    Finding, FindingKind, NANOSECONDS_PER_SECOND, SequenceRange, SequenceSet, ShardId, StreamKey, TimeInterval,
+    Timestamp,
 };
 use cbb_platform::Platform;
 use cbb_storage::{DamageReport, Store};
@@ -132,8 +133,8 @@ impl Cluster for NodeCluster {
         archive_state(&node, self.control.get_state().registry_version).await.map(drop)
     }
 
-    fn get_confirmed_time(&self) -> Option<Timestamp> {
-        Some(self.get_node().ok()?.replica.get_time_interval()?.earliest)
+    fn get_confirmed_time(&self) -> Option<TimeInterval> {
+        self.get_node().ok()?.replica.get_time_interval()
     }
 
     async fn plan_retention(&self) -> Result<Option<RetentionPlan>, String> {

@@ -62,7 +62,7 @@ pub struct Extent {
     pub summary: Summary,
     /// At least 1, and above that of every extent that this one replaces.
     pub generation: u32,
-    /// Identifies the retention rules and holds that were applied to the records.
+    /// Identifies the retention rules and holds that were applied to the records, and dates unconfirmed ones.
     pub policy_tag: u64,
     pub object: Arc<ObjectName>,
     /// The size of the blocks and pages, and of their share of the object's parity.
