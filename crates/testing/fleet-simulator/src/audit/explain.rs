@@ -1,14 +1,19 @@
 //! Checks the ancestors of an event, and the relation of two.
 
 use std::collections::HashMap;
+use std::ops::RangeInclusive;
 
-use cbb_api::query::{AncestorsResponse, EventRow, RelationResponse};
+use cbb_api::query::{AncestorsResponse, EventRow, FoldRow, RelationResponse};
 
 use super::answer::AuditContext;
-use super::json::{ParseError, audit_rows};
+use super::json::{ParseError, audit_rows, parse_time_ns};
 use super::selection::get_clock_tolerance_ns;
 use super::violation::{AuditResult, Check};
+use crate::truth::BootTruth;
 use crate::truth::event_log::{CitationTruth, EventId, EventTruth};
+
+/// An explanation examines at least this much time before its event.
+const EXAMINED_SPAN_NS: i64 = 10_000_000_000;
 
 fn get_position<'a>(context: AuditContext<'a>, id: EventId) -> (&'a str, u64) {
     (&context.plan.robots[id.robot_index as usize].name, id.sequence)
@@ -66,6 +71,17 @@ pub fn audit_ancestors(
     if response.truncated && event_count <= limit {
         report(Check::LostEvent, format!("{event_count} listed and folded events are truncated, with limit={limit}"));
     }
+    let since_ns = find_event(context, id).map_or(i64::MAX, |event| event.time_ns - EXAMINED_SPAN_NS);
+    let since_ns = since_ns.saturating_add(get_clock_tolerance_ns(context.plan));
+    let is_searched = response.search_complete && !response.folded.is_empty();
+    let ancestors = if is_searched { list_saved_ancestors(context, id, since_ns) } else { Vec::new() };
+    for fold in &response.folded {
+        let expected = bound_fold_count(context, fold, rows, &ancestors)?;
+        if !expected.contains(&fold.count) {
+            let check = if fold.count < *expected.start() { Check::LostEvent } else { Check::UnknownEvent };
+            report(check, format!("{fold:?} has the wrong count, expected={expected:?}"));
+        }
+    }
     // The limit applies to the previous event, but not to the cited ones.
     let previous = find_event(context, EventId { sequence: id.sequence.saturating_sub(1), ..id })
         .filter(|previous| context.saved.find_range(&id).is_some_and(|range| range.contains(previous.sequence)))
@@ -83,31 +99,62 @@ pub fn audit_ancestors(
     Ok(result)
 }
 
-/// Returns whether acknowledged entries of the site's robots lead from `ancestor`, which was recorded
-/// at `from_ns`, to `descendant`.
-fn has_saved_path(context: AuditContext, ancestor: EventId, from_ns: i64, descendant: EventId) -> bool {
-    let (mut stack, mut visited_ends) = (vec![descendant], HashMap::new());
+/// Returns the least and the greatest count that `fold` can have beside the listed `rows`. It must
+/// count all of `ancestors`, and can count what its robot recorded from its start to its last event.
+fn bound_fold_count(
+    context: AuditContext,
+    fold: &FoldRow,
+    rows: &[EventRow],
+    ancestors: &[(EventId, EventTruth)],
+) -> Result<RangeInclusive<u64>, ParseError> {
+    let Some(&robot_index) = context.plan.robot_indexes.get(&fold.robot) else {
+        return Ok(0..=0);
+    };
+    let last_sequence: u64 = fold.last_event.rsplit([':', '@']).nth(1).ok_or("last_event has no sequence")?.parse()?;
+    let (robot, content_seed) = (context.truth.lock_robot(robot_index), context.plan.get_content_seed(robot_index));
+    let is_foldable = |event: &EventTruth| {
+        let profile = robot.get_profile(&context.plan.robots[robot_index], event.event_index);
+        profile.get_event_type(content_seed, event.event_index).name == fold.event_type
+            && !rows.iter().any(|row| get_row_position(row) == (&fold.robot, event.sequence))
+    };
+    let required = ancestors.iter().filter(|(id, event)| id.robot_index as usize == robot_index && is_foldable(event));
+    let (min_count, earliest_ns) = if robot.has_unreliable_time {
+        (0, i64::MIN)
+    } else {
+        (required.count(), parse_time_ns(&fold.earliest)?.saturating_sub(get_clock_tolerance_ns(context.plan)))
+    };
+    let count_events = |boot: &BootTruth| {
+        let events = boot.events.iter_times(earliest_ns..=i64::MAX);
+        events.take_while(|event| event.sequence <= last_sequence).filter(is_foldable).count()
+    };
+    Ok(min_count as u64..=robot.boots.iter().map(count_events).sum::<usize>() as u64)
+}
+
+/// Returns `descendant`, and the events from `from_ns` on from which acknowledged entries of the site's robots lead to it.
+fn list_saved_ancestors(context: AuditContext, descendant: EventId, from_ns: i64) -> Vec<(EventId, EventTruth)> {
+    let (mut stack, mut visited_ends, mut ancestors) = (vec![descendant], HashMap::new(), Vec::new());
     while let Some(id) = stack.pop() {
         let Some(range) = context.saved.find_range(&id) else {
             continue;
         };
-        if (id.robot_index, id.boot_index) == (ancestor.robot_index, ancestor.boot_index)
-            && (range.first..=id.sequence).contains(&ancestor.sequence)
-        {
-            return true;
-        }
         let robot = context.truth.lock_robot(id.robot_index as usize);
         let events = &robot.boots[id.boot_index as usize].events;
         let visited_end = visited_ends.entry((id.robot_index, id.boot_index, range.first)).or_insert_with(|| {
             events.iter_times(from_ns..=i64::MAX).next().map_or(u64::MAX, |event| event.sequence.max(range.first))
         });
         if *visited_end <= id.sequence {
-            let unvisited = events.iter_from_sequence(*visited_end).take_while(|event| event.sequence <= id.sequence);
-            stack.extend(unvisited.flat_map(iter_genuine_targets));
+            for event in events.iter_from_sequence(*visited_end).take_while(|event| event.sequence <= id.sequence) {
+                stack.extend(iter_genuine_targets(event.clone()));
+                ancestors.push((EventId { sequence: event.sequence, ..id }, event));
+            }
             *visited_end = id.sequence + 1;
         }
     }
-    false
+    ancestors
+}
+
+fn has_saved_path(context: AuditContext, ancestor: EventId, from_ns: i64, descendant: EventId) -> bool {
+    list_saved_ancestors(context, descendant, from_ns).iter().any(|(id, _)| *id == ancestor)
 }
 
 /// Compares the stated relation of two acknowledged events with the truth.

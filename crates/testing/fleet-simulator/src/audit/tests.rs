@@ -368,6 +368,28 @@ fn ancestors_must_lead_to_the_event_and_include_its_causes() {
 }
 
 #[test]
+fn fold_must_count_the_true_ancestors() {
+    let fixture = Fixture::new();
+    // Sequences 1 to 9 are in the examined span and are not listed. Sequence 0 is at its start.
+    let audit = |count: u64| {
+        let robot = &fixture.plan.robots[0].name;
+        let fold = json!({
+            "robot": robot, "type": "telemetry", "count": count, "last_event": format!("{robot}:9@00"),
+            "earliest": format_time(SECOND / 2), "latest": format_time(10 * SECOND),
+        });
+        let response = json!({
+            "robot": robot, "sequence": 10, "time_zone": "", "truncated": true, "search_complete": true,
+            "folded": [fold], "events": fixture.list_rows(&[(0, 10)]),
+        });
+        fixture
+            .run_audit(|context| audit_ancestors(context, get_event_id(0, 10), 1, &serde_json::from_value(response)?))
+    };
+    assert_eq!(audit(9), []);
+    assert_eq!(audit(8), [Check::LostEvent]);
+    assert_eq!(audit(10), [Check::UnknownEvent]);
+}
+
+#[test]
 fn relation_must_agree_with_the_true_paths_and_times() {
     let fixture = Fixture::new();
     let audit = |ends: [(usize, u64); 2], relation: &str, path: &[(usize, u64)]| {
