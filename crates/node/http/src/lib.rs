@@ -98,7 +98,8 @@ fn build_authenticated_routes() -> OpenApiRouter<AppState> {
     groups.into_iter().fold(OpenApiRouter::new(), OpenApiRouter::merge)
 }
 
-fn build_router(node: Arc<Node>) -> Router {
+/// Returns all routes of `node`.
+pub fn build_router(node: Arc<Node>) -> Router {
     let request_bytes = node.config.http.limits.request_bytes.get();
     let state = AppState::new(node);
     let refuse_unknown_route =

@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
+use futures::future::BoxFuture;
 use futures::stream::FuturesUnordered;
 use reqwest::header::{ACCEPT_ENCODING, AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use reqwest::{Method, Url};
@@ -86,14 +87,27 @@ impl Request {
     }
 }
 
+/// Replaces the operating system's sockets, as in a simulation. An error is the cause of a failed connection.
+pub type Transport =
+    Arc<dyn Fn(reqwest::Request) -> BoxFuture<'static, Result<reqwest::Response, String>> + Send + Sync>;
+
 /// One node's HTTP listener.
 #[derive(Clone)]
 pub(crate) struct Endpoint {
     pub(crate) base_url: Arc<Url>,
     http: reqwest::Client,
+    transport: Option<Transport>,
 }
 
 impl Endpoint {
+    async fn send_request(&self, builder: reqwest::RequestBuilder) -> Result<reqwest::Response, String> {
+        let request = builder.build().map_err(|error| describe_root_cause(&error))?;
+        match &self.transport {
+            Some(transport) => transport(request).await,
+            None => self.http.execute(request).await.map_err(|error| describe_root_cause(&error)),
+        }
+    }
+
     fn build_url(&self, path: &str) -> Url {
         let mut url = Url::clone(&self.base_url);
         url.set_path(path);
@@ -107,7 +121,7 @@ impl Endpoint {
     pub(crate) async fn wait_until_unresponsive(&self, health_timeout: Duration) {
         loop {
             sleep(HEALTH_CHECK_INTERVAL).await;
-            let health_check = self.http.get(self.build_url("/health")).send();
+            let health_check = self.send_request(self.http.get(self.build_url("/health")));
             if timeout(health_timeout, health_check).await.is_err() {
                 return;
             }
@@ -139,10 +153,9 @@ impl Client {
         if config.endpoints.is_empty() {
             return Err(invalid("endpoints", "list at least one node".into()));
         }
-        let endpoints = config
-            .endpoints
-            .iter()
-            .map(|text| Ok(Endpoint { base_url: Arc::new(parse_endpoint(text)?), http: http.clone() }));
+        let endpoints = config.endpoints.iter().map(|text| {
+            Ok(Endpoint { base_url: Arc::new(parse_endpoint(text)?), http: http.clone(), transport: None })
+        });
         let authorization = config.token.as_ref().map(|token| {
             let mut value = HeaderValue::try_from(format!("Bearer {}", token.expose_text().trim()))
                 .map_err(|_| invalid("token", "contains a control character".into()))?;
@@ -155,6 +168,12 @@ impl Client {
             preferred_index: Arc::default(),
             retry_timeout: DEFAULT_RETRY_TIMEOUT,
         })
+    }
+
+    /// Sends every request through `transport`.
+    pub fn with_transport(self, transport: Transport) -> Self {
+        let replace = |endpoint: &Endpoint| Endpoint { transport: Some(transport.clone()), ..endpoint.clone() };
+        Self { endpoints: self.endpoints.iter().map(replace).collect(), ..self }
     }
 
     /// Returns the number of configured nodes.
@@ -186,7 +205,7 @@ impl Client {
         let is_direct = parse_endpoint(own_url).is_ok_and(|url| is_configured(&url));
         let urls = urls.iter().filter_map(|url| parse_endpoint(url).ok()).filter(|url| is_direct || is_configured(url));
         let mut endpoints =
-            Vec::from_iter(urls.map(|url| Endpoint { base_url: url.into(), http: self.endpoints[0].http.clone() }));
+            Vec::from_iter(urls.map(|url| Endpoint { base_url: url.into(), ..self.endpoints[0].clone() }));
         let first_index = self.preferred_index.load(Ordering::Relaxed) % self.endpoints.len();
         for endpoint in self.endpoints[first_index..].iter().chain(&self.endpoints[..first_index]) {
             if endpoints.iter().all(|other| other.base_url != endpoint.base_url) {
@@ -327,7 +346,7 @@ impl Client {
             builder = builder.header(CONTENT_TYPE, *content_type).body(body.clone());
         }
         let inner = tokio::select! {
-            sent = builder.send() => sent.map_err(|error| unreachable(describe_root_cause(&error)))?,
+            sent = endpoint.send_request(builder) => sent.map_err(unreachable)?,
             () = endpoint.wait_until_unresponsive(UNRESPONSIVE_TIMEOUT) => {
                 return Err(unreachable(format!("no answer within {UNRESPONSIVE_TIMEOUT:?}")));
             }

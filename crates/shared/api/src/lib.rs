@@ -26,7 +26,7 @@ pub mod status;
 pub mod window;
 pub mod workbench;
 
-pub use client::{Client, Request};
+pub use client::{Client, Request, Transport};
 pub use config::{ClientConfig, ConfigError, find_line_number};
 pub use error::{ApiError, ErrorBody, ErrorCode};
 pub use reqwest::Method;

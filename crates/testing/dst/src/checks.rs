@@ -1,65 +1,69 @@
 //! One check for each promise, against the truth of the run.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeSet;
 
-use cbb_causality::Reason;
-use cbb_evidence::{Answer, Selection};
-use cbb_format::{Finding, FindingKind};
+use cbb_evidence::Reason;
+use cbb_format::{Finding, FindingKind, RobotId};
 
 use crate::fleet::format_robot_name;
+use crate::investigator::Question;
+use crate::listing::{Listing, MissingSpan};
 use crate::truth::{TrueEvent, Truth};
 
 /// An answer, with what was known when it was asked.
 pub struct AnswerCheck<'a> {
     pub truth: &'a Truth,
-    pub selection: &'a Selection,
-    pub answer: &'a Answer,
+    pub question: &'a Question,
+    pub listing: &'a Listing,
     pub asked_at: i64,
     pub robot_count: usize,
 }
 
+/// The position in the answer of each event of the truth.
+type Positions = [Option<usize>];
+
 fn describe_event(event: &TrueEvent) -> String {
-    format!("{}:{}", format_robot_name(event.robot), event.token.sequence)
+    format!("{}:{} at {}", format_robot_name(event.robot), event.token.sequence, event.time)
+}
+
+/// Returns whether a filter of `names`, which may be empty, accepts `name`.
+fn accepts_name(names: &[String], name: &str) -> bool {
+    names.is_empty() || names.iter().any(|accepted| accepted == name)
 }
 
 impl AnswerCheck<'_> {
     /// Returns the first violation of any promise.
     pub fn find_violation(&self) -> Result<(), String> {
+        let summary = &self.listing.summary;
+        if (summary.from..=summary.to) != self.question.window {
+            return Err(format!("contents: the answer is from {} to {}", summary.from, summary.to));
+        }
         let positions = self.check_contents()?;
         self.check_order(&positions)?;
-        self.check_completeness(&positions)
+        (0..self.robot_count).try_for_each(|robot| self.check_completeness(robot, &positions))?;
+        self.check_subjects(&positions)
     }
 
     /// Every returned event happened, once, with these bytes and at a time within its interval.
-    /// Returns the position of each event, by its index in the truth.
-    fn check_contents(&self) -> Result<BTreeMap<usize, usize>, String> {
-        let (mut positions, mut payloads) = (BTreeMap::new(), self.answer.payload_reader());
-        for (position, event) in self
-            .answer
-            .events()
-            .enumerate()
-            .filter(|(_, event)| !cbb_format::system::is_system_type(event.event_type()))
-        {
-            let index = *self
-                .truth
-                .indexes
-                .get(&event.hash())
-                .ok_or_else(|| format!("contents: {}:{} was never recorded", event.robot(), event.sequence()))?;
+    fn check_contents(&self) -> Result<Vec<Option<usize>>, String> {
+        let mut positions = vec![None; self.truth.events.len()];
+        let redacted_robots = &self.question.request.redacted_robots;
+        let is_redacted =
+            Vec::from_iter((0..self.robot_count).map(|it| redacted_robots.contains(&format_robot_name(it))));
+        for (position, event) in self.listing.events.iter().enumerate() {
+            let index = self.truth.indexes.get(&event.hash);
+            let index = *index.ok_or_else(|| format!("contents: {} was never recorded", event.hash))?;
             let expected = &self.truth.events[index];
-            let (name, interval) = (describe_event(expected), event.interval());
-            if positions.insert(index, position).is_some() {
-                return Err(format!("contents: {name} is listed twice"));
-            }
-            if payloads.read(&event).ok().flatten() != Some(&expected.payload) {
-                return Err(format!("contents: {name} has another payload"));
-            }
-            if !(interval.earliest..=interval.latest).contains(&expected.time) {
-                return Err(format!(
-                    "time: {name} at {} is outside {interval:?} ({:?})",
-                    expected.time,
-                    event.time_basis()
-                ));
-            }
+            let defect = if positions[index].replace(position).is_some() {
+                "is listed twice".to_owned()
+            } else if event.payload.as_ref() != Some(&expected.payload).filter(|_| !is_redacted[expected.robot]) {
+                format!("has a payload of length {:?}", event.payload.as_ref().map(Vec::len))
+            } else if !(event.earliest..=event.latest).contains(&expected.time) {
+                format!("is dated from {} to {}", event.earliest, event.latest)
+            } else {
+                continue;
+            };
+            return Err(format!("contents: {} {defect}", describe_event(expected)));
         }
         Ok(positions)
     }
@@ -69,78 +73,121 @@ impl AnswerCheck<'_> {
     }
 
     /// P3: no event precedes an ancestor, also through saved events that the answer omits.
-    fn check_order(&self, positions: &BTreeMap<usize, usize>) -> Result<(), String> {
-        let mut last_ancestor_positions: Vec<Option<usize>> = Vec::with_capacity(self.truth.events.len());
+    fn check_order(&self, positions: &Positions) -> Result<(), String> {
+        // For each event: the position and the index of its last listed ancestor, or its own.
+        let mut last_ancestors: Vec<Option<(usize, usize)>> = Vec::with_capacity(self.truth.events.len());
         for (index, event) in self.truth.events.iter().enumerate() {
-            let ancestor_position =
-                event.predecessors.iter().filter_map(|predecessor| last_ancestor_positions[*predecessor]).max();
-            let position = positions.get(&index).copied();
-            if position.is_some() && position < ancestor_position {
-                let ancestor = self.answer.get_event(ancestor_position.unwrap_or_default());
-                return Err(format!(
-                    "P3: {} precedes its ancestor {}:{}",
-                    describe_event(event),
-                    ancestor.robot(),
-                    ancestor.sequence()
-                ));
+            let ancestor = event.predecessors.iter().filter_map(|predecessor| last_ancestors[*predecessor]).max();
+            let listed = positions[index].map(|position| (position, index));
+            if let Some((_, ancestor_index)) = ancestor.filter(|_| listed.is_some() && listed < ancestor) {
+                let ancestor = describe_event(&self.truth.events[ancestor_index]);
+                return Err(format!("P3: {} precedes its ancestor {ancestor}", describe_event(event)));
             }
-            last_ancestor_positions.push(position.or(ancestor_position.filter(|_| self.was_saved(event))));
+            last_ancestors.push(listed.or(ancestor.filter(|_| self.was_saved(event))));
         }
         Ok(())
     }
 
-    /// P4: each robot is covered or named, and a covered robot lacks nothing.
-    /// P1: nothing that was acknowledged is missing, unless the answer says that it could not be read.
-    fn check_completeness(&self, positions: &BTreeMap<usize, usize>) -> Result<(), String> {
-        let (selection, summary) = (self.selection, self.answer.get_summary());
-        for robot in 0..self.robot_count {
-            let name = format_robot_name(robot);
-            if !selection.accepts_robot(&name) {
-                continue;
+    fn iter_window(&self) -> impl Iterator<Item = (usize, &TrueEvent)> + Clone {
+        self.truth.events.iter().enumerate().filter(|(_, event)| self.question.window.contains(&event.time))
+    }
+
+    /// Returns whether the conduct of the robot of `span` explains that it can never be filled.
+    fn is_permanent(&self, span: &MissingSpan) -> bool {
+        let is_among = |robots: &BTreeSet<usize>| robots.iter().any(|robot| format_robot_name(*robot) == span.robot);
+        match span.reason {
+            Reason::UncleanRestart => true,
+            Reason::Overflow => is_among(&self.truth.overflowed_robots),
+            Reason::Fork | Reason::Gap | Reason::NotSealed | Reason::BacklogPending => {
+                is_among(&self.truth.restored_robots)
             }
-            let reasons: BTreeSet<_> =
-                summary.incomplete.iter().filter(|span| span.robot == name).map(|span| span.reason).collect();
-            let is_covered = summary.covered.contains(&name);
-            if is_covered != reasons.is_empty() {
-                return Err(format!("P4: {name} has covered={is_covered} and reasons={reasons:?}"));
-            }
-            if let Some(reason) = reasons
-                .iter()
-                .find(|reason| matches!(reason, Reason::Gap | Reason::Fork | Reason::RecorderLoss | Reason::Expired))
-            {
-                return Err(format!("P2: honest {name} is incomplete for {reason:?}"));
-            }
-            let is_readable = !reasons.contains(&Reason::ReplicasUnavailable);
-            let is_owed = |event: &TrueEvent| {
-                event.robot == robot
-                    && (selection.from..=selection.to).contains(&event.time)
-                    && (is_covered || (is_readable && self.was_saved(event)))
-            };
-            let owed_events = || self.truth.events.iter().enumerate().filter(|(_, event)| is_owed(event));
-            let is_selected = selection.zones.is_empty()
-                || owed_events().any(|(_, event)| selection.zones.iter().any(|zone| zone == event.zone));
-            if let Some((_, event)) = owed_events().find(|(index, event)| {
-                is_selected && selection.accepts_type(event.event_type) && !positions.contains_key(index)
-            }) {
-                let promise = if self.was_saved(event) { "P1" } else { "P4" };
-                return Err(format!(
-                    "{promise}: {} at {} is missing; covered={is_covered}, reasons={reasons:?}",
-                    describe_event(event),
-                    event.time
-                ));
-            }
+            _ => false,
         }
-        Ok(())
+    }
+
+    /// Fails if the answer names a span that a healthy cluster must still fill.
+    pub fn check_finality(&self) -> Result<(), String> {
+        let open_span = self.listing.summary.incomplete.iter().find(|span| !self.is_permanent(span));
+        open_span.map_or(Ok(()), |span| Err(format!("a robot is still incomplete: {span:?}")))
+    }
+
+    /// P4: `robot` is covered or named, and each of its events is listed or in a named span.
+    /// P1: an acknowledged event is listed, unless the answer says that its span could not be read.
+    fn check_completeness(&self, robot: usize, positions: &Positions) -> Result<(), String> {
+        let (selection, summary, name) =
+            (&self.question.request.selection, &self.listing.summary, format_robot_name(robot));
+        if !accepts_name(&selection.robots, &name) {
+            return Ok(());
+        }
+        let spans = Vec::from_iter(summary.incomplete.iter().filter(|span| span.robot == name));
+        let is_covered = summary.covered.contains(&name);
+        if is_covered != spans.is_empty() {
+            return Err(format!("P4: {name} has covered={is_covered} and spans={spans:?}"));
+        }
+        let is_transient =
+            |reason| matches!(reason, Reason::NotSealed | Reason::BacklogPending | Reason::ReplicasUnavailable);
+        if let Some(span) = spans.iter().find(|span| !is_transient(span.reason) && !self.is_permanent(span)) {
+            return Err(format!("P2: an honest robot has {span:?}"));
+        }
+        let events = self.iter_window().filter(|(_, event)| event.robot == robot);
+        let saved_events = events.clone().map(|(_, event)| event).filter(|event| self.was_saved(event));
+        if !spans.iter().any(|span| matches!(span.reason, Reason::Fork | Reason::ReplicasUnavailable))
+            && self.truth.restored_robots.contains(&robot)
+            && !Truth::list_forked_robots(saved_events).is_empty()
+        {
+            return Err(format!("P2: {name} has a saved fork in the window, and spans={spans:?}"));
+        }
+        // Nobody can know what a robot recorded on a branch that it never uploaded.
+        let is_knowable = |event: &TrueEvent| self.was_saved(event) || !self.truth.restored_robots.contains(&robot);
+        let is_named = |event: &TrueEvent| {
+            let can_lack = |span: &MissingSpan| !self.was_saved(event) || span.reason == Reason::ReplicasUnavailable;
+            spans.iter().any(|span| (span.from..=span.to).contains(&event.time) && can_lack(span))
+        };
+        let mut owed_events = events.filter(|(_, event)| is_knowable(event) && !is_named(event));
+        let has_area = !selection.zones.is_empty() || selection.near.is_some();
+        let visit = owed_events.clone().find(|(_, event)| event.location.is_in_area(selection));
+        if let Some((_, event)) = visit.filter(|_| summary.elsewhere.contains(&name)) {
+            return Err(format!("P4: {} is in the area, and its robot is called elsewhere", describe_event(event)));
+        }
+        if has_area && visit.is_none() && !summary.selected.contains(&name) {
+            return Ok(());
+        }
+        let is_missing = |(index, event): &(usize, &TrueEvent)| {
+            positions[*index].is_none() && accepts_name(&selection.types, event.event_type)
+        };
+        owed_events.find(is_missing).map_or(Ok(()), |(_, event)| {
+            let promise = if self.was_saved(event) { "P1" } else { "P4" };
+            Err(format!("{promise}: {} is missing; spans={spans:?}", describe_event(event)))
+        })
+    }
+
+    /// P1: if every shard was read, each acknowledged event about a selected robot is listed.
+    fn check_subjects(&self, positions: &Positions) -> Result<(), String> {
+        let summary = &self.listing.summary;
+        let is_read = summary.fork_absence_confirmed
+            && summary.incomplete.iter().all(|span| span.reason != Reason::ReplicasUnavailable);
+        let missing = self.iter_window().find(|(index, event)| {
+            event.subject.is_some_and(|subject| summary.selected.contains(&format_robot_name(subject)))
+                && accepts_name(&self.question.request.selection.types, event.event_type)
+                && self.was_saved(event)
+                && positions[*index].is_none()
+        });
+        missing.filter(|_| is_read).map_or(Ok(()), |(_, event)| {
+            Err(format!("P1: {} is missing, and is about a selected robot", describe_event(event)))
+        })
     }
 }
 
-/// P2: these robots are honest, so only the recorder's own damage and lost tails may be reported.
-pub fn check_finding(finding: &Finding) -> Result<(), String> {
-    match finding.kind {
-        FindingKind::StorageDamage | FindingKind::LostTail if !finding.blames_robot => Ok(()),
-        kind => Err(format!(
-            "P2: false {kind:?} finding about robot {:?} at {:?}: {}",
-            finding.robot, finding.sequences, finding.detail
-        )),
-    }
+/// P2: beside the recorder's own damage and lost tails, a finding must concern a robot that `is_restored`.
+pub fn check_finding(finding: &Finding, is_restored: impl Fn(RobotId) -> bool) -> Result<(), String> {
+    let is_true = match finding.kind {
+        FindingKind::StorageDamage | FindingKind::LostTail => !finding.blames_robot,
+        FindingKind::Fork | FindingKind::Gap | FindingKind::ChainRestart => finding.robot.is_some_and(is_restored),
+        FindingKind::Mismatch => !finding.blames_robot && finding.other_robot.is_some_and(is_restored),
+        _ => false,
+    };
+    is_true.then_some(()).ok_or_else(|| {
+        let Finding { kind, robot, sequences, detail, .. } = finding;
+        format!("P2: false {kind:?} finding about robot {robot:?} at {sequences:?}: {detail}")
+    })
 }

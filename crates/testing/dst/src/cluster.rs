@@ -7,10 +7,12 @@ use cbb_api::nodes::NodeDescription;
 use cbb_control_state::placement::PlacementSettings;
 use cbb_control_state::{Command, ControlState};
 use cbb_platform::{FileSystem, Platform};
+use cbb_server::bootstrap::NewCluster;
 use cbb_server::config::NodeConfig;
 use cbb_server::{Node, NodeIdentity, bootstrap};
 use tokio::task::AbortHandle;
 
+use crate::http::serve_api;
 use crate::machine::Machine;
 use crate::network::format_address;
 
@@ -20,7 +22,8 @@ const NODE_CONFIG: &str = include_str!("node.toml");
 /// A node process, which may still be waiting for its state.
 struct Process {
     node: Arc<OnceLock<Arc<Node>>>,
-    starting: AbortHandle,
+    /// Starts the node, and then serves its HTTP API.
+    task: AbortHandle,
 }
 
 pub struct Server {
@@ -44,13 +47,13 @@ impl Server {
         let (platform, identity, node) =
             (self.machine.start_process(), self.identity.clone(), Arc::new(OnceLock::new()));
         let (started_node, host) = (node.clone(), self.machine.host);
-        let starting = tokio::spawn(async move {
+        let task = tokio::spawn(async move {
             match Node::start(platform, parse_node_config(), identity).await {
-                Ok(node) => drop(started_node.set(node)),
+                Ok(node) => serve_api(started_node.get_or_init(|| node).clone()).await,
                 Err(error) => tracing::warn!(%error, host, "the node did not start"),
             }
         });
-        self.process = Some(Process { node, starting: starting.abort_handle() });
+        self.process = Some(Process { node, task: task.abort_handle() });
     }
 
     /// Ends the process with a power cut. Its shutdown can reach neither disk nor network.
@@ -59,7 +62,7 @@ impl Server {
         let Some(process) = self.process.take() else {
             return;
         };
-        process.starting.abort();
+        process.task.abort();
         if let Some(node) = process.node.get().cloned() {
             tokio::spawn(async move { node.shut_down().await });
         }
@@ -67,7 +70,7 @@ impl Server {
 
     /// Restarts the node if it refused to start, as a service manager does.
     pub fn restart_if_failed(&mut self) {
-        if self.process.as_ref().is_some_and(|process| process.starting.is_finished() && process.node.get().is_none()) {
+        if self.process.as_ref().is_some_and(|process| process.task.is_finished()) {
             self.crash();
         }
         self.start();
@@ -87,12 +90,13 @@ impl Server {
     }
 }
 
-/// Returns the first state of a cluster on `machines`, and the identity of each node.
-pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> (ControlState, Vec<NodeIdentity>) {
+/// Returns a cluster on `machines`.
+pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> NewCluster {
+    let config = parse_node_config();
     let describe_node = |machine: &Machine| NodeDescription {
         name: format!("node-{}", machine.host),
-        address: format_address(machine.host),
-        api_address: format_address(machine.host),
+        address: format_address(machine.host, config.listen_address.port()),
+        api_address: format_address(machine.host, config.http.listen_address.port()),
         failure_domain: format!("rack-{}", machine.host),
         labels: Default::default(),
     };
@@ -106,7 +110,7 @@ pub fn generate_cluster(platform: &Platform, machines: &[Machine]) -> (ControlSt
         ..PlacementSettings::default()
     };
     cluster.state.apply(Command::SetPlacementSettings(settings)).expect("the settings are valid");
-    (cluster.state, cluster.identities)
+    cluster
 }
 
 /// Writes `state` to each machine's disk and starts its node.

@@ -16,6 +16,7 @@ use tokio::time::Instant;
 use crate::cluster::Server;
 use crate::fleet::SimulatedRobot;
 use crate::machine::NORMAL_DISK_DELAY_MS;
+use crate::network::HostId;
 
 const MONTH_NS: i64 = 30 * 24 * 3600 * 1_000_000_000;
 
@@ -44,11 +45,14 @@ pub enum Fault {
     RobotLosesAcknowledgements,
     RobotStalledFlash,
     RobotClockJump,
+    /// The robot boots from an earlier copy of its flash, and so forks its chain.
+    RobotOldImage,
+    InvestigatorCutOff,
 }
 
 use Fault::*;
 
-const FAULTS: [(Fault, &str); 22] = [
+const FAULTS: [(Fault, &str); 24] = [
     (PowerLoss, "power losses"),
     (PowerLossDuringWrite, "power losses during a write"),
     (ClusterPowerLoss, "cluster power losses"),
@@ -71,12 +75,15 @@ const FAULTS: [(Fault, &str); 22] = [
     (RobotLosesAcknowledgements, "robot one-way cuts"),
     (RobotStalledFlash, "stalled flashes"),
     (RobotClockJump, "robot clock jumps"),
+    (RobotOldImage, "old robot images"),
+    (InvestigatorCutOff, "investigator cuts"),
 ];
 
 /// The machines that faults act on.
 pub struct World {
     pub servers: Vec<Server>,
     pub robots: Vec<SimulatedRobot>,
+    pub investigator_host: HostId,
 }
 
 /// A fault in force.
@@ -93,6 +100,7 @@ pub struct FaultInjector {
     enabled: Vec<(Fault, &'static str)>,
     active: Vec<ActiveFault>,
     old_disks: Vec<MemoryFileSystem>,
+    old_images: Vec<MemoryFileSystem>,
     /// The node whose disk last lost data.
     damaged_server: Option<usize>,
     /// Set once that loss may still be unnoticed, so that no other disk may lose data in this run.
@@ -108,6 +116,7 @@ impl FaultInjector {
             enabled: FAULTS.into_iter().filter(|_| random.random_bool(share)).collect(),
             active: Vec::new(),
             old_disks: world.servers.iter().map(|server| server.machine.disk.copy_after_power_loss(0)).collect(),
+            old_images: world.robots.iter().map(|robot| robot.machine.disk.copy_after_power_loss(0)).collect(),
             damaged_server: None,
             has_latent_damage: false,
             wrong_clock_server: random.random_range(0..world.servers.len()),
@@ -123,6 +132,8 @@ impl FaultInjector {
         let server = random.random_range(0..server_count);
         let other_server = (server + random.random_range(1..server_count)) % server_count;
         self.old_disks[other_server] = world.servers[other_server].machine.disk.copy_after_power_loss(random.random());
+        let copied_robot = random.random_range(0..world.robots.len());
+        self.old_images[copied_robot] = world.robots[copied_robot].machine.disk.copy_after_power_loss(random.random());
         let max_duration_ms = *[300, 3000, 12_000].choose(random)?;
         let ends_at = Instant::now() + Duration::from_millis(random.random_range(10..max_duration_ms));
         let active =
@@ -148,7 +159,7 @@ impl FaultInjector {
                 }
                 PowerLoss | EmptyDisk | OldDisk | MissingFile => server.start(),
                 ClusterPowerLoss => world.servers.iter_mut().for_each(Server::start),
-                RobotPowerLoss => world.robots[active.robot].boot(),
+                RobotPowerLoss | RobotOldImage => world.robots[active.robot].boot(),
                 _ => {}
             }
         }
@@ -173,6 +184,7 @@ impl FaultInjector {
                 fabric.set_blocked(active.server, active.other_server, is_active);
                 fabric.set_blocked(active.other_server, active.server, is_active);
             }
+            InvestigatorCutOff => fabric.set_blocked(active.server, world.investigator_host, is_active),
             SlowDisk => machine.executor.max_disk_delay_ms.store(disk_delay_ms, Ordering::Relaxed),
             FullDisk => machine.disk.lock_faults().capacity_bytes = is_active.then_some(0),
             RobotOffline => fabric.set_silent(robot_machine.host, is_active),
@@ -245,6 +257,9 @@ impl FaultInjector {
                 tokio::spawn(async move { node.control.change_layout(command).await });
             }
             RobotPowerLoss => world.robots[active.robot].crash(),
+            RobotOldImage => {
+                world.robots[active.robot].restore_image(self.old_images[active.robot].copy_after_power_loss(0))?;
+            }
             RobotClockJump => {
                 let offset_ns = *[0, 2_000_000_000, -MONTH_NS, 5 * MONTH_NS, -crate::run::START_TIME].choose(random)?;
                 world.robots[active.robot].machine.clock.wall_offset_ns.store(offset_ns, Ordering::Relaxed);

@@ -5,17 +5,17 @@ use std::sync::Arc;
 
 use cbb_client::{Enrollment, Event, Lane, Observer, OfflineRobot, Robot, RobotOptions};
 use cbb_control_state::{Command, ControlState, DEFAULT_ROBOT_LOAD};
-use cbb_format::{ChainId, ChainRange, Citation, SiteId};
-use cbb_platform::{Clock, TokioClock};
+use cbb_format::{ChainId, ChainRange, Citation, Name, Pose, SiteId};
+use cbb_platform::{Clock, MemoryFileSystem, TokioClock};
 use rand::Rng;
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 
 use crate::machine::Machine;
+use crate::site::{Location, Reporting, ZONES, draw_point};
 use crate::truth::{SharedTruth, TrueEvent};
 
 const DIRECTORY: &str = "/robot";
-pub const ZONES: [&str; 3] = ["dock", "aisle", "charger"];
 pub const EVENT_TYPES: [&str; 3] = ["scan", "plan", "brake"];
 
 pub fn format_robot_name(index: usize) -> String {
@@ -37,7 +37,9 @@ pub struct SimulatedRobot {
     pub machine: Machine,
     pub running: Option<Robot>,
     index: usize,
-    zone: &'static str,
+    reporting: Reporting,
+    zone_index: usize,
+    location: Location,
     last_event: Option<usize>,
     observer: Arc<AcknowledgementObserver>,
 }
@@ -45,7 +47,7 @@ pub struct SimulatedRobot {
 impl SimulatedRobot {
     /// Creates the robot's directory on `machine` and registers it in `state`.
     pub fn enroll(
-        index: usize,
+        (index, reporting): (usize, Reporting),
         mut machine: Machine,
         state: &mut ControlState,
         site: SiteId,
@@ -73,7 +75,9 @@ impl SimulatedRobot {
             machine,
             running: None,
             index,
-            zone: ZONES[index % ZONES.len()],
+            reporting,
+            zone_index: index % ZONES.len(),
+            location: Location::default(),
             last_event: None,
             observer: Arc::new(AcknowledgementObserver { truth, true_clock }),
         }
@@ -88,7 +92,11 @@ impl SimulatedRobot {
             Ok(offline) => {
                 let robot = self.running.insert(offline.start(self.observer.clone()));
                 // The last entry is the boot entry, which replaces the first one that was lost.
-                self.observer.truth.lock().truncate_chain(robot.get_chain(), robot.get_status().last_sequence);
+                self.observer.truth.lock().truncate_chain(
+                    self.index,
+                    robot.get_chain(),
+                    robot.get_status().last_sequence,
+                );
             }
             Err(error) => drop(
                 self.observer.truth.lock().violations.insert(format!("robot {} did not boot: {error}", self.index)),
@@ -99,15 +107,33 @@ impl SimulatedRobot {
     pub fn crash(&mut self) {
         self.machine.cut_power();
         self.running.take().inspect(Robot::abort);
-        self.last_event = None;
+        (self.last_event, self.location) = (None, Location::default());
     }
 
-    pub fn record_event(&mut self, random: &mut StdRng) {
+    /// Cuts the power and replaces the flash with `image`. Returns `None` if that has happened before.
+    pub fn restore_image(&mut self, image: MemoryFileSystem) -> Option<()> {
+        let is_first = self.observer.truth.lock().restored_robots.insert(self.index);
+        is_first.then(|| {
+            self.crash();
+            self.machine.disk = image;
+        })
+    }
+
+    /// Records a random event. In a burst, nearly all have the first of [`EVENT_TYPES`].
+    pub fn record_event(&mut self, random: &mut StdRng, robot_count: usize, is_burst: bool) {
         let Some(robot) = &self.running else { return };
-        if random.random_bool(0.01) {
-            self.zone = ZONES.choose(random).expect("ZONES is not empty");
+        let rare_share = if is_burst { 0.01 } else { 1.0 };
+        let has_moved = random.random_bool(0.01 * rare_share);
+        if has_moved {
+            self.zone_index = random.random_range(0..ZONES.len());
         }
-        let event_type = *EVENT_TYPES.choose(random).expect("EVENT_TYPES is not empty");
+        let zone = (self.reporting != Reporting::Pose).then_some(ZONES[self.zone_index]);
+        let has_pose = self.reporting != Reporting::Zone && (has_moved || random.random_bool(0.2));
+        let point = has_pose.then(|| draw_point(self.zone_index, random));
+        let subject = random.random_bool(0.01 * rare_share).then(|| random.random_range(0..robot_count));
+        let subjects = subject.map(|robot| Name::new(&format_robot_name(robot)));
+        let event_type =
+            EVENT_TYPES.choose(random).filter(|_| random.random_bool(rare_share)).unwrap_or(&EVENT_TYPES[0]);
         let payload: Vec<u8> = (0..random.random_range(0..200)).map(|_| random.random_range(b'a'..=b'h')).collect();
         let cited = {
             let events = &self.observer.truth.lock().events;
@@ -120,19 +146,24 @@ impl SimulatedRobot {
         let event = Event {
             event_type,
             payload: &payload,
-            zone: Some(self.zone),
+            zone,
+            pose: point.map(|[x, y]| Pose::from_metres(x, y, 0.0).expect("the point is in the site")),
+            subjects: subjects.as_slice(),
             citations: citation.as_slice(),
-            urgent: random.random_bool(0.01),
+            urgent: random.random_bool(0.01 * rare_share),
             ..Event::default()
         };
         let Ok(receipt) = robot.record(&event) else {
+            self.observer.truth.lock().overflowed_robots.insert(self.index);
             return;
         };
+        self.location = Location { zone, point: point.or(self.location.point.filter(|_| zone == self.location.zone)) };
         self.last_event = Some(self.observer.truth.lock().add_event(TrueEvent {
             robot: self.index,
             token: receipt.token,
             time: self.observer.true_clock.get_wall_time(),
-            zone: self.zone,
+            location: self.location,
+            subject,
             event_type,
             payload,
             predecessors: self.last_event.into_iter().chain(cited.map(|(index, _)| index)).collect(),

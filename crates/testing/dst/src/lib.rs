@@ -3,13 +3,20 @@
 //!
 //! A run is a function of its seed. `docs/testing.md` lists the faults and the checks.
 
+#[cfg(tokio_unstable)]
+mod blocking_pool;
 mod checks;
 mod cluster;
 mod faults;
 mod fleet;
+mod http;
+mod investigator;
+mod listing;
 mod machine;
 mod network;
 mod run;
+mod site;
 mod truth;
 
-pub use run::{Outcome, run_seed};
+pub use investigator::Defect;
+pub use run::{Outcome, run_seed, run_seed_with_defect};

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -53,7 +54,8 @@ type Backlog = mpsc::UnboundedSender<(BoxedStream, String)>;
 /// The network of one simulation.
 pub struct Fabric {
     topology: watch::Sender<Topology>,
-    listeners: Mutex<BTreeMap<HostId, (Process, Backlog)>>,
+    /// By address.
+    listeners: Mutex<BTreeMap<String, (Process, Backlog)>>,
     random: Mutex<StdRng>,
 }
 
@@ -136,8 +138,8 @@ fn update_set<T: Ord>(set: &mut BTreeSet<T>, value: T, is_member: bool) {
     }
 }
 
-pub fn format_address(host: HostId) -> String {
-    format!("host-{host}:1")
+pub fn format_address(host: HostId, port: u16) -> String {
+    format!("host-{host}:{port}")
 }
 
 struct Sockets {
@@ -149,7 +151,7 @@ struct Sockets {
 impl Network for Sockets {
     async fn connect(&self, address: &str) -> io::Result<BoxedStream> {
         let Self { fabric, process } = self;
-        let host = fabric.topology.borrow().incarnations.keys().copied().find(|host| format_address(*host) == address);
+        let host = address.strip_prefix("host-").and_then(|rest| rest.split_once(':')?.0.parse().ok());
         let host = host.ok_or(io::ErrorKind::HostUnreachable)?;
         fabric.transmit(process.host, host).await;
         fabric.transmit(host, process.host).await;
@@ -157,14 +159,14 @@ impl Network for Sockets {
         let listener = fabric
             .listeners
             .lock()
-            .get(&host)
+            .get(address)
             .filter(|(server, _)| is_running(*server) && is_running(*process))
             .cloned();
         let (server, backlog) = listener.ok_or(io::ErrorKind::ConnectionRefused)?;
         let [(client_socket, client_wire), (server_socket, server_wire)] =
             [(); 2].map(|()| tokio::io::duplex(SOCKET_BUFFER_BYTES));
         backlog
-            .send((Box::new(server_socket), format_address(process.host)))
+            .send((Box::new(server_socket), format_address(process.host, 0)))
             .map_err(|_| io::ErrorKind::ConnectionRefused)?;
         let [(from_client, to_client), (from_server, to_server)] = [client_wire, server_wire].map(tokio::io::split);
         tokio::spawn(fabric.clone().forward(from_client, to_server, *process, server));
@@ -172,17 +174,19 @@ impl Network for Sockets {
         Ok(Box::new(client_socket))
     }
 
-    async fn listen(&self, _address: &str) -> io::Result<Box<dyn Listener>> {
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let port = address.parse::<SocketAddr>().map_err(io::Error::other)?.port();
+        let address = format_address(self.process.host, port);
         let (sender, connections) = mpsc::unbounded_channel();
         if self.fabric.topology.borrow().is_running(self.process) {
-            self.fabric.listeners.lock().insert(self.process.host, (self.process, sender));
+            self.fabric.listeners.lock().insert(address.clone(), (self.process, sender));
         }
-        Ok(Box::new(Acceptor { host: self.process.host, connections }))
+        Ok(Box::new(Acceptor { address, connections }))
     }
 }
 
 struct Acceptor {
-    host: HostId,
+    address: String,
     connections: mpsc::UnboundedReceiver<(BoxedStream, String)>,
 }
 
@@ -196,6 +200,6 @@ impl Listener for Acceptor {
     }
 
     fn get_address(&self) -> io::Result<String> {
-        Ok(format_address(self.host))
+        Ok(self.address.clone())
     }
 }

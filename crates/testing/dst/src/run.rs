@@ -4,31 +4,38 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use cbb_control_state::{Command, NewSite};
-use cbb_evidence::Selection;
-use cbb_format::{Hash, NANOSECONDS_PER_SECOND};
+use cbb_control_state::Command;
+use cbb_format::{FindingKind, Hash, NANOSECONDS_PER_SECOND};
 use cbb_platform::{Clock, TokioClock};
-use cbb_server::Node;
+use cbb_server::bootstrap::NewCluster;
+use cbb_server::{Node, build_trust_root};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
+use tokio::task::{JoinSet, LocalSet};
 use tokio::time::Instant;
 
-use crate::checks::{AnswerCheck, check_finding};
+use crate::checks::check_finding;
 use crate::cluster::{Server, generate_cluster, start_servers};
 use crate::faults::{FaultInjector, World};
-use crate::fleet::{EVENT_TYPES, SimulatedRobot, ZONES, format_robot_name};
+use crate::fleet::{SimulatedRobot, format_robot_name};
+use crate::http::create_client;
+use crate::investigator::{Defect, Investigator, Question, Route};
 use crate::machine::Machine;
 use crate::network::Fabric;
-use crate::truth::SharedTruth;
+use crate::site::{Reporting, SITE, ZONES, describe_site};
+use crate::truth::{SharedTruth, Truth};
 
 /// The true time at which each run starts.
 pub(crate) const START_TIME: i64 = 1_800_000_000 * NANOSECONDS_PER_SECOND;
-const SITE: &str = "warehouse";
 const LOAD_DURATION: Duration = Duration::from_secs(25);
 const STEP: Duration = Duration::from_millis(10);
 /// Once faults have ended, the cluster must save everything and restore all copies within this time.
 const RECOVERY_TIMEOUT: Duration = Duration::from_secs(120);
+/// This share of the runs has a burst, whose answers are large enough to be read from all replicas at once.
+const BURST_PROBABILITY: f64 = 0.2;
+const BURST_NS: i64 = 2 * NANOSECONDS_PER_SECOND;
+const BURST_EVENTS_PER_STEP: usize = 180;
 const MAX_REPORTED_VIOLATIONS: usize = 3;
 
 /// The result of one seed.
@@ -38,7 +45,7 @@ pub struct Outcome {
     pub violations: Vec<String>,
     /// How many events, answers and faults of each kind the run had.
     pub counts: BTreeMap<&'static str, u64>,
-    /// A digest of every event and of the time of every acknowledgement.
+    /// A digest of every event and answer, and of the time of every acknowledgement and answer.
     pub trace_digest: Hash,
 }
 
@@ -54,6 +61,11 @@ impl Outcome {
 
 /// Runs the simulation of `seed`. It has its own thread, so no thread-local state carries over.
 pub fn run_seed(seed: u64) -> Outcome {
+    run_seed_with_defect(seed, None)
+}
+
+/// Like [`run_seed`], with `defect` in every answer, to show that the checks find it.
+pub fn run_seed_with_defect(seed: u64, defect: Option<Defect>) -> Outcome {
     let truth = SharedTruth::default();
     let thread_truth = truth.clone();
     let simulate = move || {
@@ -61,11 +73,11 @@ pub fn run_seed(seed: u64) -> Outcome {
         builder.enable_time().start_paused(true);
         // `.cargo/config.toml` sets this. Without it, a seed does not replay exactly.
         #[cfg(tokio_unstable)]
-        builder
+        crate::blocking_pool::run_jobs_when_idle(&mut builder)
             .rng_seed(tokio::runtime::RngSeed::from_bytes(&seed.to_le_bytes()))
             .unhandled_panic(tokio::runtime::UnhandledPanic::ShutdownRuntime);
         let runtime = builder.build().expect("a runtime without I/O needs no resources");
-        runtime.block_on(async { Simulation::start(seed, thread_truth).await.run().await });
+        LocalSet::new().block_on(&runtime, async { Simulation::start(seed, thread_truth, defect).await.run().await });
     };
     let has_panicked = std::thread::Builder::new()
         .name(format!("seed {seed}"))
@@ -79,35 +91,6 @@ pub fn run_seed(seed: u64) -> Outcome {
     Outcome { seed, violations, counts: truth.counts, trace_digest: truth.trace.finish() }
 }
 
-/// Asks queries and checks their answers.
-#[derive(Clone)]
-struct Investigator {
-    truth: SharedTruth,
-    true_clock: TokioClock,
-    robot_count: usize,
-}
-
-impl Investigator {
-    /// Returns whether every replica set could be read, or the error that prevented an answer.
-    async fn check_query(self, node: Arc<Node>, selection: Selection) -> Result<bool, String> {
-        let asked_at = self.true_clock.get_wall_time();
-        let result = node.queries.with_scope(cbb_evidence::SiteScope::All).run_query(selection.clone()).await;
-        let mut truth = self.truth.lock();
-        truth.count(if result.is_ok() { "answers" } else { "refused queries" }, 1);
-        let result = result.map_err(|error| error.to_string())?;
-        let answer = result.get_answer();
-        truth.count("events checked", answer.len());
-        let check =
-            AnswerCheck { truth: &truth, selection: &selection, answer, asked_at, robot_count: self.robot_count };
-        if let Err(violation) = check.find_violation() {
-            let violation = format!("{violation}; node {} was asked at {asked_at}: {selection:?}", node.id);
-            tracing::error!(violation);
-            truth.violations.insert(violation);
-        }
-        Ok(answer.get_summary().incomplete.iter().all(|span| span.reason == cbb_causality::Reason::UncleanRestart))
-    }
-}
-
 struct Simulation {
     world: World,
     investigator: Investigator,
@@ -115,7 +98,7 @@ struct Simulation {
 }
 
 impl Simulation {
-    async fn start(seed: u64, truth: SharedTruth) -> Self {
+    async fn start(seed: u64, truth: SharedTruth, defect: Option<Defect>) -> Self {
         let mut random = StdRng::seed_from_u64(seed);
         let (true_clock, fabric) = (TokioClock::new(START_TIME), Fabric::new(StdRng::from_rng(&mut random)));
         let (node_count, robot_count) = (random.random_range(3..=6), random.random_range(3..=5));
@@ -123,22 +106,29 @@ impl Simulation {
             .map(|host| Machine::new(host, fabric.clone(), true_clock, &mut random))
             .collect();
         let robot_machines = machines.split_off(node_count);
-        let (mut state, identities) = generate_cluster(&machines[0].start_process(), &machines);
-        state.apply(Command::CreateSite(NewSite::new(SITE))).expect("the site is new");
+        let NewCluster { mut state, identities, client_config } =
+            generate_cluster(&machines[0].start_process(), &machines);
+        state.apply(Command::CreateSite(describe_site())).expect("the site is new");
         let site = state.sites.get_by_name(SITE).expect("the site was created").id;
         state
             .apply(Command::ObserveZones { site, zones: ZONES.map(String::from).into() })
             .expect("the zones are valid");
-        let enroll_robot =
-            |(index, machine)| SimulatedRobot::enroll(index, machine, &mut state, site, truth.clone(), true_clock);
+        let enroll_robot = |(index, machine)| {
+            let robot = (index, Reporting::draw(&mut random));
+            SimulatedRobot::enroll(robot, machine, &mut state, site, truth.clone(), true_clock)
+        };
         let mut robots: Vec<_> = robot_machines.into_iter().enumerate().map(enroll_robot).collect();
         let servers = start_servers(machines, identities, &state).await;
         robots.iter_mut().for_each(SimulatedRobot::boot);
-        Self { world: World { servers, robots }, investigator: Investigator { truth, true_clock, robot_count }, random }
+        let investigator_host = node_count + robot_count;
+        let client = create_client(&client_config, fabric.start_process(investigator_host));
+        let trust_root = Arc::new(build_trust_root(&state));
+        let investigator = Investigator { client, trust_root, truth, true_clock, robot_count, defect };
+        Self { world: World { servers, robots, investigator_host }, investigator, random }
     }
 
     async fn run(mut self) {
-        self.apply_load().await;
+        let questions = self.apply_load().await;
         let end_time = self.investigator.true_clock.get_wall_time();
         let deadline = Instant::now() + RECOVERY_TIMEOUT;
         while let Err(cause) = self.check_recovery(end_time).await {
@@ -153,57 +143,65 @@ impl Simulation {
             tokio::time::sleep(Duration::from_secs(1)).await;
             self.world.servers.iter_mut().for_each(Server::restart_if_failed);
         }
+        let has_hung = tokio::time::timeout_at(deadline, questions.join_all()).await.is_err();
+        let mut truth = self.investigator.truth.lock();
+        truth.violations.extend(has_hung.then(|| "liveness: a question has neither an answer nor an error".to_owned()));
         for node in self.world.servers.iter().filter_map(Server::get_node) {
-            let recorded =
-                node.control.get_state().findings.iter().map(|record| record.finding.clone()).collect::<Vec<_>>();
-            let findings = recorded.into_iter().chain(node.control.list_pending_findings(None));
-            self.investigator
-                .truth
-                .lock()
-                .violations
-                .extend(findings.filter_map(|finding| check_finding(&finding).err()));
+            let state = node.control.get_state();
+            let restored_names: Vec<_> = truth.restored_robots.iter().copied().map(format_robot_name).collect();
+            let is_restored = |id| state.robots.get(id).is_some_and(|robot| restored_names.contains(&robot.name));
+            let recorded = state.findings.iter().map(|record| record.finding.clone());
+            let findings = recorded.chain(node.control.list_pending_findings(None));
+            truth.violations.extend(findings.filter_map(|finding| check_finding(&finding, is_restored).err()));
         }
     }
 
-    async fn apply_load(&mut self) {
+    /// Returns the questions that are still open.
+    async fn apply_load(&mut self) -> JoinSet<Result<(), String>> {
         let mut injector = FaultInjector::new(&self.world, StdRng::from_rng(&mut self.random));
         let fault_probability = *[0.004, 0.01, 0.02].choose(&mut self.random).expect("the list is not empty");
-        let end = Instant::now() + LOAD_DURATION;
+        let burst_start = START_TIME + self.random.random_range(2..12) * NANOSECONDS_PER_SECOND;
+        let burst = self.random.random_bool(BURST_PROBABILITY).then_some(burst_start..=burst_start + BURST_NS);
+        let (end, robot_count) = (Instant::now() + LOAD_DURATION, self.world.robots.len());
+        let (mut questions, mut last_asked_at) = (JoinSet::new(), Instant::now());
         while Instant::now() < end {
             tokio::time::sleep(STEP).await;
+            let now = self.investigator.true_clock.get_wall_time();
             injector.end_faults(&mut self.world, false);
-            if self.random.random_bool(fault_probability)
+            std::iter::from_fn(|| questions.try_join_next()).for_each(|result| drop(result.expect("no check panics")));
+            // Few faults would otherwise start within the tens of milliseconds that most answers take.
+            let is_answer_pending = !questions.is_empty() && last_asked_at.elapsed() <= 5 * STEP;
+            if self.random.random_bool(fault_probability * if is_answer_pending { 4.0 } else { 0.5 })
                 && let Some(name) = injector.inject_fault(&mut self.world)
             {
-                tracing::info!(time = self.investigator.true_clock.get_wall_time());
-                self.investigator.truth.lock().count(name, 1);
+                tracing::info!(time = now);
+                let mut truth = self.investigator.truth.lock();
+                truth.count(name, 1);
+                truth.count("faults during a question", questions.len().min(1));
             }
-            for robot in &mut self.world.robots {
-                if self.random.random_bool(0.15) {
-                    robot.record_event(&mut self.random);
+            let is_burst = burst.as_ref().is_some_and(|burst| burst.contains(&now));
+            for index in (0..robot_count).cycle().take(if is_burst { BURST_EVENTS_PER_STEP } else { robot_count }) {
+                if is_burst || self.random.random_bool(0.15) {
+                    self.world.robots[index].record_event(&mut self.random, robot_count, is_burst);
                 }
             }
-            if self.random.random_bool(0.03)
-                && let Some(node) = self.world.servers.choose(&mut self.random).and_then(Server::get_node)
-            {
-                tokio::spawn(self.investigator.clone().check_query(node, self.draw_selection()));
+            if self.random.random_bool(0.03) {
+                let window = match &burst {
+                    Some(burst) if *burst.end() < now && self.random.random_bool(0.3) => burst.clone(),
+                    _ => {
+                        let to =
+                            if self.random.random_bool(0.6) { now } else { self.random.random_range(START_TIME..=now) };
+                        to - self.random.random_range(1..3 * NANOSECONDS_PER_SECOND)..=to
+                    }
+                };
+                let question = Question::draw(window, &mut self.random);
+                questions.spawn_local(self.investigator.clone().check_answer(question));
+                last_asked_at = Instant::now();
             }
         }
         injector.end_faults(&mut self.world, true);
         self.world.servers[0].machine.fabric.heal();
-    }
-
-    fn draw_selection(&mut self) -> Selection {
-        let (random, now) = (&mut self.random, self.investigator.true_clock.get_wall_time());
-        let to = if random.random_bool(0.6) { now } else { random.random_range(START_TIME..=now) };
-        let mut selection = Selection::new(SITE, to - random.random_range(1..3 * NANOSECONDS_PER_SECOND), to);
-        match random.random_range(0..5) {
-            0 => selection.zones = ZONES.choose(random).into_iter().map(|zone| zone.to_string()).collect(),
-            1 => selection.types = EVENT_TYPES.choose(random).into_iter().map(|name| name.to_string()).collect(),
-            2 => selection.robots = [0, 2].map(format_robot_name).into(),
-            _ => {}
-        }
-        selection
+        questions
     }
 
     /// Fails with the first condition of a healthy cluster that does not hold yet.
@@ -229,10 +227,21 @@ impl Simulation {
             nodes.push(node);
         }
         self.check_third_copies(&nodes)?;
-        let node = nodes[self.investigator.robot_count % nodes.len()].clone();
-        let is_complete =
-            self.investigator.clone().check_query(node, Selection::new(SITE, START_TIME + 1, end_time)).await?;
-        is_complete.then_some(()).ok_or_else(|| "a robot is still incomplete".to_owned())
+        self.check_fork_findings(&nodes[0])?;
+        let question = Question::new(Route::ExportInParts, START_TIME + 1..=end_time);
+        self.investigator.clone().check_answer(question).await
+    }
+
+    /// Two acknowledged events at one position must have a finding.
+    fn check_fork_findings(&self, node: &Node) -> Result<(), String> {
+        let (state, truth) = (node.control.get_state(), self.investigator.truth.lock());
+        for robot in Truth::list_forked_robots(truth.events.iter().filter(|event| event.saved_at.is_some())) {
+            let robot = state.robots.get_by_name(&format_robot_name(robot)).ok_or("a robot is not registered")?;
+            if !state.findings.iter_robot(robot.id).any(|record| record.finding.kind == FindingKind::Fork) {
+                return Err(format!("P2: the fork of {} has no finding", robot.name));
+            }
+        }
+        Ok(())
     }
 
     /// Every replica must hold every acknowledged event.

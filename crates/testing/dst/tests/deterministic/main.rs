@@ -1,6 +1,6 @@
 //! A quick, fixed set of seeds.
 
-use cbb_dst::run_seed;
+use cbb_dst::{Defect, run_seed, run_seed_with_defect};
 
 fn check_seeds(seeds: std::ops::Range<u64>) {
     for seed in seeds {
@@ -18,6 +18,23 @@ fn keeps_every_promise_in_seeds_0_to_9() {
 #[test]
 fn keeps_every_promise_in_seeds_10_to_19() {
     check_seeds(10..20);
+}
+
+#[test]
+fn finds_each_injected_defect() {
+    let cases = [
+        (Defect::SwappedEvents, "P3:", "precedes its ancestor"),
+        (Defect::MissingEvent, "P1:", "is missing"),
+        (Defect::ShortSpans, "P4:", "is missing"),
+        (Defect::FalseElsewhere, "P4:", "called elsewhere"),
+        (Defect::DamagedBundle, "P6:", "does not verify"),
+        (Defect::UncheckedChange, "P6:", "verifies with a change"),
+    ];
+    for (defect, promise, cause) in cases {
+        let violations = run_seed_with_defect(0, Some(defect)).violations;
+        let is_expected = |violation: &String| violation.starts_with(promise) && violation.contains(cause);
+        assert!(violations.iter().any(is_expected), "{defect:?} gave {violations:?}");
+    }
 }
 
 #[test]

@@ -1,0 +1,214 @@
+//! Asks questions with the production client, and checks their answers.
+
+use std::ops::RangeInclusive;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use cbb_api::query::{Circle, EXPORT_PATH, ExportRequest, QUERY_PATH, QueryFormat, QueryRequest, SelectionRequest};
+use cbb_api::{ApiError, Client, ErrorCode, Request};
+use cbb_evidence::{DecodeOptions, Reason, Serial, TrustRoot, verify_bundle};
+use cbb_platform::{Clock, TokioClock};
+use cbb_retrieval::QueryReply;
+use rand::Rng;
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+
+use crate::checks::AnswerCheck;
+use crate::fleet::{EVENT_TYPES, format_robot_name};
+use crate::listing::{Listing, ReadError};
+use crate::site::{SITE, ZONES, draw_point};
+use crate::truth::SharedTruth;
+
+/// How an answer reaches the investigator.
+#[derive(Clone, Copy, Debug)]
+pub enum Route {
+    /// As `cbb export` does.
+    ExportInParts,
+    /// `POST /v1/export`.
+    ExportFromNode,
+    /// As `cbb query` does.
+    QueryInParts,
+    /// `POST /v1/query`.
+    QueryFromNode,
+}
+
+/// A defect of the read path, which a test injects into the answers.
+#[derive(Clone, Copy, Debug)]
+pub enum Defect {
+    /// Breaks P3.
+    SwappedEvents,
+    /// Breaks P1.
+    MissingEvent,
+    /// Breaks P4: each missing span is empty.
+    ShortSpans,
+    /// Breaks P4: every covered robot is called elsewhere.
+    FalseElsewhere,
+    /// Breaks P6.
+    DamagedBundle,
+    /// Breaks P6: the verifier does not see a change.
+    UncheckedChange,
+}
+
+#[derive(Debug)]
+pub struct Question {
+    route: Route,
+    pub window: RangeInclusive<i64>,
+    pub request: ExportRequest,
+    /// Chooses the first node, and the byte of a bundle to change.
+    nonce: usize,
+}
+
+impl Question {
+    pub fn new(route: Route, window: RangeInclusive<i64>) -> Self {
+        let request = ExportRequest::new(SelectionRequest::new(SITE, *window.start(), *window.end()));
+        Self { route, window, request, nonce: 0 }
+    }
+
+    pub fn draw(window: RangeInclusive<i64>, random: &mut StdRng) -> Self {
+        use Route::*;
+        let route =
+            [ExportInParts, ExportInParts, ExportFromNode, QueryInParts, QueryFromNode][random.random_range(0..5)];
+        let mut question = Self { nonce: random.random::<u32>() as usize, ..Self::new(route, window) };
+        let selection = &mut question.request.selection;
+        match random.random_range(0..8) {
+            0 | 1 => selection.zones.extend(ZONES.choose(random).map(|zone| zone.to_string())),
+            2 => {
+                let [x, y] = draw_point(random.random_range(0..ZONES.len()), random);
+                selection.near = Some(Circle { x, y, radius: random.random_range(0.5..8.0) });
+            }
+            3 | 4 => selection.types.extend(EVENT_TYPES.choose(random).map(|name| name.to_string())),
+            5 => selection.robots = [0, 2].map(format_robot_name).into(),
+            _ => {}
+        }
+        if matches!(route, ExportInParts | ExportFromNode) && random.random_bool(0.2) {
+            question.request.redacted_robots.push(format_robot_name(random.random_range(0..3)));
+        }
+        question
+    }
+}
+
+enum Reply {
+    Bundle(Bytes),
+    JsonLines(Bytes),
+    Evaluated(Box<cbb_evidence::Answer>),
+}
+
+#[derive(Clone)]
+pub struct Investigator {
+    pub client: Client,
+    pub trust_root: Arc<TrustRoot>,
+    pub truth: SharedTruth,
+    pub true_clock: TokioClock,
+    pub robot_count: usize,
+    pub defect: Option<Defect>,
+}
+
+impl Investigator {
+    async fn fetch_reply(&self, question: &Question) -> Result<Reply, ApiError> {
+        let (client, request) = (&self.client.with_preferred_endpoint(question.nonce), &question.request);
+        let (selection, format) = (request.selection.clone(), QueryFormat::Jsonl);
+        Ok(match question.route {
+            Route::ExportInParts => Reply::Bundle(cbb_retrieval::fetch_bundle(client, request).await?),
+            Route::QueryInParts => match cbb_retrieval::start_query(client, selection, format).await? {
+                QueryReply::Evaluated(answer) => Reply::Evaluated(answer),
+                QueryReply::Rendered(mut response) => Reply::JsonLines(response.read_to_end().await?),
+            },
+            // Without failover, the answers of a stale or isolated node are checked too.
+            Route::ExportFromNode => {
+                let client = client.with_single_endpoint(question.nonce);
+                Reply::Bundle(client.fetch_bytes(&Request::post(EXPORT_PATH, request)).await?)
+            }
+            Route::QueryFromNode => {
+                let request = Request::post(QUERY_PATH, &QueryRequest::new(selection, format));
+                Reply::JsonLines(client.with_single_endpoint(question.nonce).fetch_bytes(&request).await?)
+            }
+        })
+    }
+
+    /// P6: `bundle` verifies, and does not once the byte at `nonce` has changed or the file ends there.
+    fn read_bundle(&self, mut bundle: Vec<u8>, nonce: usize) -> Result<Listing, ReadError> {
+        let options = DecodeOptions { keep_payloads: true, verify_seals: true };
+        let verify = |bytes: &[u8]| verify_bundle(Bytes::copy_from_slice(bytes), &self.trust_root, options, &Serial);
+        let (offset, mask) = (nonce % bundle.len(), 1 << (nonce % 7));
+        if matches!(self.defect, Some(Defect::DamagedBundle)) {
+            bundle[offset] ^= mask;
+        }
+        let verified = verify(&bundle).map_err(|error| format!("P6: the bundle does not verify: {error}"))?;
+        if !matches!(self.defect, Some(Defect::UncheckedChange)) {
+            bundle[offset] ^= mask;
+        }
+        if verify(&bundle).is_ok() || verify(&bundle[..offset]).is_ok() {
+            return Err(format!("P6: the bundle verifies with a change at offset={offset}").into());
+        }
+        Listing::from_answer(&verified.answer)
+    }
+
+    fn read_reply(&self, reply: Reply, nonce: usize) -> Result<Listing, ReadError> {
+        let mut listing = match reply {
+            Reply::Bundle(bundle) => self.read_bundle(bundle.into(), nonce),
+            Reply::JsonLines(body) => Listing::from_json_lines(&body),
+            Reply::Evaluated(answer) => Listing::from_answer(&answer),
+        }?;
+        let (Listing { summary, events }, middle) = (&mut listing, nonce / 2);
+        match self.defect {
+            Some(Defect::SwappedEvents) if events.len() > 1 => {
+                let index = middle % (events.len() - 1);
+                events.swap(index, index + 1);
+            }
+            Some(Defect::MissingEvent) if !events.is_empty() => drop(events.remove(middle % events.len())),
+            Some(Defect::ShortSpans) => summary.incomplete.iter_mut().for_each(|span| span.to = span.from),
+            Some(Defect::FalseElsewhere) => summary.elsewhere.clone_from(&summary.covered),
+            _ => {}
+        }
+        Ok(listing)
+    }
+
+    /// Records any violation in the answer to `question`. Fails if there is no answer, or if it lacks what can still arrive.
+    pub async fn check_answer(self, question: Question) -> Result<(), String> {
+        let asked_at = self.true_clock.get_wall_time();
+        let reply = self.fetch_reply(&question).await;
+        let (mut truth, answered_at) = (self.truth.lock(), self.true_clock.get_wall_time());
+        truth.trace.update(&answered_at.to_le_bytes());
+        let listing = match reply {
+            Ok(reply) => {
+                if let Reply::Bundle(bytes) | Reply::JsonLines(bytes) = &reply {
+                    truth.trace.update(bytes);
+                }
+                truth.count(if matches!(reply, Reply::Bundle(_)) { "bundles" } else { "query results" }, 1);
+                self.read_reply(reply, question.nonce).map_err(|error| error.to_string())
+            }
+            Err(error) if is_caused_by_faults(&error) => {
+                tracing::info!(%error, asked_at, "no answer");
+                truth.count("failed questions", 1);
+                return Err(error.to_string());
+            }
+            Err(error) => Err(format!("unexpected error: {error}")),
+        };
+        let result = listing.and_then(|listing| {
+            truth.count("events checked", listing.events.len());
+            truth.count("answers of over 20,000 events", usize::from(listing.events.len() > 20_000));
+            truth.count("elsewhere verdicts", listing.summary.elsewhere.len());
+            truth.count("fork spans", listing.summary.incomplete.iter().filter(|it| it.reason == Reason::Fork).count());
+            let check = AnswerCheck {
+                truth: &truth,
+                question: &question,
+                listing: &listing,
+                asked_at,
+                robot_count: self.robot_count,
+            };
+            check.find_violation().map(|()| check.check_finality())
+        });
+        result.unwrap_or_else(|violation| {
+            let violation = format!("{violation}; asked at {asked_at}, answered at {answered_at}: {question:?}");
+            tracing::error!(violation);
+            truth.violations.insert(violation);
+            Ok(())
+        })
+    }
+}
+
+/// Returns whether a correct cluster can fail a valid question with `error`.
+fn is_caused_by_faults(error: &ApiError) -> bool {
+    matches!(error, ApiError::Unreachable { .. } | ApiError::Interrupted { .. })
+        || matches!(error.get_code(), Some(ErrorCode::Unavailable))
+}

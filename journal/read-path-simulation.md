@@ -1,0 +1,19 @@
+# The read path under the deterministic simulation
+
+## Problem
+
+The simulation called the query engine of one node directly, and no answer had more than about 1,500 events. So it never ran an
+export, the verifier, the HTTP routes, the client's failover, or the path that answers of over 20,000 entries take. No robot forked, and
+none reported a pose. Its P4 check did not look at the times of a span.
+
+## Design
+
+| Choice | Reason |
+|---|---|
+| The production client and router, with hyper over the simulated network | The routes are the one interface that outlives a redesign of the read path. `Client::with_transport` is the only hook; reqwest's connector type is sealed |
+| A burst in one seed of five | The thresholds of the large path stay those of production. Making them options would have tested other constants than those that ship |
+| `spawn_blocking` jobs run in order, and only when the runtime is idle | The client evaluates on that pool. Its thread starts on demand, so a gate in `on_thread_start` that `on_thread_park` opens makes it deterministic, with no change to the client |
+| The checks read a neutral listing | One check serves bundles, JSON and local evaluation, and a test can inject defects into it |
+| Half of the routes use one node without failover | The client's failover would otherwise hide the answers of stale and isolated nodes |
+
+The trace digest now covers the bytes and the time of every answer.
