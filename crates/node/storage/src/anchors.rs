@@ -78,6 +78,6 @@ impl Store {
             let node = search.find(sequences, order, has_anchor)?;
             Ok(node.map(|node| node.get_summary().clone()))
         };
-        self.shared.search(stream, find).await
+        self.reader.search(stream, find).await
     }
 }

@@ -5,7 +5,6 @@
 //! implies hashes only at its ends, so [`compare_with_tombstone`] decides about its interior.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
 
 use cbb_format::{
     ChainRange, DecodedSegment, Hash, Segment, SequenceRange, StoredRecord, StreamKey, Summary, Timestamp,
@@ -15,7 +14,9 @@ use cbb_platform::WorkClass;
 use crate::StoreError;
 use crate::index::{Entry, Search};
 use crate::ranges::{Branch, StreamRanges};
-use crate::shared::{Shared, State};
+use crate::reader::Reader;
+use crate::streams::{Stream, StreamSlot};
+use crate::write_queue::{Priority, QueuedRecord, Tickets};
 
 /// Two records of one stream that imply different hashes for one entry.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -165,7 +166,7 @@ pub(crate) fn choose_branch(
 
 /// Returns the hashes that `record` implies: its predecessor's and those of its entries. A
 /// tombstone has those of its ends.
-pub(crate) async fn compute_hashes(shared: &Shared, record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
+pub(crate) async fn compute_hashes(reader: &Reader, record: &StoredRecord) -> Result<BTreeMap<u64, Hash>, StoreError> {
     let (bytes, range) = (record.segment.clone(), record.get_summary().range);
     let previous = range.sequences.first.checked_sub(1).map(|sequence| (sequence, range.previous_hash));
     if record.is_tombstone() {
@@ -179,24 +180,24 @@ pub(crate) async fn compute_hashes(shared: &Shared, record: &StoredRecord) -> Re
         let entries = (range.sequences.first..).zip(decoded.get_hashes().iter().copied());
         Ok(previous.into_iter().chain(entries).collect())
     };
-    shared.platform.run_blocking(WorkClass::Repair, compute).await
+    reader.disk.platform.run_blocking(WorkClass::Repair, compute).await
 }
 
 /// Returns the record of `branch` that has `sequence`, and a tombstone only if there is no other.
 async fn read_held_record(
-    shared: &Arc<Shared>,
+    reader: &Reader,
     stream: &StreamKey,
     branch: Branch,
     sequence: u64,
 ) -> Result<Option<StoredRecord>, StoreError> {
-    let page = shared.read_records(stream, Some(branch), SequenceRange::new(sequence, sequence), usize::MAX).await?;
+    let page = reader.read_records(stream, Some(branch), SequenceRange::new(sequence, sequence), usize::MAX).await?;
     Ok(page.records.into_iter().min_by_key(StoredRecord::is_tombstone))
 }
 
 /// Returns the hash of the entry at `sequence` on `branch` if it is durable. The inner value is
 /// `None` if the entry has expired.
 pub(crate) async fn read_held_hash(
-    shared: &Arc<Shared>,
+    reader: &Reader,
     stream: &StreamKey,
     branch: Branch,
     sequence: u64,
@@ -207,15 +208,15 @@ pub(crate) async fn read_held_hash(
         let nodes = search.collect(sequences, |node| node.matches_branch(Some(branch)))?;
         Ok(nodes.iter().find_map(|node| get_end_hash(&node.get_summary().range, sequence)))
     };
-    if let Some(hash) = shared.search(stream, find_end_hash).await? {
+    if let Some(hash) = reader.search(stream, find_end_hash).await? {
         return Ok(Some(Some(hash)));
     }
-    let rows = shared.read_metadata(stream, Some(branch), sequences, usize::MAX).await?;
+    let rows = reader.read_metadata(stream, Some(branch), sequences, usize::MAX).await?;
     if let Some(hash) = rows.records.iter().find_map(|row| get_end_hash(&row.summary.range, sequence)) {
         return Ok(Some(Some(hash)));
     }
-    match read_held_record(shared, stream, branch, sequence).await? {
-        Some(record) => Ok(Some(compute_hashes(shared, &record).await?.remove(&sequence))),
+    match read_held_record(reader, stream, branch, sequence).await? {
+        Some(record) => Ok(Some(compute_hashes(reader, &record).await?.remove(&sequence))),
         None => Ok(None),
     }
 }
@@ -228,132 +229,137 @@ fn ignore_damage<T>(result: Result<Option<T>, StoreError>) -> Result<Option<T>, 
     }
 }
 
-impl Shared {
-    /// Returns the record of `candidate` that has `sequence`, unless retention has deleted its object.
-    async fn read_candidate(
-        &self,
-        candidate: Candidate<'_>,
-        sequence: u64,
-    ) -> Result<Option<StoredRecord>, StoreError> {
-        match candidate {
-            Candidate::Record(record) => Ok(Some(record.clone())),
-            Candidate::Extent { entry, .. } => {
-                ignore_damage(self.read_extent_record(entry, sequence).await.map(Some).map_err(StoreError::from))
-            }
+/// Returns the record of `candidate` that has `sequence`, unless retention has deleted its object.
+async fn read_candidate(
+    reader: &Reader,
+    candidate: Candidate<'_>,
+    sequence: u64,
+) -> Result<Option<StoredRecord>, StoreError> {
+    match candidate {
+        Candidate::Record(record) => Ok(Some(record.clone())),
+        Candidate::Extent { entry, .. } => {
+            ignore_damage(reader.cold.read_extent_record(entry, sequence).await.map(Some).map_err(StoreError::from))
         }
     }
+}
 
-    /// Returns `None` if the entry has expired, or if retention has deleted its object.
-    async fn read_candidate_hash(&self, candidate: Candidate<'_>, sequence: u64) -> Result<Option<Hash>, StoreError> {
-        if let Some(hash) = get_end_hash(&candidate.get_summary().range, sequence) {
-            return Ok(Some(hash));
-        }
-        match self.read_candidate(candidate, sequence).await? {
-            Some(record) => Ok(compute_hashes(self, &record).await?.remove(&sequence)),
-            None => Ok(None),
-        }
+/// Returns `None` if the entry has expired, or if retention has deleted its object.
+async fn read_candidate_hash(
+    reader: &Reader,
+    candidate: Candidate<'_>,
+    sequence: u64,
+) -> Result<Option<Hash>, StoreError> {
+    if let Some(hash) = get_end_hash(&candidate.get_summary().range, sequence) {
+        return Ok(Some(hash));
     }
-
-    /// Returns what [`read_held_hash`] would once everything accepted is durable. It is `None` also
-    /// if the held range turns out to be damaged.
-    async fn read_accepted_hash(
-        self: &Arc<Self>,
-        stream: &StreamKey,
-        branch: Branch,
-        sequence: u64,
-    ) -> Result<Option<Option<Hash>>, StoreError> {
-        let mut hash = read_held_hash(self, stream, branch, sequence).await;
-        if hash == Ok(None) {
-            self.wait_for_queued_records().await?;
-            hash = read_held_hash(self, stream, branch, sequence).await;
-        }
-        ignore_damage(hash)
+    match read_candidate(reader, candidate, sequence).await? {
+        Some(record) => Ok(compute_hashes(reader, &record).await?.remove(&sequence)),
+        None => Ok(None),
     }
+}
 
-    /// Makes the `missing` comparison. Returns nothing if the held range has been lost meanwhile.
-    async fn compare_interior(
-        self: &Arc<Self>,
-        candidate: Candidate<'_>,
-        MissingComparison { branch, sequence, held_hash }: MissingComparison,
-    ) -> Result<Option<Agreement>, StoreError> {
-        let stream = &candidate.get_summary().stream;
-        let is_holder = |other: &&Entry| {
-            other.get_layer().is_some_and(|layer| layer.branch == branch) && other.get_sequences().contains(sequence)
-        };
-        let (pending, if_unreadable) = match candidate {
-            Candidate::Record(_) => (None, None),
-            // The catalogue still names the objects that retention has deleted.
-            Candidate::Extent { earlier, .. } => (earlier.iter().rfind(is_holder), Some(Agreement::Expired)),
-        };
-        let pending = pending.map(|entry| Candidate::Extent { entry, earlier: &[] });
-        let held_hash = match (held_hash, pending) {
-            (Some(hash), _) => Some(hash),
-            (None, Some(pending)) => self.read_candidate_hash(pending, sequence).await?,
-            (None, None) => match self.read_accepted_hash(stream, branch, sequence).await? {
-                Some(hash) => hash,
-                None => return Ok(if_unreadable),
-            },
-        };
-        if let Some((left, right)) = self.read_candidate_hash(candidate, sequence).await?.zip(held_hash) {
-            return Ok(Some(Agreement::from_hashes(left, right)));
-        }
-        let held = match pending {
-            Some(pending) => self.read_candidate(pending, sequence).await?,
-            None => {
-                self.wait_for_queued_records().await?;
-                ignore_damage(read_held_record(self, stream, branch, sequence).await)?
-            }
-        };
-        let records = held.zip(self.read_candidate(candidate, sequence).await?);
-        Ok(records.and_then(|(held, record)| compare_expired(&held, &record)).or(if_unreadable))
+/// Returns what [`read_held_hash`] would once everything accepted is durable. It is `None` also
+/// if the held range turns out to be damaged.
+async fn read_accepted_hash(
+    reader: &Reader,
+    stream: &StreamKey,
+    branch: Branch,
+    sequence: u64,
+) -> Result<Option<Option<Hash>>, StoreError> {
+    let mut hash = read_held_hash(reader, stream, branch, sequence).await;
+    if hash == Ok(None) {
+        reader.tables.wait_for_queued_records().await?;
+        hash = read_held_hash(reader, stream, branch, sequence).await;
     }
+    ignore_damage(hash)
+}
 
-    /// Reads the hashes that [`choose_branch`] needs, and passes its decision and the stream's slot
-    /// to `apply` without releasing the lock in between.
-    pub async fn decide_branch<T>(
-        self: &Arc<Self>,
-        candidate: Candidate<'_>,
-        apply: impl FnOnce(&mut State, usize, Decision) -> T,
-    ) -> Result<T, StoreError> {
-        let summary = candidate.get_summary();
-        let (mut comparisons, mut last_missing) = (InteriorComparisons::default(), None);
-        loop {
-            let missing = {
-                let mut state = self.state.lock();
-                let slot = state.streams.get_or_create_slot(&summary.stream);
-                match choose_branch(&state.streams.slots[slot].accepted, &summary.range, &comparisons) {
-                    Ok(decision) => return Ok(apply(&mut state, slot, decision)),
-                    Err(missing) => missing,
-                }
-            };
-            if last_missing.replace(missing) == Some(missing) {
-                let reason = format!("no readable record of {:?} has {missing:?}", summary.stream);
-                return Err(StoreError::Corrupt { reason });
-            }
-            let agreement = self.compare_interior(candidate, missing).await?;
-            comparisons.extend(agreement.map(|agreement| ((missing.branch, missing.sequence), agreement)));
+/// Makes the `missing` comparison. Returns nothing if the held range has been lost meanwhile.
+async fn compare_interior(
+    reader: &Reader,
+    candidate: Candidate<'_>,
+    MissingComparison { branch, sequence, held_hash }: MissingComparison,
+) -> Result<Option<Agreement>, StoreError> {
+    let stream = &candidate.get_summary().stream;
+    let is_holder = |other: &&Entry| {
+        other.get_layer().is_some_and(|layer| layer.branch == branch) && other.get_sequences().contains(sequence)
+    };
+    let (pending, if_unreadable) = match candidate {
+        Candidate::Record(_) => (None, None),
+        // The catalogue still names the objects that retention has deleted.
+        Candidate::Extent { earlier, .. } => (earlier.iter().rfind(is_holder), Some(Agreement::Expired)),
+    };
+    let pending = pending.map(|entry| Candidate::Extent { entry, earlier: &[] });
+    let held_hash = match (held_hash, pending) {
+        (Some(hash), _) => Some(hash),
+        (None, Some(pending)) => read_candidate_hash(reader, pending, sequence).await?,
+        (None, None) => match read_accepted_hash(reader, stream, branch, sequence).await? {
+            Some(hash) => hash,
+            None => return Ok(if_unreadable),
+        },
+    };
+    if let Some((left, right)) = read_candidate_hash(reader, candidate, sequence).await?.zip(held_hash) {
+        return Ok(Some(Agreement::from_hashes(left, right)));
+    }
+    let held = match pending {
+        Some(pending) => read_candidate(reader, pending, sequence).await?,
+        None => {
+            reader.tables.wait_for_queued_records().await?;
+            ignore_damage(read_held_record(reader, stream, branch, sequence).await)?
         }
+    };
+    let records = held.zip(read_candidate(reader, candidate, sequence).await?);
+    Ok(records.and_then(|(held, record)| compare_expired(&held, &record)).or(if_unreadable))
+}
+
+/// Reads the hashes that [`choose_branch`] needs, and passes its decision to `apply` without releasing the
+/// stream in between. The records that `apply` adds to its last argument are queued with `priority`.
+pub(crate) async fn decide_branch<T>(
+    reader: &Reader,
+    candidate: Candidate<'_>,
+    priority: Priority,
+    mut apply: impl FnMut(StreamSlot, &mut Stream, Decision, &mut Vec<QueuedRecord>) -> T,
+) -> Result<(T, Tickets), StoreError> {
+    let (summary, tables) = (candidate.get_summary(), &reader.tables);
+    let (mut comparisons, mut last_missing) = (InteriorComparisons::default(), None);
+    loop {
+        let (result, tickets) = tables.queues.submit(priority, |queued| {
+            tables.streams.update_stream(&summary.stream, |slot, stream| {
+                let decision = choose_branch(&stream.accepted, &summary.range, &comparisons)?;
+                Ok(apply(slot, stream, decision, queued))
+            })
+        });
+        let missing = match result {
+            Ok(output) => return Ok((output, tickets)),
+            Err(missing) => missing,
+        };
+        if last_missing.replace(missing) == Some(missing) {
+            let reason = format!("no readable record of {:?} has {missing:?}", summary.stream);
+            return Err(StoreError::Corrupt { reason });
+        }
+        let agreement = compare_interior(reader, candidate, missing).await?;
+        comparisons.extend(agreement.map(|agreement| ((missing.branch, missing.sequence), agreement)));
     }
 }
 
 /// Finds the first durable record of `branch` that contradicts `inserted`.
 pub(crate) async fn find_conflict(
-    shared: &Arc<Shared>,
+    reader: &Reader,
     branch: Branch,
     inserted: &StoredRecord,
 ) -> Result<Option<Fork>, StoreError> {
     const PAGE_BYTES: usize = 4 << 20;
     let summary = inserted.get_summary();
     let SequenceRange { first, last } = summary.range.sequences;
-    let inserted_hashes = compute_hashes(shared, inserted).await?;
+    let inserted_hashes = compute_hashes(reader, inserted).await?;
     let mut next_sequence = Some(first.saturating_sub(1));
     while let Some(first) = next_sequence {
         let sequences = SequenceRange::new(first, last + 1);
-        let page = (shared.read_records(&summary.stream, Some(branch), sequences, PAGE_BYTES)).await?;
+        let page = (reader.read_records(&summary.stream, Some(branch), sequences, PAGE_BYTES)).await?;
         for held in page.records {
             let differs =
                 |(sequence, hash): &(u64, Hash)| (inserted_hashes.get(sequence)).is_some_and(|other| other != hash);
-            let held_hashes = compute_hashes(shared, &held).await?;
+            let held_hashes = compute_hashes(reader, &held).await?;
             let common = summary.range.sequences.first.max(held.get_summary().range.sequences.first);
             let sequence = match held_hashes.into_iter().find(differs) {
                 // The entries before it may differ too, if they have expired.
@@ -370,9 +376,8 @@ pub(crate) async fn find_conflict(
 }
 
 /// Finds two durable records of `stream` that contradict each other.
-pub(crate) async fn find_fork(shared: &Arc<Shared>, stream: &StreamKey) -> Result<Option<Fork>, StoreError> {
-    let ranges = (shared.state.lock().streams.get(stream)).map(|stream| stream.durable.clone());
-    let ranges = ranges.unwrap_or_default();
+pub(crate) async fn find_fork(reader: &Reader, stream: &StreamKey) -> Result<Option<Fork>, StoreError> {
+    let ranges = reader.tables.streams.get_durable_ranges(stream);
     for (layer, range) in ranges.iter() {
         let earlier_layers = ranges.get_layers().iter().filter(|(other, _)| *other < layer);
         for (other_layer, list) in earlier_layers {
@@ -382,9 +387,9 @@ pub(crate) async fn find_fork(shared: &Arc<Shared>, stream: &StreamKey) -> Resul
                 for sequence in [other.sequences.first, other.sequences.last] {
                     let sequence = sequence.clamp(first, last);
                     let sequences = SequenceRange::new(sequence, sequence);
-                    let page = shared.read_records(stream, Some(layer.branch), sequences, 1).await?;
+                    let page = reader.read_records(stream, Some(layer.branch), sequences, 1).await?;
                     if let Some(record) = page.records.first()
-                        && let Some(fork) = find_conflict(shared, other_layer.branch, record).await?
+                        && let Some(fork) = find_conflict(reader, other_layer.branch, record).await?
                     {
                         return Ok(Some(fork));
                     }

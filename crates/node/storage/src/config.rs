@@ -14,7 +14,7 @@ pub struct StoreConfig {
     pub bulk_file_bytes: u64,
     /// The age at which a log is flushed or indexed, whatever its size.
     pub max_log_age: Duration,
-    /// The shortest time between two syncs of one log, unless a record is urgent or a frame is full.
+    /// The shortest time between two syncs of a bulk file, unless a record is urgent or a frame is full.
     pub commit_interval: Duration,
     /// Bulk writes slow down while they delay live commits by more than this.
     pub tolerated_commit_delay: Duration,
@@ -45,7 +45,7 @@ impl StoreConfig {
             memtable_bytes: 192 << 20,
             bulk_file_bytes: 256 << 20,
             max_log_age: Duration::from_secs(30),
-            commit_interval: Duration::from_millis(5),
+            commit_interval: Duration::from_millis(30),
             tolerated_commit_delay: Duration::from_millis(40),
             max_pending_live_bytes: 96 << 20,
             max_pending_bulk_bytes: 256 << 20,

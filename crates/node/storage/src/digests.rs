@@ -53,8 +53,8 @@ impl StreamIndex<'_> {
     }
 
     pub(crate) fn read_unchecked_metadata(&self, node: &Node) -> Option<Bytes> {
-        let (shared, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
+        let (disk, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
         let length = entry.get_metadata_length()?;
-        shared.metadata_cache.get(&entry.location).or_else(|| shared.directory.read_block_range(entry, 0..length).ok())
+        disk.metadata_cache.get(&entry.location).or_else(|| disk.directory.read_block_range(entry, 0..length).ok())
     }
 }

@@ -1,268 +1,149 @@
-//! Turns closed logs into indexed tables, merges indexes, and publishes new catalogs.
+//! Turns closed logs into indexed tables.
+//!
+//! Normally the records of a write-ahead log are written again, grouped by stream, so that a block is one read. A
+//! disk that cannot take the second write keeps the log as the data file (`journal/live-writes.md`).
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use cbb_format::StreamKey;
-use tokio::sync::MutexGuard;
+use cbb_platform::DIRECT_IO_ALIGNMENT;
+use parking_lot::Mutex;
 
 use crate::StoreError;
 use crate::block::Block;
-use crate::buffer_pool::BufferPool;
-use crate::catalog::Catalog;
-use crate::directory::{FileId, FileKind, WritableFile};
-use crate::frame::{TARGET_FRAME_BYTES, encode_frame};
-use crate::index::{Entry, IndexFile, Node, Target, write_index};
-use crate::shared::{OpenLog, Shared};
+use crate::directory::{FileId, FileKind};
+use crate::index::{Entry, Node};
+use crate::table::{Table, TableWriter};
+use crate::tables::{CatalogUpdate, OpenLog, Tables};
 
-/// The number of indexes of one level that are merged into one of the next.
-const MERGE_FANOUT: usize = 8;
+/// After a rewrite is abandoned, this many logs are kept without an attempt, which would delay commits.
+const MIN_BACKOFF_LOGS: u32 = 4;
+const MAX_BACKOFF_LOGS: u32 = 64;
 
-/// An index, and its data file if it has one, that are synced but not yet in the catalog.
-pub(crate) struct Table {
-    pub index: IndexFile,
-    pub data_bytes: u64,
-    pub entries: Vec<Entry>,
+/// Spaces out the attempts to rewrite a memtable while they fail.
+#[derive(Debug, Default)]
+struct RewriteBackoff {
+    log_count: u32,
+    remaining_count: u32,
 }
 
-/// Writes blocks to a new data file. All methods block.
-pub(crate) struct TableWriter<'a> {
-    shared: &'a Shared,
-    file: WritableFile,
-    length: u64,
-    blocks: Vec<Arc<Block>>,
-    block_bytes: usize,
-    entries: Vec<Entry>,
-}
-
-impl<'a> TableWriter<'a> {
-    pub fn create(shared: &'a Shared, id: FileId) -> Result<Self, StoreError> {
-        shared.directory.remove_file(id, FileKind::Data);
-        Ok(Self {
-            shared,
-            file: shared.directory.open_writable(id, FileKind::Data)?,
-            length: 0,
-            blocks: Vec::new(),
-            block_bytes: 0,
-            entries: Vec::new(),
-        })
+impl RewriteBackoff {
+    fn take_attempt(&mut self) -> bool {
+        let is_due = self.remaining_count == 0;
+        self.remaining_count = self.remaining_count.saturating_sub(1);
+        is_due
     }
 
-    pub fn push(&mut self, block: Arc<Block>) -> Result<(), StoreError> {
-        self.block_bytes += block.length;
-        self.blocks.push(block);
-        if self.block_bytes >= TARGET_FRAME_BYTES {
-            self.write_frame()?;
-        }
-        Ok(())
-    }
-
-    /// Adds the entry of an extent, which has no bytes in the data file.
-    pub fn push_extent(&mut self, mut entry: Entry) {
-        if let Target::Extent { owner, .. } = &mut entry.target {
-            *owner = self.file.id;
-        }
-        self.entries.push(entry);
-    }
-
-    fn write_frame(&mut self) -> Result<(), StoreError> {
-        static POOL: parking_lot::Mutex<Vec<BufferPool>> = parking_lot::Mutex::new(Vec::new());
-        let mut pool = POOL.lock().pop().unwrap_or_default();
-        let blocks = self.blocks.iter().map(|block| &**block);
-        let frame = encode_frame(self.file.id, self.length, blocks, &mut pool);
-        POOL.lock().push(pool);
-        self.file.write(&frame.bytes, self.length)?;
-        self.length += frame.bytes.len() as u64;
-        for (block, location) in self.blocks.drain(..).zip(frame.locations) {
-            self.entries.push(Entry::for_block(&block, location));
-        }
-        self.block_bytes = 0;
-        Ok(())
-    }
-
-    /// Syncs the data file and writes its index.
-    pub fn finish(mut self) -> Result<Table, StoreError> {
-        if !self.blocks.is_empty() {
-            self.write_frame()?;
-        }
-        self.file.sync()?;
-        self.shared.index_entries(self.file.id, self.length, self.entries)
+    fn record_outcome(&mut self, is_finished: bool) {
+        self.log_count = if is_finished { 0 } else { (self.log_count * 4).clamp(MIN_BACKOFF_LOGS, MAX_BACKOFF_LOGS) };
+        self.remaining_count = self.log_count;
     }
 }
 
-/// A new catalog under construction. Only one exists at a time.
-pub(crate) struct CatalogUpdate<'a> {
-    shared: &'a Arc<Shared>,
-    _lock: MutexGuard<'a, ()>,
-    pub catalog: Catalog,
-    /// The log whose blocks the new catalog indexes.
-    pub indexed_log: Option<FileId>,
-    /// The streams whose held ranges differ in the new catalog.
-    pub changed_streams: Vec<StreamKey>,
+pub(crate) struct Flusher {
+    pub tables: Arc<Tables>,
+    rewrite_backoff: Mutex<RewriteBackoff>,
+    /// A flushed log. Overwriting it needs no block allocation, so its syncs are cheaper.
+    pub spare_log: Mutex<Option<FileId>>,
 }
 
-impl<'a> CatalogUpdate<'a> {
-    pub async fn begin(shared: &'a Arc<Shared>) -> Self {
-        let lock = shared.catalog_lock.lock().await;
-        Self {
-            shared,
-            _lock: lock,
-            catalog: Catalog::clone(&shared.get_catalog()),
-            indexed_log: None,
-            changed_streams: Vec::new(),
-        }
+impl Flusher {
+    pub fn new(tables: Arc<Tables>) -> Arc<Self> {
+        Arc::new(Self { tables, rewrite_backoff: Mutex::default(), spare_log: Mutex::default() })
     }
 
-    /// Merges the oldest indexes of each level that has enough of them.
-    pub async fn merge_indexes(&mut self) -> Result<(), StoreError> {
-        loop {
-            let mut levels: BTreeMap<(u32, bool), Vec<FileId>> = BTreeMap::new();
-            for id in self.catalog.roots.keys() {
-                let file = &self.catalog.manifest.files[id];
-                levels.entry((file.level, file.has_extents)).or_default().push(*id);
-            }
-            let Some(((level, _), mut children)) = levels.into_iter().find(|(_, ids)| ids.len() >= MERGE_FANOUT) else {
-                return Ok(());
-            };
-            children.truncate(MERGE_FANOUT);
-            let pages: Vec<_> = children.iter().map(|id| self.catalog.roots[id].clone()).collect();
-            let id = self.shared.allocate_file_id(&mut self.shared.state.lock());
-            let write = move |shared: &Shared| {
-                let entries = pages.iter().flat_map(|page| page.iter());
-                write_index(&shared.directory, id, level + 1, entries)
-                    .inspect_err(|_| shared.directory.remove_file(id, FileKind::Index))
-            };
-            let index = self.shared.try_write(write).await?;
-            self.catalog.add_parent(index, &children);
-        }
+    /// Starts adding the closed log `id` to the catalog.
+    pub fn start_flush(self: &Arc<Self>, id: FileId) {
+        self.tables.disk.tasks.spawn(self.clone().flush_log(id));
     }
 
-    /// Writes the manifest, publishes the catalog, and removes the files that it no longer lists.
-    pub async fn commit(mut self) -> Result<(), StoreError> {
-        let catalog = self.finish_catalog();
-        let (written, previous) = (catalog.clone(), self.shared.get_catalog());
-        (self.shared.try_write(move |shared| written.manifest.write(&shared.directory))).await?;
-        self.publish_catalog(catalog.clone());
-        let remove_files = move |shared: &Shared| {
-            let files = &catalog.manifest.files;
-            for id in (previous.manifest.files.keys()).filter(|id| !files.contains_key(id)) {
-                shared.directory.remove_file(*id, FileKind::Index);
-                shared.directory.remove_file(*id, FileKind::Data);
-            }
+    /// Adds the closed log `id` to the catalog, and recycles it if it is a write-ahead log that was rewritten.
+    async fn flush_log(self: Arc<Self>, id: FileId) {
+        let disk = &self.tables.disk;
+        let attempt = || async {
+            let flusher = self.clone();
+            let table = disk.try_write(move |_| flusher.write_table(id)).await?;
+            let log = self.tables.get_log(id);
+            let mut update = CatalogUpdate::begin(&self.tables).await;
+            update.catalog.add_table(table.index, table.data_bytes, &table.entries);
+            update.indexed_log = Some(id);
+            update.merge_indexes().await?;
+            update.commit().await.map(|()| log)
         };
-        let shared = self.shared;
-        drop(self);
-        shared.run_read(remove_files).await;
-        Ok(())
-    }
-
-    /// Publishes the catalog even if the manifest cannot be written. This suits the record of
-    /// damage, which must stop being served at once and can be detected again after a restart.
-    pub async fn commit_damage(mut self) {
-        let catalog = self.finish_catalog();
-        self.publish_catalog(catalog.clone());
-        self.catalog = Catalog::clone(&catalog);
-        if let Err(error) = self.commit().await {
-            tracing::warn!(%error, "cannot record damage in the manifest");
-        }
-    }
-
-    fn finish_catalog(&mut self) -> Arc<Catalog> {
-        let mut catalog = std::mem::take(&mut self.catalog);
-        let state = self.shared.state.lock();
-        catalog.manifest.last_file_id = state.last_file_id;
-        catalog.manifest.scrub_position = state.scrub_position;
-        catalog.manifest.open_logs = (state.open_logs.iter())
-            .filter(|(id, _)| Some(**id) != self.indexed_log)
-            .map(|(id, log)| (*id, log.is_created))
-            .collect();
-        Arc::new(catalog)
-    }
-
-    fn publish_catalog(&self, catalog: Arc<Catalog>) {
-        // The replaced values are freed after the lock is released.
-        let mut indexed_blocks = Vec::new();
-        let mut guard = self.shared.state.lock();
-        let state = &mut *guard;
-        let _previous = std::mem::replace(&mut state.catalog, catalog);
-        if let Some(log) = self.indexed_log {
-            state.open_logs.remove(&log);
-            for stream in &mut state.streams.slots {
-                indexed_blocks.extend(stream.recent.extract_if(.., |(id, _)| *id == log));
+        let OpenLog { kind, is_renamed, .. } = match disk.retry_while_full(attempt).await {
+            Ok(log) => log,
+            Err(error) => return disk.fail(error),
+        };
+        if kind == FileKind::Log && !is_renamed {
+            disk.directory.close_file(id, kind);
+            let replaced = self.spare_log.lock().replace(id);
+            if let Some(spare) = replaced {
+                disk.run_read(move |disk| disk.directory.remove_file(spare, kind)).await;
             }
         }
-        state.version += u64::from(!self.changed_streams.is_empty());
-        for key in &self.changed_streams {
-            (state.streams.get_or_create(key)).reload_ranges(&state.catalog.manifest, state.version);
-        }
-        drop(guard);
-        self.shared.changes.send_replace(());
-    }
-}
-
-impl Shared {
-    /// Writes the index of a data file. It blocks.
-    pub fn index_entries(&self, id: FileId, data_bytes: u64, entries: Vec<Entry>) -> Result<Table, StoreError> {
-        Ok(Table { index: write_index(&self.directory, id, 0, entries.iter())?, data_bytes, entries })
     }
 
-    /// Indexes the closed log `id`, after writing its blocks to a data file if they are in memory.
+    /// Indexes the closed log `id`, after writing its blocks to a data file if they are in memory. It blocks, and
+    /// may be repeated after an error.
     fn write_table(&self, id: FileId) -> Result<Table, StoreError> {
-        let state = self.state.lock();
-        let log = state.open_logs[&id];
-        let nodes: Vec<Node> = (state.streams.slots.iter().flat_map(|stream| &stream.recent))
-            .filter(|(log, _)| *log == id)
-            .map(|(_, node)| node.clone())
-            .collect();
-        drop(state);
+        let (disk, log, nodes) = (&self.tables.disk, self.tables.get_log(id), self.tables.streams.list_blocks(id));
         if log.kind == FileKind::Data {
             let entries = nodes.iter().filter_map(Node::get_entry).cloned().collect();
-            return self.index_entries(id, log.length, entries);
+            return Table::write_index(disk, id, log.length, entries);
         }
-        let blocks = nodes.into_iter().filter_map(|node| match node {
+        let blocks = Vec::from_iter(nodes.into_iter().filter_map(|node| match node {
             Node::Memory(block) => Some(block),
             Node::Stored(..) => None,
-        });
-        self.write_memtable(id, &blocks.collect::<Vec<_>>())
-    }
-
-    /// Closes the current logs, and waits until every record queued so far is in an indexed
-    /// file. Returns an id that is at least that of each such file. It does not wait for deferred
-    /// inserts, because their reads can await a repair or an import that calls it.
-    pub async fn flush(self: &Arc<Self>) -> Result<FileId, StoreError> {
-        self.wait_for_queued_records().await?;
-        let last_id = {
-            let mut state = self.state.lock();
-            state.check_progress()?;
-            state.flush_through = state.last_file_id;
-            state.last_file_id
-        };
-        self.writer_wakeups.iter().for_each(|wakeup| wakeup.notify_one());
-        (self.wait_until(|state| state.open_logs.range(..=last_id).next().is_none())).await?;
-        Ok(last_id)
-    }
-}
-
-/// Adds the closed log `id` to the catalog, and recycles it if it is a write-ahead log that was rewritten.
-pub(crate) async fn index_log(shared: Arc<Shared>, id: FileId) {
-    let attempt = || async {
-        let table = shared.try_write(move |shared| shared.write_table(id)).await?;
-        let log = shared.state.lock().open_logs[&id];
-        let mut update = CatalogUpdate::begin(&shared).await;
-        update.catalog.add_table(table.index, table.data_bytes, &table.entries);
-        update.indexed_log = Some(id);
-        update.merge_indexes().await?;
-        update.commit().await.map(|()| log)
-    };
-    let OpenLog { kind, is_renamed, .. } = match shared.retry_while_full(attempt).await {
-        Ok(log) => log,
-        Err(error) => return shared.fail(error),
-    };
-    if kind == FileKind::Log && !is_renamed {
-        shared.directory.close_file(id, kind);
-        let replaced = shared.state.lock().spare_log.replace(id);
-        if let Some(spare) = replaced {
-            (shared.run_read(move |shared| shared.directory.remove_file(spare, kind))).await;
+        }));
+        // Recovery trusts a data file that has an index, which an earlier attempt may have left.
+        if disk.directory.get_length(id, FileKind::Index).is_ok() {
+            disk.directory.remove_file(id, FileKind::Index);
+            disk.directory.sync()?;
         }
+        let mut table = None;
+        if !log.is_renamed && self.rewrite_backoff.lock().take_attempt() {
+            table = self.rewrite_blocks(id, &blocks)?;
+            self.rewrite_backoff.lock().record_outcome(table.is_some());
+        }
+        let table = table.map_or_else(|| self.keep_log(id, &blocks), Ok)?;
+        for (block, entry) in blocks.iter().zip(&table.entries) {
+            disk.cache_metadata(entry.location, block.encode_metadata());
+        }
+        Ok(table)
+    }
+
+    fn count_live_bytes_after(&self, id: FileId) -> u64 {
+        let files = self.tables.files.borrow();
+        let later_logs = files.open_logs.range(id..).skip(1).map(|(_, log)| log);
+        later_logs.filter(|log| log.kind == FileKind::Log).map(|log| log.length).sum()
+    }
+
+    /// Returns `None` as soon as the rewrite is not at least 1.5 times as fast as new records arrive.
+    fn rewrite_blocks(&self, id: FileId, blocks: &[Arc<Block>]) -> Result<Option<Table>, StoreError> {
+        let disk = &self.tables.disk;
+        let (mut writer, mut written_bytes) = (TableWriter::create(disk, id)?, 0);
+        for block in blocks {
+            if self.count_live_bytes_after(id) > written_bytes * 2 / 3 + disk.config.memtable_bytes / 8 {
+                return Ok(None);
+            }
+            writer.push(block.clone())?;
+            written_bytes += block.length as u64;
+        }
+        writer.finish().map(Some)
+    }
+
+    fn keep_log(&self, id: FileId, blocks: &[Arc<Block>]) -> Result<Table, StoreError> {
+        let disk = &self.tables.disk;
+        let records = blocks.iter().flat_map(|block| block.records.last());
+        let end = records.map(|record| record.log_offset + (record.metadata.len() + record.segment.len()) as u64).max();
+        let length = end.unwrap_or(0).next_multiple_of(DIRECT_IO_ALIGNMENT as u64);
+        if !self.tables.get_log(id).is_renamed {
+            // A recycled log still has its predecessor's records past `length`.
+            disk.directory.open_writable(id, FileKind::Log)?.truncate(length)?;
+            disk.directory.rename_file((id, FileKind::Log), (id, FileKind::Data))?;
+            self.tables.update_log(id, |log| log.is_renamed = true);
+            disk.counters.kept_log_count.add(1);
+        }
+        disk.directory.sync()?;
+        Table::write_index(disk, id, length, blocks.iter().map(|block| Entry::for_scattered_block(block, id)).collect())
     }
 }

@@ -4,9 +4,13 @@
 //! file of per-stream blocks. Backlog records are committed straight to a data file. Each data file
 //! then gains an index, and indexes are merged into one search tree per stream. `docs/storage.md`
 //! describes the files.
+//!
+//! Each layer uses only those before it: `Disk` (files, caches, blocking jobs), `Tables` (streams, write queues,
+//! catalog), the log writers and repair, `Reader` (searches and reads), inserts and maintenance, and [`Store`].
 
 mod anchors;
 mod block;
+mod block_read;
 mod branching;
 mod buffer_pool;
 mod bulk_throttle;
@@ -16,6 +20,7 @@ pub mod cold;
 mod config;
 mod digests;
 mod directory;
+mod disk;
 mod error;
 mod flush;
 mod frame;
@@ -24,29 +29,31 @@ mod index;
 mod insert;
 mod locate;
 mod log_writer;
-mod memtable;
 mod ranges;
 mod read;
+mod reader;
 mod recovery;
 mod repair;
 mod scattered;
 mod scrub;
 mod seals;
-mod shared;
 mod sparse_read;
 mod stats;
 mod store;
 mod stream_index;
 mod streams;
+mod table;
+mod tables;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod write_queue;
 
 pub use branching::Fork;
 pub use cache::WeightedCache;
 pub use config::StoreConfig;
 pub use digests::DigestMatch;
 pub use error::{DamageKind, DamageReport, StoreError};
-pub use insert::{InsertOutcome, Priority};
+pub use insert::InsertOutcome;
 pub use locate::ProvenRange;
 pub use read::RecordPage;
 pub use scrub::ScrubProgress;
@@ -54,3 +61,4 @@ pub use stats::{DiskHealth, StoreStats};
 pub use store::Store;
 pub use stream_index::{BlockSummary, SearchInterrupt, StreamIndex};
 pub use streams::StreamStatus;
+pub use write_queue::Priority;

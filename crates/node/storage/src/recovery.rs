@@ -9,71 +9,69 @@ use futures::future::try_join_all;
 use crate::block::Block;
 use crate::catalog::{Catalog, Manifest};
 use crate::directory::{FileId, FileKind};
+use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::flush::{CatalogUpdate, Table, index_log};
 use crate::frame::{ScanResult, ScannedBlock, scan_file};
 use crate::index::{read_all_entries, read_index};
 use crate::repair::Repair;
-use crate::shared::{OpenLog, Shared};
+use crate::table::Table;
+use crate::tables::{CatalogUpdate, Files, OpenLog, Tables};
 use crate::{DamageKind, DamageReport, StoreError};
 
-/// Loads the store, and starts indexing the logs that it replayed.
-pub(crate) async fn recover(shared: &Arc<Shared>) -> Result<(), StoreError> {
-    let (logs, complete_tables) = shared.try_write(Shared::load_catalog).await?;
+/// Loads the store, and returns the logs that it replayed.
+pub(crate) async fn recover(tables: &Arc<Tables>) -> Result<Vec<FileId>, StoreError> {
+    let (disk, streams, job_tables) = (&tables.disk, &tables.streams, tables.clone());
+    let (logs, complete_tables) = disk.try_write(move |_| job_tables.load_catalog()).await?;
     for id in complete_tables {
-        adopt_table(shared, id).await?;
+        adopt_table(tables, id).await?;
     }
-    try_join_all(logs.iter().map(|&id| shared.try_write(move |shared| shared.replay_log(id)))).await?;
-    {
-        let mut guard = shared.state.lock();
-        let state = &mut *guard;
-        state.version = 1;
-        for key in state.catalog.manifest.streams.keys() {
-            state.streams.get_or_create_slot(key);
-        }
-        (state.streams.slots.iter_mut()).for_each(|stream| stream.reload_ranges(&state.catalog.manifest, 1));
-    }
+    let replay = |&id: &FileId| {
+        let tables = tables.clone();
+        disk.try_write(move |_| tables.replay_log(id))
+    };
+    try_join_all(logs.iter().map(replay)).await?;
+    let mut keys = BTreeSet::from_iter(streams.map_all(|stream| Some(stream.key)));
+    keys.extend(streams.get_catalog().manifest.streams.keys());
+    keys.iter().for_each(|key| streams.reload_ranges(key));
     // This records the format version and any repair. A full disk must not prevent reading.
-    match CatalogUpdate::begin(shared).await.commit().await {
-        Ok(()) | Err(StoreError::DiskFull { .. }) => {}
-        Err(error) => return Err(error),
+    match CatalogUpdate::begin(tables).await.commit().await {
+        Ok(()) | Err(StoreError::DiskFull { .. }) => Ok(logs),
+        Err(error) => Err(error),
     }
-    (logs.into_iter()).for_each(|id| shared.tasks.spawn(index_log(shared.clone(), id)));
-    Ok(())
 }
 
 /// Adds a table whose index was written after the last manifest.
-async fn adopt_table(shared: &Arc<Shared>, id: FileId) -> Result<(), StoreError> {
-    let read_table = move |shared: &Shared| {
+async fn adopt_table(tables: &Tables, id: FileId) -> Result<(), StoreError> {
+    let read_table = move |disk: &Disk| {
         Ok::<_, ReadError>(Table {
-            index: read_index(&shared.directory, id)?,
-            data_bytes: shared.directory.get_length(id, FileKind::Data)?,
-            entries: read_all_entries(&shared.directory, id)?,
+            index: read_index(&disk.directory, id)?,
+            data_bytes: disk.directory.get_length(id, FileKind::Data)?,
+            entries: read_all_entries(&disk.directory, id)?,
         })
     };
-    let table = (shared.run_read(read_table).await).map_err(|error| match error.into_reason() {
+    let table = (tables.disk.run_read(read_table).await).map_err(|error| match error.into_reason() {
         Ok(reason) => StoreError::Corrupt { reason },
         Err(error) => error,
     })?;
-    let mut update = CatalogUpdate::begin(shared).await;
+    let mut update = CatalogUpdate::begin(tables).await;
     update.catalog.add_table(table.index, table.data_bytes, &table.entries);
     match update.merge_indexes().await {
         Ok(()) | Err(StoreError::DiskFull { .. }) => {}
         Err(error) => return Err(error),
     }
-    shared.state.lock().catalog = Arc::new(update.catalog);
+    tables.streams.publish_catalog(Arc::new(update.catalog), None, &[]);
     Ok(())
 }
 
-impl Shared {
+impl Tables {
     fn report_file(&self, kind: DamageKind, path: std::path::PathBuf, reason: String) {
-        self.report_damage(DamageReport { kind, path: path.display().to_string(), reason, ranges: Vec::new() });
+        self.disk.report_damage(DamageReport { kind, path: path.display().to_string(), reason, ranges: Vec::new() });
     }
 
     /// Loads and repairs the catalog, and removes garbage. Returns the files that the manifest does
     /// not index: those that must be replayed, and those that already have an intact index.
     fn load_catalog(&self) -> Result<(Vec<FileId>, Vec<FileId>), StoreError> {
-        let directory = &self.directory;
+        let directory = &self.disk.directory;
         (directory.file_system.create_directories(&directory.path))
             .map_err(|error| StoreError::from_io(&directory.path, error))?;
         let files: BTreeSet<(FileId, FileKind)> = directory.list_files()?.into_iter().collect();
@@ -123,12 +121,11 @@ impl Shared {
         }
         let last_file_id = manifest.last_file_id.max(ids.last().copied().unwrap_or_default());
         let catalog = self.repair_missing_files(manifest, &files)?;
-        let available_bytes = self.read_available_bytes()?;
-        let mut state = self.state.lock();
-        state.stats.available_bytes = available_bytes;
-        (state.last_file_id, state.scrub_position) = (last_file_id, catalog.manifest.scrub_position);
-        (state.catalog, state.open_logs) = (Arc::new(catalog), open_logs);
-        Ok((state.open_logs.keys().copied().collect(), complete_tables))
+        self.disk.update_available_bytes()?;
+        let (logs, scrub_position) = (open_logs.keys().copied().collect(), catalog.manifest.scrub_position);
+        self.files.send_replace(Files { open_logs, last_file_id, scrub_position, ..Files::default() });
+        self.streams.publish_catalog(Arc::new(catalog), None, &[]);
+        Ok((logs, complete_tables))
     }
 
     fn repair_missing_files(
@@ -137,7 +134,7 @@ impl Shared {
         files: &BTreeSet<(FileId, FileKind)>,
     ) -> Result<Catalog, StoreError> {
         let listed_files = manifest.files.clone();
-        let mut repair = Repair::new(self, Catalog { manifest, ..Catalog::default() });
+        let mut repair = Repair::new(&self.disk, Catalog { manifest, ..Catalog::default() });
         for (id, file) in listed_files {
             if !files.contains(&(id, FileKind::Index)) {
                 repair.rebuild_index(id, "the file is missing".into())?;
@@ -146,28 +143,20 @@ impl Shared {
             }
         }
         repair.finish()?;
-        repair.reports.into_iter().for_each(|report| self.report_damage(report));
+        repair.reports.into_iter().for_each(|report| self.disk.report_damage(report));
         Ok(repair.catalog)
-    }
-
-    pub fn read_available_bytes(&self) -> Result<u64, StoreError> {
-        let path = &self.directory.path;
-        (self.directory.file_system.get_available_bytes(path)).map_err(|error| StoreError::from_io(path, error))
     }
 
     /// Adds the intact blocks of a log to the streams.
     fn replay_log(&self, id: FileId) -> Result<(), StoreError> {
-        let kind = self.state.lock().open_logs[&id].kind;
+        let kind = self.get_log(id).kind;
         // After a crash of the process alone, the last frame may be written but not synced.
-        self.directory.open_writable(id, kind)?.sync()?;
-        self.directory.sync()?;
+        self.disk.directory.open_writable(id, kind)?.sync()?;
+        self.disk.directory.sync()?;
         let result = match kind {
-            FileKind::Log => scan_file(&self.directory, id, kind, |block| self.replay_block(block)),
-            _ => self.scan_entries(id).map(|(entries, result)| {
-                let streams = &mut self.state.lock().streams;
-                for entry in entries {
-                    streams.get_or_create(&entry.summary.stream).add_bulk_block(entry, 1);
-                }
+            FileKind::Log => scan_file(&self.disk.directory, id, kind, |block| self.replay_block(block)),
+            _ => self.disk.scan_entries(id).map(|(entries, result)| {
+                entries.into_iter().for_each(|entry| self.streams.add_bulk_block(entry, &[]));
                 result
             }),
         };
@@ -175,18 +164,18 @@ impl Shared {
             Ok(result) => result,
             Err(error) => ScanResult { length: 0, corruption: Some(error.into_reason()?) },
         };
-        self.directory.close_file(id, kind);
+        self.disk.directory.close_file(id, kind);
         if let Some(reason) = result.corruption {
-            self.report_file(DamageKind::Log, self.directory.get_path(id, kind), reason);
+            self.report_file(DamageKind::Log, self.disk.directory.get_path(id, kind), reason);
         }
-        (self.state.lock().open_logs.entry(id)).and_modify(|log| log.length = result.length);
+        self.update_log(id, |log| log.length = result.length);
         Ok(())
     }
 
     fn replay_block(&self, scanned: ScannedBlock) {
         let mut block = Block::from_records(scanned.layer, scanned.records);
         block.records[0].log_offset = scanned.location.offset;
-        let streams = &mut self.state.lock().streams;
-        (streams.get_or_create(&block.summary.stream)).add_live_block(scanned.location.file, &mut block, 1);
+        let slot = self.streams.update_stream(&block.summary.stream, |slot, _| slot);
+        self.streams.add_live_block(slot, scanned.location.file, &mut block);
     }
 }

@@ -7,12 +7,13 @@ use cbb_format::{ChainRange, StreamKey};
 use crate::block::Block;
 use crate::catalog::Catalog;
 use crate::directory::{FileId, FileKind};
+use crate::disk::Disk;
 use crate::error::ReadError;
-use crate::flush::CatalogUpdate;
 use crate::frame::{ScanResult, scan_file};
 use crate::index::{Entry, Interrupt, Search, Snapshot, read_all_entries, read_index};
 use crate::ranges::Branch;
-use crate::shared::Shared;
+use crate::table::Table;
+use crate::tables::{CatalogUpdate, Tables};
 use crate::{DamageKind, DamageReport, StoreError};
 
 /// A range whose presence must be checked against the indexes.
@@ -24,22 +25,22 @@ fn list_suspect_ranges(entries: &[Entry]) -> impl Iterator<Item = SuspectRange> 
 
 /// Edits a catalog to account for damage. All methods block.
 pub(crate) struct Repair<'a> {
-    shared: &'a Shared,
+    disk: &'a Disk,
     pub catalog: Catalog,
     suspect_ranges: Vec<SuspectRange>,
     pub reports: Vec<DamageReport>,
 }
 
 impl<'a> Repair<'a> {
-    pub fn new(shared: &'a Shared, catalog: Catalog) -> Self {
-        Self { shared, catalog, suspect_ranges: Vec::new(), reports: Vec::new() }
+    pub fn new(disk: &'a Disk, catalog: Catalog) -> Self {
+        Self { disk, catalog, suspect_ranges: Vec::new(), reports: Vec::new() }
     }
 
     fn report(&mut self, kind: DamageKind, id: FileId, reason: String, entries: &[Entry]) {
         let file_kind = if kind == DamageKind::Index { FileKind::Index } else { FileKind::Data };
         self.reports.push(DamageReport {
             kind,
-            path: self.shared.directory.get_path(id, file_kind).display().to_string(),
+            path: self.disk.directory.get_path(id, file_kind).display().to_string(),
             reason,
             ranges: (entries.iter().map(|entry| (entry.summary.stream, entry.get_sequences()))).collect(),
         });
@@ -69,9 +70,9 @@ impl<'a> Repair<'a> {
             self.suspect_all_ranges();
             return Ok(());
         }
-        match self.shared.scan_entries(id) {
+        match self.disk.scan_entries(id) {
             Ok((entries, _)) => {
-                let table = self.shared.index_entries(id, file.data_bytes, entries)?;
+                let table = Table::write_index(self.disk, id, file.data_bytes, entries)?;
                 self.catalog.add_table(table.index, table.data_bytes, &table.entries);
                 if self.catalog.manifest.files[&id].block_bytes != file.block_bytes {
                     let reason = "blocks are unreadable, and so is their index";
@@ -93,7 +94,7 @@ impl<'a> Repair<'a> {
         if !self.catalog.manifest.files.contains_key(&id) {
             return Ok(());
         }
-        let entries = match read_all_entries(&self.shared.directory, id) {
+        let entries = match read_all_entries(&self.disk.directory, id) {
             Ok(entries) => entries,
             Err(error) => return self.rebuild_index(id, error.into_reason()?),
         };
@@ -131,7 +132,7 @@ impl<'a> Repair<'a> {
             let Some((&id, _)) = files.find(|(id, file)| file.parent.is_none() && !roots.contains_key(id)) else {
                 return Ok(());
             };
-            match read_index(&self.shared.directory, id) {
+            match read_index(&self.disk.directory, id) {
                 Ok(index) => drop(roots.insert(id, index.roots)),
                 Err(error) => self.rebuild_index(id, error.into_reason()?)?,
             }
@@ -153,7 +154,7 @@ impl<'a> Repair<'a> {
                 branches: Default::default(),
                 forked_ranges: Vec::new(),
             };
-            let mut search = Search::new(self.shared, &snapshot, true);
+            let mut search = Search::new(self.disk, &snapshot, true);
             (search.includes_obsolete, search.reads_extents) = (true, false);
             let ranges = streams.entry(*stream).or_default();
             ranges.remove(*branch, range);
@@ -184,7 +185,7 @@ impl<'a> Repair<'a> {
     }
 }
 
-impl Shared {
+impl Disk {
     /// Returns an entry for each intact block of a data file. It blocks.
     pub fn scan_entries(&self, id: FileId) -> Result<(Vec<Entry>, ScanResult), ReadError> {
         let mut entries = Vec::new();
@@ -195,34 +196,37 @@ impl Shared {
         })?;
         Ok((entries, result))
     }
+}
 
+impl Tables {
     /// Applies `edit` to the current catalog, publishes the result and reports the damage.
     async fn run_repair(
         self: &Arc<Self>,
         edit: impl FnOnce(&mut Repair<'_>) -> Result<(), StoreError> + Send + 'static,
     ) -> Result<Vec<DamageReport>, StoreError> {
-        let shared = self.clone();
-        self.run_detached(async move {
-            let mut update = CatalogUpdate::begin(&shared).await;
-            let catalog = std::mem::take(&mut update.catalog);
-            let job = move |shared: &Self| {
-                let mut repair = Repair::new(shared, catalog);
-                edit(&mut repair)?;
-                Ok((repair.finish()?, repair.catalog, repair.reports))
-            };
-            let result: Result<_, StoreError> = shared.run_read(job).await;
-            if let Err(error @ StoreError::DiskFailed { .. }) = &result {
-                shared.fail(error.clone());
-            }
-            let reports: Vec<DamageReport>;
-            (update.changed_streams, update.catalog, reports) = result?;
-            if !reports.is_empty() {
-                update.commit_damage().await;
-            }
-            reports.iter().for_each(|report| shared.report_damage(report.clone()));
-            Ok(reports)
-        })
-        .await
+        let (tables, disk) = (self.clone(), self.disk.clone());
+        self.disk
+            .run_detached(async move {
+                let mut update = CatalogUpdate::begin(&tables).await;
+                let catalog = std::mem::take(&mut update.catalog);
+                let job = move |disk: &Disk| {
+                    let mut repair = Repair::new(disk, catalog);
+                    edit(&mut repair)?;
+                    Ok((repair.finish()?, repair.catalog, repair.reports))
+                };
+                let result: Result<_, StoreError> = disk.run_read(job).await;
+                if let Err(error @ StoreError::DiskFailed { .. }) = &result {
+                    disk.fail(error.clone());
+                }
+                let reports: Vec<DamageReport>;
+                (update.changed_streams, update.catalog, reports) = result?;
+                if !reports.is_empty() {
+                    update.commit_damage().await;
+                }
+                reports.iter().for_each(|report| disk.report_damage(report.clone()));
+                Ok(reports)
+            })
+            .await
     }
 
     /// Rebuilds the index `id`, unless it has been replaced since the catalog with `rebuild_count`.
@@ -245,7 +249,7 @@ impl Shared {
         self: &Arc<Self>,
         failures: Vec<(Entry, ReadError)>,
     ) -> Result<Vec<DamageReport>, StoreError> {
-        let is_unindexed = |id: &FileId| self.state.lock().open_logs.contains_key(id);
+        let is_unindexed = |id: &FileId| self.files.borrow().open_logs.contains_key(id);
         if failures.iter().any(|(entry, _)| is_unindexed(&entry.location.file)) {
             self.flush().await?;
         }

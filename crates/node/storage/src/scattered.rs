@@ -3,35 +3,10 @@
 use std::ops::Range;
 
 use bytes::{Bytes, BytesMut};
-use serde::{Deserialize, Serialize};
 
-use crate::block::Block;
-use crate::directory::{Directory, FileId, FileKind, Location};
+use crate::directory::{Directory, FileKind, Location};
 use crate::error::ReadError;
 use crate::index::{Entry, Target};
-
-/// Where one record is: its metadata, followed by its segment.
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) struct RecordLocation {
-    offset: u64,
-    metadata_length: u32,
-    segment_length: u32,
-}
-
-impl Entry {
-    /// Creates the entry of a memtable's `block`, whose records stay in `log`.
-    pub fn for_scattered_block(block: &Block, log: FileId) -> Self {
-        let records = block.records.iter().map(|record| RecordLocation {
-            offset: record.log_offset,
-            metadata_length: record.metadata.len() as u32,
-            segment_length: record.segment.len() as u32,
-        });
-        let (layer, metadata_length) = (block.layer, block.metadata_length as u32);
-        let location = Location { file: log, offset: block.records[0].log_offset, length: block.length as u32 };
-        let target = Target::ScatteredBlock { layer, metadata_length, records: records.collect() };
-        Self { target, ..Self::for_block(block, location) }
-    }
-}
 
 impl Directory {
     /// Reads `range` of the block of `entry`, in the layout of a contiguous block.

@@ -1,6 +1,5 @@
 //! Rereads stored files to find damage before a reader does.
 
-use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::{DecodedSegment, Segment, StoredRecord};
@@ -8,11 +7,12 @@ use cbb_platform::WorkClass;
 use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 
+use crate::block_read::decode_block;
 use crate::directory::{FileId, FileKind, Location};
+use crate::disk::Disk;
 use crate::error::ReadError;
 use crate::index::{Entry, Node, Page, Target, read_all_entries};
-use crate::read::decode_block;
-use crate::shared::Shared;
+use crate::reader::Reader;
 use crate::{DamageReport, StoreError};
 
 const MAX_CONCURRENT_FILES: usize = 4;
@@ -41,116 +41,113 @@ fn verify_hashes(records: &[StoredRecord]) -> Result<(), ReadError> {
     Ok(())
 }
 
-impl Shared {
-    /// Checks the blocks `page[start..end]`, which ascend in one file, with one read unless they are scattered. It blocks.
-    fn check_blocks(&self, page: &Page, start: usize, end: usize, checks_hashes: bool) -> Vec<(Entry, ReadError)> {
-        let (first, last) = (page[start].location, page[end - 1].location);
-        let length = (last.offset - first.offset) as u32 + last.length;
-        let is_contiguous = matches!(page[start].target, Target::Block { .. });
-        let span = is_contiguous.then(|| self.directory.read(FileKind::Data, Location { length, ..first }));
-        let check_block = |index: usize| {
-            let (node, location) = (Node::Stored(page.clone(), index), page[index].location);
-            let offset = (location.offset - first.offset) as usize;
-            let result = match &span {
-                Some(Ok(span)) => decode_block(&node, &span.slice(offset..offset + location.length as usize)),
-                _ => self.read_block::<StoredRecord>(&node),
-            };
-            let result = result.and_then(|records| match checks_hashes {
-                true => verify_hashes(&records),
-                false => Ok(()),
-            });
-            Some((page[index].clone(), result.err()?))
+/// Checks the blocks `page[start..end]`, which ascend in one file, with one read unless they are scattered. It blocks.
+fn check_blocks(disk: &Disk, page: &Page, start: usize, end: usize, checks_hashes: bool) -> Vec<(Entry, ReadError)> {
+    let (first, last) = (page[start].location, page[end - 1].location);
+    let length = (last.offset - first.offset) as u32 + last.length;
+    let is_contiguous = matches!(page[start].target, Target::Block { .. });
+    let span = is_contiguous.then(|| disk.directory.read(FileKind::Data, Location { length, ..first }));
+    let check_block = |index: usize| {
+        let (node, location) = (Node::Stored(page.clone(), index), page[index].location);
+        let offset = (location.offset - first.offset) as usize;
+        let result = match &span {
+            Some(Ok(span)) => decode_block(&node, &span.slice(offset..offset + location.length as usize)),
+            _ => disk.read_block::<StoredRecord>(&node),
         };
-        (start..end).filter_map(check_block).collect()
-    }
-
-    /// Checks an index and its data file, at `bytes_per_second` if that is given. Otherwise it
-    /// also recomputes every hash.
-    async fn scrub_file(
-        self: &Arc<Self>,
-        id: FileId,
-        bytes_per_second: Option<u64>,
-    ) -> Result<Vec<DamageReport>, StoreError> {
-        let read_entries = move |shared: &Self| {
-            (FileKind::ALL.into_iter()).for_each(|kind| shared.directory.close_file(id, kind));
-            read_all_entries(&shared.directory, id)
-        };
-        let mut entries = loop {
-            let catalog = self.get_catalog();
-            let error = match self.run_read(read_entries).await {
-                Ok(entries) => break entries,
-                Err(error) => error,
-            };
-            // Rebuilding the index checks the data file as well. It is skipped after any other rebuild.
-            let reports = self.repair_index(id, catalog.rebuild_count, error.into_reason()?).await?;
-            if !reports.is_empty() || !self.get_catalog().manifest.files.contains_key(&id) {
-                return Ok(reports);
-            }
-        };
-        let catalog = self.get_catalog();
-        entries.retain(|entry| {
-            entry.get_metadata_length().is_some() && entry.location.file == id && catalog.manifest.is_present(entry)
+        let result = result.and_then(|records| match checks_hashes {
+            true => verify_hashes(&records),
+            false => Ok(()),
         });
-        entries.sort_unstable_by_key(|entry| entry.location.offset);
-        let (page, mut start, mut failures) = (Page::from(entries), 0, Vec::new());
-        while start < page.len() {
-            let end_offset = page[start].location.offset + READ_BYTES;
-            let end = page.partition_point(|entry| entry.location.offset < end_offset);
-            let lengths = page[start..end].iter().map(|entry| u64::from(entry.location.length));
-            let (byte_count, page) = (lengths.sum::<u64>(), page.clone());
-            let shared = self.clone();
-            let check = move || shared.check_blocks(&page, start, end, bytes_per_second.is_none());
-            failures.extend(self.platform.run_blocking(WorkClass::Background, check).await);
-            self.state.lock().stats.scrubbed_bytes += byte_count;
-            if let Some(rate) = bytes_per_second {
-                tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64)).await;
-            }
-            start = end;
-        }
-        match failures.is_empty() {
-            true => Ok(Vec::new()),
-            false => self.discard_blocks(failures).await,
-        }
-    }
+        Some((page[index].clone(), result.err()?))
+    };
+    (start..end).filter_map(check_block).collect()
+}
 
-    pub async fn scrub(
-        self: &Arc<Self>,
-        mut report_progress: impl FnMut(&ScrubProgress) + Send,
-    ) -> Result<ScrubProgress, StoreError> {
-        // A full or failed disk cannot flush, and its indexed files must still be checked.
-        let _ = self.flush().await;
-        let files: Vec<(FileId, u64)> = (self.get_catalog().manifest.files.iter())
-            .map(|(id, file)| (*id, file.index_bytes + file.data_bytes))
-            .collect();
-        let mut progress = ScrubProgress {
-            total_bytes: files.iter().map(|(_, byte_count)| byte_count).sum(),
-            ..ScrubProgress::default()
+/// Checks an index and its data file, at `bytes_per_second` if that is given. Otherwise it
+/// also recomputes every hash.
+async fn scrub_file(
+    reader: &Reader,
+    id: FileId,
+    bytes_per_second: Option<u64>,
+) -> Result<Vec<DamageReport>, StoreError> {
+    let read_entries = move |disk: &Disk| {
+        (FileKind::ALL.into_iter()).for_each(|kind| disk.directory.close_file(id, kind));
+        read_all_entries(&disk.directory, id)
+    };
+    let mut entries = loop {
+        let catalog = reader.tables.streams.get_catalog();
+        let error = match reader.disk.run_read(read_entries).await {
+            Ok(entries) => break entries,
+            Err(error) => error,
         };
-        report_progress(&progress);
-        let scrub = |(id, byte_count)| async move { (self.scrub_file(id, None).await, byte_count) };
-        let mut results = stream::iter(files).map(scrub).buffered(MAX_CONCURRENT_FILES);
-        while let Some((damage, byte_count)) = results.next().await {
-            progress.damage.extend(damage?);
-            progress.checked_bytes += byte_count;
-            report_progress(&progress);
+        // Rebuilding the index checks the data file as well. It is skipped after any other rebuild.
+        let reports = reader.tables.repair_index(id, catalog.rebuild_count, error.into_reason()?).await?;
+        if !reports.is_empty() || !reader.tables.streams.get_catalog().manifest.files.contains_key(&id) {
+            return Ok(reports);
         }
-        Ok(progress)
+    };
+    let catalog = reader.tables.streams.get_catalog();
+    entries.retain(|entry| {
+        entry.get_metadata_length().is_some() && entry.location.file == id && catalog.manifest.is_present(entry)
+    });
+    entries.sort_unstable_by_key(|entry| entry.location.offset);
+    let (page, mut start, mut failures) = (Page::from(entries), 0, Vec::new());
+    while start < page.len() {
+        let end_offset = page[start].location.offset + READ_BYTES;
+        let end = page.partition_point(|entry| entry.location.offset < end_offset);
+        let lengths = page[start..end].iter().map(|entry| u64::from(entry.location.length));
+        let (byte_count, page) = (lengths.sum::<u64>(), page.clone());
+        let disk = reader.disk.clone();
+        let check = move || check_blocks(&disk, &page, start, end, bytes_per_second.is_none());
+        failures.extend(reader.disk.platform.run_blocking(WorkClass::Background, check).await);
+        reader.disk.counters.scrubbed_bytes.add(byte_count);
+        if let Some(rate) = bytes_per_second {
+            tokio::time::sleep(Duration::from_secs_f64(byte_count as f64 / rate as f64)).await;
+        }
+        start = end;
+    }
+    match failures.is_empty() {
+        true => Ok(Vec::new()),
+        false => reader.tables.discard_blocks(failures).await,
     }
 }
 
+pub(crate) async fn scrub_files(
+    reader: &Reader,
+    mut report_progress: impl FnMut(&ScrubProgress) + Send,
+) -> Result<ScrubProgress, StoreError> {
+    // A full or failed disk cannot flush, and its indexed files must still be checked.
+    let _ = reader.tables.flush().await;
+    let files: Vec<(FileId, u64)> = (reader.tables.streams.get_catalog().manifest.files.iter())
+        .map(|(id, file)| (*id, file.index_bytes + file.data_bytes))
+        .collect();
+    let mut progress =
+        ScrubProgress { total_bytes: files.iter().map(|(_, byte_count)| byte_count).sum(), ..ScrubProgress::default() };
+    report_progress(&progress);
+    let scrub = |(id, byte_count)| async move { (scrub_file(reader, id, None).await, byte_count) };
+    let mut results = stream::iter(files).map(scrub).buffered(MAX_CONCURRENT_FILES);
+    while let Some((damage, byte_count)) = results.next().await {
+        progress.damage.extend(damage?);
+        progress.checked_bytes += byte_count;
+        report_progress(&progress);
+    }
+    Ok(progress)
+}
+
 /// Checks all files in turn, for ever. A restart continues where the last manifest left off.
-pub(crate) async fn run_scrubber(shared: Arc<Shared>) {
-    let rate = Some(shared.config.scrub_bytes_per_second);
+pub(crate) async fn run_scrubber(reader: Reader) {
+    let tables = &reader.tables;
+    let rate = Some(reader.disk.config.scrub_bytes_per_second);
     loop {
         tokio::time::sleep(PASS_INTERVAL).await;
-        let position = shared.state.lock().scrub_position;
-        let ids: Vec<FileId> = shared.get_catalog().manifest.files.keys().copied().collect();
+        let position = tables.files.borrow().scrub_position;
+        let ids: Vec<FileId> = tables.streams.get_catalog().manifest.files.keys().copied().collect();
         for id in ids.into_iter().filter(|id| *id > position) {
-            if let Err(error) = shared.scrub_file(id, rate).await {
+            if let Err(error) = scrub_file(&reader, id, rate).await {
                 tracing::warn!(%error, "cannot scrub a file");
             }
-            shared.state.lock().scrub_position = id;
+            tables.files.send_modify(|files| files.scrub_position = id);
         }
-        shared.state.lock().scrub_position = FileId::default();
+        tables.files.send_modify(|files| files.scrub_position = FileId::default());
     }
 }

@@ -31,7 +31,7 @@ impl StreamIndex<'_> {
 
     /// Reads and checks the part before the payloads of the segment that holds `sequence`.
     fn read_segment_prefix(&self, node: &Node, sequence: u64) -> Option<Segment> {
-        let (shared, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
+        let (disk, entry) = (self.0.get_blocking_access()?, node.get_entry()?);
         let metadata = self.read_unchecked_metadata(node)?;
         let (mut offset, mut end) = (metadata.len() as u32, node.get_sequences().first);
         // Damage in the skipped records leads to a wrong record or offset, and so to no seal.
@@ -40,7 +40,7 @@ impl StreamIndex<'_> {
             if sequence < end {
                 let checked = RecordMetadata::parse(&metadata.slice_ref(record.bytes)).ok()?;
                 let length = (checked.get_length_without_payloads() - record.bytes.len()) as u32;
-                let prefix = shared.directory.read_block_range(entry, offset..offset.checked_add(length)?).ok()?;
+                let prefix = disk.directory.read_block_range(entry, offset..offset.checked_add(length)?).ok()?;
                 return checked.parse_segment_prefix(&Bytes::from([record.bytes, &prefix].concat())).ok();
             }
             offset = offset.checked_add(record.segment_length.try_into().ok()?)?;
@@ -55,8 +55,8 @@ impl Store {
     pub async fn read_seals(&self, requests: Vec<(StreamKey, u64)>) -> Result<Vec<Option<Seal>>, StoreError> {
         if requests.len() <= MAX_INLINE_REQUESTS {
             let find_in_memory = |(stream, sequence): &(StreamKey, u64)| {
-                let snapshot = self.shared.state.lock().take_snapshot(stream);
-                StreamIndex(&Search::new(&self.shared, &snapshot, false)).find_seal(*sequence).ok()?.map(Some)
+                let snapshot = self.reader.tables.streams.take_snapshot(stream);
+                StreamIndex(&Search::new(&self.reader.disk, &snapshot, false)).find_seal(*sequence).ok()?.map(Some)
             };
             if let Some(seals) = requests.iter().map(find_in_memory).collect() {
                 return Ok(seals);

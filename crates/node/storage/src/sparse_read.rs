@@ -2,8 +2,8 @@
 
 use cbb_format::{RecordMetadata, SequenceRange, SequenceSet, StoredRecord};
 
+use crate::disk::Disk;
 use crate::index::Node;
-use crate::shared::Shared;
 
 /// Returns whether `selection` has at most half of the entries of `node`.
 fn is_sparse(node: &Node, selection: &SequenceSet) -> bool {
@@ -44,7 +44,7 @@ pub(crate) fn select_from_memory(node: &Node, selection: &SequenceSet) -> Option
     is_sparse(node, selection).then(|| select_records(node, records, selection))?
 }
 
-impl Shared {
+impl Disk {
     /// Like [`select_from_memory`], for a block on the local disk. It blocks.
     pub fn select_from_disk(&self, node: &Node, selection: &SequenceSet) -> Option<Vec<StoredRecord>> {
         let entry = node.get_entry().filter(|_| is_sparse(node, selection))?;

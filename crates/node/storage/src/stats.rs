@@ -48,12 +48,37 @@ pub struct StoreStats {
     pub damage_count: u64,
 }
 
+/// The sources of the [`StoreStats`] with the same names.
+#[derive(Debug, Default)]
+pub(crate) struct Counters {
+    pub available_bytes: Counter,
+    pub inserted_records: Counter,
+    pub inserted_entries: Counter,
+    pub inserted_bytes: Counter,
+    pub duplicate_records: Counter,
+    pub fork_records: Counter,
+    pub refused_inserts: Counter,
+    pub commit_count: Counter,
+    pub kept_log_count: Counter,
+    pub scrubbed_bytes: Counter,
+    pub damage_count: Counter,
+}
+
 #[derive(Debug, Default)]
 pub(crate) struct Counter(AtomicU64);
 
 impl Counter {
-    pub fn add(&self, amount: u64) {
-        self.0.fetch_add(amount, Ordering::Relaxed);
+    /// Returns the new value.
+    pub fn add(&self, amount: u64) -> u64 {
+        self.0.fetch_add(amount, Ordering::Relaxed) + amount
+    }
+
+    pub fn subtract(&self, amount: u64) {
+        self.0.fetch_sub(amount, Ordering::Relaxed);
+    }
+
+    pub fn set(&self, value: u64) {
+        self.0.store(value, Ordering::Relaxed);
     }
 
     pub fn get(&self) -> u64 {

@@ -9,13 +9,17 @@ use cbb_platform::Platform;
 use tokio::sync::mpsc;
 
 use crate::branching::{find_fork, read_held_hash};
-use crate::garbage::{run_garbage_collector, run_monitor};
+use crate::cold::ColdReader;
+use crate::disk::Disk;
+use crate::flush::Flusher;
+use crate::garbage::{collect_garbage, remove_robot, run_garbage_collector, run_monitor};
 use crate::index::{Order, Search};
+use crate::insert::insert_records;
 use crate::log_writer::start_log_writers;
+use crate::reader::Reader;
 use crate::recovery::recover;
-use crate::scrub::run_scrubber;
-use crate::shared::{Shared, State};
-use crate::streams::Stream;
+use crate::scrub::{run_scrubber, scrub_files};
+use crate::tables::Tables;
 use crate::{
     DamageReport, DiskHealth, Fork, InsertOutcome, Priority, RecordPage, ScrubProgress, StoreConfig, StoreError,
     StoreStats, StreamStatus,
@@ -25,12 +29,12 @@ use crate::{
 /// is dropped. Readers see a record only once it is durable.
 #[derive(Clone)]
 pub struct Store {
-    pub(crate) shared: Arc<Shared>,
+    pub(crate) reader: Reader,
     _owner: Arc<Owner>,
 }
 
-/// Stops the background tasks, which hold their own references to the shared state.
-struct Owner(Arc<Shared>);
+/// Stops the background tasks, which hold their own references to the tables.
+struct Owner(Arc<Disk>);
 
 impl Drop for Owner {
     fn drop(&mut self) {
@@ -41,7 +45,7 @@ impl Drop for Owner {
 
 impl std::fmt::Debug for Store {
     fn fmt(&self, formatter: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        let directory = &self.shared.config.directory;
+        let directory = &self.reader.disk.config.directory;
         formatter.debug_struct("Store").field("directory", directory).finish()
     }
 }
@@ -49,16 +53,19 @@ impl std::fmt::Debug for Store {
 impl Store {
     /// Opens or creates the store. Damage does not prevent this; it is reported instead.
     pub async fn open(platform: Platform, config: StoreConfig) -> Result<Self, StoreError> {
-        let shared = Arc::new(Shared::new(platform, config));
-        let _owner = Arc::new(Owner(shared.clone()));
-        recover(&shared).await?;
-        start_log_writers(&shared);
-        shared.tasks.spawn(run_monitor(shared.clone()));
-        shared.tasks.spawn(run_garbage_collector(shared.clone()));
-        if shared.config.scrub_bytes_per_second > 0 {
-            shared.tasks.spawn(run_scrubber(shared.clone()));
+        let cold = Arc::new(ColdReader::new(platform.clone(), config.cold_cache_bytes));
+        let disk = Arc::new(Disk::new(platform, config));
+        let (tables, _owner) = (Arc::new(Tables::new(disk.clone())), Arc::new(Owner(disk.clone())));
+        let flusher = Flusher::new(tables.clone());
+        recover(&tables).await?.into_iter().for_each(|log| flusher.start_flush(log));
+        start_log_writers(&flusher);
+        disk.tasks.spawn(run_monitor(tables.clone()));
+        let reader = Reader { disk: disk.clone(), tables, cold };
+        disk.tasks.spawn(run_garbage_collector(reader.clone()));
+        if disk.config.scrub_bytes_per_second > 0 {
+            disk.tasks.spawn(run_scrubber(reader.clone()));
         }
-        Ok(Self { shared, _owner })
+        Ok(Self { reader, _owner })
     }
 
     /// Flushes, so that the next start replays nothing, and stops all writing.
@@ -66,10 +73,10 @@ impl Store {
         if let Err(error) = self.flush().await {
             tracing::warn!(%error, "cannot flush the store before closing it");
         }
-        let _rewrite_lock = self.shared.rewrite_lock.lock().await;
-        let _catalog_lock = self.shared.catalog_lock.lock().await;
-        self.shared.fail(StoreError::Closed);
-        self.shared.tasks.stop();
+        let _rewrite_lock = self.reader.tables.rewrite_lock.lock().await;
+        let _catalog_lock = self.reader.tables.catalog_lock.lock().await;
+        self.reader.disk.fail(StoreError::Closed);
+        self.reader.disk.tasks.stop();
     }
 
     /// Submits `records` now, and returns a future of their outcomes, in order, that resolves once
@@ -79,89 +86,93 @@ impl Store {
         records: Vec<StoredRecord>,
         priority: Priority,
     ) -> impl Future<Output = Result<Vec<InsertOutcome>, StoreError>> + Send + use<> {
-        self.shared.insert(records, priority)
+        insert_records(&self.reader, records, priority)
     }
 
     /// Returns a future that resolves once the inserts submitted before this call have ended, and
     /// all that they stored is visible.
     pub fn barrier(&self) -> impl Future<Output = Result<(), StoreError>> + Send + use<> {
-        self.shared.barrier()
+        self.reader.tables.barrier()
     }
 
     /// Moves every record inserted so far into an indexed data file.
     pub async fn flush(&self) -> Result<(), StoreError> {
         self.barrier().await?;
-        self.shared.flush().await.map(drop)
+        self.reader.tables.flush().await.map(drop)
     }
 
     /// Drops the records of `robot` that were inserted before this call.
     pub async fn remove_robot(&self, robot: RobotId) -> Result<(), StoreError> {
-        self.shared.run_detached(self.shared.clone().remove_robot(robot)).await
+        self.reader.disk.run_detached(remove_robot(self.reader.clone(), robot)).await
     }
 
     /// Frees the space of all removed, replaced and damaged blocks now. The background collector
     /// waits until most of a file is garbage.
     pub async fn collect_garbage(&self) -> Result<(), StoreError> {
-        self.shared.run_detached(self.shared.clone().collect_garbage()).await
+        self.reader.disk.run_detached(collect_garbage(self.reader.clone())).await
     }
 
     /// Rereads every file at full speed, recomputes every hash, and handles damage as a read would.
     pub async fn scrub(&self, report_progress: impl FnMut(&ScrubProgress) + Send) -> Result<ScrubProgress, StoreError> {
-        self.shared.scrub(report_progress).await
+        scrub_files(&self.reader, report_progress).await
     }
 
     /// Returns the coalesced ranges of all branches of `stream`, in ascending order.
     pub fn get_ranges(&self, stream: &StreamKey) -> Vec<ChainRange> {
-        let state = self.shared.state.lock();
-        (state.streams.get(stream)).map_or_else(Vec::new, |stream| stream.durable.list_coalesced())
+        self.reader.tables.streams.get_durable_ranges(stream).list_coalesced()
     }
 
     /// Returns the streams of `robot` that have a record, in ascending order of key.
     pub fn list_streams(&self, robot: RobotId) -> Vec<StreamStatus> {
-        let mut streams: Vec<StreamStatus> = (self.shared.state.lock().streams.iter_robot(robot))
-            .filter(|stream| !stream.durable.is_empty())
-            .map(Stream::get_status)
-            .collect();
+        let mut streams = self
+            .reader
+            .tables
+            .streams
+            .map_robot(robot, |stream| (!stream.durable.is_empty()).then(|| stream.get_status()));
         streams.sort_unstable_by_key(|stream| stream.key);
         streams
     }
 
     /// Returns the robots that have a record, in ascending order.
     pub fn list_robots(&self) -> Vec<RobotId> {
-        self.shared.state.lock().streams.list_robots()
+        let mut robots =
+            self.reader.tables.streams.map_all(|stream| (!stream.durable.is_empty()).then_some(stream.key.robot));
+        robots.sort_unstable();
+        robots.dedup();
+        robots
     }
 
-    /// Returns a number that increases whenever any range changes. It restarts at 1 on opening.
+    /// Returns a number that increases whenever any range changes. It restarts on opening.
     pub fn get_version(&self) -> u64 {
-        self.shared.state.lock().version
+        self.reader.tables.streams.version.get()
     }
 
     /// Returns the store's version when a range of `robot` last changed, or 0.
     pub fn get_robot_version(&self, robot: RobotId) -> u64 {
-        let state = self.shared.state.lock();
-        (state.streams.iter_robot(robot).map(Stream::get_version).max()).unwrap_or(0)
+        self.reader.tables.streams.map_robot(robot, |stream| Some(stream.version)).into_iter().max().unwrap_or(0)
     }
 
-    /// Returns the current version, and the streams that changed after `since_version`. A stream
-    /// that has lost all its records has no ranges.
+    /// Returns the current version, and the streams that changed after `since_version`, by a scan of all
+    /// streams. A stream that has lost all its records has no ranges.
     pub fn list_changed_streams(&self, since_version: u64) -> (u64, Vec<StreamStatus>) {
-        let state = self.shared.state.lock();
-        let changed = (state.streams.slots.iter()).filter(|stream| stream.get_version() > since_version);
-        (state.version, changed.map(Stream::get_status).collect())
+        let (version, streams) = (self.get_version(), &self.reader.tables.streams);
+        (version, streams.map_all(|stream| (stream.version > since_version).then(|| stream.get_status())))
+    }
+
+    /// Returns the streams that changed since the last call, or since opening. It visits no other stream.
+    pub fn take_changed_streams(&self) -> Vec<StreamStatus> {
+        self.reader.tables.streams.take_changed_streams()
     }
 
     /// Whether the entry of `stream` at `sequence` has `hash` on some branch. An expired entry
     /// has every hash.
     pub async fn contains(&self, stream: &StreamKey, sequence: u64, hash: &Hash) -> Result<bool, StoreError> {
-        let ranges: Vec<(u32, ChainRange)> = (self.shared.state.lock().streams.get(stream).iter())
-            .flat_map(|stream| stream.durable.iter())
-            .filter(|(_, range)| range.sequences.contains(sequence))
-            .map(|(layer, range)| (layer.branch, *range))
-            .collect();
-        for (branch, range) in ranges {
+        let ranges = self.reader.tables.streams.get_durable_ranges(stream);
+        let ranges = ranges.iter().filter(|(_, range)| range.sequences.contains(sequence));
+        for (layer, range) in Vec::from_iter(ranges) {
             let held_hash = match sequence == range.sequences.last {
                 true => Some(Some(range.last_hash)),
-                false => read_held_hash(&self.shared, stream, branch, sequence).await?,
+                false => read_held_hash(&self.reader, stream, layer.branch, sequence).await?,
             };
             if held_hash.is_some_and(|held| held.is_none_or(|held| held == *hash)) {
                 return Ok(true);
@@ -178,7 +189,7 @@ impl Store {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
-        self.shared.read_records(stream, None, sequences, max_bytes).await
+        self.reader.read_records(stream, None, sequences, max_bytes).await
     }
 
     /// Like [`Store::read_records`], for the records that overlap `selection`. It skips the blocks between them.
@@ -192,7 +203,7 @@ impl Store {
             return Ok(RecordPage { records: Vec::new(), next_sequence: None });
         };
         let sequences = SequenceRange::new(first.first, last.last);
-        self.shared.read_page(stream, None, sequences, Some(Arc::new(selection)), max_bytes).await
+        self.reader.read_page(stream, None, sequences, Some(Arc::new(selection)), max_bytes).await
     }
 
     /// Like [`Store::read_records`], without reading the segments. Recent metadata is in memory.
@@ -202,7 +213,7 @@ impl Store {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage<RecordMetadata>, StoreError> {
-        self.shared.read_metadata(stream, None, sequences, max_bytes).await
+        self.reader.read_metadata(stream, None, sequences, max_bytes).await
     }
 
     /// Returns the summary of each record that overlaps `sequences`.
@@ -229,7 +240,7 @@ impl Store {
             let nodes = search.collect(sequences, |node| predicate(node.get_summary()))?;
             Ok(nodes.iter().map(|node| node.get_summary().clone()).collect())
         };
-        self.shared.search(stream, collect).await
+        self.reader.search(stream, collect).await
     }
 
     /// Returns the block of [`Store::find_blocks`] that starts first.
@@ -263,27 +274,23 @@ impl Store {
             let node = search.find(sequences, order, |node| predicate(node.get_summary()))?;
             Ok(node.map(|node| node.get_summary().clone()))
         };
-        self.shared.search(stream, find).await
+        self.reader.search(stream, find).await
     }
 
     /// Returns two records of `stream` that contradict each other, if there are any.
     pub async fn find_fork(&self, stream: &StreamKey) -> Result<Option<Fork>, StoreError> {
-        find_fork(&self.shared, stream).await
+        find_fork(&self.reader, stream).await
     }
 
     /// Returns the queue of damage reports, including those from opening. Only the first call
     /// receives any.
     pub fn take_damage_reports(&self) -> mpsc::Receiver<DamageReport> {
-        (self.shared.damage_receiver.lock().take()).unwrap_or_else(|| mpsc::channel(1).1)
+        (self.reader.disk.damage_receiver.lock().take()).unwrap_or_else(|| mpsc::channel(1).1)
     }
 
     /// Returns whether the disk accepts inserts.
     pub fn get_health(&self) -> DiskHealth {
-        self.classify_health(&self.shared.state.lock())
-    }
-
-    fn classify_health(&self, state: &State) -> DiskHealth {
-        match self.shared.check_writable(state) {
+        match self.reader.disk.check_writable() {
             Ok(()) => DiskHealth::Healthy,
             Err(StoreError::DiskFull { .. }) => DiskHealth::Full,
             Err(_) => DiskHealth::Failed,
@@ -292,21 +299,32 @@ impl Store {
 
     /// Returns the current counters and gauges.
     pub fn get_stats(&self) -> StoreStats {
-        let state = self.shared.state.lock();
-        let catalog = state.catalog.clone();
+        let Tables { disk, streams, queues, files, .. } = &*self.reader.tables;
+        let (catalog, counters) = (streams.get_catalog(), &disk.counters);
+        let log_lengths = Vec::from_iter(files.borrow().open_logs.values().map(|log| log.length));
         let mut stats = StoreStats {
-            health: self.classify_health(&state),
-            stored_bytes: state.open_logs.values().map(|log| log.length).sum(),
-            file_count: (catalog.manifest.files.len() + state.open_logs.len()) as u64,
-            stream_count: state.streams.slots.len() as u64,
-            pending_bytes: state.pending_bytes.iter().sum(),
-            written_bytes: self.shared.directory.written_bytes.get(),
-            read_bytes: self.shared.directory.read_bytes.get(),
-            damage_count: self.shared.damage_count.get(),
-            ..state.stats.clone()
+            health: self.get_health(),
+            stored_bytes: log_lengths.iter().sum(),
+            archived_bytes: 0,
+            index_bytes: 0,
+            available_bytes: counters.available_bytes.get(),
+            file_count: (catalog.manifest.files.len() + log_lengths.len()) as u64,
+            stream_count: streams.count_streams() as u64,
+            pending_bytes: queues.pending_bytes.iter().map(|counter| counter.get()).sum(),
+            inserted_records: counters.inserted_records.get(),
+            inserted_entries: counters.inserted_entries.get(),
+            inserted_bytes: counters.inserted_bytes.get(),
+            duplicate_records: counters.duplicate_records.get(),
+            fork_records: counters.fork_records.get(),
+            refused_inserts: counters.refused_inserts.get(),
+            commit_count: counters.commit_count.get(),
+            kept_log_count: counters.kept_log_count.get(),
+            written_bytes: disk.directory.written_bytes.get(),
+            read_bytes: disk.directory.read_bytes.get(),
+            scrubbed_bytes: counters.scrubbed_bytes.get(),
+            damage_count: counters.damage_count.get(),
         };
-        drop(state);
-        let is_shared = self.shared.get_shared_tier().is_some();
+        let is_shared = self.reader.cold.has_shared_tier();
         for file in catalog.manifest.files.values() {
             if file.has_extents {
                 let total = if is_shared { &mut stats.archived_bytes } else { &mut stats.stored_bytes };

@@ -87,10 +87,11 @@ impl Store {
         let job_length = streams.len().div_ceil(MAX_CONCURRENT_JOBS).clamp(MIN_STREAMS_PER_JOB, MAX_STREAMS_PER_JOB);
         let start_job = |start: usize| {
             let (streams, search_stream) = (streams.clone(), search_stream.clone());
-            self.shared.run_read(move |shared| {
+            let tables = self.reader.tables.clone();
+            self.reader.disk.run_read(move |disk| {
                 let search_once = |index: usize| {
-                    let snapshot = shared.state.lock().take_snapshot(&streams[index]);
-                    search_stream(&Search::new(shared, &snapshot, true), index).ok()
+                    let snapshot = tables.streams.take_snapshot(&streams[index]);
+                    search_stream(&Search::new(disk, &snapshot, true), index).ok()
                 };
                 (start..streams.len().min(start + job_length)).map(search_once).collect::<Vec<_>>()
             })
@@ -102,7 +103,7 @@ impl Store {
         let retry = |index: usize| {
             let (stream, search_stream) = (streams[index], search_stream.clone());
             async move {
-                let result = self.shared.search(&stream, move |search| search_stream(search, index)).await;
+                let result = self.reader.search(&stream, move |search| search_stream(search, index)).await;
                 result.map(|value| (index, value))
             }
         };

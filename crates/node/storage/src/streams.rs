@@ -1,16 +1,22 @@
 //! What the store keeps in memory for each stream: its ranges and its unindexed blocks.
+//!
+//! Streams are partitioned by robot. A partition's lock is held for one record, or while a reader takes a snapshot.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 
 use cbb_format::{ChainRange, RobotId, StreamKey, Summary};
+use parking_lot::{Mutex, RwLock};
 use smallvec::SmallVec;
 
 use crate::block::Block;
-use crate::catalog::Manifest;
+use crate::catalog::{Catalog, Manifest};
 use crate::directory::FileId;
-use crate::index::{Entry, Node};
+use crate::index::{Entry, Node, Snapshot};
 use crate::ranges::{Branch, Layer, StreamRanges};
+use crate::stats::Counter;
+
+const PARTITION_COUNT: usize = 64;
 
 /// The durable contents of one stream.
 #[derive(Debug, Clone, PartialEq, Eq)]
@@ -31,8 +37,10 @@ pub(crate) struct Stream {
     pub durable: StreamRanges,
     pending: SmallVec<[(Branch, ChainRange); 1]>,
     /// The durable blocks that are in no index, and the log of each.
-    pub recent: Vec<(FileId, Node)>,
-    version: u64,
+    recent: Vec<(FileId, Node)>,
+    pub version: u64,
+    /// Whether its partition lists it as changed.
+    is_changed: bool,
     /// The last sequence number and `hlc` of the latest live record, and of the latest bulk block.
     tails: [Option<(u64, u64)>; 2],
 }
@@ -56,7 +64,7 @@ impl Stream {
     }
 
     /// Adds the range of `summary`, and flags `summary` if `hlc` does not increase into it.
-    fn add_range(&mut self, tail_index: usize, layer: Layer, summary: &mut Summary, version: u64) {
+    fn add_range(&mut self, tail_index: usize, layer: Layer, summary: &mut Summary) {
         let sequences = summary.range.sequences;
         for (sequence, hlc) in self.tails.into_iter().flatten() {
             if sequence + 1 == sequences.first && summary.first.hlc <= hlc {
@@ -65,30 +73,10 @@ impl Stream {
         }
         self.tails[tail_index] = Some((sequences.last, summary.last.hlc));
         (self.durable).insert(Layer::original(layer.branch), summary.range);
-        self.version = version;
     }
 
-    /// Moves the records of `new_block`, which is durable in the write-ahead log `log`, to the memtable.
-    pub fn add_live_block(&mut self, log: FileId, new_block: &mut Block, version: u64) {
-        self.add_range(0, new_block.layer, &mut new_block.summary, version);
-        match self.recent.iter_mut().rfind(|(id, _)| *id == log) {
-            Some((_, Node::Memory(block))) if block.can_append(new_block) => {
-                Arc::make_mut(block).append(new_block);
-            }
-            _ => self.recent.push((log, Node::Memory(Arc::new(new_block.clone())))),
-        }
-    }
-
-    /// Adds a block that is durable in a bulk file.
-    pub fn add_bulk_block(&mut self, mut entry: Entry, version: u64) {
-        let layer = entry.get_layer().expect("a block has a layer");
-        self.add_range(1, layer, &mut entry.summary, version);
-        let log = entry.location.file;
-        self.recent.push((log, Node::Stored(Arc::new([entry]), 0)));
-    }
-
-    /// Recomputes the ranges from `manifest` and from what is in memory.
-    pub fn reload_ranges(&mut self, manifest: &Manifest, version: u64) {
+    /// Recomputes the ranges from `manifest` and from what is in memory. Returns whether the durable ones changed.
+    fn reload_ranges(&mut self, manifest: &Manifest) -> bool {
         let mut durable = StreamRanges::default();
         let indexed = (manifest.streams.get(&self.key).into_iter()).flat_map(StreamRanges::iter);
         let recent = (self.recent.iter()).filter_map(|(_, node)| Some((node.get_layer()?, &node.get_summary().range)));
@@ -99,13 +87,7 @@ impl Stream {
         for (branch, range) in &self.pending {
             self.accepted.insert(Layer::original(*branch), *range);
         }
-        if durable != self.durable {
-            (self.durable, self.version) = (durable, version);
-        }
-    }
-
-    pub fn get_version(&self) -> u64 {
-        self.version
+        std::mem::replace(&mut self.durable, durable) != self.durable
     }
 
     pub fn get_status(&self) -> StreamStatus {
@@ -118,57 +100,217 @@ impl Stream {
     }
 }
 
-/// All streams. A stream keeps its slot for as long as the store is open.
-#[derive(Default)]
-pub(crate) struct Streams {
-    pub slots: Vec<Stream>,
-    slots_by_robot: HashMap<RobotId, SmallVec<[u32; 3]>>,
+/// Where a stream is, for as long as the store is open.
+#[derive(Debug, Clone, Copy)]
+pub(crate) struct StreamSlot {
+    partition_index: u32,
+    stream_index: u32,
 }
 
-impl Streams {
-    fn find_slot(&self, key: &StreamKey) -> Option<usize> {
-        (self.slots_by_robot.get(&key.robot)?.iter().rev())
-            .map(|slot| *slot as usize)
-            .find(|slot| self.slots[*slot].key == *key)
+/// The streams of some robots.
+#[derive(Default)]
+struct Partition {
+    /// It is replaced together with the blocks that it takes over, so a snapshot has each block once.
+    catalog: Arc<Catalog>,
+    streams: Vec<Stream>,
+    indexes_by_robot: HashMap<RobotId, SmallVec<[u32; 3]>>,
+    /// The streams that have a block in each unindexed log.
+    indexes_by_log: BTreeMap<FileId, Vec<u32>>,
+    changed_indexes: Vec<u32>,
+}
+
+impl Partition {
+    fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Stream> {
+        (self.indexes_by_robot.get(&robot).into_iter().flatten()).map(|index| &self.streams[*index as usize])
     }
 
-    pub fn get(&self, key: &StreamKey) -> Option<&Stream> {
-        Some(&self.slots[self.find_slot(key)?])
+    fn find_index(&self, key: &StreamKey) -> Option<u32> {
+        let indexes = self.indexes_by_robot.get(&key.robot)?;
+        indexes.iter().copied().rfind(|index| self.streams[*index as usize].key == *key)
     }
 
-    /// Returns the slot of `key`, creating an empty stream if necessary.
-    pub fn get_or_create_slot(&mut self, key: &StreamKey) -> usize {
-        self.find_slot(key).unwrap_or_else(|| {
-            let slot = self.slots.len();
-            (self.slots_by_robot.entry(key.robot).or_default()).push(slot as u32);
-            self.slots.push(Stream {
+    fn get_or_create_index(&mut self, key: &StreamKey) -> u32 {
+        self.find_index(key).unwrap_or_else(|| {
+            let index = self.streams.len() as u32;
+            self.indexes_by_robot.entry(key.robot).or_default().push(index);
+            self.streams.push(Stream {
                 key: *key,
                 accepted: StreamRanges::default(),
                 durable: StreamRanges::default(),
                 pending: SmallVec::new(),
                 recent: Vec::new(),
                 version: 0,
+                is_changed: false,
                 tails: [None; 2],
             });
-            slot
+            index
         })
     }
 
-    pub fn get_or_create(&mut self, key: &StreamKey) -> &mut Stream {
-        let slot = self.get_or_create_slot(key);
-        &mut self.slots[slot]
+    fn note_change(&mut self, index: u32, version: &Counter) {
+        let stream = &mut self.streams[index as usize];
+        stream.version = version.add(1);
+        if !std::mem::replace(&mut stream.is_changed, true) {
+            self.changed_indexes.push(index);
+        }
     }
 
-    pub fn iter_robot(&self, robot: RobotId) -> impl Iterator<Item = &Stream> {
-        (self.slots_by_robot.get(&robot).into_iter().flatten()).map(|slot| &self.slots[*slot as usize])
+    fn push_node(&mut self, index: u32, log: FileId, node: Node) {
+        let recent = &mut self.streams[index as usize].recent;
+        if recent.iter().rfind(|(id, _)| *id == log).is_none() {
+            self.indexes_by_log.entry(log).or_default().push(index);
+        }
+        recent.push((log, node));
     }
 
-    /// Returns the robots that have a durable record, in ascending order.
-    pub fn list_robots(&self) -> Vec<RobotId> {
-        let mut robots: Vec<_> = (self.slots_by_robot.keys().copied())
-            .filter(|robot| self.iter_robot(*robot).any(|stream| !stream.durable.is_empty()))
-            .collect();
-        robots.sort_unstable();
-        robots
+    fn reload_ranges(&mut self, key: &StreamKey, version: &Counter) {
+        let index = self.get_or_create_index(key);
+        if self.streams[index as usize].reload_ranges(&self.catalog.manifest) {
+            self.note_change(index, version);
+        }
+    }
+}
+
+/// All streams, and the catalog of their indexed blocks.
+pub(crate) struct Streams {
+    partitions: [Mutex<Partition>; PARTITION_COUNT],
+    /// No partition has an older catalog.
+    catalog: RwLock<Arc<Catalog>>,
+    /// Increases, under a partition's lock, whenever a stream's durable ranges change.
+    pub version: Counter,
+}
+
+fn get_partition_index(robot: RobotId) -> usize {
+    robot.0 as usize % PARTITION_COUNT
+}
+
+impl Streams {
+    pub fn new() -> Self {
+        let partitions = std::array::from_fn(|_| Mutex::default());
+        Self { partitions, catalog: RwLock::default(), version: Counter::default() }
+    }
+
+    pub fn get_catalog(&self) -> Arc<Catalog> {
+        self.catalog.read().clone()
+    }
+
+    /// Passes the stream of `key`, which is created if necessary, to `update`.
+    #[inline]
+    pub fn update_stream<T>(&self, key: &StreamKey, update: impl FnOnce(StreamSlot, &mut Stream) -> T) -> T {
+        let partition_index = get_partition_index(key.robot);
+        let mut partition = self.partitions[partition_index].lock();
+        let stream_index = partition.get_or_create_index(key);
+        let slot = StreamSlot { partition_index: partition_index as u32, stream_index };
+        update(slot, &mut partition.streams[stream_index as usize])
+    }
+
+    /// Returns the results of `read` for the streams of `robot`.
+    pub fn map_robot<T>(&self, robot: RobotId, read: impl Fn(&Stream) -> Option<T>) -> Vec<T> {
+        self.partitions[get_partition_index(robot)].lock().iter_robot(robot).filter_map(read).collect()
+    }
+
+    /// Returns the results of `read` for all streams.
+    pub fn map_all<T>(&self, read: impl Fn(&Stream) -> Option<T>) -> Vec<T> {
+        let mut results = Vec::new();
+        self.partitions.iter().for_each(|partition| results.extend(partition.lock().streams.iter().filter_map(&read)));
+        results
+    }
+
+    pub fn count_streams(&self) -> usize {
+        self.partitions.iter().map(|partition| partition.lock().streams.len()).sum()
+    }
+
+    pub fn get_durable_ranges(&self, key: &StreamKey) -> StreamRanges {
+        let partition = self.partitions[get_partition_index(key.robot)].lock();
+        partition.find_index(key).map(|index| partition.streams[index as usize].durable.clone()).unwrap_or_default()
+    }
+
+    pub fn take_snapshot(&self, key: &StreamKey) -> Snapshot {
+        let partition = self.partitions[get_partition_index(key.robot)].lock();
+        let stream = partition.find_index(key).map(|index| &partition.streams[index as usize]);
+        let recent = stream.iter().flat_map(|stream| &stream.recent);
+        let layers = stream.iter().flat_map(|stream| stream.durable.get_layers());
+        let forked = stream.iter().map(|stream| &stream.durable).filter(|ranges| ranges.get_layers().len() > 1);
+        Snapshot {
+            stream: *key,
+            catalog: partition.catalog.clone(),
+            recent: recent.map(|(_, node)| node.clone()).collect(),
+            branches: layers.map(|(layer, _)| layer.branch).collect(),
+            forked_ranges: forked
+                .flat_map(|ranges| ranges.iter())
+                .map(|(layer, range)| (layer.branch, range.sequences))
+                .collect(),
+        }
+    }
+
+    /// Returns the streams that changed since the last call.
+    pub fn take_changed_streams(&self) -> Vec<StreamStatus> {
+        let mut statuses = Vec::new();
+        for partition in &self.partitions {
+            let Partition { streams, changed_indexes, .. } = &mut *partition.lock();
+            for index in changed_indexes.drain(..) {
+                streams[index as usize].is_changed = false;
+                statuses.push(streams[index as usize].get_status());
+            }
+        }
+        statuses
+    }
+
+    /// Moves the records of `block`, which is durable in the write-ahead log `log`, to the memtable.
+    pub fn add_live_block(&self, slot: StreamSlot, log: FileId, block: &mut Block) {
+        let mut partition = self.partitions[slot.partition_index as usize].lock();
+        partition.note_change(slot.stream_index, &self.version);
+        let stream = &mut partition.streams[slot.stream_index as usize];
+        stream.confirm(block.layer.branch, &block.summary.range);
+        stream.add_range(0, block.layer, &mut block.summary);
+        match stream.recent.iter_mut().rfind(|(id, _)| *id == log) {
+            Some((_, Node::Memory(last))) if last.can_append(block) => Arc::make_mut(last).append(block),
+            _ => partition.push_node(slot.stream_index, log, Node::Memory(Arc::new(block.clone()))),
+        }
+    }
+
+    /// Adds a block that is durable in a bulk file, and whose records were accepted as `ranges`.
+    pub fn add_bulk_block(&self, mut entry: Entry, ranges: &[ChainRange]) {
+        let mut partition = self.partitions[get_partition_index(entry.summary.stream.robot)].lock();
+        let index = partition.get_or_create_index(&entry.summary.stream);
+        partition.note_change(index, &self.version);
+        let (stream, layer) = (&mut partition.streams[index as usize], entry.get_layer().expect("a block has a layer"));
+        ranges.iter().for_each(|range| stream.confirm(layer.branch, range));
+        stream.add_range(1, layer, &mut entry.summary);
+        partition.push_node(index, entry.location.file, Node::Stored(Arc::new([entry]), 0));
+    }
+
+    /// Returns the blocks of the unindexed `log`.
+    pub fn list_blocks(&self, log: FileId) -> Vec<Node> {
+        let mut nodes = Vec::new();
+        for partition in self.partitions.iter().map(Mutex::lock) {
+            for index in partition.indexes_by_log.get(&log).into_iter().flatten() {
+                let recent = partition.streams[*index as usize].recent.iter();
+                nodes.extend(recent.filter(|(id, _)| *id == log).map(|(_, node)| node.clone()));
+            }
+        }
+        nodes
+    }
+
+    /// Recomputes the ranges of `key` from the catalog and from what is in memory.
+    pub fn reload_ranges(&self, key: &StreamKey) {
+        self.partitions[get_partition_index(key.robot)].lock().reload_ranges(key, &self.version);
+    }
+
+    /// Publishes `catalog`, which has the blocks of `indexed_log` and other ranges of `changed_streams`.
+    pub fn publish_catalog(&self, catalog: Arc<Catalog>, indexed_log: Option<FileId>, changed_streams: &[StreamKey]) {
+        let mut keys_by_partition = vec![Vec::new(); PARTITION_COUNT];
+        changed_streams.iter().for_each(|key| keys_by_partition[get_partition_index(key.robot)].push(key));
+        // The replaced values are freed after the locks are released.
+        let mut indexed_blocks = Vec::new();
+        for (mut partition, keys) in self.partitions.iter().map(Mutex::lock).zip(keys_by_partition) {
+            partition.catalog = catalog.clone();
+            for index in indexed_log.and_then(|log| partition.indexes_by_log.remove(&log)).unwrap_or_default() {
+                let recent = &mut partition.streams[index as usize].recent;
+                indexed_blocks.extend(recent.extract_if(.., |(id, _)| Some(*id) == indexed_log));
+            }
+            keys.into_iter().for_each(|key| partition.reload_ranges(key, &self.version));
+        }
+        let _previous = std::mem::replace(&mut *self.catalog.write(), catalog);
     }
 }

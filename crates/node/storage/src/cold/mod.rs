@@ -10,101 +10,32 @@ mod digests;
 mod import;
 mod object;
 mod read;
+mod tier;
 
-use std::ops::Range;
-use std::sync::{Arc, Weak};
+use std::sync::Weak;
 
-use async_trait::async_trait;
-use bytes::Bytes;
-use cbb_format::{FormatError, RobotId, SequenceRange, SequenceSet, StoredRecord, StreamKey, Timestamp};
+use cbb_format::{RobotId, SequenceRange, SequenceSet, StreamKey, Timestamp};
 pub use chunks::Chunks;
-pub use object::{ColdBlock, Extent, ObjectBuilder, ObjectName};
+pub use object::{ColdBlock, Extent, ObjectBuilder};
+pub(crate) use read::ColdReader;
+pub use tier::{ColdError, ColdTier, ImportCheckpoint, ObjectName};
 
 use crate::index::{Node, Order, Search};
 use crate::ranges::Layer;
-use crate::shared::Shared;
 use crate::{DamageReport, RecordPage, Store, StoreError};
-
-/// Why bytes of an object could not be read.
-#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
-pub enum ColdError {
-    /// The object may be intact.
-    #[error("{0}")]
-    Unavailable(String),
-    /// The object is missing, or its bytes are wrong.
-    #[error("{0}")]
-    Damaged(String),
-}
-
-impl From<ColdError> for StoreError {
-    fn from(error: ColdError) -> Self {
-        match error {
-            ColdError::Unavailable(reason) => Self::Archive { reason },
-            ColdError::Damaged(reason) => Self::Corrupt { reason },
-        }
-    }
-}
-
-/// How far the catalogue has been imported.
-#[derive(Debug, Clone, PartialEq, Eq)]
-pub struct ImportCheckpoint {
-    /// In the cold tier's own encoding, if the store has all extents up to it.
-    pub position: Option<Bytes>,
-    extent_loss_count: u64,
-}
-
-impl ImportCheckpoint {
-    /// Returns the checkpoint of an import that started at this one.
-    pub fn advance(&self, position: Option<Bytes>) -> Self {
-        Self { position, ..*self }
-    }
-}
-
-/// Where the objects are.
-#[async_trait]
-pub trait ColdTier: Send + Sync {
-    /// Whether all replicas read the same objects. If not, a damaged extent is dropped, and peers refill it.
-    fn is_shared(&self) -> bool;
-
-    /// Reads exactly `range` of `object`.
-    async fn read_bytes(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError>;
-
-    /// Decodes and verifies the bytes of a [`ColdBlock`]. It blocks.
-    fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError>;
-
-    /// Tries to repair the shared `object`, and reports the result.
-    async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport;
-
-    /// Whether the store has a position in the catalogue that is still valid.
-    fn has_imported_catalog(&self) -> bool;
-
-    /// Imports the new catalogue entries, and all entries of the shards of `restarted_robots`.
-    async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError>;
-}
-
-impl Shared {
-    pub fn get_cold_tier(&self) -> Result<Arc<dyn ColdTier>, ColdError> {
-        (self.cold_tier.get().and_then(Weak::upgrade))
-            .ok_or_else(|| ColdError::Unavailable("this node has no archive".into()))
-    }
-
-    pub fn get_shared_tier(&self) -> Option<Arc<dyn ColdTier>> {
-        self.get_cold_tier().ok().filter(|tier| tier.is_shared())
-    }
-}
 
 impl Store {
     /// Connects the cold tier. Only the first call has an effect.
     pub fn attach_cold_tier(&self, tier: Weak<dyn ColdTier>) {
-        let _ = self.shared.cold_tier.set(tier);
+        let _ = self.reader.cold.tier.set(tier);
     }
 
     /// Returns the sequences of `stream` that other replicas can import from the archive.
     pub fn get_archived_sequences(&self, stream: &StreamKey) -> SequenceSet {
-        if self.shared.get_shared_tier().is_none() {
+        if !self.reader.cold.has_shared_tier() {
             return SequenceSet::default();
         }
-        let catalog = self.shared.get_catalog();
+        let catalog = self.reader.tables.streams.get_catalog();
         (catalog.manifest.streams.get(stream).iter().flat_map(|ranges| ranges.iter()))
             .filter(|(layer, _)| layer.generation > 0)
             .map(|(_, range)| range.sequences)
@@ -113,7 +44,7 @@ impl Store {
 
     /// Whether this store needs data of a lower generation within the range of `extent`, on any branch.
     pub fn has_lower_generation(&self, extent: &Extent) -> bool {
-        let catalog = self.shared.get_catalog();
+        let catalog = self.reader.tables.streams.get_catalog();
         let indexed = catalog.manifest.streams.get(&extent.summary.stream);
         let sequences = extent.summary.range.sequences;
         // Ranges that are not indexed yet have generation 0.
@@ -126,7 +57,7 @@ impl Store {
 
     /// Whether higher generations cover the range of the imported `extent` on every branch.
     pub fn is_extent_superseded(&self, extent: &Extent) -> bool {
-        let catalog = self.shared.get_catalog();
+        let catalog = self.reader.tables.streams.get_catalog();
         (catalog.manifest.streams.get(&extent.summary.stream))
             .is_some_and(|ranges| ranges.covers_all_branches(extent.generation + 1, extent.summary.range.sequences))
     }
@@ -134,7 +65,7 @@ impl Store {
     /// Makes sure that a store that is new or has lost extents has read the whole catalogue, and imports
     /// what it lacks of `archived`, so that history is not copied back from peers.
     pub async fn catch_up_with_archive(&self, archived: &[(StreamKey, SequenceSet)]) -> Result<(), StoreError> {
-        let Ok(tier) = self.shared.get_cold_tier() else {
+        let Ok(tier) = self.reader.cold.get_tier() else {
             return Ok(());
         };
         let list_lacking_robots = || -> Vec<RobotId> {
@@ -156,7 +87,7 @@ impl Store {
 
     /// Returns what the last [`Store::import_extents`] stored, without a position if extents were lost since.
     pub fn get_import_checkpoint(&self) -> ImportCheckpoint {
-        let catalog = self.shared.get_catalog();
+        let catalog = self.reader.tables.streams.get_catalog();
         let position = catalog.manifest.import_position.clone().filter(|position| !position.is_empty());
         ImportCheckpoint { position, extent_loss_count: catalog.extent_loss_count }
     }
@@ -164,8 +95,8 @@ impl Store {
     /// Adds verified `extents`, and durably stores the position of `checkpoint` in the same step. It fails if
     /// extents have been lost since the import started.
     pub async fn import_extents(&self, extents: Vec<Extent>, checkpoint: ImportCheckpoint) -> Result<(), StoreError> {
-        let import = self.shared.clone().import_extents(extents, checkpoint);
-        self.shared.run_detached(import).await
+        let import = import::import_extents(self.reader.clone(), extents, checkpoint);
+        self.reader.disk.run_detached(import).await
     }
 
     /// Returns the extents of `stream` that no higher generation covers, each with its branch, in
@@ -184,7 +115,7 @@ impl Store {
             let nodes = search.collect(SequenceRange::new(0, last), is_cold)?;
             Ok(nodes.iter().filter_map(|node| Extent::from_entry(node.get_entry()?)).collect())
         };
-        self.shared.search(stream, collect).await
+        self.reader.search(stream, collect).await
     }
 
     /// Returns the ranges of `stream` that are in no extent, each with its branch, and each cut
@@ -224,7 +155,7 @@ impl Store {
             }
             Ok(ranges)
         };
-        self.shared.search(stream, list).await
+        self.reader.search(stream, list).await
     }
 
     /// Like [`Store::read_records`], for one branch of [`Store::list_extents`] or [`Store::list_hot_ranges`].
@@ -235,11 +166,11 @@ impl Store {
         sequences: SequenceRange,
         max_bytes: usize,
     ) -> Result<RecordPage, StoreError> {
-        self.shared.read_records(stream, Some(branch), sequences, max_bytes).await
+        self.reader.read_records(stream, Some(branch), sequences, max_bytes).await
     }
 
     /// Rereads and verifies every page and block of `extent`, and handles damage as a read would.
     pub async fn scrub_extent(&self, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
-        self.shared.scrub_extent(extent).await
+        self.reader.scrub_extent(extent).await
     }
 }

@@ -3,30 +3,15 @@
 use std::sync::Arc;
 
 use bytes::Bytes;
+use cbb_format::codec::compute_checksum;
 use cbb_format::{StoredRecord, Summary};
 use serde::{Deserialize, Serialize};
 
-use super::Chunks;
-use super::digests::encode_digests;
+use super::{Chunks, ObjectName};
 use crate::block::Block;
 use crate::directory::{FileId, Location};
 use crate::index::{Entry, Target, TimeBounds, append_tree};
 use crate::ranges::Layer;
-
-/// Identifies one immutable object.
-#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-pub struct ObjectName {
-    pub path: String,
-    /// In a versioned bucket, reads name the version, so a later overwrite or deletion hides nothing.
-    pub version: Option<String>,
-}
-
-impl ObjectName {
-    /// Names the current version of the object at `path`.
-    pub fn new_current(path: &str) -> Self {
-        Self { path: path.to_owned(), version: None }
-    }
-}
 
 /// Consecutive records, encoded by the cold tier.
 #[derive(Debug, Clone)]
@@ -34,6 +19,13 @@ pub struct ColdBlock {
     entry: Entry,
     bytes: Vec<u8>,
     digests: Option<Vec<u8>>,
+}
+
+/// Returns the encoded digests of a block, unless one of its `records` has none.
+fn encode_digests(records: &[StoredRecord]) -> Option<Vec<u8>> {
+    let parts: Vec<&[u8]> = records.iter().map(|record| record.metadata.get_token_digests().as_flattened()).collect();
+    let digests = parts.iter().all(|part| !part.is_empty()).then(|| parts.concat())?;
+    Some([&compute_checksum(&digests).to_le_bytes(), &digests[..]].concat())
 }
 
 impl ColdBlock {

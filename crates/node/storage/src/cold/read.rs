@@ -1,38 +1,63 @@
 //! Reads the pages and blocks of extents.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock, Weak};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes};
+use cbb_format::codec::verify_checksum;
 use cbb_format::{SequenceRange, StoredRecord};
-use cbb_platform::WorkClass;
-use futures::{StreamExt, TryStreamExt, stream};
+use cbb_platform::{Platform, WorkClass};
 
-use super::import::IMPORT_SCOPE;
-use super::{ColdError, Extent};
-use crate::directory::FileId;
+use super::{ColdError, ColdTier};
+use crate::block_read::check_block_ends;
+use crate::cache::WeightedCache;
+use crate::directory::Location;
 use crate::error::ReadError;
-use crate::index::{Entry, Page, Search, Target, decode_page};
-use crate::read::check_block_ends;
-use crate::shared::Shared;
-use crate::{DamageKind, DamageReport, StoreError};
+use crate::index::{Entry, Page, Target, decode_page};
 
-const MAX_CONCURRENT_SCRUB_READS: usize = 8;
+/// Digests that are closer than this are read with one request.
+const MAX_SKIPPED_BYTES: u64 = 64 << 10;
+
+/// Returns the start and the end of the encoded digests of `block` in its object.
+fn locate_digests(block: &Entry) -> Option<(&Entry, u64, u64)> {
+    let Target::ColdBlock { digest_offset: Some(offset), .. } = block.target else {
+        return None;
+    };
+    Some((block, offset, offset + (1 + block.get_sequences().get_count()) * size_of::<u32>() as u64))
+}
 
 fn describe_damage(entry: &Entry, error: ReadError) -> ColdError {
     let reason = error.into_reason().unwrap_or_else(|error| error.to_string());
     ColdError::Damaged(format!("bytes at offset={}: {reason}", entry.location.offset))
 }
 
-impl Shared {
+pub(crate) struct ColdReader {
+    platform: Platform,
+    pub tier: OnceLock<Weak<dyn ColdTier>>,
+    block_cache: WeightedCache<Location, Arc<[StoredRecord]>>,
+}
+
+impl ColdReader {
+    pub fn new(platform: Platform, cache_bytes: usize) -> Self {
+        Self { platform, tier: OnceLock::new(), block_cache: WeightedCache::new(cache_bytes) }
+    }
+
+    pub fn get_tier(&self) -> Result<Arc<dyn ColdTier>, ColdError> {
+        self.tier.get().and_then(Weak::upgrade).ok_or_else(|| ColdError::Unavailable("this node has no archive".into()))
+    }
+
+    pub fn has_shared_tier(&self) -> bool {
+        self.get_tier().is_ok_and(|tier| tier.is_shared())
+    }
+
     async fn fetch_bytes(&self, entry: &Entry) -> Result<Bytes, ColdError> {
         let object = entry.object.as_ref().expect("a cold entry has an object");
         let start = entry.location.offset;
         let range = start..start.saturating_add(entry.location.length.into());
-        self.get_cold_tier()?.read_bytes(object, range).await
+        self.get_tier()?.read_bytes(object, range).await
     }
 
     /// Fetches the children of `parent`, which inherit its object and its layer on this node.
-    pub async fn fetch_cold_page(&self, parent: &Entry) -> Result<Page, ColdError> {
+    pub async fn fetch_page(&self, parent: &Entry) -> Result<Page, ColdError> {
         let bytes = self.fetch_bytes(parent).await?;
         let layer = parent.get_layer().expect("a cold entry has a layer");
         let adopt = |mut child: Entry| {
@@ -51,8 +76,8 @@ impl Shared {
             .map_err(|error| describe_damage(parent, error))
     }
 
-    async fn fetch_cold_block(&self, entry: &Entry, class: WorkClass) -> Result<Vec<StoredRecord>, ColdError> {
-        let (bytes, tier) = (self.fetch_bytes(entry).await?, self.get_cold_tier()?);
+    pub async fn fetch_block(&self, entry: &Entry, class: WorkClass) -> Result<Vec<StoredRecord>, ColdError> {
+        let (bytes, tier) = (self.fetch_bytes(entry).await?, self.get_tier()?);
         let result = self.platform.run_blocking(class, move || tier.decode_block(&bytes)).await;
         (result.map_err(ReadError::damaged))
             .and_then(|records| check_block_ends(&entry.summary, records))
@@ -60,13 +85,13 @@ impl Shared {
     }
 
     /// Returns the records of a cold block, from the cache if possible.
-    pub async fn read_cold_block(&self, entry: &Entry) -> Result<Arc<[StoredRecord]>, ColdError> {
-        if let Some(records) = self.cold_block_cache.get(&entry.location) {
+    pub async fn read_block(&self, entry: &Entry) -> Result<Arc<[StoredRecord]>, ColdError> {
+        if let Some(records) = self.block_cache.get(&entry.location) {
             return Ok(records);
         }
-        let records: Arc<[_]> = self.fetch_cold_block(entry, WorkClass::Query).await?.into();
+        let records: Arc<[_]> = self.fetch_block(entry, WorkClass::Query).await?.into();
         let weight = records.iter().map(StoredRecord::get_length).sum::<usize>();
-        (self.cold_block_cache).insert(entry.location, records.clone(), weight + size_of_val(&*records));
+        (self.block_cache).insert(entry.location, records.clone(), weight + size_of_val(&*records));
         Ok(records)
     }
 
@@ -75,84 +100,33 @@ impl Shared {
         let describe_hole = || ColdError::Damaged(format!("the extent lacks sequence={sequence}"));
         let mut entry = extent.clone();
         while !matches!(entry.target, Target::ColdBlock { .. }) {
-            let page = self.fetch_cold_page(&entry).await?;
+            let page = self.fetch_page(&entry).await?;
             let child = page.iter().find(|child| child.get_sequences().contains(sequence));
             entry = child.ok_or_else(describe_hole)?.clone();
         }
-        let records = self.read_cold_block(&entry).await?;
+        let records = self.read_block(&entry).await?;
         let is_match = |record: &&StoredRecord| record.get_summary().range.sequences.contains(sequence);
         records.iter().find(is_match).cloned().ok_or_else(describe_hole)
     }
 
-    /// Handles a failed read of `entry`. Returns nothing if its extent has been replaced or repaired,
-    /// so that the read should start again.
-    pub async fn handle_cold_failure(
-        self: &Arc<Self>,
-        entry: &Entry,
-        error: ColdError,
-    ) -> Result<Option<DamageReport>, StoreError> {
-        Ok(self.repair_extent(entry, error).await?.filter(|report| report.kind != DamageKind::RepairedArchive))
-    }
-
-    /// Repairs or discards the extent of `entry`. Returns nothing if it has been replaced.
-    async fn repair_extent(
-        self: &Arc<Self>,
-        entry: &Entry,
-        error: ColdError,
-    ) -> Result<Option<DamageReport>, StoreError> {
-        let ColdError::Damaged(reason) = error else {
-            return Err(error.into());
-        };
-        let tier = self.get_cold_tier()?;
-        if tier.is_shared() {
-            // Retention on another node may have replaced the extent and deleted its object.
-            if IMPORT_SCOPE.try_with(|()| ()).is_ok() {
-                // The running import may replace the extent. If not, the next read handles the damage.
-                return Err(StoreError::Corrupt { reason });
+    /// Returns the sequences and the checked digests of those of `blocks` that have any.
+    pub async fn fetch_digests(&self, blocks: &[Entry]) -> Result<Vec<(SequenceRange, Bytes)>, ColdError> {
+        let (spans, mut results) = (Vec::from_iter(blocks.iter().filter_map(locate_digests)), Vec::new());
+        let groups = Vec::from_iter(spans.chunk_by(|(left, _, end), (right, start, _)| {
+            left.location.file == right.location.file && (*end..end + MAX_SKIPPED_BYTES).contains(start)
+        }));
+        for group in groups {
+            let ((first, offset, _), (_, _, group_end)) = (group[0], group[group.len() - 1]);
+            let object = first.object.as_ref().expect("a cold entry has an object");
+            let bytes = self.get_tier()?.read_bytes(object, offset..group_end).await?;
+            for (block, start, end) in group {
+                let mut digests = bytes.slice((start - offset) as usize..(end - offset) as usize);
+                let checksum = digests.get_u32_le();
+                verify_checksum("token digests", &digests, checksum)
+                    .map_err(|error| ColdError::Damaged(format!("bytes at offset={start}: {error}")))?;
+                results.push((block.get_sequences(), digests));
             }
-            // A buffered read that is not being polled must not hold the import's lock.
-            let tier = tier.clone();
-            self.run_detached(async move { tier.import_catalog(&[]).await }).await?;
         }
-        let (stream, sequences, file) = (entry.summary.stream, entry.get_sequences(), entry.location.file);
-        let find_extent = move |search: &mut Search<'_>| {
-            search.reads_extents = false;
-            let nodes = search.collect(SequenceRange::new(sequences.first, sequences.first), |_| true)?;
-            let mut entries = nodes.iter().filter_map(|node| node.get_entry());
-            Ok(entries.find(|entry| entry.location.file == file).cloned())
-        };
-        let Some(extent) = self.search_boxed(stream, find_extent).await? else {
-            return Ok(None);
-        };
-        if !tier.is_shared() {
-            return Ok(self.discard_blocks(vec![(extent, ReadError::Damaged(reason))]).await?.pop());
-        }
-        // A repair can outlast the query that found the damage.
-        let object = extent.object.unwrap_or_default();
-        self.run_detached(async move { Ok(Some(tier.handle_damage(&object, reason).await)) }).await
-    }
-
-    pub async fn scrub_extent(self: &Arc<Self>, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
-        let mut level = vec![extent.to_entry(0, FileId::default())];
-        while !level.is_empty() {
-            if let Err(error) = self.fetch_digests(&level).await {
-                return self.repair_extent(&level[0], error).await;
-            }
-            let check = |entry: Entry| async move {
-                let children = match entry.target {
-                    Target::ColdBlock { .. } => {
-                        (self.fetch_cold_block(&entry, WorkClass::Background).await).map(|_| Vec::new())
-                    }
-                    _ => self.fetch_cold_page(&entry).await.map(|page| page.to_vec()),
-                };
-                children.map_err(|error| Box::new((entry, error)))
-            };
-            let checks = stream::iter(level).map(check).buffered(MAX_CONCURRENT_SCRUB_READS);
-            level = match checks.try_concat().await {
-                Ok(children) => children,
-                Err(failure) => return self.repair_extent(&failure.0, failure.1).await,
-            };
-        }
-        Ok(None)
+        Ok(results)
     }
 }

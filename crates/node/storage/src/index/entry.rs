@@ -10,7 +10,6 @@ use crate::block::Block;
 use crate::cold::ObjectName;
 use crate::directory::{FileId, Location};
 use crate::ranges::Layer;
-use crate::scattered::RecordLocation;
 
 /// The children of one entry, or the roots of one index file.
 pub(crate) type Page = Arc<[Entry]>;
@@ -30,6 +29,14 @@ pub(crate) enum Target {
     ColdBlock { layer: Layer, digest_offset: Option<u64> },
     /// A block in a data file that was a write-ahead log. Its location has the offset of its first record.
     ScatteredBlock { layer: Layer, metadata_length: u32, records: Arc<[RecordLocation]> },
+}
+
+/// Where one record is: its metadata, followed by its segment.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct RecordLocation {
+    pub offset: u64,
+    pub metadata_length: u32,
+    pub segment_length: u32,
 }
 
 /// The summary and location of a block, or of everything below a page.
@@ -79,6 +86,19 @@ impl Entry {
             location,
             object: None,
         }
+    }
+
+    /// Creates the entry of a memtable's `block`, whose records stay in `log`.
+    pub fn for_scattered_block(block: &Block, log: FileId) -> Self {
+        let records = block.records.iter().map(|record| RecordLocation {
+            offset: record.log_offset,
+            metadata_length: record.metadata.len() as u32,
+            segment_length: record.segment.len() as u32,
+        });
+        let (layer, metadata_length) = (block.layer, block.metadata_length as u32);
+        let location = Location { file: log, offset: block.records[0].log_offset, length: block.length as u32 };
+        let target = Target::ScatteredBlock { layer, metadata_length, records: records.collect() };
+        Self { target, ..Self::for_block(block, location) }
     }
 
     /// Creates the parent of `children`, which are stored at `location` and are not empty.

@@ -13,9 +13,9 @@ use super::{Entry, Page, Target, read_page};
 use crate::block::Block;
 use crate::catalog::Catalog;
 use crate::directory::{FileId, Location};
+use crate::disk::Disk;
 use crate::error::ReadError;
 use crate::ranges::Layer;
-use crate::shared::Shared;
 
 /// The most cold pages that one attempt at a search asks for.
 const MAX_MISSING_PAGES: usize = 64;
@@ -104,7 +104,7 @@ pub(crate) enum Order {
 
 /// Searches one snapshot.
 pub(crate) struct Search<'a> {
-    shared: &'a Shared,
+    disk: &'a Disk,
     pub snapshot: &'a Snapshot,
     can_block: bool,
     /// Whether to visit blocks that a higher generation has replaced.
@@ -117,9 +117,9 @@ pub(crate) struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(shared: &'a Shared, snapshot: &'a Snapshot, can_block: bool) -> Self {
+    pub fn new(disk: &'a Disk, snapshot: &'a Snapshot, can_block: bool) -> Self {
         Self {
-            shared,
+            disk,
             snapshot,
             can_block,
             includes_obsolete: false,
@@ -129,9 +129,9 @@ impl<'a> Search<'a> {
         }
     }
 
-    /// Returns the store, if this search may read its data files.
-    pub fn get_blocking_access(&self) -> Option<&'a Shared> {
-        self.can_block.then_some(self.shared)
+    /// Returns the disk, if this search may read its data files.
+    pub fn get_blocking_access(&self) -> Option<&'a Disk> {
+        self.can_block.then_some(self.disk)
     }
 
     fn get_roots(&self) -> &[(Page, usize)] {
@@ -144,13 +144,13 @@ impl<'a> Search<'a> {
 
     fn load_page(&self, location: Location) -> Result<Page, Interrupt> {
         let key = (self.snapshot.catalog.rebuild_count, location);
-        if let Some(page) = self.shared.page_cache.get(&key) {
+        if let Some(page) = self.disk.page_cache.get(&key) {
             return Ok(page);
         }
         if !self.can_block {
             return Err(Interrupt::WouldBlock);
         }
-        let page = read_page(&self.shared.directory, location)
+        let page = read_page(&self.disk.directory, location)
             .and_then(|page| {
                 let is_expected = |entry: &Entry| entry.summary.stream == self.snapshot.stream;
                 match page.iter().all(is_expected) {
@@ -159,13 +159,13 @@ impl<'a> Search<'a> {
                 }
             })
             .map_err(|error| Interrupt::Unreadable(location.file, error))?;
-        self.shared.cache_page(key, page.clone());
+        self.disk.cache_page(key, page.clone());
         Ok(page)
     }
 
     fn get_cold_page(&self, location: Location) -> Option<Page> {
         let key = (self.snapshot.catalog.rebuild_count, location);
-        (self.pinned_pages.and_then(|pages| pages.get(&location)).cloned()).or_else(|| self.shared.page_cache.get(&key))
+        (self.pinned_pages.and_then(|pages| pages.get(&location)).cloned()).or_else(|| self.disk.page_cache.get(&key))
     }
 
     fn is_visible(&self, node: &Node) -> bool {

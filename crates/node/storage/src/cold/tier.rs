@@ -1,0 +1,82 @@
+//! What the store needs of the place that holds its objects.
+
+use std::ops::Range;
+
+use async_trait::async_trait;
+use bytes::Bytes;
+use cbb_format::{FormatError, RobotId, StoredRecord};
+use serde::{Deserialize, Serialize};
+
+use crate::{DamageReport, StoreError};
+
+/// Identifies one immutable object.
+#[derive(Debug, Clone, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ObjectName {
+    pub path: String,
+    /// In a versioned bucket, reads name the version, so a later overwrite or deletion hides nothing.
+    pub version: Option<String>,
+}
+
+impl ObjectName {
+    /// Names the current version of the object at `path`.
+    pub fn new_current(path: &str) -> Self {
+        Self { path: path.to_owned(), version: None }
+    }
+}
+
+/// Why bytes of an object could not be read.
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error)]
+pub enum ColdError {
+    /// The object may be intact.
+    #[error("{0}")]
+    Unavailable(String),
+    /// The object is missing, or its bytes are wrong.
+    #[error("{0}")]
+    Damaged(String),
+}
+
+impl From<ColdError> for StoreError {
+    fn from(error: ColdError) -> Self {
+        match error {
+            ColdError::Unavailable(reason) => Self::Archive { reason },
+            ColdError::Damaged(reason) => Self::Corrupt { reason },
+        }
+    }
+}
+
+/// How far the catalogue has been imported.
+#[derive(Debug, Clone, PartialEq, Eq)]
+pub struct ImportCheckpoint {
+    /// In the cold tier's own encoding, if the store has all extents up to it.
+    pub position: Option<Bytes>,
+    pub(super) extent_loss_count: u64,
+}
+
+impl ImportCheckpoint {
+    /// Returns the checkpoint of an import that started at this one.
+    pub fn advance(&self, position: Option<Bytes>) -> Self {
+        Self { position, ..*self }
+    }
+}
+
+/// Where the objects are.
+#[async_trait]
+pub trait ColdTier: Send + Sync {
+    /// Whether all replicas read the same objects. If not, a damaged extent is dropped, and peers refill it.
+    fn is_shared(&self) -> bool;
+
+    /// Reads exactly `range` of `object`.
+    async fn read_bytes(&self, object: &ObjectName, range: Range<u64>) -> Result<Bytes, ColdError>;
+
+    /// Decodes and verifies the bytes of a [`ColdBlock`]. It blocks.
+    fn decode_block(&self, bytes: &Bytes) -> Result<Vec<StoredRecord>, FormatError>;
+
+    /// Tries to repair the shared `object`, and reports the result.
+    async fn handle_damage(&self, object: &ObjectName, reason: String) -> DamageReport;
+
+    /// Whether the store has a position in the catalogue that is still valid.
+    fn has_imported_catalog(&self) -> bool;
+
+    /// Imports the new catalogue entries, and all entries of the shards of `restarted_robots`.
+    async fn import_catalog(&self, restarted_robots: &[RobotId]) -> Result<(), StoreError>;
+}

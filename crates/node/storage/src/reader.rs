@@ -1,0 +1,170 @@
+//! Searches a stream's snapshot, fetching cold pages and repairing damage on the way.
+
+use std::sync::Arc;
+
+use cbb_format::{SequenceRange, StreamKey};
+use cbb_platform::WorkClass;
+use futures::future::{BoxFuture, join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+
+use crate::cold::{ColdError, ColdReader, Extent};
+use crate::directory::FileId;
+use crate::disk::Disk;
+use crate::error::ReadError;
+use crate::index::{Entry, Interrupt, PinnedPages, Search, Target};
+use crate::tables::Tables;
+use crate::{DamageKind, DamageReport, StoreError};
+
+/// How often an operation starts again because files were replaced under it.
+pub(crate) const MAX_ATTEMPTS: usize = 16;
+const MAX_CONCURRENT_SCRUB_READS: usize = 8;
+
+tokio::task_local! {
+    /// Set while an import reads held records. It holds the locks that another import would wait for.
+    pub(crate) static IMPORT_SCOPE: ();
+}
+
+pub(crate) fn describe_exhausted_attempts(stream: &StreamKey) -> StoreError {
+    let reason = format!("the files of {stream:?} were unreadable in {MAX_ATTEMPTS} attempts");
+    StoreError::Corrupt { reason }
+}
+
+/// Reads the tables and their extents.
+#[derive(Clone)]
+pub(crate) struct Reader {
+    pub disk: Arc<Disk>,
+    pub tables: Arc<Tables>,
+    pub cold: Arc<ColdReader>,
+}
+
+impl Reader {
+    /// Runs `operation` on a snapshot of `stream`: at once if the pages that it needs are cached,
+    /// otherwise as a blocking job. A damaged index is rebuilt on the way.
+    pub async fn search<T, F>(&self, stream: &StreamKey, operation: F) -> Result<T, StoreError>
+    where
+        T: Send + 'static,
+        F: Fn(&mut Search<'_>) -> Result<T, Interrupt> + Send + Sync + 'static,
+    {
+        let (operation, mut pinned_pages) = (Arc::new(operation), Arc::new(PinnedPages::new()));
+        let mut attempt_count = 0;
+        while attempt_count < MAX_ATTEMPTS {
+            let snapshot = self.tables.streams.take_snapshot(stream);
+            let rebuild_count = snapshot.catalog.rebuild_count;
+            let (operation, pages) = (operation.clone(), pinned_pages.clone());
+            let run = move |disk: &Disk, can_block| {
+                let mut search = Search::new(disk, &snapshot, can_block);
+                search.pinned_pages = Some(&pages);
+                operation(&mut search)
+            };
+            let result = match run(&self.disk, false) {
+                Err(Interrupt::WouldBlock) => self.disk.run_read(move |disk| run(disk, true)).await,
+                result => result,
+            };
+            match result {
+                Ok(result) => return Ok(result),
+                Err(Interrupt::WouldBlock) => unreachable!("the search was allowed to block"),
+                Err(Interrupt::Unreadable(id, error)) => {
+                    self.tables.repair_index(id, rebuild_count, error.into_reason()?).await?;
+                    attempt_count += 1;
+                }
+                Err(Interrupt::MissingPages(parents)) => {
+                    let pages = join_all(parents.iter().map(|parent| self.cold.fetch_page(parent)));
+                    for (parent, page) in parents.iter().zip(pages.await) {
+                        match page {
+                            Ok(page) => {
+                                self.disk.cache_page((rebuild_count, parent.location), page.clone());
+                                Arc::make_mut(&mut pinned_pages).insert(parent.location, page);
+                            }
+                            Err(error) => match self.handle_cold_failure(parent, error).await? {
+                                Some(report) => return Err(report.into()),
+                                None => {
+                                    attempt_count += 1;
+                                    break;
+                                }
+                            },
+                        }
+                    }
+                }
+            }
+        }
+        Err(describe_exhausted_attempts(stream))
+    }
+
+    /// Like [`Reader::search`], for callers that it calls itself.
+    fn search_boxed(
+        &self,
+        stream: StreamKey,
+        operation: impl Fn(&mut Search<'_>) -> Result<Option<Entry>, Interrupt> + Send + Sync + 'static,
+    ) -> BoxFuture<'_, Result<Option<Entry>, StoreError>> {
+        let operation: Box<dyn Fn(&mut Search<'_>) -> _ + Send + Sync> = Box::new(operation);
+        Box::pin(async move { self.search(&stream, operation).await })
+    }
+
+    /// Handles a failed read of `entry`. Returns nothing if its extent has been replaced or repaired,
+    /// so that the read should start again.
+    pub async fn handle_cold_failure(
+        &self,
+        entry: &Entry,
+        error: ColdError,
+    ) -> Result<Option<DamageReport>, StoreError> {
+        Ok(self.repair_extent(entry, error).await?.filter(|report| report.kind != DamageKind::RepairedArchive))
+    }
+
+    /// Repairs or discards the extent of `entry`. Returns nothing if it has been replaced.
+    async fn repair_extent(&self, entry: &Entry, error: ColdError) -> Result<Option<DamageReport>, StoreError> {
+        let ColdError::Damaged(reason) = error else {
+            return Err(error.into());
+        };
+        let tier = self.cold.get_tier()?;
+        if tier.is_shared() {
+            // Retention on another node may have replaced the extent and deleted its object.
+            if IMPORT_SCOPE.try_with(|()| ()).is_ok() {
+                // The running import may replace the extent. If not, the next read handles the damage.
+                return Err(StoreError::Corrupt { reason });
+            }
+            // A buffered read that is not being polled must not hold the import's lock.
+            let tier = tier.clone();
+            self.disk.run_detached(async move { tier.import_catalog(&[]).await }).await?;
+        }
+        let (stream, sequences, file) = (entry.summary.stream, entry.get_sequences(), entry.location.file);
+        let find_extent = move |search: &mut Search<'_>| {
+            search.reads_extents = false;
+            let nodes = search.collect(SequenceRange::new(sequences.first, sequences.first), |_| true)?;
+            let mut entries = nodes.iter().filter_map(|node| node.get_entry());
+            Ok(entries.find(|entry| entry.location.file == file).cloned())
+        };
+        let Some(extent) = self.search_boxed(stream, find_extent).await? else {
+            return Ok(None);
+        };
+        if !tier.is_shared() {
+            return Ok(self.tables.discard_blocks(vec![(extent, ReadError::Damaged(reason))]).await?.pop());
+        }
+        // A repair can outlast the query that found the damage.
+        let object = extent.object.unwrap_or_default();
+        self.disk.run_detached(async move { Ok(Some(tier.handle_damage(&object, reason).await)) }).await
+    }
+
+    pub async fn scrub_extent(&self, extent: &Extent) -> Result<Option<DamageReport>, StoreError> {
+        let mut level = vec![extent.to_entry(0, FileId::default())];
+        while !level.is_empty() {
+            if let Err(error) = self.cold.fetch_digests(&level).await {
+                return self.repair_extent(&level[0], error).await;
+            }
+            let check = |entry: Entry| async move {
+                let children = match entry.target {
+                    Target::ColdBlock { .. } => {
+                        (self.cold.fetch_block(&entry, WorkClass::Background).await).map(|_| Vec::new())
+                    }
+                    _ => self.cold.fetch_page(&entry).await.map(|page| page.to_vec()),
+                };
+                children.map_err(|error| Box::new((entry, error)))
+            };
+            let checks = stream::iter(level).map(check).buffered(MAX_CONCURRENT_SCRUB_READS);
+            level = match checks.try_concat().await {
+                Ok(children) => children,
+                Err(failure) => return self.repair_extent(&failure.0, failure.1).await,
+            };
+        }
+        Ok(None)
+    }
+}
