@@ -5,6 +5,7 @@ use std::path::Path;
 
 use cbb_api::Method;
 use serde_json::{Value, json};
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 
 use crate::harness::{TestCluster, list_field, wait_until};
@@ -330,10 +331,24 @@ async fn refuses_requests_beyond_the_size_and_connection_limits() {
     assert_eq!(create_site("{\"name\": ").await.0, 400);
     assert!(create_site("{\"nmae\": \"x\"}").await.1.contains("unknown field `nmae`"));
 
+    let mut idle_connections = Vec::new();
+    for _ in 0..64 {
+        idle_connections.push(TcpStream::connect(address).await.unwrap());
+        assert_eq!(send_request(address, Method::GET, "/health", "", "").await.0, 200);
+    }
+    assert_eq!(idle_connections[0].read(&mut [0]).await.unwrap(), 0);
+
     // The node may count an earlier connection when it refuses one of these, and then free its slot.
+    let headers = format!(
+        "POST /v1/sites HTTP/1.1\r\nhost: localhost\r\nauthorization: Bearer {token}\r\n\
+         content-length: 10\r\nexpect: 100-continue\r\n\r\n"
+    );
     let mut connections = Vec::new();
     let body = wait_until("a connection is refused", async || {
-        connections.push(TcpStream::connect(address).await.unwrap());
+        let mut connection = TcpStream::connect(address).await.unwrap();
+        connection.write_all(headers.as_bytes()).await.unwrap();
+        connection.read_exact(&mut [0; 12]).await.unwrap();
+        connections.push(connection);
         let (status, body) = send_request(address, Method::GET, "/health", "", "").await;
         (status == 429).then_some(body)
     })
@@ -348,7 +363,6 @@ async fn refuses_requests_beyond_the_size_and_connection_limits() {
 
 #[tokio::test]
 async fn refuses_a_body_of_too_many_values_and_too_many_large_bodies_at_once() {
-    use tokio::io::{AsyncReadExt, AsyncWriteExt};
     let cluster = TestCluster::start().await;
     let (address, token) = (get_loopback_address(&cluster, 0), read_administrator_token(&cluster));
     let body = json!({"selection": {"site": "plant", "types": vec!["a"; 200_001]}}).to_string();

@@ -1,23 +1,26 @@
 //! Accepts HTTP connections within limits, and drains them at shutdown.
 
-use std::collections::HashMap;
-use std::net::IpAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
 use axum::Router;
+use axum::body::Body;
+use axum::extract::Request;
+use axum::response::IntoResponse;
 use cbb_api::ErrorCode;
+use cbb_platform::{ConnectionLimit, ConnectionTable, CountedConnection};
 use cbb_server::config::HttpLimits;
+use http_body_util::BodyExt;
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::server::graceful::{GracefulShutdown, Watcher};
 use hyper_util::service::TowerToHyperService;
-use parking_lot::Mutex;
 use tokio::io::{AsyncRead, AsyncWrite};
 use tokio::net::{TcpListener, TcpStream};
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
+use tower::ServiceExt;
 
 use crate::HttpError;
 
@@ -28,51 +31,29 @@ const HEADER_TIMEOUT: Duration = Duration::from_secs(30);
 #[cfg(target_os = "linux")]
 const SEND_TIMEOUT_MS: u32 = 300_000;
 const ACCEPT_RETRY_INTERVAL: Duration = Duration::from_millis(100);
+/// Idle connections that are closed when accepting fails, as it does without a free file descriptor.
+const ACCEPT_FAILURE_EVICTION_COUNT: usize = 64;
 /// Connections over a limit that are told so; further ones are closed at once.
 const MAX_CONCURRENT_REFUSALS: usize = 64;
 const REFUSAL_TIMEOUT: Duration = Duration::from_secs(2);
 
-#[derive(Default)]
-struct ConnectionCounts {
-    total: usize,
-    by_address: HashMap<IpAddr, usize>,
-}
+/// Keeps a connection from being evicted, from a request's header to the end of its response.
+struct RequestGuard(Arc<CountedConnection>);
 
-/// Counts one open connection until it is dropped.
-struct ConnectionPermit {
-    counts: Arc<Mutex<ConnectionCounts>>,
-    address: IpAddr,
-}
-
-impl ConnectionPermit {
-    /// Returns a permit, or the message of the refusal.
-    fn acquire(counts: &Arc<Mutex<ConnectionCounts>>, address: IpAddr, limits: &HttpLimits) -> Result<Self, String> {
-        let mut locked = counts.lock();
-        if locked.total >= limits.connections.get() {
-            return Err(format!("too many connections: http.limits.connections={}", limits.connections));
-        }
-        let address_count = locked.by_address.entry(address).or_default();
-        if *address_count >= limits.connections_per_address.get() {
-            return Err(format!(
-                "too many connections from {address}: http.limits.connections_per_address={}",
-                limits.connections_per_address
-            ));
-        }
-        *address_count += 1;
-        locked.total += 1;
-        Ok(Self { counts: counts.clone(), address })
-    }
-}
-
-impl Drop for ConnectionPermit {
+impl Drop for RequestGuard {
     fn drop(&mut self) {
-        let mut counts = self.counts.lock();
-        counts.total -= 1;
-        match counts.by_address.get_mut(&self.address) {
-            Some(count) if *count > 1 => *count -= 1,
-            _ => drop(counts.by_address.remove(&self.address)),
-        }
+        self.0.set_busy(false);
     }
+}
+
+/// Returns `router` for the requests of `connection`.
+fn track_requests(router: Router, connection: Arc<CountedConnection>) -> Router {
+    Router::new().fallback(async move |request: Request| {
+        connection.set_busy(true);
+        let guard = RequestGuard(connection);
+        let keep_guard = move |error| (error, &guard).0;
+        router.oneshot(request).await.into_response().map(|body| Body::new(body.map_err(keep_guard)))
+    })
 }
 
 /// Serves `router` until `shutdown` is cancelled and every request in progress has finished.
@@ -84,24 +65,39 @@ pub(crate) async fn serve_listener(
     shutdown: CancellationToken,
 ) {
     let connections = GracefulShutdown::new();
-    let counts = Arc::default();
+    let table = ConnectionTable::default();
     let refusal_permits = Arc::new(Semaphore::new(MAX_CONCURRENT_REFUSALS));
     while let Some(accepted) = shutdown.run_until_cancelled(listener.accept()).await {
         let (stream, peer_address) = match accepted {
             Ok(accepted) => accepted,
             Err(error) => {
                 tracing::warn!(%error, "cannot accept an HTTP connection");
+                table.evict_connections(ACCEPT_FAILURE_EVICTION_COUNT);
                 tokio::time::sleep(ACCEPT_RETRY_INTERVAL).await;
                 continue;
             }
         };
         let serve = |router| serve_socket(stream, tls.clone(), router, connections.watcher());
-        match ConnectionPermit::acquire(&counts, peer_address.ip(), &limits) {
-            Ok(permit) => {
-                let connection = serve(router.clone());
-                tokio::spawn(async move { (connection.await, permit) });
+        let (host, HttpLimits { connections: max_count, connections_per_address: max_host_count, .. }) =
+            (peer_address.ip().to_string(), &limits);
+        match table.add_connection(&host, max_count.get(), max_host_count.get()).map(Arc::new) {
+            Ok(counted) => {
+                let connection = serve(track_requests(router.clone(), counted.clone()));
+                tokio::spawn(async move {
+                    tokio::select! {
+                        biased;
+                        () = counted.wait_for_eviction() => {}
+                        _ = connection => {}
+                    }
+                });
             }
-            Err(message) => {
+            Err(limit) => {
+                let message = match limit {
+                    ConnectionLimit::Total => format!("too many connections: http.limits.connections={max_count}"),
+                    ConnectionLimit::PerHost => format!(
+                        "too many connections from {host}: http.limits.connections_per_address={max_host_count}"
+                    ),
+                };
                 let Ok(permit) = refusal_permits.clone().try_acquire_owned() else {
                     continue;
                 };

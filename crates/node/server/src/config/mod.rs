@@ -80,7 +80,7 @@ pub struct HttpConfig {
 #[derive(Clone, Debug, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct HttpLimits {
-    /// Open connections per listener.
+    /// Open connections per listener. An idle one is closed for a new one.
     pub connections: NonZeroUsize,
     /// Open connections per listener from one IP address.
     pub connections_per_address: NonZeroUsize,

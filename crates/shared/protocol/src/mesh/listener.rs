@@ -7,12 +7,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use cbb_format::{NodeId, PublicKey};
-use cbb_platform::{BoxedStream, Listener};
+use cbb_platform::{BoxedStream, ConnectionTable, Listener};
 use futures::future::{AbortHandle, abortable};
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, mpsc};
 
-use super::handshakes::PendingHandshakes;
 use super::{
     CANCEL_METHOD, Channel, MAX_FRAME_BYTES, PROTOCOL, RequestHeader, ResponseHeader, RobotConnection, Shared,
     TrafficClass,
@@ -35,20 +34,21 @@ const IDLE_TIMEOUT: Duration = Duration::from_secs(600);
 
 pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dyn Listener>) {
     let acceptor = shared.keys.create_acceptor(&[PROTOCOL, robot::PROTOCOL]);
-    let handshakes = Arc::new(Mutex::new(PendingHandshakes::default()));
+    let handshakes = ConnectionTable::default();
     loop {
         match listener.accept().await {
             Ok((stream, remote_address)) => {
-                let (task_shared, acceptor, handshakes) = (shared.clone(), acceptor.clone(), handshakes.clone());
-                let host = remote_address.rsplit_once(':').map_or("", |(host, _)| host).to_owned();
-                let (id, eviction) = handshakes.lock().insert(&host, MAX_CONCURRENT_HANDSHAKES);
+                let (task_shared, acceptor) = (shared.clone(), acceptor.clone());
+                let host = remote_address.rsplit_once(':').map_or("", |(host, _)| host);
+                let Ok(handshake) = handshakes.add_connection(host, MAX_CONCURRENT_HANDSHAKES, usize::MAX) else {
+                    continue;
+                };
                 shared.tasks.spawn(async move {
                     let result = tokio::select! {
                         biased;
                         result = route_connection(task_shared, &acceptor, stream, &remote_address) => result,
-                        _ = eviction => Err(io::Error::other("too many handshakes are unfinished")),
+                        () = handshake.wait_for_eviction() => Err(io::Error::other("too many handshakes are unfinished")),
                     };
-                    handshakes.lock().remove(&host, id);
                     if let Err(error) = result {
                         tracing::debug!(%error, remote_address, "connection refused");
                     }
@@ -58,7 +58,7 @@ pub(super) async fn accept_connections(shared: Arc<Shared>, mut listener: Box<dy
                 tracing::warn!(%error, "cannot accept a connection");
                 // A connection that was reset in the listen queue is no shortage.
                 if error.kind() != io::ErrorKind::ConnectionAborted {
-                    (0..ACCEPT_FAILURE_EVICTION_COUNT).for_each(|_| handshakes.lock().evict_oldest());
+                    handshakes.evict_connections(ACCEPT_FAILURE_EVICTION_COUNT);
                 }
                 tokio::time::sleep(ACCEPT_RETRY_DELAY).await;
             }

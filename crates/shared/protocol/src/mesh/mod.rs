@@ -3,7 +3,6 @@
 //! Connections are opened on demand, one per peer and traffic class, so a node talks only to the peers that it needs.
 
 mod caller;
-mod handshakes;
 mod listener;
 
 use std::collections::BTreeMap;
