@@ -37,6 +37,16 @@ shard while both of them were cut off, the restarted node's disk is older than t
 silent, it records in the old epoch until it hears otherwise. The rule for three nodes has always had the same limit. The
 events are kept and handed off, and until then a query names the robot as incomplete.
 
+## A target that is still starting
+
+A node pings as soon as its control plane runs, before its store is open. The leader moved a shard to such a node 2 s after another
+replica had died, and the new set had no read quorum. Had the move also preceded the node's first Raft read, it could not have
+known that it had forgotten nothing, and the shard would have stayed unavailable until the dead node returned.
+
+Waiting longer for the dead node to be noticed only narrows the window, since a replica can also die just after a move. So the target
+must be *serving*. Pings say so, for the planner, and the answer to the announcement says so again, for the guarantee. Enrolment
+places new shards inside the state machine, which knows only `down_since`, so a node now joins as down and stays so until it serves.
+
 ## An emptied leader
 
 A former leader with an empty disk never started while another node was down. The survivor offered the committed entries

@@ -235,7 +235,7 @@ These ran on a release build of 9ef5f2e, beside a full test run.
 Neither lost data or gave a false answer.
 
 - **202.** The logs show that the leader moved a shard to a joining node 2 s after another of its replicas had died, and so still
-  counted that one as live. The query came 22 ms later, before the new node served. A move should wait until its target has started.
+  counted that one as live. The query came 22 ms later, before the new node served. [announced-moves.md](announced-moves.md) has the fix.
 - **209.** A fork's branch that was received while no two clocks agreed, and has no confirmed descendant, never got a date.
   The run's directory was not kept, so that cause is from a unit test with the same symptom. [retention.md](retention.md) has the fix.
 

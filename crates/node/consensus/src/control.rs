@@ -143,6 +143,7 @@ impl Control {
             gate,
             outbox,
             liveness: Default::default(),
+            serving_check: Default::default(),
             proposals: Default::default(),
             snapshot_download: Default::default(),
             stats: Default::default(),
@@ -198,6 +199,11 @@ impl Control {
                 ..Finding::new(FindingKind::StorageDamage, member.id, time, detail)
             });
         }
+    }
+
+    /// Lets this node receive shards while `is_serving` holds. Only the first call counts.
+    pub fn set_serving_check(&self, is_serving: impl Fn() -> bool + Send + Sync + 'static) {
+        self.member.serving_check.get_or_init(|| Box::new(is_serving));
     }
 
     /// Returns the id of this node.

@@ -69,7 +69,8 @@ impl Member {
         loop {
             tenure.wait_for_round(&self).await;
             let state = self.get_state();
-            let health = tenure.assess_health(&self, &state);
+            let mut health = tenure.assess_health(&self, &state);
+            health.live.retain(|node| self.is_node_serving(*node));
             let mut commands = self.list_node_changes(&tenure, &state, &health);
             commands.extend(self.list_reactivations(&tenure, &state, &mut lost_since));
             // An earlier leader has left these.

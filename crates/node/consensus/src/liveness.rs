@@ -27,8 +27,7 @@ struct Contacts {
     last_heard: BTreeMap<NodeId, Instant>,
     /// The nodes that this node pings, and since when.
     watched: BTreeMap<NodeId, Instant>,
-    /// The nodes whose last ping said that they can vote.
-    recovered: BTreeSet<NodeId>,
+    last_pings: BTreeMap<NodeId, Ping>,
     /// The highest vote that a ping has carried.
     highest_vote: Option<Vote>,
     last_append: Option<Instant>,
@@ -46,12 +45,9 @@ impl Liveness {
     }
 
     pub fn record_ping(&self, node: NodeId, ping: Ping) {
-        let Contacts { recovered, highest_vote, .. } = &mut *self.0.lock();
+        let Contacts { last_pings, highest_vote, .. } = &mut *self.0.lock();
         *highest_vote = highest_vote.iter().copied().chain(ping.vote).max_by_key(|vote| vote.leader_id);
-        match ping.can_vote {
-            true => recovered.insert(node),
-            false => recovered.remove(&node),
-        };
+        last_pings.insert(node, ping);
     }
 
     pub fn record_append(&self) {
@@ -79,7 +75,7 @@ impl Liveness {
     }
 
     pub fn can_vote(&self, node: NodeId) -> bool {
-        self.0.lock().recovered.contains(&node)
+        self.0.lock().last_pings.get(&node).is_some_and(|ping| ping.can_vote)
     }
 
     fn watch_nodes(&self, nodes: &BTreeSet<NodeId>) {
@@ -100,6 +96,14 @@ impl Member {
         let watched_since = self.liveness.0.lock().watched.get(&node).copied();
         watched_since.is_none_or(|since| since.elapsed() < LIVENESS_TIMEOUT)
             && self.get_state().nodes.get(node).is_some_and(|node| node.down_since.is_none() && !node.status.is_gone())
+    }
+
+    /// Whether `node` was serving at its last ping.
+    pub fn is_node_serving(&self, node: NodeId) -> bool {
+        match node == self.id {
+            true => self.is_serving(),
+            false => self.liveness.0.lock().last_pings.get(&node).is_some_and(|ping| ping.is_serving),
+        }
     }
 
     /// Pings the leader and the shard peers, with at most one ping in flight to each.
@@ -140,7 +144,7 @@ impl Member {
             for node in peers.into_iter().filter(|node| awaited.insert(*node)) {
                 // The leader must not hand a vote to a node that has yet to fetch the log.
                 let can_vote = self.gate.check_open().is_ok() && self.has_caught_up();
-                let ping = Ping { can_vote, vote: self.log.lock().vote };
+                let ping = Ping { can_vote, is_serving: self.is_serving(), vote: self.log.lock().vote };
                 let ping = self.call(node, ping, LIVENESS_TIMEOUT);
                 // `call` records the contact if the ping succeeds.
                 pings.push(async move { (node, ping.await) });

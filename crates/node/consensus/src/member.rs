@@ -39,6 +39,7 @@ pub(crate) struct Member {
     pub gate: Arc<VotingGate>,
     pub outbox: Arc<Journal<Outbox>>,
     pub liveness: Liveness,
+    pub serving_check: std::sync::OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
     pub proposals: ProposalQueue,
     /// Held while a peer's snapshot is downloaded and installed.
     pub snapshot_download: tokio::sync::Mutex<()>,
@@ -48,6 +49,11 @@ pub(crate) struct Member {
 impl Member {
     pub fn get_state(&self) -> Arc<ControlState> {
         self.store.get_state()
+    }
+
+    /// Whether this node would answer for a shard from the moment that it receives it.
+    pub fn is_serving(&self) -> bool {
+        self.serving_check.get().is_some_and(|check| check())
     }
 
     /// Returns the last known leader, which may be down.
@@ -172,8 +178,8 @@ impl Member {
                     respond::<ConfirmVersion>(read_id.map(|read_id| read_id.index()))
                 }
                 Request::ReadLastIndex(ReadLastIndex) => respond::<ReadLastIndex>(self.gate.get_last_index()),
-                Request::WaitForVersion(WaitForVersion { version }) => {
-                    respond::<WaitForVersion>(Ok(self.handle_wait_for_version(version).await))
+                Request::StoreAnnouncement(StoreAnnouncement { version }) => {
+                    respond::<StoreAnnouncement>(Ok(self.store_announcement(version).await))
                 }
                 Request::Ping(ping) => {
                     self.liveness.record_ping(sender, ping);

@@ -85,7 +85,7 @@ define_requests! {
     ReadOutbox => (u64, Vec<Finding>),
     LossDeclaration => (),
     ReadLastIndex => u64,
-    WaitForVersion => bool,
+    StoreAnnouncement => Option<bool>,
 }
 
 /// Raft's AppendEntries.
@@ -170,6 +170,7 @@ pub(crate) struct ReadLastIndex;
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Ping {
     pub can_vote: bool,
+    pub is_serving: bool,
     pub vote: Option<Vote>,
 }
 
@@ -179,8 +180,8 @@ pub(crate) struct ReadOutbox {
     pub robot: Option<RobotId>,
 }
 
-/// Waits briefly for the receiver's durable state to reach `version`. The response is whether it has.
+/// Waits briefly for the receiver's durable state to reach `version`. If it does, the response is whether it serves.
 #[derive(Serialize, Deserialize)]
-pub(crate) struct WaitForVersion {
+pub(crate) struct StoreAnnouncement {
     pub version: u64,
 }

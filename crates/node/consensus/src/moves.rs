@@ -8,12 +8,13 @@ use futures::stream::{FuturesUnordered, StreamExt};
 
 use crate::ControlError;
 use crate::member::Member;
-use crate::messages::WaitForVersion;
+use crate::messages::StoreAnnouncement;
 
 const ANNOUNCEMENT_TIMEOUT: Duration = Duration::from_secs(2);
 
 impl Member {
-    /// Commits `command`. If it gives a shard other replicas, enough nodes must store its announcement first.
+    /// Commits `command`. If it gives a shard other replicas, enough nodes must store its announcement first,
+    /// and each new replica must be serving. One that is still starting would be a second fault of the shard.
     pub async fn change_layout(&self, command: Command) -> Result<Outcome, ControlError> {
         let state = self.get_state();
         let Command::SetShardReplicas { shard, replicas, .. } = command else {
@@ -25,7 +26,8 @@ impl Member {
         }
         self.proposals.submit(&Command::Move(MoveCommand::Announce { shard })).await?;
         let state = self.get_state();
-        let create_error = || ControlError::Unavailable(format!("too few nodes know of the move of shard {shard}"));
+        let create_error =
+            || ControlError::Unavailable(format!("too few nodes are ready for the move of shard {shard}"));
         let announcement = state.announced_moves.get_version(shard).zip(state.shards.get(shard));
         let (version, old) = announcement.ok_or_else(create_error)?;
         let withdrawal = Command::Move(MoveCommand::Withdraw { shard, version });
@@ -35,16 +37,20 @@ impl Member {
         self.proposals.submit(&withdrawal).await.and(Err(create_error()))
     }
 
-    /// Returns whether enough nodes have reached `version` for `shard` to move to `replicas`.
+    /// Returns whether enough nodes have reached `version` for `shard` to move to `replicas`, and all new ones serve.
     async fn spread_announcement(&self, shard: &Shard, replicas: &ReplicaSet, version: u64) -> bool {
         let nodes: BTreeSet<_> = shard.replicas.iter().chain(replicas).copied().collect();
         let mut informed_nodes: BTreeSet<_> =
             nodes.iter().copied().filter(|node| self.is_declared_lost(*node)).collect();
-        let inform = async |node| (node, self.call(node, WaitForVersion { version }, ANNOUNCEMENT_TIMEOUT).await);
+        let mut awaited_nodes = Vec::from_iter(replicas.iter().filter(|node| !shard.replicas.contains(node)));
+        let inform = async |node| (node, self.call(node, StoreAnnouncement { version }, ANNOUNCEMENT_TIMEOUT).await);
         let mut calls: FuturesUnordered<_> = nodes.into_iter().map(inform).collect();
-        while !shard.is_move_announced(replicas, |node| informed_nodes.contains(&node)) {
+        while !awaited_nodes.is_empty() || !shard.is_move_announced(replicas, |node| informed_nodes.contains(&node)) {
             match calls.next().await {
-                Some((node, Ok(true))) => drop(informed_nodes.insert(node)),
+                Some((node, Ok(Some(is_serving)))) => {
+                    informed_nodes.insert(node);
+                    awaited_nodes.retain(|awaited| **awaited != node || !is_serving);
+                }
                 Some(_) => {}
                 None => return false,
             }
@@ -52,8 +58,9 @@ impl Member {
         true
     }
 
-    /// Returns whether this node's durable state reaches `version` in time.
-    pub async fn handle_wait_for_version(&self, version: u64) -> bool {
-        tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, self.store.wait_for_version(version)).await.is_ok()
+    /// Returns whether this node is serving, if its durable state reaches `version` in time.
+    pub async fn store_announcement(&self, version: u64) -> Option<bool> {
+        tokio::time::timeout(ANNOUNCEMENT_TIMEOUT, self.store.wait_for_version(version)).await.ok()?;
+        Some(self.is_serving())
     }
 }

@@ -79,6 +79,8 @@ pub enum Command {
     RecordRollback,
     /// Registers where a machine is from `location.since` on.
     SetFixedLocation { robot: RobotId, location: FixedLocation },
+    /// As `AddNode`, but the node is down until it serves, so that new shards prefer the others.
+    JoinNode(NewNode),
 }
 
 impl Command {
@@ -96,6 +98,7 @@ impl Command {
                 | Self::RetireRobot { .. }
                 | Self::SetFixedLocation { .. }
                 | Self::AddNode(_)
+                | Self::JoinNode(_)
                 | Self::UpdateNode(_)
                 | Self::AnnounceNodeKey { .. }
                 | Self::RotateNodeKey { .. }

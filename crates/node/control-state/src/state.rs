@@ -162,6 +162,11 @@ impl ControlState {
                 let id = NodeId(self.get_next_id(self.nodes.iter().len()));
                 return self.nodes.add(id, node).map(Outcome::Node);
             }
+            Command::JoinNode(node) => {
+                let (id, down_since) = (NodeId(self.get_next_id(self.nodes.iter().len())), Some(node.time));
+                let node = self.nodes.add(id, node)?;
+                return self.nodes.set_down(node, down_since).map(|()| Outcome::Node(node));
+            }
             Command::SplitShard { shard } => return self.split_shard(shard).map(Outcome::Shard),
             Command::ObserveZones { site, zones } => self.sites.observe_zones(site, zones),
             Command::UpdateSite(update) => self.update_site(update),

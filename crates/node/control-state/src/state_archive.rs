@@ -26,7 +26,7 @@ impl StateArchive {
         use Command::*;
         match command {
             // The lost state may have assigned the next id, and the archive has data under it.
-            CreateSite(_) | EnrollRobot(_) | AddNode(_) | SplitShard { .. } if self.is_rolled_back => {
+            CreateSite(_) | EnrollRobot(_) | AddNode(_) | JoinNode(_) | SplitShard { .. } if self.is_rolled_back => {
                 return Err(CommandError::Conflict(Self::ROLLBACK_MESSAGE.to_owned()));
             }
             Atomic(_)

@@ -8,7 +8,7 @@ use cbb_api::access::Permission;
 use cbb_api::nodes::{JoinRequest, Membership};
 use cbb_api::robots::FleetInfo;
 use cbb_control_state::{AccessCommand, Command, Grant};
-use cbb_server::bootstrap::{build_add_node_command, list_endpoints};
+use cbb_server::bootstrap::{build_new_node, list_endpoints};
 use cbb_server::build_trust_root;
 use cbb_server::identity::list_seeds;
 use serde_json::json;
@@ -63,7 +63,7 @@ async fn join_node(
     let public_key = request.public_key;
     let command = Command::Atomic(vec![
         Command::Access(AccessCommand::UseToken { digest: token.0.digest, public_key }),
-        build_add_node_command(&request.description, public_key, state.node.get_wall_time())?,
+        Command::JoinNode(build_new_node(&request.description, public_key, state.node.get_wall_time())?),
     ]);
     let details = json!({ "node": &request, "invited_by": token.0.created_by });
     state.propose_audited(&token.to_principal(), "node.join", None, &details, command).await?;

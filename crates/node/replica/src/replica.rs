@@ -90,6 +90,11 @@ impl Replica {
             || self.0.is_up_to_date(&self.0.mark_joined_shards(), shard)
     }
 
+    /// Whether this node would be up to date at once for a shard that it joins from now on.
+    pub fn can_join_shards(&self) -> bool {
+        self.0.can_join_shards()
+    }
+
     /// Whether this node is the first live replica of `shard`, which does its deferred work. Two
     /// nodes can believe this at the same time, so that work must be idempotent.
     pub fn is_primary(&self, shard: ShardId) -> bool {

@@ -78,24 +78,16 @@ pub fn validate_address(field: &str, address: &str) -> Result<(), CommandError> 
     parse_host(address).map(drop).ok_or_else(build_error)
 }
 
-/// Returns the command that adds the described node.
-pub fn build_add_node_command(
+/// Returns the argument of the command that adds the described node.
+pub fn build_new_node(
     description: &NodeDescription,
     public_key: PublicKey,
     time: i64,
-) -> Result<Command, CommandError> {
+) -> Result<cbb_control_state::NewNode, CommandError> {
     validate_address("address", &description.address)?;
     validate_address("api_address", &description.api_address)?;
     let NodeDescription { name, address, api_address, failure_domain, labels } = description.clone();
-    Ok(Command::AddNode(cbb_control_state::NewNode {
-        name,
-        address,
-        api_address,
-        public_key,
-        failure_domain,
-        labels,
-        time,
-    }))
+    Ok(cbb_control_state::NewNode { name, address, api_address, public_key, failure_domain, labels, time })
 }
 
 /// Returns the base URLs of the cluster's members.
@@ -116,7 +108,7 @@ pub fn generate_cluster(
         ControlState::new(Fleet { name: fleet_name.to_owned(), id: fleet, secret_seed: platform.generate_random() });
     let keys: Vec<_> = descriptions.iter().map(|_| SigningKey::from_seed(platform.generate_random())).collect();
     for (description, key) in descriptions.iter().zip(&keys) {
-        state.apply(build_add_node_command(description, key.get_public_key(), time)?)?;
+        state.apply(Command::AddNode(build_new_node(description, key.get_public_key(), time)?))?;
     }
     let grant = Grant::Api { role: Role::Administrator, sites: Default::default() };
     let (secret, token) =

@@ -171,6 +171,8 @@ impl Node {
         crate::status::start_reporting(&node);
         crate::operations::start(&node);
         crate::history::connect_node(&node);
+        let weak_node = Arc::downgrade(&node);
+        node.control.set_serving_check(move || weak_node.upgrade().is_some_and(|node| node.replica.can_join_shards()));
         Ok(node)
     }
 

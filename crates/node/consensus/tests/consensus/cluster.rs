@@ -90,6 +90,8 @@ pub struct Cluster {
     pub disks: BTreeMap<u32, MemoryFileSystem>,
     processes: BTreeMap<u32, Process>,
     pub seeds: Vec<Peer>,
+    /// The nodes whose data plane has not started.
+    pub starting_nodes: Arc<parking_lot::Mutex<BTreeSet<u32>>>,
 }
 
 impl Cluster {
@@ -106,6 +108,7 @@ impl Cluster {
             platform,
             disks: BTreeMap::new(),
             processes: BTreeMap::new(),
+            starting_nodes: Arc::default(),
             seeds: state.nodes.iter().take(5).map(|node| get_contact(node)).collect(),
         };
         for id in 1..=node_count {
@@ -127,9 +130,10 @@ impl Cluster {
         let options = ControlOptions::new(NodeId(id), DIRECTORY, self.seeds.clone());
         let start = Control::start(self.get_platform(id), self.network.attach(NodeId(id)), options);
         let process = Process { control: Arc::default(), tasks: TaskGroup::default() };
-        let slot = process.control.clone();
+        let (slot, starting_nodes) = (process.control.clone(), self.starting_nodes.clone());
         process.tasks.spawn(async move {
             let control = start.await.expect("the control plane starts");
+            control.set_serving_check(move || !starting_nodes.lock().contains(&id));
             report_copies(slot.get_or_init(|| control)).await;
         });
         self.processes.insert(id, process);

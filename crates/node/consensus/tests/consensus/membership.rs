@@ -56,6 +56,29 @@ async fn joining_nodes_receive_shards() {
     }
 }
 
+/// Such a node would be a second faulty replica beside any that fails.
+#[tokio::test(start_paused = true)]
+async fn joining_node_receives_no_shard_until_it_serves() {
+    let mut cluster = start_with_robots(3, 2).await;
+    let (control, Command::AddNode(node)) = (cluster.get_control(1).clone(), build_add_node(4)) else { panic!() };
+    control.propose(Command::JoinNode(node)).await.unwrap();
+    let site = cluster.create_site(1, "yard").await.unwrap();
+    control.propose(build_enrollment(site, 1000)).await.unwrap();
+    cluster.starting_nodes.lock().insert(4);
+    cluster.start_node(4);
+    sleep_seconds(30).await;
+    control.propose(build_enrollment(cluster.create_site(1, "depot").await.unwrap(), 1001)).await.unwrap();
+    let shard = control.get_state().shards.iter().next().unwrap().clone();
+    let replicas = [2, 3, 4].map(NodeId);
+    let forced_move = Command::SetShardReplicas { shard: shard.id, expected_epoch: shard.epoch, replicas };
+    assert!(control.change_layout(forced_move).await.is_err());
+    assert_eq!(count_shards(&cluster, 1, 4), 0);
+
+    cluster.starting_nodes.lock().clear();
+    wait_until("the node has shards", || count_shards(&cluster, 1, 4) > 0).await;
+    assert_eq!(control.get_state().nodes.get(NodeId(4)).unwrap().down_since, None);
+}
+
 #[tokio::test(start_paused = true)]
 async fn drained_leader_gives_up_its_shards_and_its_vote() {
     let mut cluster = start_with_robots(6, 3).await;

@@ -120,6 +120,11 @@ impl Context {
         self.store.get_health() != DiskHealth::Failed && state.shards.get(shard).is_some_and(is_recovered)
     }
 
+    /// Whether this node would be up to date at once for a shard that it joins from now on.
+    pub(crate) fn can_join_shards(&self) -> bool {
+        self.repair.recovery.read().confirmed_version.is_some()
+    }
+
     /// Marks the shards that this node has joined since its start as up to date: it has forgotten no
     /// write of their epoch, and every read quorum includes a node that holds the earlier epochs.
     /// Returns the state that it used.
