@@ -17,6 +17,7 @@ use parking_lot::{Mutex, RwLock};
 use serde::{Deserialize, Serialize};
 
 use crate::robot::link::Link;
+use crate::robot::shaping::{self, Bottleneck};
 use crate::scenario::timeline::CutMode;
 
 const POLL_INTERVAL: Duration = Duration::from_millis(20);
@@ -39,6 +40,10 @@ pub struct NodeFaults {
     /// The inodes of the files whose sectors are all bad, from the next time that they are opened.
     #[serde(default)]
     pub unreadable_inodes: Vec<u64>,
+    /// The rate of the disk's one queue. It is read at the start.
+    pub disk_mb_s: Option<f64>,
+    /// The rate of the one queue of the connections that this node opens. It is read at the start.
+    pub link_mbit_s: Option<f64>,
 }
 
 impl NodeFaults {
@@ -77,9 +82,18 @@ struct Injector {
     undo_logs: Mutex<BTreeMap<u64, Arc<Mutex<UndoLog>>>>,
     /// Writes and syncs hold this shared; a power loss holds it exclusively.
     power: RwLock<()>,
+    disk_queue: Option<Bottleneck>,
+    link_queue: Option<Arc<Bottleneck>>,
 }
 
 impl Injector {
+    fn wait_for_disk(&self, byte_count: usize) {
+        if let Some(queue) = &self.disk_queue {
+            let now = tokio::time::Instant::now();
+            std::thread::sleep(queue.reserve_transmission(now, byte_count) - now);
+        }
+    }
+
     fn apply_faults(&self, faults: NodeFaults) {
         if faults.has_lost_power {
             let _no_more_writes = self.power.write();
@@ -116,6 +130,12 @@ impl Network for FaultyMachine {
         let create_link = || {
             let link = Link::default();
             link.set_cut(self.0.faults.read().cuts.get(address).copied());
+            link.set_path(self.0.link_queue.clone().map(|queue| shaping::Path {
+                bottlenecks: vec![queue],
+                delay: Duration::ZERO,
+                jitter_ms: None,
+                rng: Mutex::new(rand::SeedableRng::seed_from_u64(0)),
+            }));
             link
         };
         let link = self.0.links.lock().entry(address.to_owned()).or_insert_with(create_link).clone();
@@ -198,12 +218,14 @@ impl File for FaultyFile {
         if self.is_unreadable {
             return Err(rustix::io::Errno::NODATA.into());
         }
+        self.injector.wait_for_disk(buffer.len());
         self.file.read_exact_at(buffer, offset)
     }
 
     fn write_all_at(&self, bytes: &[u8], offset: u64) -> io::Result<()> {
         let end = offset + bytes.len() as u64;
         self.check_space(end)?;
+        self.injector.wait_for_disk(bytes.len());
         let _power = self.injector.power.read();
         let mut undo_log = self.undo_log.as_ref().map(|log| log.lock());
         if let Some(log) = &mut undo_log {
@@ -251,9 +273,14 @@ impl File for FaultyFile {
 
 /// Returns the real machine with the faults that the file at `path` describes, now and later.
 pub fn create_faulty_platform(path: PathBuf) -> Platform {
-    let machine = FaultyMachine(Arc::default());
-    let injector = machine.0.clone();
-    injector.apply_faults(NodeFaults::read_file(&path));
+    let faults = NodeFaults::read_file(&path);
+    let injector = Arc::new(Injector {
+        disk_queue: faults.disk_mb_s.map(|rate| Bottleneck::new(8.0 * rate, None)),
+        link_queue: faults.link_mbit_s.map(|rate| Arc::new(Bottleneck::new(rate, None))),
+        ..Injector::default()
+    });
+    let machine = FaultyMachine(injector.clone());
+    injector.apply_faults(faults);
     std::thread::spawn(move || {
         loop {
             std::thread::sleep(POLL_INTERVAL);

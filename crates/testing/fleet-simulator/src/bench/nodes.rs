@@ -41,7 +41,9 @@ impl LocalNodes {
             .map_or(0, |date| (date.as_nanosecond() as i64).saturating_sub(SystemClock.get_wall_time()));
         let tracks_unsynced_writes =
             scenario.server_faults.iter().any(|fault| fault.kind == ServerFaultKind::PowerLoss);
-        let base_faults = NodeFaults { clock_offset_ns, tracks_unsynced_writes, ..NodeFaults::default() };
+        let ServerSettings { disk_mb_s, link_mbit_s, .. } = settings;
+        let base_faults =
+            NodeFaults { clock_offset_ns, tracks_unsynced_writes, disk_mb_s, link_mbit_s, ..NodeFaults::default() };
         let mut cluster_options = ClusterOptions::new(&options.executable, &options.directory);
         cluster_options.node_count = Some(settings.count);
         if let Some(core_count) = settings.cores {
@@ -49,7 +51,7 @@ impl LocalNodes {
         }
         cluster_options.node_settings.extend(settings.config.clone());
         let has_injected_faults = scenario.server_faults.iter().any(|fault| fault.kind.is_injected());
-        if has_injected_faults || clock_offset_ns != 0 || settings.disk_limit_bytes.is_some() {
+        if has_injected_faults || base_faults != NodeFaults::default() || settings.disk_limit_bytes.is_some() {
             cluster_options.node_settings.insert("fault_injection_file".into(), FAULT_FILE_NAME.into());
             (0..settings.count).try_for_each(|index| write_fault_file(&options.directory, index, &base_faults))?;
         }

@@ -46,7 +46,7 @@ impl Bottleneck {
     }
 
     /// Queues a packet and returns the time at which it has left the link.
-    fn reserve_transmission(&self, now: Instant, byte_count: usize) -> Instant {
+    pub fn reserve_transmission(&self, now: Instant, byte_count: usize) -> Instant {
         let mut busy_until = self.busy_until.lock();
         *busy_until = now.max(*busy_until) + Duration::from_secs_f64(byte_count as f64 / self.bytes_per_second);
         *busy_until

@@ -14,13 +14,25 @@ pub struct ServerSettings {
     pub memory_limit_bytes: Option<u64>,
     /// Size of a node's disk.
     pub disk_limit_bytes: Option<u64>,
+    /// The rate of a node's disk, which serves its reads and writes in order.
+    pub disk_mb_s: Option<f64>,
+    /// The rate of a node's link, for the requests that it sends to its peers.
+    pub link_mbit_s: Option<f64>,
     /// Keys added to each node's configuration file.
     pub config: toml::Table,
 }
 
 impl Default for ServerSettings {
     fn default() -> Self {
-        Self { count: 3, cores: None, memory_limit_bytes: None, disk_limit_bytes: None, config: toml::Table::new() }
+        Self {
+            count: 3,
+            cores: None,
+            memory_limit_bytes: None,
+            disk_limit_bytes: None,
+            disk_mb_s: None,
+            link_mbit_s: None,
+            config: toml::Table::new(),
+        }
     }
 }
 
