@@ -1853,18 +1853,32 @@ def assess_robot(robot: Robot, header: Header) -> None:
         ]
         robot.missing_spans = clip_spans(holes, site_windows) or clip_spans(spans, site_windows)
         if header.version > 1:
-            robot.missing_spans = merge_overflow_spans(robot.missing_spans)
+            robot.missing_spans = join_spans(robot, site_windows)
 
 
-def merge_overflow_spans(spans: list[MissingSpan]) -> list[MissingSpan]:
-    merged: list[Interval] = []
-    for interval in sorted(interval for interval, reason in spans if reason == "overflow"):
-        if merged and interval.earliest <= merged[-1].latest:
-            merged[-1] = Interval(merged[-1].earliest, max(merged[-1].latest, interval.latest))
+def join_spans(robot: Robot, site_windows: list[Interval]) -> list[MissingSpan]:
+    def is_joined(span: MissingSpan, later: Interval) -> bool:
+        start, end = span.interval.latest, later.earliest
+        if span.reason not in ("overflow", "expired"):
+            return span.interval == later
+        return end <= start or (
+            span.reason == "expired"
+            and any(window.earliest <= start and end <= window.latest for window in site_windows)
+            and all(
+                entry.type.startswith("cbb.")
+                for entry in robot.entries.values()
+                if start < entry.time.earliest and entry.time.latest < end
+            )
+        )
+
+    spans: list[MissingSpan] = []
+    for interval, reason in sorted(robot.missing_spans, key=lambda it: (it.reason, it.interval)):
+        if spans and spans[-1].reason == reason and is_joined(spans[-1], interval):
+            earliest, latest = spans.pop().interval
+            spans.append(MissingSpan(Interval(earliest, max(latest, interval.latest)), reason))
         else:
-            merged.append(interval)
-    others = [span for span in spans if span.reason != "overflow"]
-    return others + [MissingSpan(interval, "overflow") for interval in merged]
+            spans.append(MissingSpan(interval, reason))
+    return spans
 
 
 # ---- Bundle format, 5: events --------------------------------------------------------------------

@@ -4,6 +4,7 @@ use cbb_causality::{
     ChainEntry, ChainStatus, Defect, EntryKind, EntryTime, MissingSpan, Presence, Reason, SealClock, TimeBasis, Window,
     find_missing_spans, find_presence_range, list_boot_ends,
 };
+use cbb_format::system::is_system_type;
 use cbb_format::{Seal, StreamClass};
 
 use crate::chain::{Branch, find_entry};
@@ -68,21 +69,9 @@ pub(crate) fn assess_coverage(
         result.map_err(|reason| EvidenceError::InvalidPresence { robot: robot.record.name.clone(), reason })?;
     }
     if header.version > BundleVersion::V1 {
-        merge_overflow_spans(&mut assessor.coverage.missing);
+        assessor.join_spans();
     }
     Ok(Some(assessor.coverage))
-}
-
-/// Joins overlapping `overflow` spans, because a lasting loss is declared before each entry.
-fn merge_overflow_spans(missing: &mut Vec<Incomplete>) {
-    let mut overflows = Vec::from_iter(missing.extract_if(.., |span| span.reason == Reason::Overflow));
-    if overflows.is_empty() {
-        return;
-    }
-    overflows.sort_by_key(|span| span.from);
-    overflows.dedup_by(|next, span| (next.from <= span.to).then(|| span.to = span.to.max(next.to)).is_some());
-    missing.extend(overflows);
-    missing.sort_by_key(|span| (span.from, span.reason));
 }
 
 struct Assessor<'a> {
@@ -94,6 +83,39 @@ struct Assessor<'a> {
 }
 
 impl Assessor<'_> {
+    /// Makes one row of the spans that report the same loss. A lasting `overflow` is declared before each
+    /// entry. Retention leaves the system entries, and each branch and each hole reports its own expiry.
+    fn join_spans(&mut self) {
+        let mut missing = std::mem::take(&mut self.coverage.missing);
+        missing.sort_by_key(|span| (span.reason, span.from, span.to));
+        missing.dedup_by(|next, span| {
+            let is_joined = next.reason == span.reason
+                && match span.reason {
+                    Reason::Overflow => next.from <= span.to,
+                    Reason::Expired => next.from <= span.to || self.is_without_events(span.to, next.from),
+                    _ => (next.from, next.to) == (span.from, span.to),
+                };
+            if is_joined {
+                span.to = span.to.max(next.to);
+            }
+            is_joined
+        });
+        missing.sort_by_key(|span| (span.from, span.reason));
+        self.coverage.missing = missing;
+    }
+
+    /// Returns whether the robot stayed in the site, and only system entries lie wholly between `from` and `to`.
+    fn is_without_events(&self, from: i64, to: i64) -> bool {
+        let has_event = |branch: &Branch| {
+            let times = &branch.timeline.times;
+            let start = times.partition_point(|time| time.interval.earliest <= from);
+            let mut indexes = start..times.partition_point(|time| time.interval.latest < to);
+            indexes.any(|index| !is_system_type(self.robot.get_entry(branch.locations[index]).event_type))
+        };
+        self.site_windows.iter().any(|window| window.from <= from && to <= window.to)
+            && !self.robot.branches.iter().any(has_event)
+    }
+
     fn assess_segments(&mut self) {
         let robot = self.robot;
         // A robot without a registered chain is missing like a chain without entries.

@@ -57,38 +57,5 @@ pub(crate) fn list_expiry_defects(mut records: Vec<StoredRecord>, selection: &Se
             last_sequence: ranges.next_back().unwrap_or(first).last,
         })
     };
-    merge_overlapping_defects(records.chunk_by(is_consecutive).filter_map(describe_run).collect())
-}
-
-/// Joins the `defects` that share an entry. Those of a fork's branches would each report the same span.
-fn merge_overlapping_defects(mut defects: Vec<DefectRecord>) -> Vec<DefectRecord> {
-    defects.sort_by_key(|defect| (defect.chain, defect.first_sequence));
-    defects.dedup_by(|next, merged| {
-        let overlaps = next.chain == merged.chain && next.first_sequence <= merged.last_sequence;
-        if overlaps {
-            merged.last_sequence = merged.last_sequence.max(next.last_sequence);
-        }
-        overlaps
-    });
-    defects
-}
-
-#[cfg(test)]
-mod tests {
-    use cbb_format::ChainId;
-
-    use super::*;
-
-    #[test]
-    fn only_overlapping_defects_of_one_chain_are_merged() {
-        let create_defect = |(chain, first_sequence, last_sequence)| DefectRecord {
-            chain: ChainId([chain; _]),
-            reason: Reason::Expired,
-            first_sequence,
-            last_sequence,
-        };
-        let defects = [(1, 22, 93), (2, 5, 9), (1, 0, 100), (1, 100, 106), (1, 107, 110)].map(create_defect);
-        let expected = [(1, 0, 106), (1, 107, 110), (2, 5, 9)].map(create_defect);
-        assert_eq!(merge_overlapping_defects(defects.to_vec()), expected);
-    }
+    records.chunk_by(is_consecutive).filter_map(describe_run).collect()
 }

@@ -9,13 +9,6 @@ fn count_stored_types(cluster: &TestCluster) -> u64 {
     (sum_file_bytes(cluster, "/objects/") + sum_file_bytes(cluster, ".data")) / TYPE_BYTES
 }
 
-/// A record with no expired event, such as a lone time anchor, divides a span in two.
-fn list_distinct_reasons(answer: &Value) -> Vec<String> {
-    let mut reasons = list_reasons(answer);
-    reasons.dedup();
-    reasons
-}
-
 async fn check_expiry(node_settings: &str, copy_count: u64) {
     let cluster = start_with_robots(node_settings, &["cart", "door"]).await;
     // Its extent shares an object with those that expire.
@@ -37,14 +30,14 @@ async fn check_expiry(node_settings: &str, copy_count: u64) {
 
     let lidar = format!("{} --type lidar", old.selection);
     let answer = run_query(&cluster, &lidar).await;
-    assert_eq!(list_distinct_reasons(&answer), ["cart expired"]);
+    assert_eq!(list_reasons(&answer), ["cart expired"]);
     for event in &old.events.as_array().unwrap()[..EVENT_COUNT as usize] {
         let overlaps = |span: &Value| {
             span["from"].as_str() <= event["latest"].as_str() && event["earliest"].as_str() <= span["to"].as_str()
         };
         assert!(answer["incomplete"].as_array().unwrap().iter().any(overlaps), "{}", answer["incomplete"]);
     }
-    assert_eq!(list_distinct_reasons(&export_and_verify(&cluster, &lidar).await), ["cart expired"]);
+    assert_eq!(list_reasons(&export_and_verify(&cluster, &lidar).await), ["cart expired"]);
     let events = old.events.as_array().unwrap()[EVENT_COUNT as usize..].into();
     Incident { selection: format!("{} --type brake", old.selection), events }.assert_unchanged(&cluster).await;
 
@@ -57,8 +50,8 @@ async fn check_expiry(node_settings: &str, copy_count: u64) {
     cluster.nodes.start_node(0).await.unwrap();
     cluster.nodes.wait_until_ready().await.unwrap();
     let answer = run_query(&cluster, &old.selection).await;
-    assert_eq!((&answer["events"], list_distinct_reasons(&answer)), (&json!([]), vec!["cart expired".to_owned()]));
-    assert_eq!(list_distinct_reasons(&export_and_verify(&cluster, &old.selection).await), ["cart expired"]);
+    assert_eq!((&answer["events"], list_reasons(&answer)), (&json!([]), vec!["cart expired".to_owned()]));
+    assert_eq!(list_reasons(&export_and_verify(&cluster, &old.selection).await), ["cart expired"]);
     let is_logged = async || cluster.run("log entries").await.stdout.contains("RecordExpiry").then_some(());
     wait_until("the expiry is in the transparency log", is_logged).await;
     assert_eq!(list_finding_kinds(&cluster).await, [""; 0]);
@@ -104,7 +97,7 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
     cluster.run("retention set --other-types --max-age 1s").await.assert_success();
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await >= EVENT_COUNT);
     held.assert_unchanged(&cluster).await;
-    assert_eq!(list_distinct_reasons(&run_query(&cluster, &before.selection).await), ["cart expired"]);
+    assert_eq!(list_reasons(&run_query(&cluster, &before.selection).await), ["cart expired"]);
     let late_hold = cluster.run(&format!("hold create late {}", before.selection)).await;
     late_hold.assert_error(0, "has already expired");
 
@@ -113,7 +106,7 @@ async fn hold_keeps_its_bundle_and_later_proofs_survive_the_expiry_around_it() {
     }
     assert_eq!(cluster.run("hold list").await.assert_success().stdout.matches("released").count(), 2);
     assert!(run_job(&cluster, "retention apply", "deleted_entries").await > 0);
-    assert_eq!(list_distinct_reasons(&run_query(&cluster, &held.selection).await), ["cart expired"]);
+    assert_eq!(list_reasons(&run_query(&cluster, &held.selection).await), ["cart expired"]);
 
     // Coverage needs an entry before the window that has not expired.
     record_with(&cluster, "cart", "", &[]).await;

@@ -1,4 +1,6 @@
-use cbb_evidence::{Answer, Circle, CitationStatus, Placement, Reason, RelationKind, Selection, format_time};
+use cbb_evidence::{
+    Answer, Circle, CitationStatus, DefectRecord, Placement, Reason, RelationKind, Selection, format_time,
+};
 use cbb_format::system::SystemEvent;
 use cbb_format::{FindingKind, Hash, StreamClass, Token};
 use serde_json::json;
@@ -112,6 +114,27 @@ fn names_unclean_restart_and_overflow_only_in_their_own_windows() {
         [("cart", Reason::UncleanRestart), ("cart", Reason::Overflow)]
     );
     assert_eq!(query(&robots, select(6000, 7000)).get_summary().covered, ["cart"]);
+}
+
+#[test]
+fn names_an_expired_span_once_unless_a_kept_event_divides_it() {
+    for (divider, expected_count) in [(None, 1), (Some("kept"), 2)] {
+        let mut robot = Robot::start("cart");
+        robot.anchor(at(1000));
+        let [first, second] = [2000, 3000].map(|time| robot.record(at(time), Input::new("scan")).sequence);
+        robot.anchor(at(4000));
+        divider.map(|event_type| robot.record(at(5000), Input::new(event_type)));
+        let last = robot.record(at(6000), Input::new("scan")).sequence;
+        robot.anchor(at(12_000));
+        for (first_sequence, last_sequence) in [(first, second), (second, second), (last, last)] {
+            let chain = robot.get_chain();
+            robot.record.defects.push(DefectRecord { chain, reason: Reason::Expired, first_sequence, last_sequence });
+        }
+        let answer = query(&[robot], select(0, 11_000));
+        assert_eq!(list_reasons(&answer), vec![("cart", Reason::Expired); expected_count]);
+        let spans = &answer.get_summary().incomplete;
+        assert!(spans[0].from <= at(2000) && spans[expected_count - 1].to >= at(6000));
+    }
 }
 
 #[test]
